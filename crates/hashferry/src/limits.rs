@@ -41,6 +41,9 @@ pub const INDEX_STRIDE: usize = 16;
 /// Shared memory for all of a rank's rings, up to 16 processes. Beyond that it shrinks with P, like the data.
 pub const RING_TOTAL_BYTES: usize = 1 << 20;
 
+/// The start of a frame that is fetched from every ring before any is read. The hardware finds the rest.
+pub const RING_PREFETCH_BYTES: usize = 512;
+
 /// A machine with more ranks than this uses sockets, since each ring takes a page at least.
 pub const MAX_RING_RANKS: usize = 64;
 

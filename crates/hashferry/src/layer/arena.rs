@@ -46,6 +46,8 @@ pub(crate) struct Arena {
     handles: Handles,
     /// The mark before every `INDEX_STRIDE`th record.
     index: Vec<Mark>,
+    /// The mark before the record that was last replayed, which is looked up several times, and then the next.
+    recent: Option<Mark>,
     records: usize,
     last_recorded: u64,
     /// The part of the last image's bytes that this buffer still starts with.
@@ -60,7 +62,7 @@ impl Arena {
     /// An arena from the bytes of an image.
     pub fn restore(handles: Handles, bytes: Buffer<u8>) -> Result<Self> {
         let saved = 0..bytes.len() as u64;
-        let mut arena = Self { bytes, handles, index: Vec::new(), records: 0, last_recorded: 0, saved };
+        let mut arena = Self { bytes, handles, index: Vec::new(), recent: None, records: 0, last_recorded: 0, saved };
         if arena.reindex() == arena.bytes.len() { Ok(arena) } else { Err(malformed()) }
     }
 
@@ -126,6 +128,11 @@ impl Arena {
         (self.records, self.last_recorded) = (self.records + 1, handle);
     }
 
+    /// Makes the lookups of this layer, and of the one after it, quick.
+    pub fn go_to(&mut self, layer: Layer) {
+        self.recent = Some(self.seek(layer));
+    }
+
     /// This rank's record of a layer, which may be empty.
     pub fn record(&self, layer: Layer) -> Result<&[u8]> {
         let live = &self.handles.live;
@@ -171,6 +178,7 @@ impl Arena {
     fn reindex(&mut self) -> usize {
         let mut mark = self.start();
         self.index.clear();
+        self.recent = None;
         (self.records, self.last_recorded) = (0, mark.previous_handle);
         while let Some((next, _)) = self.step(mark) {
             self.note_record(next.previous_handle, mark.offset);
@@ -185,8 +193,11 @@ impl Arena {
 
     /// The mark before the first record of `layer` or a later one.
     fn seek(&self, layer: Layer) -> Mark {
-        let indexed = self.index.partition_point(|mark| mark.previous_handle < layer.0);
-        let mut mark = indexed.checked_sub(1).map_or(self.start(), |at| self.index[at]);
+        let is_near = |mark: &Mark| (1..=2).contains(&layer.0.wrapping_sub(mark.previous_handle));
+        let mut mark = self.recent.filter(is_near).unwrap_or_else(|| {
+            let indexed = self.index.partition_point(|mark| mark.previous_handle < layer.0);
+            indexed.checked_sub(1).map_or(self.start(), |at| self.index[at])
+        });
         while let Some((next, _)) = self.step(mark).filter(|(next, _)| next.previous_handle < layer.0) {
             mark = next;
         }

@@ -107,6 +107,32 @@ impl<'a> BitReader<'a> {
         value
     }
 
+    /// Adds a field of 1 to 32 bits to each value.
+    #[inline]
+    pub fn add_fields(&mut self, bits: u32, values: &mut [u32]) {
+        match bits {
+            ..=7 => self.add_fields_by::<8>(bits, values),
+            8..=14 => self.add_fields_by::<4>(bits, values),
+            15..=28 => self.add_fields_by::<2>(bits, values),
+            _ => self.add_fields_by::<1>(bits, values),
+        }
+    }
+
+    /// Takes `N` fields from each word that it loads.
+    #[inline(always)]
+    fn add_fields_by<const N: usize>(&mut self, bits: u32, values: &mut [u32]) {
+        let mut add = |values: &mut [u32]| {
+            let mut word = self.get(values.len() as u32 * bits);
+            for value in values {
+                *value = value.wrapping_add((word & ((1 << bits) - 1)) as u32);
+                word >>= bits;
+            }
+        };
+        let (groups, rest) = values.as_chunks_mut::<N>();
+        groups.iter_mut().for_each(|group| add(group));
+        add(rest);
+    }
+
     #[inline]
     pub fn get_count(&mut self) -> usize {
         let low_bits = self.peek().trailing_zeros().min(MAX_FIELD_BITS - 1);

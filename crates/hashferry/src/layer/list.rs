@@ -91,13 +91,20 @@ pub(super) fn write_block(to: &mut BitWriter<'_>, values: &[u32]) -> Result<()> 
 pub(super) fn read_block(from: &mut BitReader<'_>, values: &mut [u32]) {
     let shape = Shape::read(from);
     match <&mut Block>::try_from(&mut *values) {
-        _ if shape.width == 0 => values.iter_mut().enumerate().for_each(|(at, value)| *value = shape.origin(at)),
+        _ if shape.width == 0 => fill_origins(shape, values),
         Ok(block) => separate(from.aligned(size_of::<Row>() * shape.width as usize), shape, block),
         Err(_) => {
-            for (at, value) in values.iter_mut().enumerate() {
-                *value = shape.origin(at).wrapping_add(from.get(shape.width) as u32);
-            }
+            fill_origins(shape, values);
+            from.add_fields(shape.width, values);
         }
+    }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn fill_origins(shape: Shape, values: &mut [u32]) {
+    match shape.step {
+        0 => values.fill(shape.base),
+        _ => values.iter_mut().enumerate().for_each(|(at, value)| *value = shape.base.wrapping_add(at as u32)),
     }
 }
 

@@ -205,6 +205,7 @@ impl World {
         require!(width > 0, "a value needs a width of at least 1");
         let (round, size) = (self.next_round(), self.size());
         let ReplayScratch { route, notes, least_value_bytes } = &mut self.replay;
+        self.arena.go_to(layer);
         let lists = record::read(self.arena.record(layer)?, size, route, notes)?;
         *least_value_bytes = Some(kind.bytes.min(least_value_bytes.unwrap_or(usize::MAX)));
         self.mover.prepare(route, direction, kind, round, layer.0)?;

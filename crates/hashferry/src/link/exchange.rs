@@ -6,11 +6,14 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::fence;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
 use super::frame::{HEADER_BYTES, Header, Transfer};
+use super::stream::Link;
 use super::wait::Patience;
 use super::{Label, Links, find};
 use crate::memory::Buffer;
@@ -47,8 +50,8 @@ impl Links {
 
     /// Sends what can be sent at once.
     pub fn start(&mut self, outgoing: &[u8]) -> Result<()> {
-        if !self.is_replaying() {
-            self.write(outgoing)?;
+        if !self.is_replaying() && self.write(outgoing)? {
+            self.wake_partners();
         }
         Ok(())
     }
@@ -68,6 +71,9 @@ impl Links {
         let mut patience = Patience::default();
         loop {
             let moved = self.write(outgoing)? | self.read(incoming)?;
+            if moved {
+                self.wake_partners();
+            }
             if self.sends.iter().chain(&self.receives).all(Transfer::is_done) {
                 break;
             }
@@ -98,7 +104,28 @@ impl Links {
         Ok(moved)
     }
 
+    /// A fence waits for every write before it, so one for all rings lets their cache misses overlap.
+    fn wake_partners(&mut self) {
+        if self.has_rings() {
+            fence(SeqCst);
+            for transfer in self.sends.iter().chain(&self.receives) {
+                find(&mut self.open, transfer.partner).into_iter().for_each(Link::wake);
+            }
+        }
+    }
+
+    fn prefetch_rings(&mut self) {
+        for transfer in self.receives.iter().filter(|transfer| transfer.moved == 0) {
+            if let Some(ring) = find(&mut self.open, transfer.partner).and_then(|link| link.ring.as_ref()) {
+                ring.prefetch(if transfer.sized { HEADER_BYTES + transfer.payload_bytes() } else { usize::MAX });
+            }
+        }
+    }
+
     fn read(&mut self, incoming: &mut Buffer<u8>) -> Result<bool> {
+        if self.has_rings() {
+            self.prefetch_rings();
+        }
         let mut moved = false;
         let mut index = 0;
         while let Some(transfer) = self.receives.get_mut(index) {

@@ -19,7 +19,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::ring::{self, Ring};
 use super::stream::Link;
-use super::{address_of, find, host_of, options};
+use super::{address_of, core, find, host_of, options};
 use crate::limits::{MAX_RING_RANKS, MAX_STRANGERS, REDIAL_PAUSE, SOCKET_BYTES, SOCKET_TOTAL_BYTES};
 
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -107,6 +107,9 @@ impl Doorway {
     pub fn set_addresses(&mut self, addresses: Addresses) {
         self.addresses = addresses;
         self.neighbours = (0..self.size).filter(|&rank| self.is_local(rank)).count().saturating_sub(1);
+        if self.own_core {
+            core::move_to(self.rank as usize);
+        }
     }
 
     /// Sees to it that a link to `partner` comes about. Returns whether there is a new call to make.

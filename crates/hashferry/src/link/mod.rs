@@ -1,5 +1,6 @@
 //! Links between ranks, and the one operation on them: an exchange of one frame with each of a few partners.
 
+mod core;
 mod exchange;
 mod frame;
 mod handshake;

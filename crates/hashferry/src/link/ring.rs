@@ -10,7 +10,8 @@ use std::sync::atomic::fence;
 use hashferry_control::{SharedMemory, memory_file};
 use rustix::param::page_size;
 
-use crate::limits::{MAX_RING_RANKS, RING_TOTAL_BYTES};
+use crate::limits::{MAX_RING_RANKS, RING_PREFETCH_BYTES, RING_TOTAL_BYTES};
+use crate::vector::prefetch_address;
 
 // Each side writes only its own counters, and each counter has a cache line to itself.
 const WRITTEN: usize = 0;
@@ -103,6 +104,13 @@ impl Ring {
         total
     }
 
+    /// Starts to fetch what a read of `bytes` will look at. Lines that the partner has not written yet cost nothing.
+    pub fn prefetch(&self, bytes: usize) {
+        prefetch_address(self.memory.as_ptr().wrapping_add(self.theirs + WRITTEN));
+        let [(_, start, bytes), _] = self.spans(self.theirs, self.taken, bytes.min(RING_PREFETCH_BYTES));
+        (0..bytes + 63).step_by(64).for_each(|offset| prefetch_address(start.wrapping_add(offset)));
+    }
+
     /// Says that this side is about to sleep, or is awake again. Look at the ring once more before sleeping.
     pub fn set_asleep(&self, asleep: bool) {
         self.memory.word(self.mine + ASLEEP).store(asleep.into(), Relaxed);
@@ -110,8 +118,9 @@ impl Ring {
     }
 
     /// Whether the partner must be woken to see what this side just did. Says so once for each sleep.
+    ///
+    /// A `SeqCst` fence must come between, and one serves any number of rings.
     pub fn claim_wake(&self) -> bool {
-        fence(SeqCst);
         let asleep = self.memory.word(self.theirs + ASLEEP);
         asleep.load(Relaxed) != 0 && asleep.swap(0, Relaxed) != 0
     }

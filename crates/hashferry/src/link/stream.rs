@@ -13,11 +13,13 @@ pub(super) struct Link {
     pub ring: Option<Ring>,
     /// The ring's partner has gone. What it wrote before can still be read.
     closed: bool,
+    /// The ring has been written or read since its partner was last offered a wake-up call.
+    stirred: bool,
 }
 
 impl Link {
     pub fn new(socket: Socket, ring: Option<Ring>) -> Self {
-        Self { socket, ring, closed: false }
+        Self { socket, ring, closed: false, stirred: false }
     }
 
     /// Writes without blocking. Returns 0 if there is no room.
@@ -50,15 +52,17 @@ impl Link {
         self.closed |= matches!(rustix::io::read(&self.socket, &mut [0; 64]), Ok(0) | Err(Errno::CONNRESET));
     }
 
-    fn after_ring(&self, bytes: usize) -> io::Result<usize> {
-        if bytes == 0 && self.closed {
-            return Err(closed());
-        }
-        if bytes > 0 && self.ring.as_ref().is_some_and(Ring::claim_wake) {
+    /// Wakes the ring's partner if it sleeps. See [`Ring::claim_wake`].
+    pub fn wake(&mut self) {
+        if std::mem::take(&mut self.stirred) && self.ring.as_ref().is_some_and(Ring::claim_wake) {
             // A full socket already holds a call, and a closed one shows when this side next waits.
             let _ = send(&self.socket, &[0], SendFlags::NOSIGNAL);
         }
-        Ok(bytes)
+    }
+
+    fn after_ring(&mut self, bytes: usize) -> io::Result<usize> {
+        self.stirred |= bytes > 0;
+        if bytes == 0 && self.closed { Err(closed()) } else { Ok(bytes) }
     }
 }
 
