@@ -84,6 +84,18 @@ def predicted_bytes(program: str, job: Job, processes: int) -> int:
         return int(execute([program, "plan", str(path), "-n", str(processes), "--json"], processes)["peak_rss_bytes"])
 
 
+def mpi_arguments(job: Job, mode: str) -> list[str]:
+    """A job as the MPI baseline takes it."""
+    flags = [("--" + field.replace("_", "-"), str(value)) for field, value in job.items() if field != "kind"]
+    return ["--mode", *mode.split(), *(word for flag in flags for word in flag)]
+
+
+def mpi_result(result: Result) -> Result:
+    """Counts the MPI baseline's loading as part of its build, as hashferry does."""
+    result["seconds"]["build"] += result["seconds"].pop("load")
+    return result
+
+
 def mpi(program: str, mode: str, over_tcp: bool = False) -> Contender:
     """The MPI baseline under Open MPI. `mode` is what follows its `--mode`, such as `sparse --combine`."""
     parameters = {"pml": "ob1", "oob_tcp_if_include": "lo"}
@@ -98,14 +110,7 @@ def mpi(program: str, mode: str, over_tcp: bool = False) -> Contender:
         command += ["--bind-to", "none" if is_crowded else "core"]
         for name, value in (parameters | {"mpi_yield_when_idle": str(int(is_crowded))}).items():
             command += ["--mca", name, value]
-        command += [program, "--mode", *mode.split()]
-        for field, value in job.items():
-            if field != "kind":
-                command += ["--" + field.replace("_", "-"), str(value)]
-        result = execute(command, processes)
-        # hashferry counts loading as part of the build.
-        result["seconds"]["build"] += result["seconds"].pop("load")
-        return result
+        return mpi_result(execute([*command, program, *mpi_arguments(job, mode)], processes))
 
     return Contender("MPI " + mode.replace("--", ""), solve)
 

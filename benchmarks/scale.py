@@ -1,101 +1,120 @@
 #!/usr/bin/env python3
-"""Runs a named job on many simulated machines, checks its answer, and prints what it cost. See docs/scale.md.
+"""Runs jobs on machines that are network namespaces of this host, and prints the tables of docs/scale.md.
 
-With --faults, one machine in turn loses power, is paused, is cut off, and is destroyed with its disk.
+It needs root. Each run is checked and added to the results file at once, so steps can be taken one at a time. A later
+run replaces an earlier one of the same kind in the tables. The exit status is 1 if a run fails or misses a limit.
 """
 
 import argparse
 import json
-import os
 import signal
-import subprocess
-import tempfile
-import time
-from contextlib import nullcontext
+import sys
+from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 
 import contenders
-from recovery import STARTED, Bench, Run, children, heading, private_network, row
+from cluster import report, sandbox, verdict
+from cluster.plan import FAULTS, Plan, Record
 
-MIB = 1 << 20
-FAULTS = ("power loss", "pause", "cut", "destroyed disk")
-
-
-def strike(run: Run, fault: str, machine: int, rank: int, state: Path, inside: list[str]) -> None:
-    """Injects a fault, and undoes a pause or a cut once it has been named."""
-    agent = run.agent_of(rank)
-    processes = [agent, *children(agent)]
-    address = f"127.0.{(machine + 1) // 256}.{(machine + 1) % 256}"
-    drop = f"ip saddr {address} ip daddr != {address} drop; ip daddr {address} ip saddr != {address} drop;"
-    began = time.monotonic()
-    if fault == "cut":
-        rules = f"table ip cut {{ chain input {{ type filter hook input priority 0; {drop} }}; }}"
-        subprocess.run([*inside, "nft", rules], check=True)
-    else:
-        for process in processes:
-            os.kill(process, signal.SIGSTOP)
-    if fault == "destroyed disk":
-        (state / f"machine-{machine}").rename(state / "lost")
-    if fault in ("power loss", "destroyed disk"):
-        os.kill(agent, signal.SIGKILL)
-
-    named, culprit = run.wait_for(r"restart \d+: (rank \d+ on \S+ is [a-z ]+) in round (\d+)")
-    if fault == "cut":
-        subprocess.run([*inside, "nft", "delete table ip cut"], check=True)
-    elif fault == "pause":
-        for process in processes:
-            os.kill(process, signal.SIGCONT)
-    resumed, start = run.wait_for(STARTED)
-    row(fault, f"machine-{machine}", culprit[1], named - began, resumed - named, int(culprit[2]) - int(start[1] or 0))
+RANKS_PER_MACHINE = 16
+# About a rank's share of a machine with 4 GiB. Left to itself, each agent would count on all of the host's memory.
+BUDGET = "230MiB"
+LARGE_JOBS = ["zipf-90m", "ising-91m"]
 
 
-def main() -> None:
+def plans(args: argparse.Namespace) -> Iterator[Plan]:
+    for processes in args.processes:
+        for job in args.jobs:
+            machines = args.machines or -(-processes // RANKS_PER_MACHINE)
+            binary = args.hashferry.resolve()
+            plan = Plan(
+                args.step,
+                job,
+                processes,
+                machines,
+                args.round_trip,
+                args.loss,
+                str(binary),
+                str(args.switch.resolve()),
+                ["--memory", BUDGET, "--timeout", args.timeout],
+            )
+            if args.step == "faults":
+                spread = [number * (machines - 1) // len(args.faults) for number in range(len(args.faults))]
+                yield replace(plan, victims=dict(zip(args.faults, args.victims or spread, strict=True)))
+            elif args.step == "mpi":
+                yield replace(plan, layers=args.layers, options=[*plan.options, "--no-commit"])
+                for mode in args.modes:
+                    yield replace(plan, layers=args.layers, program=mode, mpi=str(args.mpi.resolve()))
+            else:
+                yield plan
+
+
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("job", help="a job of answers.json")
-    parser.add_argument("-n", "--processes", type=int, required=True)
-    parser.add_argument("--machines", type=int, required=True)
-    parser.add_argument("--faults", action="store_true")
-    parser.add_argument("--timeout", default="30s")
-    parser.add_argument("--binary", type=Path, default=contenders.RELEASE_BUILD)
-    args = parser.parse_args()
+    parser.add_argument("--data", type=Path, default=Path(__file__).with_name("scale.jsonl"), metavar="FILE")
+    parser.add_argument("--hashferry", type=Path, default=Path(contenders.RELEASE_BUILD), metavar="PROGRAM")
+    parser.add_argument("--switch", type=Path, default=Path(contenders.RELEASE_BUILD).with_name("slow-switch"))
+    steps = parser.add_subparsers(dest="step", required=True)
 
-    network = private_network() if args.faults else nullcontext(list[str]())
-    with tempfile.TemporaryDirectory(dir=contenders.SCRATCH) as folder, network as inside:
-        bench, state = Bench(args.binary, args.job, args.processes, Path(folder)), Path(folder, "state")
-        job = bench.job_file()
-        options = ("--machines", args.machines, "--dir", state, "--timeout", args.timeout)
-        with bench.solve(job, *options, inside=inside) as run:
-            start_seconds = run.wait_for(STARTED)[0] - run.launched
-            if args.faults:
-                heading("fault", "on", "named", "after, s", "resumed after, s", "rounds lost")
-                run.wait_for("committed round")
-                for number, fault in enumerate(FAULTS, start=1):
-                    machine = number * args.machines // (len(FAULTS) + 1)
-                    time.sleep(3)
-                    strike(run, fault, machine, -(-machine * args.processes // args.machines), state, inside)
-            result = run.next_json()
-        answers = json.loads(Path(__file__).with_name("answers.json").read_text())
-        contenders.check(json.loads(job.read_text()), result, answers[args.job])
+    def add(name: str, purpose: str, jobs: list[str], processes: list[int]) -> argparse.ArgumentParser:
+        step = steps.add_parser(name, help=purpose, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        step.add_argument("--jobs", nargs="+", default=jobs, help="of answers.json")
+        step.add_argument("-n", "--processes", nargs="+", type=int, default=processes, help="values of P")
+        step.add_argument("--machines", type=int, help=f"in place of one for {RANKS_PER_MACHINE} processes")
+        step.add_argument("--round-trip", type=float, default=0.2, metavar="MS", help="added by the switch")
+        step.add_argument("--loss", type=float, default=0.0, metavar="PERCENT", help="of the packets, each way")
+        step.add_argument("--timeout", default="30s", help="hashferry's")
+        step.add_argument("--limit", type=float, default=600, metavar="SECONDS", help="for each run")
+        return step
 
-    figures = {
-        "job": args.job,
-        "P": args.processes,
-        "machines": args.machines,
-        "start, s": start_seconds,
-        "build, s": result["seconds"]["build"],
-        "evaluation, s": result["seconds"]["evaluations"][-1],
-        "worst rank, MiB": result["peak_rss_bytes"]["max"] / MIB,
-        "machine's total a rank, MiB": result["machine_bytes_per_rank"]["total"] / MIB,
-        "agent, MiB": result["agent_peak_rss_bytes"] / MIB,
-        "messages": result["messages"]["max"],
-        "links": result["links"]["max"],
-        "written, GB": result["disk_bytes_written"] / 1e9,
-        "restarts": result["restarts"],
-    }
-    heading(*figures)
-    row(*figures.values())
-    print(json.dumps(result["evaluations"]))
+    add("growth", "more machines for the same job", LARGE_JOBS, [512, 1024, 2048, 4096])
+    faults = add("faults", "four faults in one run, once `growth` has run the same size", LARGE_JOBS, [4096])
+    faults.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, help="in this order")
+    faults.add_argument("--victims", nargs="+", type=int, help="a machine for each, but not the last one")
+    faults.set_defaults(timeout="15s")
+    add("width", "few processes on many machines", ["ising-91m"], [4096]).set_defaults(machines=1000)
+    add("slow", "a slow network that loses packets", LARGE_JOBS, [512]).set_defaults(round_trip=2.0, loss=0.1)
+    mpi = add("mpi", "hashferry and the MPI baseline, on a job cut short", ["zipf-90m"], [512, 1024])
+    mpi.add_argument("--mpi", type=Path, required=True, metavar="PROGRAM", help="see README.md")
+    mpi.add_argument("--modes", nargs="*", default=["sparse --combine", "dense --combine"], help="the baseline's")
+    mpi.add_argument("--layers", type=int, default=25, help="to keep")
+    mpi.set_defaults(limit=120)
+    steps.add_parser("report", help="runs nothing, and prints the tables")
+    return parser.parse_args()
+
+
+def main() -> int:
+    args = parse_arguments()
+    records: list[Record] = list(map(json.loads, args.data.read_text().splitlines())) if args.data.exists() else []
+    if args.step == "report":
+        report.print_tables(records)
+        return int(any(verdict.misses(record, records) for record in verdict.latest(records)))
+
+    # Unlike the default action, an exception removes the state folders.
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.default_int_handler)
+    has_missed = False
+    for plan in plans(args):
+        reference = verdict.undisturbed(records, plan.job, plan.processes, plan.machines)
+        if plan.victims and not reference:
+            raise SystemExit(f"faults are timed by a run without them: run `growth` on {plan.job} at this size first")
+        record = sandbox.run(plan, args.limit, reference)
+        # Paths on this host say nothing to a reader of the results.
+        for program in ("binary", "switch", "mpi"):
+            del record["plan"][program]
+        records.append(record)
+        with args.data.open("a") as data:
+            print(json.dumps(record), file=data)
+        misses = verdict.misses(record, records)
+        has_missed |= bool(misses)
+        outcome = "; ".join(misses) or "all is well"
+        print(
+            f"{plan.job}, {plan.program}, P = {plan.processes}, {record['wall_seconds']:.0f} s: {outcome}", flush=True
+        )
+    report.print_tables(records, args.step)
+    return int(has_missed)
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

@@ -1,0 +1,125 @@
+"""The tables of docs/scale.md."""
+
+from collections.abc import Callable, Iterator
+
+import memory
+from memory import MIB
+from recovery import heading, row
+
+from . import verdict
+from .plan import OURS, Record
+
+Cells = dict[str, object]
+Rows = Callable[[Record, list[Record]], Iterator[Cells]]
+
+
+def times(record: Record, _: list[Record]) -> Iterator[Cells]:
+    seconds, result = record["result"]["seconds"], record["result"]
+    yield {
+        "start, s": record["seconds_to_join"],
+        "build, s": seconds["build"] - record["seconds_to_join"],
+        "evaluation, s": seconds["evaluations"][-1],
+        "messages": result["messages"]["max"],
+        "links": result["links"]["max"],
+        "written, GB": result["disk_bytes_written"] / 1e9,
+        "sent, GB": record["network"]["bytes"] / 1e9,
+    }
+
+
+def sizes(record: Record, records: list[Record]) -> Iterator[Cells]:
+    def worst_and_total_bytes(result: Record) -> tuple[int, int]:
+        return result["peak_rss_bytes"]["max"], result["machine_bytes_per_rank"]["total"]
+
+    job, processes = record["plan"]["job"], record["plan"]["processes"]
+    worst, total = worst_and_total_bytes(record["result"])
+    half = verdict.at_half_the_size(record, records)
+    before = worst_and_total_bytes(half["result"]) if half else None
+    yield {
+        "worst rank, MiB": worst / MIB,
+        "ceiling": memory.ceiling_bytes(job, processes) / MIB if job in memory.BYTES_PER_TERM else "",
+        "fall from P/2": before[0] / worst if before else "",
+        "machine's total a rank, MiB": total / MIB,
+        "its fall": before[1] / total if before else "",
+        "agent, MiB": record["result"]["agent_peak_rss_bytes"] / MIB,
+    }
+
+
+def faults(record: Record, records: list[Record]) -> Iterator[Cells]:
+    plan = record["plan"]
+    reference = verdict.undisturbed(records, plan["job"], plan["processes"], plan["machines"])
+    assert reference
+    for found in record["faults"]:
+        dropped = f", {found['dropped_bytes'] / 1e6:.3g} MB dropped" if "dropped_bytes" in found else ""
+        yield {
+            "fault": f"{found['fault']} {found['host']}{dropped}",
+            "memory, of the peak": f"{found['rss_bytes'] / reference['result']['peak_rss_bytes']['max']:.0%}",
+            "named as": found["named"],
+            "named after, s": found["seconds_to_name"],
+            "resumed after a further, s": found["seconds_to_resume"],
+            "rounds lost": found["rounds_lost"],
+            "redone in, s": found["seconds_to_catch_up"],
+        }
+
+
+def width(record: Record, records: list[Record]) -> Iterator[Cells]:
+    worst_mib = record["result"]["peak_rss_bytes"]["max"] / MIB
+    yield {"launching, s": record["seconds_to_launch"], **next(times(record, records)), "worst rank, MiB": worst_mib}
+
+
+def slow(record: Record, records: list[Record]) -> Iterator[Cells]:
+    plan = record["plan"]
+    for run in filter(None, (verdict.undisturbed(records, plan["job"], plan["processes"], plan["machines"]), record)):
+        cells = next(times(run, records))
+        yield {
+            "round trip when idle, ms": run["idle_round_trip_ms"],
+            "loss": f"{run['plan']['loss_percent']:g}%",
+            **{name: cells[name] for name in ("start, s", "build, s", "evaluation, s")},
+            "segments resent": run["network"]["resent_segments"],
+        }
+
+
+def against_mpi(record: Record, _: list[Record]) -> Iterator[Cells]:
+    plan, seconds = record["plan"], record["result"]["seconds"]
+    build, evaluation = seconds["build"] - record.get("seconds_to_join", 0), seconds["evaluations"][-1]
+    yield {
+        "layers": plan["layers"],
+        "program": plan["program"] if plan["program"] == OURS else "MPI " + plan["program"].replace("--", ""),
+        "start and end, s": seconds["total"] - build - evaluation,
+        "build a layer, ms": 1000 * build / plan["layers"],
+        "evaluation a layer, ms": 1000 * evaluation / plan["layers"],
+        "worst rank, MiB": record["result"]["peak_rss_bytes"]["max"] / MIB,
+        "the whole host, GiB": record["host"]["memory_bytes"] / (1 << 30),
+    }
+
+
+TABLES: list[tuple[str, Rows]] = [
+    ("growth", sizes),
+    ("growth", times),
+    ("faults", faults),
+    ("width", width),
+    ("slow", slow),
+    ("mpi", against_mpi),
+]
+
+
+def shown(cell: object) -> object:
+    return f"{cell:,.0f}" if isinstance(cell, int | float) and cell >= 100 else cell
+
+
+def print_tables(records: list[Record], only_step: str | None = None) -> None:
+    latest = [record for record in verdict.latest(records) if only_step in (None, record["plan"]["step"])]
+    for step, rows in TABLES:
+        table = [
+            {"job": f"`{plan['job']}`", "P": plan["processes"], "machines": plan["machines"], **cells}
+            for record in latest
+            if (plan := record["plan"])["step"] == step and "error" not in record
+            for cells in rows(record, records)
+        ]
+        if table:
+            print(f"\n{step}:\n")
+            heading(*table[0])
+            for cells in table:
+                row(*map(shown, cells.values()))
+    for record in latest:
+        for miss in verdict.misses(record, records):
+            print("\nmissed: {step}, {job}, {program}, P = {processes}:".format(**record["plan"]), miss)
