@@ -23,8 +23,15 @@ pub const TINY_EXTENT_BYTES: u32 = 512;
 /// Shorter runs of small extents are left alone, or a stream's tail would be copied at every tidy-up.
 pub const MIN_MERGE_EXTENTS: usize = 8;
 
-/// Threads that drain ranks, start them, or verify a commit. Each fills the page cache at a gigabyte or two a second.
-pub const MAX_WORKERS: usize = 4;
+/// Threads that drain ranks. A rank that hands over a cut leaves its core idle, so each core gets one. The memory bus
+/// has no room for more than these.
+pub const MAX_PORTERS: usize = 16;
+
+/// A rank gets one of those after so many reads or writes. Joining, one small cut and leaving take fewer.
+pub const BUSY_TURNS: u32 = 12;
+
+/// Threads that verify a commit. They outrun any disk.
+pub const MAX_VERIFIERS: usize = 4;
 
 /// Up to this many machines all link to each other. More use about 2 log2(M) links each.
 pub const FULL_MESH_MACHINES: u16 = 16;
@@ -53,14 +60,15 @@ pub const LOSS_TARGET: Duration = Duration::from_secs(9);
 /// Ranks run for this many times as long as they were held up by a commit before the next, which caps its cost.
 pub const RUN_PER_STALL: u32 = 10;
 
-/// How fast a machine is taken to store state that no cut has held yet. Any rate above this only delays a commit.
-pub const ASSUMED_BYTES_PER_SECOND: f64 = 1e9;
+/// How fast a fast disk stores what the ranks' memory has gained. A commit that is slower by that guess starts earlier.
+pub const ASSUMED_BYTES_PER_SECOND: f64 = 2e9;
 
-/// Memory is only a guess at what a solver saves, so that guess delays a commit by no more than this.
-pub const MAX_GUESSED_DELAY: Duration = Duration::from_secs(60);
+/// The ranks' edits go to one more file for each so many bytes that they have. Less is not worth another sync.
+pub const STRIPE_BYTES: u64 = 256 << 10;
 
-/// Edits from this size on are spread over several files. Smaller ones are not worth the extra syncs.
-pub const STRIPED_EDIT_BYTES: u64 = 256 << 10;
+/// Edits from this size on lie at multiples of a block, which the page cache takes at twice the speed. The holes
+/// before smaller ones would be too large a share of the file.
+pub const ALIGNED_EDIT_BYTES: u64 = 4 << 20;
 
 /// A rank's output is broken into lines of at most this length, so that one without newlines takes no memory.
 pub const MAX_LINE_BYTES: usize = 64 << 10;
@@ -102,13 +110,7 @@ pub const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// How often an idle disk thread looks for data to flush early.
 pub const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Fewer ranks than this do not keep another such thread busy.
-pub const RANKS_PER_WORKER: usize = 4;
-
-/// Starting a process is mostly waiting for it to get a core, so each so many ranks have another thread for that.
-pub const RANKS_PER_STARTER: usize = 256;
-
-/// More such threads only wait for each other in the kernel.
+/// Threads that start ranks. That is mostly waiting for a core, but more only wait for each other in the kernel.
 pub const MAX_STARTERS: usize = 16;
 
 /// Descriptors below this, where shells put theirs, pass to a child as usual. Copying all would be quadratic.

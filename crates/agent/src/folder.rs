@@ -1,8 +1,8 @@
 //! A job's folder as people and other launches meet it: its locks and its status file.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
@@ -26,6 +26,18 @@ const STATUS: &str = "status.json";
 /// `InvalidInput` if another launch holds it.
 pub fn lock(folder: &Path) -> io::Result<Lock> {
     RealDisk::make_folder(folder).map_err(at(folder))?;
+    take_lock(folder)
+}
+
+/// The same for a machine's part of a job's folder. The caller must sync the job's before it relies on that part.
+pub fn lock_part(dir: &Path, machine: u16) -> io::Result<Lock> {
+    RealDisk::make_folder(dir).map_err(at(dir))?;
+    let part = Folder::path_of(dir, machine);
+    DirBuilder::new().mode(0o700).recursive(true).create(&part).map_err(at(&part))?;
+    take_lock(&part)
+}
+
+fn take_lock(folder: &Path) -> io::Result<Lock> {
     let (path, deadline) = (folder.join(LOCK), Instant::now() + LOCK_PATIENCE);
     let file =
         OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path).map_err(at(&path))?;

@@ -56,7 +56,14 @@ impl Attempt {
         registry.register(&mut SourceFd(&door.listener.as_raw_fd()), Token(DOOR_TOKEN), Interest::READABLE)?;
         fixtures.crews_made += 1;
         let tally = Tally::new(config.clone(), layout.clone(), ranks.len());
-        let mut crew = Crew::new(fixtures.crews_made, ranks, door, fixtures.payload.clone(), fixtures.inbox.clone())?;
+        let mut crew = Crew::new(
+            fixtures.crews_made,
+            ranks,
+            site.own_cores(),
+            door,
+            fixtures.payload.clone(),
+            fixtures.inbox.clone(),
+        )?;
         if site.placed.is_none() {
             crew.raise(&site.launch, site.machine, last_crew, fixtures.sink.clone())?;
         }

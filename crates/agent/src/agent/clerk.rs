@@ -8,7 +8,7 @@ use std::thread::{Builder, JoinHandle};
 
 use super::{Fixtures, Input, Up};
 use crate::bounds::FLUSH_INTERVAL;
-use crate::store::{Disk, Epoch, Folder, Job, NoDisk, RealDisk, Standing, Vault};
+use crate::store::{Disk, Epoch, Folder, Job, NoDisk, RealDisk, Standing, Vault, at};
 use crate::{Event, Pace, folder};
 
 pub struct Clerk {
@@ -20,8 +20,7 @@ impl Clerk {
     /// Locks and reads this machine's folder.
     pub fn start(fixtures: &Fixtures, life: u64) -> io::Result<(Self, Standing)> {
         let site = &fixtures.site;
-        let lock: Option<folder::Lock> =
-            site.dir.as_deref().map(|dir| folder::lock(&Folder::path_of(dir, site.machine))).transpose()?;
+        let lock = site.dir.as_deref().map(|dir| folder::lock_part(dir, site.machine)).transpose()?;
         let disk: Arc<dyn Disk> = if site.launch.pace == Pace::Never { Arc::new(NoDisk) } else { Arc::new(RealDisk) };
         let folder =
             Folder::new(disk, site.dir.as_deref().unwrap_or(Path::new("")), site.machine, site.launch.identity);
@@ -36,7 +35,10 @@ impl Clerk {
                 .send(Up::Event(Event::Notice(format!("on {}, {what}", site.hosts[usize::from(site.machine)]))));
         }
         let (standing, inbox, (jobs, queue)) = (vault.standing(), fixtures.inbox.clone(), channel());
+        let dir = site.dir.clone();
         let mut work = move || -> io::Result<()> {
+            // The name of this machine's folder becomes durable while the ranks start.
+            dir.iter().try_for_each(|dir| RealDisk.sync_folder(dir).map_err(at(dir)))?;
             loop {
                 match queue.recv_timeout(FLUSH_INTERVAL) {
                     Ok((epoch, job)) => {

@@ -1,6 +1,7 @@
 //! A launch as one machine sees it.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZero;
 use std::path::PathBuf;
 
 use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
@@ -22,6 +23,7 @@ pub struct Site {
     pub dir: Option<PathBuf>,
     /// What this machine's ranks may take together.
     pub memory_bytes: u64,
+    pub host_cores: usize,
     /// Each rank's machine, if another launcher has placed and started them.
     pub placed: Option<Vec<u16>>,
     /// Why this agent has had to start again.
@@ -41,6 +43,7 @@ impl Site {
             secret: Secret::random(),
             dir: None,
             memory_bytes: crate::free_memory_bytes(),
+            host_cores: std::thread::available_parallelism().map_or(1, NonZero::get),
             placed: None,
             setback: None,
             has_committed: false,
@@ -69,6 +72,11 @@ impl Site {
     /// Whether one launcher hears all the agents, so that only the one in charge should speak of the job.
     pub fn shares_launcher(&self) -> bool {
         matches!(self.launch.placement, Placement::Machines { .. })
+    }
+
+    /// This machine's share of the host's cores.
+    pub fn own_cores(&self) -> usize {
+        self.host_cores.div_ceil(if self.shares_launcher() { self.hosts.len() } else { 1 })
     }
 
     /// A digest of all that the machines must agree on.
@@ -110,8 +118,7 @@ impl Site {
             link_key: self.secret.derive(&[b"links", &launch.identity, &wire::encode(&epoch)]),
             listen: (self.hosts.len() > 1 || launch.tcp_only).then_some(own_ip),
             tcp_only: launch.tcp_only,
-            own_core: std::thread::available_parallelism()
-                .is_ok_and(|cores| layout.machine_of.iter().filter(is_on_this_host).count() <= cores.get()),
+            own_core: layout.machine_of.iter().filter(is_on_this_host).count() <= self.host_cores,
             memory_bytes: launch.memory_bytes.unwrap_or(share_bytes).min(most_bytes),
             commits: launch.pace != Pace::Never,
             folder_is_kept: launch.dir.is_some(),

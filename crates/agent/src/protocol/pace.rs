@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::message::{Commits, CrewView};
 use crate::Pace;
-use crate::bounds::{ASSUMED_BYTES_PER_SECOND, LOSS_TARGET, MAX_GUESSED_DELAY, RUN_PER_STALL};
+use crate::bounds::{ASSUMED_BYTES_PER_SECOND, LOSS_TARGET, RUN_PER_STALL};
 
 pub struct Pacer {
     pace: Pace,
@@ -53,11 +53,12 @@ impl Pacer {
     pub fn step(&mut self, commits: &mut Commits, crews: &[&CrewView], is_urgent: bool, now: Duration) {
         self.measure(commits, crews, now);
         self.urgent_from = self.urgent_from.filter(|_| is_urgent);
-        // What the ranks have gained since the last cut will be in the next, so its cost is not learnt by paying it.
+        // What the ranks have gained since the last cut will be in the next, which takes that much longer.
         let grown_bytes = fullest_bytes(crews).saturating_sub(self.saved_bytes);
         let guess = Duration::from_secs_f64(grown_bytes as f64 / ASSUMED_BYTES_PER_SECOND);
-        let least = (RUN_PER_STALL * self.stall).max((RUN_PER_STALL * guess).min(MAX_GUESSED_DELAY));
-        let interval = LOSS_TARGET.saturating_sub(self.latency).max(LOSS_TARGET / 4);
+        let interval = LOSS_TARGET.saturating_sub(self.latency.max(guess)).max(LOSS_TARGET / 4);
+        // Only a cost that was measured may put a commit off.
+        let least = RUN_PER_STALL * self.stall;
         let is_due = |after: Duration| {
             self.pace == Pace::Timed && !self.is_cutting() && now - self.safe_since >= after.max(least)
         };

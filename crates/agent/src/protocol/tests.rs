@@ -62,5 +62,11 @@ fn commits_come_within_ten_seconds_unless_they_would_cost_a_tenth() {
     let cheap = gaps(commit_seconds(100 << 20, Duration::from_millis(50)));
     assert!(cheap.len() >= 20 && cheap.iter().all(|gap| (8..=10).contains(gap)), "{cheap:?}");
     let dear = gaps(commit_seconds(4_000_000_000, Duration::from_secs(4)));
-    assert!(dear.len() >= 4 && dear.iter().all(|gap| (40..=41).contains(gap)), "{dear:?}");
+    assert!(dear.len() >= 4 && dear[1..].iter().all(|gap| (40..=41).contains(gap)), "{dear:?}");
+}
+
+#[test]
+fn a_large_state_brings_the_first_commit_forward_and_never_puts_it_off() {
+    let first = |private_bytes| commit_seconds(private_bytes, Duration::from_secs(4))[0];
+    assert_eq!([100 << 20, 8_000_000_000, 1 << 40].map(first), [8, 5, 2]);
 }

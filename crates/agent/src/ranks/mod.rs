@@ -25,10 +25,11 @@ use nursery::{Brood, Cradle, Nursery};
 use output::Output;
 pub use porter::Terms;
 use porter::{Call, Errand};
+use session::Session;
 pub use tally::Tally;
 
 use crate::agent::{Input, Sink};
-use crate::bounds::{MAX_STARTERS, MAX_WORKERS, RANKS_PER_STARTER, RANKS_PER_WORKER};
+use crate::bounds::{MAX_PORTERS, MAX_STARTERS};
 use crate::mailbox::{self, Mailbox};
 use crate::system::Lifeline;
 use crate::{Error, Launch};
@@ -88,8 +89,7 @@ impl Wake {
 pub struct Crew {
     hub: Arc<Hub>,
     pub door: Door,
-    porters: Vec<Mailbox<Errand>>,
-    callers: usize,
+    porter: Mailbox<Errand>,
     /// `None` if another launcher has started the ranks.
     nursery: Option<Arc<Nursery>>,
     wake: Wake,
@@ -100,6 +100,7 @@ impl Crew {
     pub fn new(
         number: u64,
         ranks: Vec<u32>,
+        cores: usize,
         door: Door,
         payload: Arc<File>,
         inbox: Mailbox<Input>,
@@ -118,16 +119,16 @@ impl Crew {
             ranks,
             _presence,
         });
-        let workers = hub.ranks.len().div_ceil(RANKS_PER_WORKER).clamp(1, MAX_WORKERS);
-        let porters = (0..workers).map(|_| porter::start(&hub)).collect::<io::Result<_>>()?;
-        Ok(Self { hub, door, porters, callers: 0, nursery: None, wake: Wake(wake) })
+        let porter = porter::start(hub.ranks.len().min(cores).min(MAX_PORTERS))?;
+        Ok(Self { hub, door, porter, nursery: None, wake: Wake(wake) })
     }
 
     /// Starts the ranks, once the last crew has given back its memory and descriptors.
     pub fn raise(&mut self, launch: &Launch, machine: u16, last: Option<Wake>, sink: Sink) -> io::Result<()> {
         let (lifeline, _keeps_them_alive) = Lifeline::new()?;
         let (posts, timeout) = (self.hub.ranks.len(), launch.timeout);
-        let workers = (posts / RANKS_PER_STARTER).clamp(self.porters.len(), MAX_STARTERS);
+        // One thread starts these in turn, and each starts its ranks in turn, so the square root is the quickest.
+        let workers = posts.isqrt().clamp(1, MAX_STARTERS);
         let brood = Mutex::new(Some(Brood { _keeps_them_alive, unreaped: vec![0; posts] }));
         let nursery =
             Nursery { command: launch.command.clone(), machine, door_name: self.door.name.clone(), lifeline, brood };
@@ -153,31 +154,30 @@ impl Crew {
 
     pub fn open_door(&mut self) -> io::Result<()> {
         while let Some((socket, pid)) = self.door.accept()? {
-            self.callers += 1;
-            self.porters[self.callers % self.porters.len()].send(Errand::Serve(socket, pid));
+            self.porter.send(Errand::Serve(Box::new(Session::new(self.hub.clone(), socket, pid))));
         }
         Ok(())
     }
 
-    fn call(&self, call: &Call) {
-        self.porters.iter().for_each(|porter| porter.send(Errand::Call(call.clone())));
+    fn call(&self, call: Call) {
+        self.porter.send(Errand::Call(call));
     }
 
     pub fn welcome(&self, terms: Terms) {
-        self.call(&Call::Welcome(Arc::new(terms)));
+        self.call(Call::Welcome(Arc::new(terms)));
     }
 
     /// To every rank.
     pub fn say(&self, message: &ToRank) {
-        self.call(&Call::Say(wire::encode(message).into()));
+        self.call(Call::Say(wire::encode(message).into()));
     }
 
     pub fn request(&self, request: Option<(u64, Vec<u8>)>) {
-        self.call(&Call::Request(wire::encode(&ToRank::Request(request)).into()));
+        self.call(Call::Request(wire::encode(&ToRank::Request(request)).into()));
     }
 
     pub fn committed(&self, safe_point: u64) {
-        self.call(&Call::Committed(safe_point));
+        self.call(Call::Committed(safe_point));
     }
 
     pub fn hold(&self) -> u64 {
@@ -200,7 +200,7 @@ impl Crew {
 
     pub fn dismiss(self, reason: String) -> Wake {
         self.nursery.iter().for_each(|nursery| nursery.kill_all());
-        self.call(&Call::Abort(reason));
+        self.call(Call::Abort(reason));
         self.wake
     }
 }

@@ -1,19 +1,17 @@
 //! The threads that serve the ranks' sockets. None waits for a rank, so a suspended one holds up no other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use hashferry_control::Welcome;
-use mio::net::UnixStream;
 use mio::{Interest, Token};
 
-use super::Hub;
 use super::session::Session;
-use crate::bounds::BLOCK_BYTES;
-use crate::mailbox::{self, Mailbox};
+use crate::bounds::{BLOCK_BYTES, BUSY_TURNS};
+use crate::mailbox::{self, Desk, Mailbox};
 use crate::store::{Parcel, Store};
 
 /// What the ranks of an attempt work with.
@@ -38,48 +36,96 @@ pub enum Call {
 }
 
 pub enum Errand {
-    /// A new connection, and the id of its process.
-    Serve(UnixStream, u32),
+    Serve(Box<Session>),
     Call(Call),
 }
 
+struct Porter {
+    desk: Desk<Errand>,
+    /// Each with the turns in which it has had more to move.
+    sessions: BTreeMap<usize, (Box<Session>, u32)>,
+    ready: BTreeSet<usize>,
+    taken: usize,
+    /// Further porters, started as ranks prove busy. A job that moves little never pays for them.
+    helpers: Vec<Mailbox<Errand>>,
+    most_helpers: usize,
+    handed_on: usize,
+}
+
 /// Starts a porter, which ends at [`Call::Abort`].
-pub fn start(hub: &Arc<Hub>) -> io::Result<Mailbox<Errand>> {
-    let (mailbox, mut desk) = Mailbox::new()?;
-    let shared = hub.clone();
-    mailbox::spawn("porter", move || {
-        let (mut sessions, mut ready, mut made) = (BTreeMap::<usize, Session>::new(), BTreeSet::new(), 0);
+pub fn start(most_helpers: usize) -> io::Result<Mailbox<Errand>> {
+    let (mailbox, desk) = Mailbox::new()?;
+    let (sessions, ready, helpers) = Default::default();
+    let porter = Porter { desk, sessions, ready, taken: 0, helpers, most_helpers, handed_on: 0 };
+    mailbox::spawn("porter", move || porter.run()).map(|()| mailbox)
+}
+
+impl Porter {
+    fn run(mut self) {
         let mut buffer = Vec::with_capacity(BLOCK_BYTES);
         loop {
-            ready.extend(desk.wait((!ready.is_empty()).then_some(Duration::ZERO)));
-            for errand in desk.mail.try_iter() {
-                match errand {
-                    Errand::Serve(mut socket, pid) => {
-                        made += 1;
-                        if desk
-                            .registry()
-                            .register(&mut socket, Token(made), Interest::READABLE | Interest::WRITABLE)
-                            .is_ok()
-                        {
-                            sessions.insert(made, Session::new(shared.clone(), socket, pid));
-                        }
+            self.ready.extend(self.desk.wait((!self.ready.is_empty()).then_some(Duration::ZERO)));
+            while let Ok(errand) = self.desk.mail.try_recv() {
+                let call = match errand {
+                    Errand::Serve(session) => {
+                        self.take(session);
+                        continue;
                     }
-                    Errand::Call(Call::Abort(reason)) => {
-                        return sessions.into_values().for_each(|session| session.abort(&reason));
-                    }
-                    Errand::Call(call) => {
-                        ready.extend(
-                            sessions.iter_mut().filter_map(|(key, session)| session.take(&call).then_some(*key)),
-                        );
-                    }
+                    Errand::Call(call) => call,
+                };
+                // Passing through here, a call cannot overtake a session on its way to a helper.
+                self.helpers.iter().for_each(|helper| helper.send(Errand::Call(call.clone())));
+                if let Call::Abort(reason) = &call {
+                    return self.sessions.into_values().for_each(|(session, _)| session.abort(reason));
                 }
+                let sessions = self.sessions.iter_mut();
+                self.ready.extend(sessions.filter_map(|(key, (session, _))| session.take(&call).then_some(*key)));
             }
             // One block for each in turn.
-            ready.retain(|key| {
-                let has_more = sessions.get_mut(key).and_then(|session| session.serve(&mut buffer));
-                has_more.or_else(|| sessions.remove(key).map(|_| false)).unwrap_or(false)
-            });
+            for key in std::mem::take(&mut self.ready) {
+                self.serve(key, &mut buffer);
+            }
         }
-    })?;
-    Ok(mailbox)
+    }
+
+    fn take(&mut self, mut session: Box<Session>) {
+        self.taken += 1;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        match self.desk.registry().register(&mut session.socket, Token(self.taken), interest) {
+            Ok(()) => {
+                self.sessions.insert(self.taken, (session, 0));
+                self.ready.insert(self.taken);
+            }
+            Err(error) => session.give_up(error),
+        }
+    }
+
+    fn serve(&mut self, key: usize, buffer: &mut Vec<u8>) {
+        let Some((session, turns)) = self.sessions.get_mut(&key) else { return };
+        match session.serve(buffer) {
+            None => drop(self.sessions.remove(&key)),
+            Some(false) => {}
+            Some(true) => {
+                *turns = turns.saturating_add(1);
+                self.ready.insert(key);
+                if *turns == BUSY_TURNS && self.most_helpers > 1 {
+                    self.hand_on(key);
+                }
+            }
+        }
+    }
+
+    /// If no helper can be started, the rank stays here.
+    fn hand_on(&mut self, key: usize) {
+        if self.helpers.len() < self.most_helpers {
+            self.helpers.extend(start(0));
+        }
+        if let Some(place) = self.handed_on.checked_rem(self.helpers.len())
+            && let btree_map::Entry::Occupied(mut entry) = self.sessions.entry(key)
+            && self.desk.registry().deregister(&mut entry.get_mut().0.socket).is_ok()
+        {
+            self.helpers[place].send(Errand::Serve(entry.remove().0));
+            self.handed_on += 1;
+        }
+    }
 }

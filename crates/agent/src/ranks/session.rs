@@ -29,7 +29,7 @@ enum Outgoing {
 
 pub struct Session {
     hub: Arc<Hub>,
-    socket: UnixStream,
+    pub socket: UnixStream,
     pid: u32,
     /// Once it has shown the token.
     post: Option<usize>,
@@ -108,6 +108,13 @@ impl Session {
         }
     }
 
+    /// No porter can watch its socket.
+    pub fn give_up(self, error: io::Error) {
+        if let Some(post) = self.post {
+            self.hub.tell(post, News::Broke(error));
+        }
+    }
+
     /// Moves up to a block each way. Returns whether there may be more to move, or `None` if the session is over.
     pub fn serve(&mut self, buffer: &mut Vec<u8>) -> Option<bool> {
         if self.is_broken {
@@ -153,7 +160,12 @@ impl Session {
         let expected_bytes = self.cut.as_ref().map_or(0, |(writer, _)| writer.missing_bytes());
         // Reading past this cut would begin the next, and so on for as long as the socket stays full.
         let read_ahead_bytes = if is_held_back { 0 } else { READ_AHEAD_BYTES };
-        let room = expected_bytes.saturating_add(read_ahead_bytes).min(BLOCK_BYTES as u64) as usize;
+        let room = match &self.cut {
+            Some((writer, _)) if expected_bytes > BLOCK_BYTES as u64 => {
+                writer.open_block_bytes().unwrap_or(BLOCK_BYTES)
+            }
+            _ => (expected_bytes + read_ahead_bytes).min(BLOCK_BYTES as u64) as usize,
+        };
         buffer.resize(room.max(buffer.len()), 0);
         let mut bytes = match self.socket.read(&mut buffer[..room]) {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),

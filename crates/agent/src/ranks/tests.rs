@@ -14,7 +14,7 @@ fn a_rank_hears_its_release_though_the_crew_is_dismissed_at_once() {
         let mut rank = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&door.name).unwrap()).unwrap();
         let hello =
             ToAgent::Hello { version: PROTOCOL_VERSION, token: door.token.clone(), rank: 0, fingerprint: [0; 32] };
-        let mut crew = Crew::new(0, vec![0], door, Arc::new(memory_file("payload", 0).unwrap()), inbox).unwrap();
+        let mut crew = Crew::new(0, vec![0], 1, door, Arc::new(memory_file("payload", 0).unwrap()), inbox).unwrap();
         rank.write_all(&wire::encode(&hello)).unwrap();
         crew.open_door().unwrap();
         wire::receive_files(&rank).unwrap();

@@ -15,7 +15,7 @@ use super::index::{Entry, places};
 use super::ledger::{Commit, Epoch};
 use super::parcel::Parcel;
 use super::segment::{self, Block, Extent, Segment, SegmentId, Streams};
-use crate::bounds::{BLOCK_BYTES, MAX_WORKERS, STRIPED_EDIT_BYTES};
+use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES, MAX_PORTERS, STRIPE_BYTES};
 use crate::mutation::Mutation;
 
 /// Where the ranks cut.
@@ -31,8 +31,8 @@ pub struct Point {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Lane {
     /// With a stripe. A file takes one writer at a time, so large edits are spread over several.
-    Rewritten(usize),
-    Appended(usize),
+    Rewritten(u64),
+    Appended(u64),
     Moved,
 }
 
@@ -258,7 +258,7 @@ impl Store {
     }
 
     /// Room for a block that is yet to be written.
-    pub(super) fn reserve(&self, lane: Lane, bytes: u32) -> io::Result<Extent> {
+    pub(super) fn reserve(&self, lane: Lane, bytes: u32, alignment: u64) -> io::Result<Extent> {
         let state = &mut *self.state();
         if state.is_closed {
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "the attempt is over"));
@@ -275,7 +275,7 @@ impl Store {
         };
         self.written_bytes.fetch_add(bytes.into(), Relaxed);
         Ok(Extent {
-            block: Block { offset: segment.reserve(bytes), bytes, checksum: 0, used: 0..0 },
+            block: Block { offset: segment.reserve(bytes, alignment), bytes, checksum: 0, used: 0..0 },
             segment: segment.clone(),
         })
     }
@@ -315,6 +315,12 @@ impl CutWriter {
         self.missing_bytes
     }
 
+    /// The bytes up to the end of the block under way, if one is. Pieces that end there keep the writes aligned.
+    pub fn open_block_bytes(&self) -> Option<usize> {
+        let block = &self.parcel.appended.last()?.block;
+        Some((block.bytes - block.used.end) as usize).filter(|bytes| *bytes > 0)
+    }
+
     /// Takes up to `missing_bytes`.
     pub fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         self.missing_bytes -= bytes.len() as u64;
@@ -333,9 +339,11 @@ impl CutWriter {
         }
         let edit = &self.parcel.cut.edits[self.edit];
         let bytes = (edit.append_bytes - self.reserved_bytes).min(BLOCK_BYTES as u64);
-        let stripe = if edit.append_bytes >= STRIPED_EDIT_BYTES { self.parcel.rank as usize % MAX_WORKERS } else { 0 };
+        let stripes = (edit.append_bytes / STRIPE_BYTES).clamp(1, MAX_PORTERS as u64);
+        let stripe = u64::from(self.parcel.rank) % stripes;
+        let alignment = if edit.append_bytes >= ALIGNED_EDIT_BYTES { BLOCK_BYTES as u64 } else { 1 };
         let lane = if edit.keep.is_empty() { Lane::Rewritten(stripe) } else { Lane::Appended(stripe) };
-        self.parcel.appended.push(self.store.reserve(lane, bytes as u32)?);
+        self.parcel.appended.push(self.store.reserve(lane, bytes as u32, alignment)?);
         self.reserved_bytes += bytes;
         Ok(())
     }

@@ -47,7 +47,7 @@ impl Segment {
         let mut label = Vec::new();
         Chain::default().push(&mut label, &Label::new(folder.identity, epoch));
         let segment = Self { id, file: folder.create(&id.name())?, end: 0.into(), unsynced: false.into() };
-        segment.write_at(&label, segment.reserve(label.len() as u32))?;
+        segment.write_at(&label, segment.reserve(label.len() as u32, 1))?;
         Ok(segment)
     }
 
@@ -61,8 +61,10 @@ impl Segment {
     }
 
     /// Sets aside room for a block, and returns its offset.
-    pub fn reserve(&self, bytes: u32) -> u64 {
-        self.end.fetch_add(bytes.into(), SeqCst)
+    pub fn reserve(&self, bytes: u32, alignment: u64) -> u64 {
+        let offset = |end: u64| end.next_multiple_of(alignment);
+        let (Ok(end) | Err(end)) = self.end.fetch_update(SeqCst, SeqCst, |end| Some(offset(end) + u64::from(bytes)));
+        offset(end)
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -9,7 +9,7 @@ use super::index::{Entry, INDEX, IndexReader, Places};
 use super::ledger::Commit;
 use super::parcel::Parcel;
 use super::segment::{self, Extent, Segment, SegmentId, Streams};
-use crate::bounds::{EARLY_FLUSH_BYTES, MAX_WORKERS};
+use crate::bounds::{EARLY_FLUSH_BYTES, MAX_VERIFIERS};
 
 /// The ranks that a folder holds whole at a commit.
 #[derive(Default)]
@@ -100,7 +100,7 @@ impl Shelf {
             return check(&parts);
         }
         thread::scope(|scope| {
-            let shares = parts.chunks(parts.len().div_ceil(MAX_WORKERS));
+            let shares = parts.chunks(parts.len().div_ceil(MAX_VERIFIERS));
             let workers: Vec<_> = shares.map(|share| scope.spawn(move || check(share))).collect();
             workers.into_iter().flat_map(|worker| worker.join().expect("verifying does not panic")).collect()
         })

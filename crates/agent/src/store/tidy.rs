@@ -75,7 +75,7 @@ impl Store {
                 merged.extend_from_slice(extent.read(buffer)?);
                 while missing_bytes > 0 && merged.len() as u64 >= missing_bytes.min(BLOCK_BYTES as u64) {
                     let bytes = missing_bytes.min(BLOCK_BYTES as u64);
-                    let mut block = self.reserve(Lane::Moved, bytes as u32)?;
+                    let mut block = self.reserve(Lane::Moved, bytes as u32, 1)?;
                     merged = block.fill(&merged)?.to_vec();
                     missing_bytes -= bytes;
                     compacted.push(block);

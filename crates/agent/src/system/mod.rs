@@ -3,6 +3,7 @@
 mod spawn;
 
 use std::fs;
+use std::io::Read;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::ExitStatus;
@@ -41,7 +42,9 @@ pub fn activity(pid: u32) -> Activity {
 
 /// The number after a name in a file of lines such as `VmHWM: 12 kB`.
 fn field(path: impl AsRef<Path>, name: &str) -> Option<u64> {
-    let text = fs::read_to_string(path).ok()?;
+    // These files give no size, and would be read 32 bytes at a time.
+    let mut text = String::with_capacity(4096);
+    fs::File::open(path).ok()?.take(u64::MAX).read_to_string(&mut text).ok()?;
     text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
 }
 
@@ -70,7 +73,9 @@ fn cgroup_room_bytes(mount: &Path, line: &str) -> Option<u64> {
     };
     let room = |group: &Path| {
         let folder = mount.join(group);
-        Some(field(folder.join(limit), "")?.saturating_sub(field(folder.join("memory.stat"), used).unwrap_or(0)))
+        // Version 1 writes "no limit" as a number near the largest, and the statistics are slow to read.
+        let limit = field(folder.join(limit), "").filter(|bytes| *bytes < 1 << 62)?;
+        Some(limit.saturating_sub(field(folder.join("memory.stat"), used).unwrap_or(0)))
     };
     Path::new(group).ancestors().filter_map(room).min()
 }

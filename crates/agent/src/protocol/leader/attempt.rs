@@ -31,6 +31,10 @@ pub enum Turn {
 
 type Works<'a> = [(&'a Report, &'a Work)];
 
+fn reports<'a>(works: &Works<'a>) -> Vec<&'a Report> {
+    works.iter().map(|(report, _)| *report).collect()
+}
+
 pub struct Attempt {
     config: Arc<Config>,
     pub epoch: Epoch,
@@ -205,7 +209,7 @@ impl Attempt {
 
     /// Only what the members say once they have promised is final, so this is asked again then.
     fn newest_record(&self, works: &Works<'_>) -> Result<Option<Record>, Turn> {
-        match recovery::rule(&self.config, &works.iter().map(|(report, _)| *report).collect::<Vec<_>>()) {
+        match recovery::rule(&self.config, &reports(works)) {
             Ruling::Found => Ok(None),
             Ruling::Resume(record) => match recovery::check_same_job(&self.config, record, Some(self.fingerprint)) {
                 Ok(()) => Ok(Some(record)),
@@ -226,7 +230,7 @@ impl Attempt {
 
     fn adopt(&self, commit: Option<Commit>, works: &Works<'_>) -> Phase {
         // Machines that were just added hold nothing yet, and would pass for lost. They count from the next commit.
-        let newest = works.iter().filter_map(|(report, _)| report.standing.record).max();
+        let newest = recovery::newest_record(&reports(works));
         let machines = newest.map_or(u16::MAX, |record| record.machines).min(self.config.machines());
         Phase::Adopt(Record { epoch: self.epoch, commit, machines, fingerprint: self.fingerprint })
     }
