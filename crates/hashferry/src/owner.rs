@@ -69,6 +69,9 @@ impl LinearHash {
     pub fn evenness<K: AsRef<[u64]>>(&self, generators: impl IntoIterator<Item = K>) -> (u32, u32) {
         let mut basis = [0u32; 32];
         for generator in generators {
+            if !basis.contains(&0) {
+                break;
+            }
             let mut hash = self.hash(generator.as_ref());
             while hash != 0 {
                 let pivot = &mut basis[hash.leading_zeros() as usize];

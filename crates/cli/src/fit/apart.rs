@@ -13,9 +13,9 @@ use crate::{FIT_ROLE, launch};
 impl Fit {
     /// Like [`Fit::new`], but whatever memory that takes is another process's.
     pub fn apart(job: &Job, setting: &Setting) -> Result<Self> {
-        if let Job::Synthetic(_) = job {
-            // Its size is a formula.
-            return Self::new(job, setting);
+        let by_formula = Self::find(job, setting, false)?;
+        if !by_formula.prediction.is_lower_bound {
+            return Ok(by_formula);
         }
         let command = launch::own_command(FIT_ROLE)?;
         let ask = || {

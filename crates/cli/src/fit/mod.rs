@@ -78,6 +78,10 @@ pub struct Fit {
 
 impl Fit {
     pub fn new(job: &Job, setting: &Setting) -> Result<Self> {
+        Self::find(job, setting, true)
+    }
+
+    fn find(job: &Job, setting: &Setting, may_count: bool) -> Result<Self> {
         let free_bytes = hashferry_agent::free_memory_bytes();
         let ranks_here = |processes: u32| u64::from(processes.div_ceil(setting.hosts));
         let share_bytes = |processes| free_bytes / ranks_here(processes);
@@ -93,7 +97,9 @@ impl Fit {
             let disk = disk_shortage(disk_bytes(need, setting), setting.dir.as_ref().map(Path::new));
             as_launched(need.clone(), setting.processes).peak_bytes() <= budget_bytes && disk.is_none()
         };
-        let spare = if setting.hosts > 1 && !setting.is_for_plan {
+        let spare = if !may_count {
+            Spare { bytes: 0, cores: 1 }
+        } else if setting.hosts > 1 && !setting.is_for_plan {
             // Every host counts while the others wait, and all must find the same, whatever their cores and load.
             let of_ranks_bytes = budget_bytes.saturating_mul((setting.processes / setting.hosts).max(1).into());
             Spare { bytes: of_ranks_bytes.min(limits::CLUSTER_COUNT_BYTES), cores: 1 }

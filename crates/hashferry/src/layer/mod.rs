@@ -111,6 +111,11 @@ impl World {
         self.retain_with_notes(route, sources, targets, Notes::default())
     }
 
+    /// Keeps a layer without entries, for a step that is known to send nothing. All ranks must call it.
+    pub fn retain_nothing(&mut self) -> Result<Layer> {
+        self.arena.append(|_| Ok(()))
+    }
+
     /// Like `retain`, with lists for whoever replays the layer.
     pub(crate) fn retain_with_notes(
         &mut self,

@@ -26,6 +26,8 @@ pub struct Built {
 #[derive(Default, Serialize, Deserialize)]
 struct Position {
     layers_done: usize,
+    /// The gates of this window at which a term of any rank may ask. The others only scale, and need no round.
+    live_gates: u64,
     pairs: u64,
 }
 
@@ -48,8 +50,14 @@ pub fn build(world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Built>
     for layer in build.position.layers_done..circuit.header.layers {
         if layer.is_multiple_of(WINDOW_GATES) {
             build.operator.enter(circuit.window(layer / WINDOW_GATES)?, &point)?;
+            let mut live_gates = [build.operator.listed_gates()];
+            world.all_reduce(&mut live_gates, |a, b| a | b)?;
+            [build.position.live_gates] = live_gates;
         }
-        build.layer(world, layer % WINDOW_GATES)?;
+        match layer % WINDOW_GATES {
+            gate if build.position.live_gates >> gate & 1 == 0 => _ = world.retain_nothing()?,
+            gate => build.layer(world, gate)?,
+        }
         build.position.layers_done += 1;
         most_asks = most_asks.max(build.hashes.len());
         most_listed = most_listed.max(build.operator.listed_slots.len());
@@ -119,7 +127,10 @@ impl Build {
     /// One message each way asks, and one replies. A pair that both terms ask for is retained once.
     fn layer(&mut self, world: &mut World, gate: usize) -> Result<()> {
         let Self { operator, records, hashes, .. } = self;
-        let (generator, stride) = (operator.generator(gate), operator.table.words() + 1);
+        let (generator, stride) =
+            (operator.window().generator(gate, operator.table.words()), operator.table.words() + 1);
+        // A term that is asked here differs from its asker by the generator, and so does its mask.
+        self.position.live_gates |= operator.window().masks.of_key(generator.key());
         operator.ask(gate, &generator, records)?;
         hashes.set_len(records.len() / stride)?;
         for (hashes, records) in hashes.chunks_mut(LANES).zip(records.chunks(LANES * stride)) {
@@ -132,7 +143,7 @@ impl Build {
 
         let ends = [&mut operator.asked, &mut operator.answered];
         let ends = ends.map(|side| Chosen { slots: &mut side.slots, tags: &mut side.tags, flags: &side.kept });
-        self.position.pairs += retain_chosen(world, &route, ends, |slot| slot)?.sent() as u64;
+        self.position.pairs += retain_chosen(world, &route, ends, |_| Ok(()))?.sent() as u64;
         Ok(())
     }
 }
@@ -149,7 +160,7 @@ pub fn retain_chosen(
     world: &mut World,
     route: &Route,
     ends: [Chosen<'_>; 2],
-    mut renumber: impl FnMut(u32) -> u32,
+    mut renumber: impl FnMut(&mut [u32]) -> Result<()>,
 ) -> Result<Route> {
     let kept = world.keep(route, ends[0].flags, ends[1].flags)?;
     let [sources, targets] = ends.map(|Chosen { slots, tags, flags }| {
@@ -158,9 +169,8 @@ pub fn retain_chosen(
             (slots[count], tags[count]) = (slots[entry], tags[entry]);
             count += usize::from(flag);
         }
-        slots[..count].iter_mut().for_each(|slot| *slot = renumber(*slot));
-        Ends { slots: &slots[..count], tags: &tags[..count] }
+        renumber(&mut slots[..count]).map(|()| Ends { slots: &slots[..count], tags: &tags[..count] })
     });
-    world.retain(&kept, sources, targets)?;
+    world.retain(&kept, sources?, targets?)?;
     Ok(kept)
 }

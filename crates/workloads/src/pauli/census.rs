@@ -48,7 +48,7 @@ pub struct Census {
 /// What this process may use for counting.
 #[derive(Clone, Copy)]
 pub struct Spare {
-    /// Memory.
+    /// Memory. With none, only a bound can settle the size.
     pub bytes: u64,
     /// At least 1.
     pub cores: usize,

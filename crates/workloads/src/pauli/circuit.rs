@@ -17,7 +17,7 @@ use super::limits::{
     WINDOW_GATES,
 };
 use super::strings::{WORD_QUBITS, conjugate, key_with, x_bit};
-use super::window::Window;
+use super::window::{Gates, Window};
 use crate::job::{Angle, Factor, PauliJob};
 
 /// The job's sizes and rules.
@@ -29,8 +29,8 @@ pub struct Header {
     pub layers: usize,
     /// Different generators among them.
     pub distinct_gates: usize,
-    /// The most bits of the strings in one record.
-    pub record_bits: usize,
+    /// The most that the strings of one record take when decoded.
+    pub record_bytes: usize,
     /// The length of a point.
     pub parameters: usize,
     /// Points in the job file.
@@ -39,6 +39,8 @@ pub struct Header {
     pub observable_blocks: usize,
     /// The size of the observable's largest coefficient.
     pub largest_coefficient: f64,
+    /// The sum of `sin² θ` over the layers, at the point of the build.
+    pub squared_sines: f64,
     /// As in the job.
     pub max_weight: Option<u32>,
     /// As in the job.
@@ -78,7 +80,7 @@ impl Header {
 
     /// What a rank holds whatever P is. Two records are decoded at a time, beside the bytes of one.
     pub fn table_bytes(&self) -> u64 {
-        let records = 3 * size_of::<u32>() * self.record_bits;
+        let records = 3 * self.record_bytes;
         FIXED_TABLE_BYTES
             + TABLE_BYTES_PER_WORD * self.words as u64
             + BYTES_PER_PARAMETER * self.parameters as u64
@@ -87,12 +89,10 @@ impl Header {
 }
 
 /// A gate inside the light cone.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Gate {
+struct Gate {
     /// The bits of its generator's key. There is at least one.
-    pub bits: Vec<u32>,
-    /// Where its angle comes from.
-    pub angle: Angle,
+    bits: Vec<u32>,
+    angle: Angle,
 }
 
 /// An entry of the observable: the bits of its key, and its coefficient.
@@ -108,17 +108,22 @@ pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
 /// A [`payload`], and its header.
 pub fn pack(job: &PauliJob, mode: Mode) -> (Header, Vec<u8>) {
     let (words, observable, gates) = light_cone(job);
+    let mut masks = vec![0; 64 * words];
+    let windows: Vec<Gates> = gates.chunks(WINDOW_GATES).map(|gates| transposed(gates, &mut masks)).collect();
     let header = Header {
         words,
         layers: gates.len(),
         distinct_gates: gates.iter().map(|gate| &gate.bits).collect::<HashSet<_>>().len(),
-        record_bits: (gates.chunks(WINDOW_GATES).map(|gates| gates.iter().map(|gate| gate.bits.len()).sum()))
-            .chain(observable.chunks(OBSERVABLE_BLOCK).map(|entries| entries.iter().map(|entry| entry.0.len()).sum()))
+        record_bytes: (windows.iter().map(|gates| size_of_val(&gates.columns[..])))
+            .chain(
+                observable.chunks(OBSERVABLE_BLOCK).map(|entries| entries.iter().map(|entry| 4 * entry.0.len()).sum()),
+            )
             .fold(0, usize::max),
         parameters: job.parameters.len(),
         points: job.points().count(),
         observable_blocks: observable.len().div_ceil(OBSERVABLE_BLOCK),
         largest_coefficient: observable.iter().fold(0.0, |largest, entry| entry.1.abs().max(largest)),
+        squared_sines: gates.iter().map(|gate| libm::sin(gate.angle.at(&job.parameters)).powi(2)).sum(),
         max_weight: job.max_weight,
         min_coefficient: job.min_coefficient,
         mode,
@@ -126,7 +131,7 @@ pub fn pack(job: &PauliJob, mode: Mode) -> (Header, Vec<u8>) {
     let mut records = vec![encode(&header), encode(owner_hash(words, &observable, &gates).columns())];
     records.extend(job.points().map(encode));
     records.extend(observable.chunks(OBSERVABLE_BLOCK).map(encode));
-    records.extend(gates.chunks(WINDOW_GATES).map(encode));
+    records.extend(windows.iter().map(encode));
 
     let mut offset = 8 * (records.len() as u64 + 1);
     let mut bytes = offset.to_le_bytes().to_vec();
@@ -136,6 +141,24 @@ pub fn pack(job: &PauliJob, mode: Mode) -> (Header, Vec<u8>) {
     }
     records.iter().for_each(|record| bytes.extend(record));
     (header, bytes)
+}
+
+/// A window's gates by the bits of a key. `masks` has a zero for each bit, before and after.
+fn transposed(gates: &[Gate], masks: &mut [u64]) -> Gates {
+    let mut touched = Vec::new();
+    for (number, gate) in gates.iter().enumerate() {
+        for bit in gate.bits.iter().copied().map(conjugate) {
+            if masks[bit as usize] == 0 {
+                touched.push(bit);
+            }
+            masks[bit as usize] |= 1 << number;
+        }
+    }
+    touched.sort_unstable();
+    Gates {
+        angles: gates.iter().map(|gate| gate.angle).collect(),
+        columns: touched.into_iter().map(|bit| (bit, std::mem::take(&mut masks[bit as usize]))).collect(),
+    }
 }
 
 fn encode(record: &(impl Serialize + ?Sized)) -> Vec<u8> {
@@ -155,33 +178,46 @@ fn owner_hash(words: usize, observable: &[Entry], gates: &[Gate]) -> LinearHash 
 /// The words in a key, the observable, and the gates that some term might anticommute with, in the order of the
 /// build. Keys leave out the qubits that none of these touch.
 fn light_cone(job: &PauliJob) -> (usize, Vec<Entry>, Vec<Gate>) {
-    let bits = |string: &[Factor], place: &dyn Fn(u32) -> u32| -> Vec<u32> {
-        let of_factor = |factor: &Factor| {
-            let ((x, z), bit) = (factor.axis.bits(), x_bit(place(factor.qubit)));
-            x.then_some(bit).into_iter().chain(z.then_some(conjugate(bit)))
-        };
-        string.iter().flat_map(of_factor).collect()
+    // For each qubit, whether some term may have its X bit, and its Z bit.
+    let mut reached = vec![(false, false); job.qubits as usize];
+    let reach = |reached: &mut [(bool, bool)], string: &[Factor]| {
+        for factor in string {
+            let ((x, z), bits) = (factor.axis.bits(), &mut reached[factor.qubit as usize]);
+            *bits = (bits.0 | x, bits.1 | z);
+        }
     };
-    let mut reached = vec![false; job.qubits.div_ceil(WORD_QUBITS) as usize * 64];
-    for term in &job.observable {
-        bits(&term.pauli, &|qubit| qubit).into_iter().for_each(|bit| reached[bit as usize] = true);
-    }
+    job.observable.iter().for_each(|term| reach(&mut reached, &term.pauli));
     let mut inside = Vec::new();
     for gate in job.gates.iter().rev() {
-        let bits = bits(&gate.pauli, &|qubit| qubit);
-        if bits.iter().any(|&bit| reached[conjugate(bit) as usize]) {
-            bits.into_iter().for_each(|bit| reached[bit as usize] = true);
+        let may_anticommute = |factor: &Factor| {
+            let ((x, z), bits) = (factor.axis.bits(), reached[factor.qubit as usize]);
+            x & bits.1 | z & bits.0
+        };
+        if gate.pauli.iter().any(may_anticommute) {
+            reach(&mut reached, &gate.pauli);
             inside.push(gate);
         }
     }
 
-    let is_touched = |&qubit: &u32| reached[x_bit(qubit) as usize] || reached[conjugate(x_bit(qubit)) as usize];
-    let touched: Vec<u32> = (0..job.qubits).filter(is_touched).collect();
-    let place = |qubit| touched.partition_point(|&other| other < qubit) as u32;
+    let mut touched = 0;
+    let place = |&(x, z): &(bool, bool)| {
+        touched += u32::from(x | z);
+        x_bit(touched.saturating_sub(1))
+    };
+    let x_bits: Vec<u32> = reached.iter().map(place).collect();
+    let bits = |string: &[Factor]| {
+        let mut bits = Vec::with_capacity(2 * string.len());
+        for factor in string {
+            let ((x, z), bit) = (factor.axis.bits(), x_bits[factor.qubit as usize]);
+            bits.extend(x.then_some(bit));
+            bits.extend(z.then_some(conjugate(bit)));
+        }
+        bits
+    };
     (
-        touched.len().div_ceil(WORD_QUBITS as usize).max(1),
-        job.observable.iter().map(|term| (bits(&term.pauli, &place), term.coefficient)).collect(),
-        inside.iter().map(|gate| Gate { bits: bits(&gate.pauli, &place), angle: gate.angle }).collect(),
+        touched.div_ceil(WORD_QUBITS).max(1) as usize,
+        job.observable.iter().map(|term| (bits(&term.pauli), term.coefficient)).collect(),
+        inside.iter().map(|gate| Gate { bits: bits(&gate.pauli), angle: gate.angle }).collect(),
     )
 }
 

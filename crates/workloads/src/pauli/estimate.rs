@@ -7,9 +7,11 @@ use hashferry::{Prediction, Result, Sizes, Table, Traffic, first_hash};
 
 use super::census::{Census, Counts, Spare, census};
 use super::circuit::{Header, Mode, pack};
+use super::found::cohorts;
 use super::limits::{
-    ANSWER_COPIES, CENSUS_BUCKET_BITS, LARGEST_PILOT_SHARE, LARGEST_PILOT_TERMS, LASTING_GROWTH, MARGIN,
+    ANSWER_COPIES, CENSUS_BUCKET_BITS, LANES, LARGEST_PILOT_SHARE, LARGEST_PILOT_TERMS, LASTING_GROWTH, MARGIN,
     MARGIN_PER_STEP, PAGE_ENDS_BYTES, SHORTEST_GENERATION_STEPS, SMALLEST_PILOT_TERMS, STEADY_PILOT_TERMS,
+    WINDOW_GATES,
 };
 use super::sweeps::Adjoint;
 use super::window::Cell;
@@ -49,6 +51,9 @@ pub fn estimate(job: &PauliJob, question: Question<'_>) -> Result<Estimate> {
         return Ok(everything);
     }
 
+    if question.spare.bytes == 0 {
+        return Ok(Estimate { is_lower_bound: true, ..sized(Census::default()) });
+    }
     let (spare, mut parents_at) = (question.spare, steps_to_parents(job, &header).filter(|_| !question.is_for_plan));
     let (mut pilots, mut guess, mut may_fit_here) = (Vec::<(u32, Census)>::new(), None, true);
     let mut steps = coarsest(&header);
@@ -98,12 +103,19 @@ pub fn estimate(job: &PauliJob, question: Question<'_>) -> Result<Estimate> {
     Ok(guess.filter(|_| question.is_for_plan).unwrap_or(least))
 }
 
-/// Every string that the gates could make, paired in every layer.
+/// The lesser of two bounds. One is every string that the gates could make, paired in every layer. The other holds
+/// because the sum of the squared coefficients never grows, which limits the terms that can pass the threshold.
 fn upper_bound(job: &PauliJob, header: &Header) -> Census {
-    let terms = 4f64.powf(job.qubits.into()).min(job.observable.len() as f64 * 2f64.powf(header.layers as f64));
-    let ends = terms * header.layers as f64;
+    let (entries, layers) = (job.observable.len() as f64, header.layers as f64);
+    let strings = 4f64.powf(job.qubits.into()).min(entries * 2f64.powf(layers));
+    let least = header.min_coefficient.unwrap_or(0.0);
+    // Without a threshold this is not finite, and `min` then gives the other bound.
+    let squares: f64 = job.observable.iter().map(|term| (term.coefficient / least).powi(2)).sum();
+    let (pairs, most_asks) = (squares * header.squared_sines, strings.min(squares));
+    let (terms, ends) = (strings.min(entries + pairs), (strings * layers).min(2.0 * pairs));
     let total = Counts { terms, ends, kept_terms: terms, kept_ends: ends };
-    Census { total, buckets: Vec::new(), most_asks: terms, most_listed: terms }
+    let most_listed = terms.min(most_asks * (1 + WINDOW_GATES) as f64);
+    Census { total, buckets: Vec::new(), most_asks: most_asks.min(terms), most_listed }
 }
 
 fn has_threshold(header: &Header) -> bool {
@@ -197,6 +209,7 @@ impl Estimate {
             prediction
         };
         let Counts { terms, ends, kept_terms, kept_ends } = fullest;
+        let kept_terms = kept_terms + (LANES * cohorts(terms as usize)) as f64;
         let listed = Prediction::fullest_share((skew * self.census.most_listed) as u64, processes) as f64;
         let index_bytes = Table::bytes_per_key(header.words) as f64 - key_bytes;
         let results_bytes = 8.0 * header.points as f64 * header.result_row() as f64;

@@ -5,7 +5,6 @@
 #![allow(unsafe_code)]
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
 
 use hashferry::LinearHash;
 
@@ -39,6 +38,12 @@ impl<T: Copy> Nibble<T> {
         Self { shift, table }
     }
 
+    /// Whether its index has any of these bits.
+    #[inline(always)]
+    pub fn reads(&self, bits: u64) -> bool {
+        bits >> self.shift & 15 != 0
+    }
+
     /// The entry for one word.
     #[inline(always)]
     fn of(&self, word: u64) -> T {
@@ -54,20 +59,29 @@ impl<T: Copy> Nibble<T> {
 pub struct LinearMap(Vec<(usize, Vec<Nibble<u64>>)>);
 
 impl LinearMap {
-    /// From bits of a key, each with something that it adds to the image.
-    pub fn new(entries: impl Iterator<Item = (usize, u64)>) -> Self {
-        let mut columns = BTreeMap::new();
-        entries.for_each(|(bit, image)| columns.entry(bit / 32).or_insert([0; 32])[bit % 32] ^= image);
-        let nibbles = |columns: [u64; 32]| {
-            let shifts = (0..32).step_by(4).filter(|&shift| columns[shift as usize..][..4] != [0; 4]);
-            shifts.map(|shift| Nibble::new(shift, 0, |image, bit| image ^ columns[bit])).collect()
+    /// From some bits of a key, ascending, each with its image.
+    pub fn new(columns: &[(u32, u64)]) -> Self {
+        let nibble = |columns: &[(u32, u64)]| {
+            let mut images = [0; 4];
+            columns.iter().for_each(|&(bit, image)| images[bit as usize % 4] = image);
+            Nibble::new(columns[0].0 % 32 / 4 * 4, 0, |image, bit| image ^ images[bit % 4])
         };
-        Self(columns.into_iter().map(|(half, columns)| (half, nibbles(columns))).collect())
+        let half = |columns: &[(u32, u64)]| {
+            (columns[0].0 as usize / 32, columns.chunk_by(|a, b| a.0 / 4 == b.0 / 4).map(nibble).collect())
+        };
+        Self(columns.chunk_by(|a, b| a.0 / 32 == b.0 / 32).map(half).collect())
     }
 
     /// The same map as a hash, for many keys at once.
     pub fn of_hash(hash: &LinearHash) -> Self {
-        Self::new(hash.columns().iter().map(|&column| column.into()).enumerate())
+        Self::new(&(0..).zip(hash.columns().iter().map(|&column| column.into())).collect::<Vec<_>>())
+    }
+
+    /// The image of one key.
+    pub fn of_key(&self, key: &[u64]) -> u64 {
+        let entries =
+            self.0.iter().flat_map(|(at, nibbles)| nibbles.iter().map(|nibble| nibble.of(half(key, *at).into())));
+        entries.fold(0, |image, entry| image ^ entry)
     }
 
     /// The halves of a key that it reads.
@@ -119,6 +133,17 @@ pub fn multiply_entries(nibbles: &[Nibble<f64>], words: &Lanes<u64>, into: &mut 
     portable(nibbles, words, into, |a, b| a * b);
 }
 
+/// Adds each word's entries to its lane, in order.
+#[inline]
+pub fn add_entries(nibbles: &[Nibble<f64>], words: &Lanes<u64>, into: &mut Lanes<f64>) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the processor has the feature.
+        return unsafe { avx512::add_entries(nibbles, words, into) };
+    }
+    portable(nibbles, words, into, |a, b| a + b);
+}
+
 fn portable<T: Copy>(nibbles: &[Nibble<T>], words: &Lanes<u64>, into: &mut Lanes<T>, join: impl Fn(T, T) -> T) {
     // Four lanes stay in registers while the tables pass by.
     for (words, into) in words.as_chunks::<4>().0.iter().zip(into.as_chunks_mut::<4>().0) {
@@ -151,15 +176,33 @@ mod avx512 {
         *into = transmute!(lanes);
     }
 
+    #[inline]
     #[target_feature(enable = "avx512f")]
     pub fn multiply_entries(nibbles: &[Nibble<f64>], words: &Lanes<u64>, into: &mut Lanes<f64>) {
+        join_entries(nibbles, words, into, |a, b| _mm512_mul_pd(a, b));
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    pub fn add_entries(nibbles: &[Nibble<f64>], words: &Lanes<u64>, into: &mut Lanes<f64>) {
+        join_entries(nibbles, words, into, |a, b| _mm512_add_pd(a, b));
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn join_entries(
+        nibbles: &[Nibble<f64>],
+        words: &Lanes<u64>,
+        into: &mut Lanes<f64>,
+        join: impl Fn(__m512d, __m512d) -> __m512d,
+    ) {
         let words: [__m512i; LANES / 8] = transmute!(*words);
         let mut lanes: [__m512d; LANES / 8] = transmute!(*into);
         for nibble in nibbles {
             let [low, high]: [__m512d; 2] = transmute!(nibble.table);
             let shift = _mm512_set1_epi64(nibble.shift.into());
             for (lanes, &words) in lanes.iter_mut().zip(&words) {
-                *lanes = _mm512_mul_pd(*lanes, _mm512_permutex2var_pd(low, _mm512_srlv_epi64(words, shift), high));
+                *lanes = join(*lanes, _mm512_permutex2var_pd(low, _mm512_srlv_epi64(words, shift), high));
             }
         }
         *into = transmute!(lanes);
@@ -194,6 +237,10 @@ mod tests {
             let (mut chosen, mut plain) = ([0.7; LANES], [0.7; LANES]);
             multiply_entries(&products, &words, &mut chosen);
             portable(&products, &words, &mut plain, |a, b| a * b);
+            prop_assert_eq!(chosen.map(f64::to_bits), plain.map(f64::to_bits));
+
+            add_entries(&products, &words, &mut chosen);
+            portable(&products, &words, &mut plain, |a, b| a + b);
             prop_assert_eq!(chosen.map(f64::to_bits), plain.map(f64::to_bits));
         }
     }

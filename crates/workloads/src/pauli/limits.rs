@@ -13,6 +13,13 @@ pub const LANES: usize = 64;
 /// How far ahead a replay's sweep fetches keys. A block takes less time than memory does to answer.
 pub const BLOCKS_AHEAD: usize = 4;
 
+/// Terms that were created one after another share blocks with no others. The half of a block that each such cohort
+/// leaves vacant is then 0.4% of it.
+pub const SMALLEST_COHORT_TERMS: usize = 1 << 13;
+
+/// Pruning fills a block for each cohort at once, and those stay in the first-level cache.
+pub const MOST_COHORTS: usize = 256;
+
 /// Terms that a sweep filters before it visits those that are left. Their numbers fit on the stack.
 pub const SWEEP_TERMS: usize = 2048;
 

@@ -14,6 +14,7 @@ mod build;
 mod census;
 mod circuit;
 mod estimate;
+mod found;
 mod lanes;
 mod limits;
 mod network;
@@ -22,6 +23,7 @@ mod pace;
 mod prune;
 mod replay;
 mod session;
+mod slopes;
 mod strings;
 mod sweeps;
 #[cfg(test)]

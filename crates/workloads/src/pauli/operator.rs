@@ -11,7 +11,7 @@ use multiversion::multiversion;
 use super::blocks::{bits_where, blocks, has_bit, push_set_bits, set_bit};
 use super::lanes::{half, lanes};
 use super::limits::{ANSWER_WORDS, COMPACT_EVERY_GATES, LANES, NEGLIGIBLE_IN_BUILD, SWEEP_TERMS, WINDOW_GATES};
-use super::strings::{Generator, is_diagonal, key_with, signed, weight};
+use super::strings::{Generator, is_diagonal, signed, weight};
 use super::window::{ALL, Cell, Rotations, Window, after, before};
 
 /// The term is listed, or has no gate left in this window.
@@ -159,9 +159,13 @@ impl Operator {
         sweep(self, &old)
     }
 
-    /// The generator of a gate of the current window.
-    pub fn generator(&self, gate: usize) -> Generator {
-        Generator::new(key_with(&self.window.gates[gate].bits, self.table.words()))
+    /// The gates of the current window at which some listed term may ask.
+    pub fn listed_gates(&self) -> u64 {
+        self.listed_masks.iter().fold(0, |gates, mask| gates | mask)
+    }
+
+    pub fn window(&self) -> &Window {
+        &self.window
     }
 
     /// Fills `asked` with the terms that ask for a pair at this gate, and gives a record for each: the partner's key,

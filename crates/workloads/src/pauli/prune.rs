@@ -1,19 +1,18 @@
 //! Drops the pairs that cannot reach the value, and renumbers the terms that are left.
 //!
 //! Going backward from the terms with only Z factors, a pair matters if either of its terms does, and then both do.
-//! Terms are numbered as they are found, so those that still matter in any window are a prefix of the slots.
 
 use hashferry::{Buffer, Direction, Layer, OpenLayer, Result, Save, World};
 use serde::{Deserialize, Serialize};
 
-use super::blocks::{blocks, has_bit, set_bit};
+use super::blocks::{blocks, has_bit};
 use super::build::{Built, Chosen, retain_chosen};
 use super::circuit::Circuit;
+use super::found::{Found, VACANT};
 use super::lanes::{half, lanes};
 use super::limits::{LANES, PRUNE_WORK, WINDOW_GATES};
 use super::network::{Network, Seed, Summary};
 use super::pace::Pace;
-use super::strings::is_diagonal;
 
 #[derive(Serialize, Deserialize)]
 struct Position {
@@ -22,28 +21,6 @@ struct Position {
     pairs: u64,
     /// The ends of pairs that this rank has kept so far.
     kept_ends: u64,
-}
-
-/// The terms that are known to matter.
-struct Found {
-    /// Their old slots, by new slot.
-    old_slots: Buffer<u32>,
-    /// One bit for each old slot, which is small enough to stay in the cache.
-    bits: Buffer<u64>,
-    /// By old slot, where its bit is set.
-    new_slots: Buffer<u32>,
-}
-
-impl Found {
-    fn new(world: &World, terms: usize, old_slots: Buffer<u32>) -> Result<Self> {
-        let mut bits = Buffer::zeroed(world.budget(), terms.div_ceil(64))?;
-        let mut new_slots = Buffer::zeroed(world.budget(), terms)?;
-        for (new, &old) in old_slots.iter().enumerate() {
-            set_bit(&mut bits, old);
-            new_slots[old as usize] = new as u32;
-        }
-        Ok(Self { old_slots, bits, new_slots })
-    }
 }
 
 /// Unpacks a layer into the memory of the last one.
@@ -61,23 +38,18 @@ pub struct Prune {
     keys: Buffer<u64>,
     born: Buffer<u32>,
     found: Found,
-    /// The terms found at the start, and after each window so far.
+    /// The terms with only Z factors, and then the slots given out after each window so far.
     found_counts: Buffer<u32>,
 }
 
 impl Prune {
     pub fn start(world: &World, circuit: &Circuit, built: Built) -> Result<Self> {
-        let (words, mut diagonal) = (circuit.header.words, Buffer::new(world.budget()));
-        for (slot, key) in built.keys.chunks_exact(words).enumerate() {
-            if is_diagonal(key.iter().copied()) {
-                diagonal.push(slot as u32)?;
-            }
-        }
+        let (found, diagonal) = Found::diagonal(world.budget(), &built.keys, circuit.header.words)?;
         let mut found_counts = Buffer::new(world.budget());
-        found_counts.push(diagonal.len() as u32)?;
+        found_counts.push(diagonal as u32)?;
         Ok(Self {
             position: Position { layers_left: circuit.header.layers, pairs: built.pairs, kept_ends: 0 },
-            found: Found::new(world, built.keys.len() / words, diagonal)?,
+            found,
             keys: built.keys,
             born: built.born,
             found_counts,
@@ -88,21 +60,16 @@ impl Prune {
     pub fn restore(world: &mut World, circuit: &Circuit) -> Result<Option<Self>> {
         let Some(position) = world.restore_value("prune position")? else { return Ok(None) };
         let (keys, old_slots) = (world.restore("keys")?, world.restore("found")?);
-        let found = Found::new(world, keys.len() / circuit.header.words, old_slots)?;
-        Ok(Some(Self {
-            position,
-            keys,
-            born: world.restore("born")?,
-            found,
-            found_counts: world.restore("found counts")?,
-        }))
+        let (born, found_counts) = (world.restore("born")?, world.restore::<u32>("found counts")?);
+        let found = Found::new(world.budget(), keys.len() / circuit.header.words, found_counts[0] as usize, old_slots)?;
+        Ok(Some(Self { position, keys, born, found, found_counts }))
     }
 
     fn save<'a>(&'a self, save: &mut Save<'a>) {
         save.value("prune position", &self.position)
             .append("keys", &self.keys)
             .append("born", &self.born)
-            .append("found", &self.found.old_slots)
+            .rewrite("found", &self.found.old_slots)
             .append("found counts", &self.found_counts);
     }
 
@@ -128,8 +95,7 @@ impl Prune {
     }
 
     fn layer(&mut self, world: &mut World, layer: Layer, open: &mut OpenLayer, flags: &mut Buffer<u8>) -> Result<()> {
-        let Found { old_slots, bits, new_slots } = &mut self.found;
-        let (bits, new_slots, sent) = (&mut bits[..], &mut new_slots[..], open.route.sent());
+        let (bits, sent) = (&self.found.bits[..], open.route.sent());
         flags.set_len(sent + open.route.arrived())?;
         let replay = world.begin::<u8>(layer, Direction::Both, |entries, out| {
             out.iter_mut().zip(entries.slots).for_each(|(flag, &slot)| *flag = has_bit(bits, slot).into());
@@ -137,28 +103,17 @@ impl Prune {
         })?;
         replay.finish(|entries, theirs| flags[entries.first..].iter_mut().zip(theirs).for_each(|(a, b)| *a |= b))?;
 
-        let mut count = old_slots.len();
-        old_slots.set_len(new_slots.len().min(count + flags.len()))?;
-        let renumber = |old: u32| {
-            if !has_bit(bits, old) {
-                set_bit(bits, old);
-                (new_slots[old as usize], old_slots[count]) = (count as u32, old);
-                count += 1;
-            }
-            new_slots[old as usize]
-        };
         let ends = [
             Chosen { slots: &mut open.source_slots, tags: &mut open.source_tags, flags: &flags[..sent] },
             Chosen { slots: &mut open.target_slots, tags: &mut open.target_tags, flags: &flags[sent..] },
         ];
-        let kept = retain_chosen(world, &open.route, ends, renumber)?;
-        old_slots.truncate(count);
+        let kept = retain_chosen(world, &open.route, ends, |slots| self.found.renumber(slots))?;
         self.position.kept_ends += (kept.sent() + kept.arrived()) as u64;
         Ok(())
     }
 
     fn into_network(self, world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Network> {
-        let Found { old_slots, bits, new_slots } = self.found;
+        let Found { mut old_slots, bits, new_slots, .. } = self.found;
         let (words, budget) = (circuit.header.words, world.budget());
         // The build gave this rank's entries of the observable its first slots.
         let (mut seeds, mut old) = (Buffer::new(budget), 0);
@@ -174,6 +129,10 @@ impl Prune {
         let mut counts = [own_terms, self.position.pairs];
         drop((bits, new_slots));
 
+        // A vacant slot's cell stays 0, whatever its key is.
+        for block in old_slots.as_chunks_mut::<LANES>().0 {
+            *block = block.map(|old| if old == VACANT { block[0] } else { old });
+        }
         let key_lanes = old_slots.len().div_ceil(LANES) * 2 * words;
         let (mut keys, mut births) = (Buffer::zeroed(budget, key_lanes)?, Buffer::new(budget));
         for (block, keys) in blocks(&old_slots).zip(keys.chunks_exact_mut(2 * words)) {

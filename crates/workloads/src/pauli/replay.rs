@@ -7,7 +7,8 @@ use zerocopy::{FromBytes, IntoBytes};
 use super::circuit::{Circuit, Header};
 use super::limits::{SWEEP_TERMS, WINDOW_GATES};
 use super::network::Network;
-use super::sweeps::{Adjoint, Flows, Turn, sweep_adjoints, sweep_values};
+use super::slopes::{Slopes, Sums};
+use super::sweeps::{Adjoint, Turn, sweep_adjoints, sweep_values};
 use super::window::{Cell, Rotations, Window};
 use crate::job::Angle;
 
@@ -20,7 +21,6 @@ struct Position {
     steps: usize,
     /// The saved values that the backward pass has yet to use.
     saved: usize,
-    flows: Flows,
 }
 
 /// An evaluation under way. Its memory is reused by the next.
@@ -33,11 +33,12 @@ pub struct Replay {
     /// That region is append-only within an evaluation, so each evaluation has its own name for it.
     saved_name: String,
     /// How much of it the last cut holds.
-    saved_committed: usize,
+    saved_committed: std::cell::Cell<usize>,
     /// This rank's part of the value, and then of the gradient.
     sums: Buffer<f64>,
     window: Window,
     rotations: Rotations,
+    slopes: Slopes,
 }
 
 /// What an evaluation reads.
@@ -70,16 +71,18 @@ impl Replay {
             words: Buffer::zeroed(world.budget(), ADJOINT_WORDS * network.slots())?,
             saved: Buffer::zeroed(world.budget(), network.summary.ends as usize)?,
             saved_name: saved_name(evaluation),
-            saved_committed: 0,
+            saved_committed: 0.into(),
             sums: Buffer::zeroed(world.budget(), 1 + header.parameters)?,
             rotations: Rotations::new(&window, &[]),
             window,
+            slopes: Slopes::default(),
         };
         if replay.position.steps > 0 {
             replay.words.truncate(world.saved_bytes("replay terms") as usize / 8);
             world.restore_into("replay terms", 0, &mut replay.words)?;
             world.restore_into(&replay.saved_name, 0, &mut replay.saved[..replay.position.saved])?;
             world.restore_into("replay sums", 0, &mut replay.sums)?;
+            replay.slopes.sums = world.restore_value::<Vec<Sums>>("replay slopes")?.unwrap_or_default();
         }
         Ok(replay)
     }
@@ -87,9 +90,11 @@ impl Replay {
     /// Names the state of an evaluation that has begun.
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         save.value("replay position", &self.position)
+            .value("replay slopes", &self.slopes.sums)
             .rewrite("replay terms", &self.words)
             .rewrite("replay sums", &self.sums);
-        if self.position.saved > self.saved_committed {
+        if self.position.saved > self.saved_committed.get() {
+            self.saved_committed.set(self.position.saved);
             save.append(&self.saved_name, &self.saved[..self.position.saved]);
         } else {
             save.keep(&self.saved_name);
@@ -109,8 +114,16 @@ impl Replay {
         let layers = inputs.circuit.header.layers;
         let layer_at = |step: usize| step.min(2 * layers - 1 - step);
         self.saved_name = saved_name(evaluation);
+        self.saved_committed.set(world.saved_bytes(&self.saved_name) as usize / 8);
         match self.position.steps.checked_sub(1) {
-            Some(last) => _ = self.move_to(inputs, layer_at(last) / WINDOW_GATES)?,
+            Some(last) => {
+                self.move_to(inputs, layer_at(last) / WINDOW_GATES)?;
+                if last >= layers {
+                    let sums = std::mem::take(&mut self.slopes.sums);
+                    self.slopes = Slopes::new(&self.window, &self.rotations);
+                    self.slopes.sums = sums;
+                }
+            }
             None => self.start_forward(inputs)?,
         }
         for step in self.position.steps..2 * layers {
@@ -120,7 +133,6 @@ impl Replay {
                 self.backward(world, inputs, layer_at(step))?;
             }
             self.position.steps += 1;
-            self.saved_committed = world.saved_bytes(&self.saved_name) as usize / 8;
             after_layer(world, self, step + 1)?;
         }
         match layers {
@@ -133,11 +145,10 @@ impl Replay {
         Ok(&self.sums)
     }
 
-    /// Loads a window, and returns the last one.
-    fn move_to(&mut self, inputs: Inputs<'_>, window: usize) -> Result<(Window, Rotations)> {
-        let window = inputs.circuit.window(window)?;
-        let rotations = std::mem::replace(&mut self.rotations, Rotations::new(&window, inputs.point));
-        Ok((std::mem::replace(&mut self.window, window), rotations))
+    /// Loads a window, and returns the last one's rotations.
+    fn move_to(&mut self, inputs: Inputs<'_>, window: usize) -> Result<Rotations> {
+        self.window = inputs.circuit.window(window)?;
+        Ok(std::mem::replace(&mut self.rotations, Rotations::new(&self.window, inputs.point)))
     }
 
     fn start_forward(&mut self, inputs: Inputs<'_>) -> Result<()> {
@@ -150,7 +161,7 @@ impl Replay {
     }
 
     fn enter_forward(&mut self, inputs: Inputs<'_>, window: usize) -> Result<()> {
-        let (_, old) = self.move_to(inputs, window)?;
+        let old = self.move_to(inputs, window)?;
         sweep_values(&inputs.network.alive(&inputs.circuit.header, window), view(&mut self.words), &old, &self.window);
         Ok(())
     }
@@ -187,13 +198,11 @@ impl Replay {
     /// Adds the old window's flows to the gradient, and enters an earlier window, or none at the end.
     fn enter_backward(&mut self, inputs: Inputs<'_>, window: Option<usize>) -> Result<()> {
         let header = &inputs.circuit.header;
-        let (old_window, old) = self.move_to(inputs, window.unwrap_or(header.windows()))?;
-        let (alive, flows) = (inputs.network.alive(header, window.unwrap_or(0)), &mut self.position.flows);
-        sweep_adjoints(&alive, view(&mut self.words), &old, &self.window, flows);
-        for (gate, flow) in std::mem::replace(flows, Flows::new(&self.window)).totals() {
-            let (sin, cos) = old.sin_cos(gate);
-            self.add_slope(old_window.gates[gate].angle, -sin / cos * flow);
-        }
+        let old = self.move_to(inputs, window.unwrap_or(header.windows()))?;
+        let alive = inputs.network.alive(header, window.unwrap_or(0));
+        sweep_adjoints(&alive, view(&mut self.words), &old, &self.window, &mut self.slopes);
+        self.slopes.totals().for_each(|(parameter, slope)| self.sums[1 + parameter] += slope);
+        self.slopes = Slopes::new(&self.window, &self.rotations);
         Ok(())
     }
 
@@ -207,21 +216,17 @@ impl Replay {
         }
         let (turn, terms) = (Turn { rotations: &self.rotations, gate }, view(&mut self.words));
         let replay = world.begin(Network::layer(header, layer), Direction::Both, |entries, out| {
-            turn.gather_adjoints(terms, entries.slots, &mut self.position.flows, out);
+            turn.gather_adjoints(terms, entries.slots, &mut self.slopes, out);
             self.position.saved -= out.len();
         })?;
         let (saved, mut slope) = (&self.saved[self.position.saved..], 0.0);
         replay.finish(|entries, partners| {
             slope += turn.rotate_adjoints(terms, entries, partners, &saved[entries.first..])
         })?;
-        self.add_slope(self.window.gates[gate].angle, slope);
-        Ok(())
-    }
-
-    fn add_slope(&mut self, angle: Angle, slope: f64) {
-        if let Angle::Parameter { index, scale } = angle {
+        if let Angle::Parameter { index, scale } = self.window.gates.angles[gate] {
             self.sums[1 + index as usize] += scale * slope;
         }
+        Ok(())
     }
 }
 

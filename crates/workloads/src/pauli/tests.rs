@@ -160,7 +160,7 @@ proptest! {
         let world = local::worlds(1, Options { payload: &bytes, ..Options::default() }).unwrap().remove(0);
         if let Ok(circuit) = Circuit::open(world.payload().try_clone().unwrap(), 0) {
             for window in (0..windows).filter_map(|window| circuit.window(window).ok()) {
-                prop_assert!(window.gates.len() <= limits::WINDOW_GATES);
+                prop_assert!(window.gates.angles.len() <= limits::WINDOW_GATES);
             }
         }
     }

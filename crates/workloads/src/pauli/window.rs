@@ -5,12 +5,15 @@
 //! scaled by. Tables indexed by the mask's nibbles give the product of those cosines when the term is next paired, or
 //! when the window ends. Nothing is ever divided by a cosine, so this is as accurate at Clifford angles as elsewhere.
 
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::circuit::Gate;
 use super::lanes::{Lanes, LinearMap, Nibble, multiply_entries};
 use super::limits::{LANES, WINDOW_GATES};
-use super::strings::conjugate;
+use super::strings::{Generator, conjugate};
+use crate::job::Angle;
 
 /// Every gate of a window.
 pub const ALL: u64 = before(WINDOW_GATES);
@@ -25,6 +28,12 @@ pub const fn after(gate: usize) -> u64 {
     ALL & !before(gate + 1)
 }
 
+/// The nibbles of a mask from the first to the last of some gates, of which there is at least one.
+#[inline(always)]
+pub fn nibbles_of(gates: u64) -> Range<usize> {
+    gates.trailing_zeros() as usize / 4..gates.ilog2() as usize / 4 + 1
+}
+
 /// A number that is still to be multiplied by the cosines in its mask.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -33,18 +42,34 @@ pub struct Cell {
     pub mask: u64,
 }
 
-/// The gates of one window, in the order of the build.
+/// The gates of one window, in the order of the build, in the form that is quickest to make tables from.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Gates {
+    pub angles: Vec<Angle>,
+    /// Each bit of a key that some gate anticommutes with, ascending, and the mask of those gates.
+    pub columns: Vec<(u32, u64)>,
+}
+
+/// One window, with the tables that do not depend on the point.
 #[derive(Default)]
 pub struct Window {
-    pub gates: Vec<Gate>,
+    pub gates: Gates,
     /// From a key to the gates that anticommute with it.
     pub masks: LinearMap,
 }
 
 impl Window {
-    pub fn new(gates: Vec<Gate>) -> Self {
-        let bits = gates.iter().enumerate().flat_map(|(number, gate)| gate.bits.iter().map(move |&bit| (bit, number)));
-        Self { masks: LinearMap::new(bits.map(|(bit, number)| (conjugate(bit) as usize, 1 << number))), gates }
+    pub fn new(gates: Gates) -> Self {
+        Self { masks: LinearMap::new(&gates.columns), gates }
+    }
+
+    /// One gate's string.
+    pub fn generator(&self, gate: usize, words: usize) -> Generator {
+        let mut key = vec![0; words];
+        for &(bit, mask) in &self.gates.columns {
+            key[bit as usize / 64] |= (mask >> gate & 1) << (conjugate(bit) % 64);
+        }
+        Generator::new(key)
     }
 }
 
@@ -56,9 +81,15 @@ pub struct Rotations {
 
 impl Rotations {
     pub fn new(window: &Window, point: &[f64]) -> Self {
-        let angle = |gate: usize| window.gates.get(gate).map_or(0.0, |gate| gate.angle.at(point));
-        // The C library picks its code by the processor, and the last bit may differ from one to another.
-        let sin_cos = std::array::from_fn(|gate| libm::sincos(angle(gate)));
+        let (mut sin_cos, mut last) = ([(0.0, 1.0); 64], (0.0, (0.0, 1.0)));
+        for (sin_cos, angle) in sin_cos.iter_mut().zip(&window.gates.angles) {
+            let angle = angle.at(point);
+            if angle.abs() != last.0 {
+                // The C library picks its code by the processor, and the last bit may differ from one to another.
+                last = (angle.abs(), libm::sincos(angle.abs()));
+            }
+            *sin_cos = (angle.signum() * last.1.0, last.1.1);
+        }
         let products =
             std::array::from_fn(|at| Nibble::new(4 * at as u32, 1.0, |product, gate| product * sin_cos[gate].1));
         Self { sin_cos, products }
@@ -82,8 +113,7 @@ impl Rotations {
             (*value, *mask) = (cell.value, cell.mask & gates);
         }
         if gates != 0 {
-            let nibbles = gates.trailing_zeros() as usize / 4..=gates.ilog2() as usize / 4;
-            multiply_entries(&self.products[nibbles], &masks, &mut values);
+            multiply_entries(&self.products[nibbles_of(gates)], &masks, &mut values);
         }
         Settled { values, masks }
     }
