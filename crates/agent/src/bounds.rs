@@ -11,6 +11,10 @@ pub const MAX_PENDING_CUTS: usize = 256;
 /// Unsynced data past this is flushed before its cut is whole, so that the disk works while ranks still send.
 pub const EARLY_FLUSH_BYTES: u64 = 16 << 20;
 
+/// Freeing a gigabyte takes a core a tenth of a second, and the rank on that core holds up the rest. So from this
+/// size on, files are removed all at once.
+pub const SLOW_REMOVAL_BYTES: u64 = 64 << 20;
+
 /// Less garbage or index growth than this is not worth the syncs of a tidy-up.
 pub const TIDY_SLACK_BYTES: u64 = 256 << 10;
 

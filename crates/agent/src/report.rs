@@ -107,6 +107,8 @@ pub enum Fault {
     Absent,
     /// It is part of a cycle of ranks that wait for each other.
     Deadlocked,
+    /// Its machine's disk does not answer. The job waits for it.
+    Stalled,
 }
 
 impl fmt::Display for Culprit {
@@ -118,6 +120,7 @@ impl fmt::Display for Culprit {
             Fault::CutOff => "cut off",
             Fault::Absent => "absent",
             Fault::Deadlocked => "deadlocked",
+            Fault::Stalled => "stalled",
         };
         write!(f, "rank {rank} on {host} is {fault} in round {round}: {detail}")
     }

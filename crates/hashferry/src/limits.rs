@@ -82,6 +82,9 @@ pub const JOURNAL_PER_IMAGE: u64 = 4;
 /// The journal that a rank may buffer between two cuts however small its state is, and the size of one read of it.
 pub const JOURNAL_CHUNK_BYTES: usize = 64 << 10;
 
+/// While a rank hands over an image of this size, it and the agent's threads wake each other and trade cores.
+pub const UNSETTLING_IMAGE_BYTES: u64 = 4 << 20;
+
 /// The windows in which a cut checks that an append-only region has only grown. That takes a few microseconds
 /// whatever its size, covers all of a region of up to 16 KiB, and notices one that was rebuilt or renumbered.
 pub const SAMPLE_WINDOWS: usize = 64;

@@ -8,12 +8,13 @@ use std::thread::{Builder, JoinHandle};
 
 use super::{Fixtures, Input, Up};
 use crate::bounds::FLUSH_INTERVAL;
-use crate::store::{Disk, Epoch, Folder, Job, NoDisk, RealDisk, Standing, Vault, at};
+use crate::store::{Disk, Epoch, Folder, Job, NoDisk, PulseWatch, RealDisk, Standing, Vault};
 use crate::{Event, Pace, folder};
 
 pub struct Clerk {
     jobs: Sender<(Epoch, Job)>,
     thread: JoinHandle<()>,
+    pub pulse: PulseWatch,
 }
 
 impl Clerk {
@@ -25,7 +26,7 @@ impl Clerk {
         let folder =
             Folder::new(disk, site.dir.as_deref().unwrap_or(Path::new("")), site.machine, site.launch.identity);
         let (mut vault, damage) =
-            Vault::open(folder, site.machine, site.hosts.len() as u16, fixtures.written_bytes.clone())?;
+            Vault::open(folder.clone(), site.machine, site.hosts.len() as u16, fixtures.written_bytes.clone())?;
         if site.has_committed {
             vault.expect_history();
         }
@@ -35,10 +36,10 @@ impl Clerk {
                 .send(Up::Event(Event::Notice(format!("on {}, {what}", site.hosts[usize::from(site.machine)]))));
         }
         let (standing, inbox, (jobs, queue)) = (vault.standing(), fixtures.inbox.clone(), channel());
-        let dir = site.dir.clone();
+        let pulse = PulseWatch::new(folder.pulse.clone());
         let mut work = move || -> io::Result<()> {
-            // The name of this machine's folder becomes durable while the ranks start.
-            dir.iter().try_for_each(|dir| RealDisk.sync_folder(dir).map_err(at(dir)))?;
+            // Here it takes place while the ranks start.
+            folder.sync_name()?;
             loop {
                 match queue.recv_timeout(FLUSH_INTERVAL) {
                     Ok((epoch, job)) => {
@@ -56,7 +57,7 @@ impl Clerk {
             let _lock = lock;
             let _ = work().map_err(|error| inbox.send(Input::Disk { life, result: Err(error) }));
         })?;
-        Ok((Self { jobs, thread }, standing))
+        Ok((Self { jobs, thread, pulse }, standing))
     }
 
     /// After a failure, which has been reported, jobs are dropped.

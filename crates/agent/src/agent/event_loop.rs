@@ -101,6 +101,10 @@ impl<'a> Agent<'a> {
             self.node.stop();
         }
         let mut is_beat = now >= self.node.next_beat();
+        if is_beat {
+            let silence = self.clerk.pulse.silence(now);
+            self.node.note_disk_silence(silence);
+        }
         let mut has_more = true;
         while has_more && self.exit.is_none() {
             let arrivals = self.mesh.as_mut().map(|mesh| std::mem::take(&mut mesh.arrivals));

@@ -1,6 +1,7 @@
 //! Finds the one rank or machine that explains why an attempt has stalled or broken.
 //!
-//! Waiting is never evidence in itself. A culprit is dead, suspended, silent, absent, or part of a cycle of waits.
+//! Waiting is never evidence in itself. A culprit is dead, suspended, silent, absent, on a hung disk, or part of a
+//! cycle of waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -120,7 +121,9 @@ impl Inquest {
             return is_unexplained.then(|| Finding::Guilty(culprit.clone(), false));
         }
         let is_calm = is_beat && scene.now - self.last_suspect >= scene.config.timeout + SYMPTOM_GRACE;
-        is_calm.then(|| scene.deadlock()).flatten().map(|culprit| Finding::Guilty(culprit, true))
+        let deadlock = is_calm.then(|| scene.deadlock()).flatten();
+        // A long sync on a slow disk looks the same, and a restart would only queue behind it, so this ends no attempt.
+        deadlock.map(|culprit| Finding::Guilty(culprit, true)).or_else(|| scene.hung_disk().map(Finding::Suspect))
     }
 
     /// A machine's links fall silent one by one, and until all have, the first of them points to its far end.
@@ -193,6 +196,13 @@ impl Scene<'_> {
     fn stopped_rank(&self) -> Option<(Culprit, Duration)> {
         let stopped = self.works.iter().filter_map(|(_, work)| work.crew.stopped.as_ref());
         stopped.max_by_key(|(_, age)| *age).filter(|(_, age)| *age >= self.config.beat()).cloned()
+    }
+
+    fn hung_disk(&self) -> Option<Culprit> {
+        let machine = self.works.iter().find(|(report, _)| report.is_disk_hung)?.0.from.machine;
+        let Config { folder, timeout, .. } = self.config;
+        let detail = format!("its machine's disk has not answered for {timeout:?}, in {folder}/machine-{machine}");
+        Some(Culprit { detail, ..self.lost(machine, Fault::Stalled) })
     }
 
     fn cut_pair(&self, last_silent: Option<u16>) -> Option<(Culprit, Duration)> {

@@ -99,6 +99,11 @@ impl Node {
         self.member.disk_done(epoch, done, standing, &mut self.actions);
     }
 
+    /// For how long no call on the disk has returned, though one is under way.
+    pub fn note_disk_silence(&mut self, silence: Duration) {
+        self.member.report.is_disk_hung = silence >= self.config.timeout;
+    }
+
     /// An [`Action::Fetch`] is complete.
     pub fn fetched(&mut self, epoch: Epoch, from: u16) {
         self.member.fetched(epoch, from, &mut self.actions);

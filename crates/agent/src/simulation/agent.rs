@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::ranks::{self, Crew, LAST_SAFE_POINT, Rank};
 use super::world::{Checked, Due, World, millis};
@@ -23,9 +24,17 @@ impl World {
         let now = self.now;
         let agent = self.agent(machine).expect("it was looked up just now");
         match due {
-            Due::Beat => self.after(self.config.beat(), machine, Due::Beat),
+            Due::Beat => {
+                let is_silent = agent.disk_hang.contains(&now) && !agent.jobs.is_empty();
+                agent.node.note_disk_silence(if is_silent { now - agent.disk_hang.start } else { Duration::ZERO });
+                self.after(self.config.beat(), machine, Due::Beat);
+            }
             Due::Gossip(from, gossip) => agent.node.hear(from, gossip, now),
             Due::Gone(other) => agent.node.mourn(other, now),
+            Due::Disk if agent.disk_hang.contains(&now) => {
+                let rest = agent.disk_hang.end - now;
+                self.after(rest, machine, Due::Disk);
+            }
             Due::Disk => self.work_disk(machine)?,
             Due::Crew(epoch, stage) => {
                 if let Some((_, view)) = self.crew(machine, epoch) {

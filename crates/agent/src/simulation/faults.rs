@@ -52,6 +52,11 @@ impl World {
         self.agent(machine).into_iter().for_each(|agent| agent.paused_until = until);
     }
 
+    pub fn hang_disk(&mut self, machine: u16, time: Duration) {
+        let hang = self.now..self.now + time;
+        self.agent(machine).into_iter().for_each(|agent| agent.disk_hang = hang.clone());
+    }
+
     /// Cuts these machines off from the rest, both ways.
     pub fn partition(&mut self, side: &[u16]) {
         for other in self.all().filter(|other| !side.contains(other)) {

@@ -248,6 +248,54 @@ fn another_p_is_refused_untouched_or_else_inherits() {
 }
 
 #[test]
+fn added_machines_are_not_lost_ones_whenever_the_power_fails() {
+    for (before, after) in [(1, 3), (2, 5)] {
+        // A machine's few steps of recovery take milliseconds each, so this meets every state between them.
+        for moment in 0.. {
+            let mut world = stopped(before, |_| {});
+            let reported = world.reported_safe_point();
+            world.set_machines(after);
+            world.boot_all();
+            let has_committed = world.run_until(millis(moment), |world| world.reported_safe_point() > reported);
+            world.black_out();
+            assert!(world.succeed(None).resumed_from_round >= reported, "{before} to {after}, at {moment} ms");
+            if has_committed.unwrap() {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn added_machines_count_from_their_first_commit() {
+    let mut world = stopped(1, |_| {});
+    world.set_machines(3);
+    world.boot_all();
+    world.commit_more(2);
+    world.destroy(0);
+    world.succeed(Some(0));
+    assert!(world.was_told("take over the ranks of new0"));
+}
+
+#[test]
+fn a_hung_disk_is_named_and_waited_for() {
+    for victim in [0, 2] {
+        let mut world = running(3, |_| {});
+        let since = world.now;
+        world.hang_disk(victim, 5 * TIMEOUT);
+        assert_eq!(world.succeed(None).restarts, 0);
+        let mut waits = world.events.iter().filter_map(|(time, listener, event)| match event {
+            Event::Waiting(culprit) if *listener == 1 => Some((*time - since, culprit)),
+            _ => None,
+        });
+        let (time, culprit) = waits.next().unwrap();
+        assert_eq!((culprit.machine, culprit.fault, waits.next()), (victim, Fault::Stalled, None));
+        assert!((TIMEOUT..TIMEOUT + millis(500)).contains(&time), "{time:?}");
+        assert!(culprit.detail.ends_with(&format!("job/machine-{victim}")), "{culprit}");
+    }
+}
+
+#[test]
 fn shared_storage_resumes_on_any_number_of_machines() {
     let mut world = stopped(3, |world| world.config.shared_storage = true);
     for machines in [7, 2, 1, 4] {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -64,6 +65,8 @@ pub struct Agent {
     pub fuse_cuts_power: bool,
     pub crew: Option<Crew>,
     pub paused_until: Duration,
+    /// When its disk hangs.
+    pub disk_hang: Range<Duration>,
     pub jobs: VecDeque<(Epoch, Job)>,
     pub has_failed: bool,
 }
@@ -154,6 +157,7 @@ impl World {
             fuse_cuts_power: true,
             crew: None,
             paused_until: self.now,
+            disk_hang: Range::default(),
             jobs,
             has_failed: false,
         };

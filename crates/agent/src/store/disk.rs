@@ -5,6 +5,10 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
+
+use super::pulse::Pulse;
+use crate::bounds::{MAX_PORTERS, SLOW_REMOVAL_BYTES};
 
 /// A file system. Nothing is durable until it is synced: a file's bytes with the file, its name with its folder.
 pub trait Disk: Send + Sync {
@@ -155,11 +159,12 @@ pub struct Folder {
     pub path: PathBuf,
     /// The job that it is for.
     pub identity: [u8; 32],
+    pub pulse: Arc<Pulse>,
 }
 
 impl Folder {
     pub fn new(disk: Arc<dyn Disk>, job_dir: &Path, machine: u16, identity: [u8; 32]) -> Self {
-        Self { disk, job_dir: job_dir.into(), path: Self::path_of(job_dir, machine), identity }
+        Self { disk, job_dir: job_dir.into(), path: Self::path_of(job_dir, machine), identity, pulse: Arc::default() }
     }
 
     pub fn path_of(job_dir: &Path, machine: u16) -> PathBuf {
@@ -181,25 +186,29 @@ impl Folder {
     }
 
     pub fn sibling(&self, machine: u16) -> Self {
-        Self::new(self.disk.clone(), &self.job_dir, machine, self.identity)
+        Self { path: Self::path_of(&self.job_dir, machine), ..self.clone() }
     }
 
     /// A folder that does not exist is empty.
     pub fn list(&self) -> io::Result<Vec<String>> {
-        match self.disk.list(&self.path) {
+        match self.pulse.call(&self.path, || self.disk.list(&self.path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            names => names.map_err(at(&self.path)),
+            names => names,
         }
     }
 
     pub fn create(&self, name: &str) -> io::Result<NamedFile> {
         let path = self.path.join(name);
-        Ok(NamedFile { file: self.disk.create(&path).map_err(at(&path))?, path })
+        Ok(NamedFile { file: self.pulse.call(&path, || self.disk.create(&path))?, path, pulse: self.pulse.clone() })
     }
 
     pub fn open(&self, name: &str, writable: bool) -> io::Result<NamedFile> {
         let path = self.path.join(name);
-        Ok(NamedFile { file: self.disk.open(&path, writable).map_err(at(&path))?, path })
+        Ok(NamedFile {
+            file: self.pulse.call(&path, || self.disk.open(&path, writable))?,
+            path,
+            pulse: self.pulse.clone(),
+        })
     }
 
     /// Fills a new file and gives it the name. A crash leaves the old file or the whole new one.
@@ -208,18 +217,36 @@ impl Folder {
         fill(&draft)?;
         draft.sync()?;
         let path = self.path.join(name);
-        self.disk.rename(&draft.path, &path).map_err(at(&path))?;
+        self.pulse.call(&path, || self.disk.rename(&draft.path, &path))?;
         self.sync()?;
-        Ok(NamedFile { file: draft.file, path })
+        Ok(NamedFile { path, ..draft })
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
-        self.disk.remove(&path).map_err(at(&path))
+        self.pulse.call(&path, || self.disk.remove(&path))
+    }
+
+    /// Removes files that hold about so many bytes together.
+    pub fn remove_all(&self, names: &[&String], bytes: u64) -> io::Result<()> {
+        let remove = |names: &[&String]| names.iter().try_for_each(|name| self.remove(name));
+        if bytes < SLOW_REMOVAL_BYTES {
+            return remove(names);
+        }
+        thread::scope(|scope| {
+            let shares = names.chunks(names.len().div_ceil(MAX_PORTERS).max(1));
+            let workers: Vec<_> = shares.map(|share| scope.spawn(move || remove(share))).collect();
+            workers.into_iter().try_for_each(|worker| worker.join().expect("removing does not panic"))
+        })
+    }
+
+    /// Makes this folder's own name durable.
+    pub fn sync_name(&self) -> io::Result<()> {
+        self.pulse.call(&self.job_dir, || self.disk.sync_folder(&self.job_dir))
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.disk.sync_folder(&self.path).map_err(at(&self.path))
+        self.pulse.call(&self.path, || self.disk.sync_folder(&self.path))
     }
 }
 
@@ -227,27 +254,29 @@ impl Folder {
 pub struct NamedFile {
     file: Box<dyn DiskFile>,
     pub path: PathBuf,
+    pulse: Arc<Pulse>,
 }
 
 impl NamedFile {
     pub fn bytes(&self) -> io::Result<u64> {
-        self.file.bytes().map_err(at(&self.path))
+        self.pulse.call(&self.path, || self.file.bytes())
     }
 
     /// A file that ends too soon is damaged.
     pub fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_at(into, offset).map_err(|error| match error.kind() {
+        self.pulse.call(&self.path, || self.file.read_at(into, offset)).map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => self.damage("it is cut short"),
-            _ => at(&self.path)(error),
+            _ => error,
         })
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.file.write_at(bytes, offset).map_err(at(&self.path))
+        self.pulse.call(&self.path, || self.file.write_at(bytes, offset))
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.file.sync().map_err(|error| at(&self.path)(io::Error::other(format!("a sync failed: {error}"))))
+        self.pulse
+            .call(&self.path, || self.file.sync().map_err(|error| io::Error::other(format!("a sync failed: {error}"))))
     }
 
     /// The error for bytes that are not what was written.

@@ -8,6 +8,7 @@ mod index;
 mod ledger;
 mod live;
 mod parcel;
+mod pulse;
 mod segment;
 mod shelf;
 #[cfg(test)]
@@ -21,6 +22,7 @@ pub use disk::{Disk, Folder, NoDisk, RealDisk, at, is_disk_error};
 pub use ledger::{Commit, Epoch, Ledger, Record};
 pub use live::{CutWriter, Point, Store, misuse, uneven_safe_points};
 pub use parcel::Parcel;
+pub use pulse::PulseWatch;
 pub use segment::Extent;
 pub use shelf::Shelf;
 pub use vault::{Done, Job, Standing, Vault};

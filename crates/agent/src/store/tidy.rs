@@ -112,8 +112,8 @@ impl Store {
         let garbage: Vec<_> = names.iter().filter(is_garbage).collect();
         // Freeing a large file is slow, and ranks must not wait for it.
         drop(state);
-        drop(unused);
-        garbage.into_iter().try_for_each(|name| self.folder.remove(name))?;
+        let bytes = unused.into_values().map(|segment| segment.bytes()).sum();
+        self.folder.remove_all(&garbage, bytes)?;
         Ok(index)
     }
 }

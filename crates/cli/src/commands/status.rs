@@ -52,6 +52,7 @@ impl From<hashferry_agent::Culprit> for Culprit {
             Fault::CutOff => "cut_off",
             Fault::Absent => "absent",
             Fault::Deadlocked => "deadlocked",
+            Fault::Stalled => "stalled",
         };
         Self { rank: culprit.rank, machine: culprit.machine, host: culprit.host, round: culprit.round, fault, message }
     }

@@ -11,7 +11,7 @@ use super::save::Region;
 use super::{Commits, FORMAT_VERSION, JOURNAL_STREAM, LAYERS_STREAM, REGION_PREFIX, Save, WORLD_STREAM, WorldImage};
 use crate::agent::Agent;
 use crate::error::require;
-use crate::limits::{JOURNAL_CHUNK_BYTES, JOURNAL_PER_IMAGE, JOURNAL_TIME, RESIDENT_CHECK};
+use crate::limits::{JOURNAL_CHUNK_BYTES, JOURNAL_PER_IMAGE, JOURNAL_TIME, RESIDENT_CHECK, UNSETTLING_IMAGE_BYTES};
 use crate::{Error, Result, World};
 
 /// A stream, the old bytes that stay, and the new ones.
@@ -144,6 +144,9 @@ impl World {
         self.commits.send(agent, self.round, &changes, occasion == Occasion::Awaited)?;
         self.commits.image_time = Instant::now();
         self.commits.image_bytes[occasion as usize] = changes.iter().map(|change| change.2.len() as u64).sum();
+        if self.commits.image_bytes[occasion as usize] >= UNSETTLING_IMAGE_BYTES {
+            self.links.doorway.return_to_own_core();
+        }
         self.arena.mark_saved(save.omits_layers);
         // A journal may replay layers, so it cannot follow an image that lacks them.
         if save.omits_layers {

@@ -107,6 +107,11 @@ impl Doorway {
     pub fn set_addresses(&mut self, addresses: Addresses) {
         self.addresses = addresses;
         self.neighbours = (0..self.size).filter(|&rank| self.is_local(rank)).count().saturating_sub(1);
+        self.return_to_own_core();
+    }
+
+    /// For when the agent has woken all ranks.
+    pub fn return_to_own_core(&self) {
         if self.own_core {
             core::move_to(self.rank as usize);
         }

@@ -32,7 +32,7 @@ pub(crate) struct Links {
     pub exchanges: u64,
     /// The round that has begun to move data, until it has moved it all.
     unfinished_round: Option<u64>,
-    doorway: Doorway,
+    pub doorway: Doorway,
     /// Sorted by partner.
     open: Vec<(u32, Link)>,
     own_core: bool,

@@ -24,7 +24,11 @@ fn a_short_pause_of_a_rank_is_waited_out() {
     run.wait_for("the status", |_| (scratch.json("status --dir state")["culprit"]["rank"] == 5).then_some(()));
     run.rank(5).signal(Signal::CONT);
     let finished = run.finish();
-    assert_eq!(Log(&finished.stderr).waits().len(), 1, "{}", finished.stderr);
+    // Machines that are slow to start are waited for too, and rightly so.
+    let log = &finished.stderr;
+    let (starting, running) = log.split_once("] started\n").unwrap();
+    assert!(Log(starting).waits().iter().all(|wait| wait.contains(" is absent in round 0: ")), "{log}");
+    assert_eq!(Log(running).waits().len(), 1, "{log}");
     assert_eq!(assert_unharmed(finished)["restarts"], 0);
 }
 
