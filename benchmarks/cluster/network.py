@@ -8,6 +8,7 @@ import re
 import socket
 import struct
 import subprocess
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -20,6 +21,7 @@ SUBNET = ipaddress.IPv4Network("198.18.0.0/16")
 # Deep enough that the switch alone decides what is lost.
 QUEUE_PACKETS = 16384
 PINGS = 50
+TCP_COUNTERS = {"RetransSegs": "resent_segments", "TCPSynRetrans": "resent_dials", "TCPTimeouts": "timeouts"}
 
 CLONE_NEWUTS, CLONE_NEWNET = 0x04000000, 0x40000000
 TUNSETIFF, IFF_TUN, IFF_NO_PI, IFF_VNET_HDR = 0x400454CA, 0x0001, 0x1000, 0x4000
@@ -96,12 +98,14 @@ class Network:
 
     def traffic(self) -> dict[str, float]:
         """What all machines have sent so far, and what passing it on has cost."""
-        totals = {"bytes": 0, "packets": 0, "overflowed_packets": 0, "resent_segments": 0}
+        totals = Counter[str]()
         for machine in self.machines:
-            text = subprocess.check_output([*machine.enter, "cat", "/proc/net/dev", "/proc/net/snmp"], text=True)
-            sent_bytes, packets, _, overflowed = re.findall(r"eth0:(.*)", text)[0].split()[8:12]
-            tcp = dict(zip(*(line.split() for line in re.findall(r"Tcp:(.*)", text)), strict=True))
-            for name, count in zip(totals, (sent_bytes, packets, overflowed, tcp["RetransSegs"]), strict=True):
-                totals[name] += int(count)
+            files = (f"/proc/net/{name}" for name in ("dev", "snmp", "netstat"))
+            text = subprocess.check_output([*machine.enter, "cat", *files], text=True)
+            sent_bytes, packets, _, overflowed = map(int, re.findall(r"eth0:(.*)", text)[0].split()[8:12])
+            totals.update(bytes=sent_bytes, packets=packets, overflowed_packets=overflowed)
+            for names, counts in re.findall(r"^Tcp\w*:(.*)\nTcp\w*:(.*)", text, re.MULTILINE):
+                tcp = zip(names.split(), counts.split(), strict=True)
+                totals.update({TCP_COUNTERS[name]: int(count) for name, count in tcp if name in TCP_COUNTERS})
         ticks = Path(f"/proc/{self.switch.pid}/stat").read_text().split()[13:15]
         return {**totals, "switch_cpu_seconds": sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")}

@@ -72,6 +72,8 @@ impl Switch {
             thread::sleep(next_due.unwrap_or_default().min(LONGEST_NAP));
             let wait = next_due.map(|_| Timespec::default());
             rustix::io::retry_on_intr(|| epoll::wait(&poll, spare_capacity(&mut events), wait.as_ref()))?;
+            // One time for all, so that they leave after one sleep.
+            let due = Instant::now() + self.delay;
             for event in events.drain(..) {
                 let from = &self.ports[event.data.u64() as usize];
                 for _ in 0..PACKETS_PER_TURN {
@@ -81,7 +83,7 @@ impl Switch {
                     };
                     let passes = from.is_plugged.load(Relaxed) && random.f64() >= self.loss_share;
                     if let Some(to) = self.destination(bytes).filter(|_| passes) {
-                        on_the_way.push_back(Packet { due: Instant::now() + self.delay, to, bytes: bytes.into() });
+                        on_the_way.push_back(Packet { due, to, bytes: bytes.into() });
                     }
                 }
             }
