@@ -18,29 +18,51 @@ pub struct Block<'a> {
 pub fn blocks(list: &[u32]) -> impl Iterator<Item = Block<'_>> {
     list.chunks(LANES).enumerate().map(|(number, slots)| {
         let first = number * LANES;
-        let from = if first == 0 { 0 } else { first + slots.len() };
-        Block { first, slots, ahead: &list[from..list.len().min(first + 2 * LANES)] }
+        Block { first, slots, ahead: &list[first + slots.len()..list.len().min(first + 2 * LANES)] }
     })
+}
+
+/// Starts to fetch a short run. Among random accesses, the processor does not notice one.
+#[inline(always)]
+pub fn fetch<T: Plain>(items: &[T]) {
+    (0..size_of_val(items)).step_by(64).for_each(|byte| prefetch(items.as_bytes(), byte));
 }
 
 /// Starts to fetch some rows of an array that has `width` items for each slot.
 #[inline(always)]
 pub fn fetch_all<T: Plain>(items: &[T], slots: &[u32], width: usize) {
+    slots.iter().for_each(|&slot| fetch_row(items, slot, width));
+}
+
+#[inline(always)]
+fn fetch_row<T: Plain>(items: &[T], slot: u32, width: usize) {
+    prefetch(items, slot as usize * width);
     // Unless rows divide a cache line evenly, a row may end in the next line.
-    let straddles = !64usize.is_multiple_of(width * size_of::<T>());
-    for &slot in slots {
-        prefetch(items, slot as usize * width);
-        if straddles {
-            prefetch(items.as_bytes(), (slot as usize + 1) * width * size_of::<T>() - 1);
-        }
+    if !64usize.is_multiple_of(width * size_of::<T>()) {
+        prefetch(items.as_bytes(), (slot as usize + 1) * width * size_of::<T>() - 1);
     }
 }
 
 impl Block<'_> {
-    /// Starts to fetch the next block's rows.
+    /// Starts to fetch the next block's rows, and the first block its own too.
     #[inline(always)]
     pub fn fetch_ahead<T: Plain>(&self, items: &[T], width: usize) {
+        if self.first == 0 {
+            fetch_all(items, self.slots, width);
+        }
         fetch_all(items, self.ahead, width);
+    }
+
+    /// Visits each lane's item, and fetches one of the next block with each, which keeps memory busier than a burst.
+    #[inline(always)]
+    pub fn visit<T: Plain>(&self, items: &mut [T], mut visit: impl FnMut(usize, &mut T)) {
+        if self.first == 0 {
+            fetch_all(items, self.slots, 1);
+        }
+        for (lane, &slot) in self.slots.iter().enumerate() {
+            fetch_row(items, *self.ahead.get(lane).unwrap_or(&slot), 1);
+            visit(lane % LANES, &mut items[slot as usize]);
+        }
     }
 
     /// This block's items of an array that has one for each slot.

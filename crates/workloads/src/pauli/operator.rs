@@ -26,6 +26,7 @@ macro_rules! with_width {
         match $words {
             1 => $function($($argument,)* 1),
             2 => $function($($argument,)* 2),
+            3 => $function($($argument,)* 3),
             4 => $function($($argument,)* 4),
             words => $function($($argument,)* words),
         }

@@ -4,6 +4,7 @@ use hashferry::{Buffer, Direction, Result, Save, World};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::blocks::fetch;
 use super::circuit::{Circuit, Header};
 use super::limits::{SWEEP_TERMS, WINDOW_GATES};
 use super::network::Network;
@@ -173,10 +174,13 @@ impl Replay {
         let turn = Turn { rotations: &self.rotations, gate: layer % WINDOW_GATES };
         let (cells, saved) = (view(&mut self.words), &mut self.saved[self.position.saved..]);
         let replay = world.begin(Network::layer(&inputs.circuit.header, layer), Direction::Both, |entries, out| {
+            let saved = &mut saved[entries.first..][..out.len()];
+            fetch(saved);
             turn.gather_values(cells, entries.slots, out);
+            saved.copy_from_slice(out);
             self.position.saved += out.len();
         })?;
-        replay.finish(|entries, partners| turn.rotate_values(cells, entries, partners, &mut saved[entries.first..]))
+        replay.finish(|entries, partners| turn.rotate_values(cells, entries, partners, &saved[entries.first..]))
     }
 
     /// Takes the value, and turns the cells into adjoints in place.
@@ -218,6 +222,7 @@ impl Replay {
         let replay = world.begin(Network::layer(header, layer), Direction::Both, |entries, out| {
             turn.gather_adjoints(terms, entries.slots, &mut self.slopes, out);
             self.position.saved -= out.len();
+            fetch(&self.saved[self.position.saved..][..out.len()]);
         })?;
         let (saved, mut slope) = (&self.saved[self.position.saved..], 0.0);
         replay.finish(|entries, partners| {

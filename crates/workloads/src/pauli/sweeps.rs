@@ -1,10 +1,10 @@
 //! The arithmetic of a replay: what happens to a term when it is paired, and when a window ends.
 
-use hashferry::{Entries, Plain, prefetch};
+use hashferry::{Entries, Plain};
 use multiversion::multiversion;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::blocks::{blocks, fetch_all};
+use super::blocks::{blocks, fetch, fetch_all};
 use super::lanes::{Lanes, lanes};
 use super::limits::{BLOCKS_AHEAD, LANES, NEGLIGIBLE_IN_REPLAY};
 use super::slopes::Slopes;
@@ -53,11 +53,6 @@ impl Alive<'_> {
     }
 }
 
-#[inline(always)]
-fn fetch<T: Plain>(block: &Lanes<T>) {
-    (0..size_of_val(block)).step_by(64).for_each(|byte| prefetch(block.as_bytes(), byte));
-}
-
 /// Applies what is left of the old window's cosines, and sets the masks for the new window.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512vpopcntdq", "x86_64+avx2+popcnt"))]
 pub fn sweep_values(alive: &Alive, cells: &mut [Cell], old: &Rotations, new: &Window) {
@@ -96,26 +91,17 @@ pub struct Turn<'a> {
 }
 
 impl Turn<'_> {
-    /// Brings paired terms up to just before the gate, and gives their values.
+    /// Brings paired terms up to just before the gate, and gives their values, which it leaves to the caller to keep.
     pub fn gather_values(self, cells: &mut [Cell], slots: &[u32], out: &mut [f64]) {
-        for block in blocks(slots) {
-            block.fetch_ahead(cells, 1);
-            let values = self.rotations.settle(before(self.gate), block.of(cells)).values;
-            for ((&slot, &value), out) in block.slots.iter().zip(&values).zip(&mut out[block.first..]) {
-                let cell = &mut cells[slot as usize];
-                *cell = Cell { value: flushed(value), mask: cell.mask & after(self.gate) };
-                *out = cell.value;
-            }
-        }
+        gather_values(self.rotations, self.gate, cells, slots, out);
     }
 
-    /// Rotates paired terms, and saves their values from before.
-    pub fn rotate_values(self, cells: &mut [Cell], entries: Entries<'_>, partners: &[f64], saved: &mut [f64]) {
+    /// Rotates paired terms, given their values from before.
+    pub fn rotate_values(self, cells: &mut [Cell], entries: Entries<'_>, partners: &[f64], saved: &[f64]) {
         let (sin, cos) = self.rotations.sin_cos(self.gate);
         fetch_all(cells, entries.slots, 1);
         for (((&slot, &tag), &partner), saved) in entries.slots.iter().zip(entries.tags).zip(partners).zip(saved) {
-            let value = &mut cells[slot as usize].value;
-            (*saved, *value) = (*value, cos * *value + sin * signed(partner, tag));
+            cells[slot as usize].value = cos * saved + sin * signed(partner, tag);
         }
     }
 
@@ -148,14 +134,28 @@ fn gather_adjoints(
     slopes: &mut Slopes,
     out: &mut [f64],
 ) {
-    for block in blocks(slots) {
-        block.fetch_ahead(terms, 1);
-        let settled = rotations.settle(after(gate), block.of(terms).map(|term| term.cell));
-        slopes.add(after(gate), &settled.masks, &lanes(block.of(terms).map(|term| term.flow)));
-        for ((&slot, &value), out) in block.slots.iter().zip(&settled.values).zip(&mut out[block.first..]) {
-            let cell = &mut terms[slot as usize].cell;
-            *cell = Cell { value: flushed(value), mask: cell.mask & before(gate) };
-            *out = cell.value;
-        }
+    for (block, out) in blocks(slots).zip(out.chunks_mut(LANES)) {
+        let (mut values, mut masks, mut flows) = ([0.0; LANES], [0; LANES], [0.0; LANES]);
+        block.visit(terms, |lane, Adjoint { cell, flow }| {
+            (values[lane], masks[lane], flows[lane]) = (cell.value, cell.mask & after(gate), *flow);
+            cell.mask &= before(gate);
+        });
+        rotations.scale(after(gate), &masks, &mut values);
+        slopes.add(after(gate), &masks, &flows);
+        out.copy_from_slice(&values.map(flushed)[..out.len()]);
+        block.slots.iter().zip(&*out).for_each(|(&slot, &value)| terms[slot as usize].cell.value = value);
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512vpopcntdq", "x86_64+avx2+popcnt"))]
+fn gather_values(rotations: &Rotations, gate: usize, cells: &mut [Cell], slots: &[u32], out: &mut [f64]) {
+    for (block, out) in blocks(slots).zip(out.chunks_mut(LANES)) {
+        let (mut values, mut masks) = ([0.0; LANES], [0; LANES]);
+        block.visit(cells, |lane, cell| {
+            (values[lane], masks[lane]) = (cell.value, cell.mask & before(gate));
+            cell.mask &= after(gate);
+        });
+        rotations.scale(before(gate), &masks, &mut values);
+        out.copy_from_slice(&values.map(flushed)[..out.len()]);
     }
 }

@@ -112,10 +112,16 @@ impl Rotations {
         for ((value, mask), cell) in values.iter_mut().zip(&mut masks).zip(cells) {
             (*value, *mask) = (cell.value, cell.mask & gates);
         }
-        if gates != 0 {
-            multiply_entries(&self.products[nibbles_of(gates)], &masks, &mut values);
-        }
+        self.scale(gates, &masks, &mut values);
         Settled { values, masks }
+    }
+
+    /// Multiplies each value by the cosines in its mask, which lies within a run of `gates`.
+    #[inline(always)]
+    pub fn scale(&self, gates: u64, masks: &Lanes<u64>, values: &mut Lanes<f64>) {
+        if gates != 0 {
+            multiply_entries(&self.products[nibbles_of(gates)], masks, values);
+        }
     }
 }
 
