@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::message::{Commits, CrewView};
-use crate::Pace;
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, LOSS_TARGET, RUN_PER_STALL};
+use crate::{Pace, Progress};
 
 pub struct Pacer {
     pace: Pace,
@@ -19,6 +19,10 @@ pub struct Pacer {
     /// The memory of the fullest machine's ranks at the last commit.
     saved_bytes: u64,
     committed: u64,
+    /// The last commit could not wait for a cheap safe point.
+    was_forced: bool,
+    /// The solver's first word of its progress in this attempt, and its newest, each with when it came.
+    progress: Option<[(Progress, Duration); 2]>,
     /// The first safe point after a commit became urgent.
     urgent_from: Option<u64>,
 }
@@ -35,6 +39,8 @@ impl Pacer {
             stall_so_far: stall,
             saved_bytes: 0,
             committed: 0,
+            was_forced: false,
+            progress: None,
             urgent_from: None,
         }
     }
@@ -49,7 +55,16 @@ impl Pacer {
         self.urgent_from.is_some_and(|safe_point| self.committed >= safe_point)
     }
 
-    /// Holds and releases the boards. Cheap safe points get the second half of each interval to come along.
+    /// Whether the job is set to end before it has more to lose than a crash may cost. Its last commit is then enough.
+    fn is_short_job(&self, now: Duration) -> bool {
+        let Some([(first, since), (last, until)]) = self.progress.filter(|_| self.committed == 0) else { return false };
+        let (done, left) = (last.work_done - first.work_done, last.work_total.saturating_sub(last.work_done));
+        let left = Duration::try_from_secs_f64((until - since).as_secs_f64() * left as f64 / done as f64);
+        left.is_ok_and(|left| until.saturating_add(left).max(now) - self.safe_since < LOSS_TARGET)
+    }
+
+    /// Holds and releases the boards. Cheap safe points get the second half of each interval to come along, and three
+    /// quarters if none came in the last.
     pub fn step(&mut self, commits: &mut Commits, crews: &[&CrewView], is_urgent: bool, now: Duration) {
         self.measure(commits, crews, now);
         self.urgent_from = self.urgent_from.filter(|_| is_urgent);
@@ -59,11 +74,10 @@ impl Pacer {
         let interval = LOSS_TARGET.saturating_sub(self.latency.max(guess)).max(LOSS_TARGET / 4);
         // Only a cost that was measured may put a commit off.
         let least = RUN_PER_STALL * self.stall;
-        let is_due = |after: Duration| {
-            self.pace == Pace::Timed && !self.is_cutting() && now - self.safe_since >= after.max(least)
-        };
+        let is_timed = self.pace == Pace::Timed && !self.is_cutting() && !self.is_short_job(now);
+        let is_due = |after: Duration| is_timed && now - self.safe_since >= after.max(least);
         let wants_any = (is_urgent && !self.has_caught_up()) || is_due(interval);
-        let wants_cheap = wants_any || is_due(interval / 2);
+        let wants_cheap = wants_any || is_due(interval / if self.was_forced { 4 } else { 2 });
 
         let order = &mut commits.order;
         let is_obeyed = commits.committed.map_or(0, |point| point.obeyed) == order.number;
@@ -89,8 +103,15 @@ impl Pacer {
         if committed > std::mem::replace(&mut self.committed, committed) {
             self.safe_since = self.cutting_since.take().unwrap_or(now);
             (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));
+            self.was_forced = commits.order.any_from != u64::MAX;
             let stall_so_far = crews.iter().map(|crew| crew.stall).max().unwrap_or_default();
             self.stall = stall_so_far.saturating_sub(std::mem::replace(&mut self.stall_so_far, stall_so_far));
+        }
+        if let Some(new) = crews.iter().filter_map(|crew| crew.progress).reduce(Progress::merge) {
+            self.progress = match self.progress.filter(|[first, _]| first.0.work_total == new.work_total) {
+                Some([first, last]) => Some([first, if new.work_done > last.0.work_done { (new, now) } else { last }]),
+                None => Some([(new, now); 2]),
+            };
         }
         if crews.iter().any(|crew| crew.last_cut > committed) {
             self.cutting_since.get_or_insert(now);

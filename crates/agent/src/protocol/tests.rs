@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::message::Commits;
 use super::pace::Pacer;
 use super::*;
+use crate::Progress;
 use crate::simulation::config;
 use crate::store::Point;
 
@@ -63,6 +64,25 @@ fn commits_come_within_ten_seconds_unless_they_would_cost_a_tenth() {
     assert!(cheap.len() >= 20 && cheap.iter().all(|gap| (8..=10).contains(gap)), "{cheap:?}");
     let dear = gaps(commit_seconds(4_000_000_000, Duration::from_secs(4)));
     assert!(dear.len() >= 4 && dear[1..].iter().all(|gap| (40..=41).contains(gap)), "{dear:?}");
+}
+
+/// The tenth of a second at which a job is first told to cut, if that is within 12 s.
+fn first_order_tenths(percent_done: impl Fn(u64) -> u64) -> Option<u64> {
+    let (mut pacer, mut commits) = (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default());
+    (1..120).take_while(|tenths| percent_done(*tenths) < 100).find(|&tenths| {
+        let progress = Some(Progress { work_done: percent_done(tenths), work_total: 100, ..Progress::default() });
+        let crew = CrewView { progress, ..CrewView::default() };
+        pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
+        commits.turn > 0
+    })
+}
+
+#[test]
+fn a_short_job_makes_only_its_last_commit_unless_it_outstays_its_word() {
+    assert_eq!(first_order_tenths(|tenths| 100 * tenths / 85), None);
+    assert_eq!(first_order_tenths(|tenths| 100 * tenths / 110), Some(40));
+    assert_eq!(first_order_tenths(|_| 0), Some(40));
+    assert_eq!(first_order_tenths(|tenths| (2 * tenths).min(99)), Some(90));
 }
 
 #[test]
