@@ -7,7 +7,7 @@ least 200 ms before it sends again. Every rank that depends on it waits too.
 
 ## Measured
 
-`benchmarks/slow-network.sh`, `ising-1m` on 8 processes and two network namespaces, with a measured round trip of 2.5 to
+`ising-1m` on 8 processes and two network namespaces joined by VDE's `wirefilter`, with a measured round trip of 2.5 to
 2.7 ms. Single runs, on a busy machine.
 
 | loss | least wait before resending | whole job, s |

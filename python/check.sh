@@ -12,7 +12,7 @@ pytest --quiet "$@"
 ruff check
 ruff format --check
 mypy
-mypy benchmarks/*.py
+mypy benchmarks/*.py benchmarks/cluster
 (cd target/python && python -m mypy.stubtest hashferry._native)
 cargo fmt --manifest-path python/Cargo.toml --check
 cargo clippy --quiet --manifest-path python/Cargo.toml -- -D warnings

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 from queue import Empty
 
@@ -15,7 +16,7 @@ from recovery import STARTED
 from . import mpi
 from .agents import Agents
 from .disk import VolatileDisk
-from .faults import Saboteur
+from .faults import JobEndedError, Saboteur
 from .network import Network
 from .plan import OURS, Plan, Record
 
@@ -39,9 +40,10 @@ def solve(plan: Plan, network: Network, job: Path, reference: Record, record: Re
     record["log"] = agents.observer.log
     record["seconds_to_launch"] = agents.observer.launched - agents.first_launched
     record["seconds_to_join"] = agents.observer.wait_for(STARTED)[0] - agents.observer.launched
-    for fault, machine in victims.items():
-        record.setdefault("faults", []).append({})
-        Saboteur(network, agents, reference, disk).measure(fault, machine, record["faults"][-1])
+    record["faults"] = []
+    with suppress(JobEndedError):
+        for fault, machine in victims.items():
+            Saboteur(network, agents, reference, disk).measure(fault, machine, record["faults"])
     record["rounds_by_time"] = rounds_by_time(agents)
     record["result"] = agents.result()
 

@@ -24,6 +24,10 @@ DISK_POLL_SECONDS = 0.001
 LATE_IN_THE_BUILD = 0.8
 
 
+class JobEndedError(Exception):
+    """It ended before the moment that was waited for."""
+
+
 def family(pid: int) -> list[int]:
     return [pid, *(member for child in children(pid) for member in family(child))]
 
@@ -47,22 +51,25 @@ class Saboteur:
     reference: Record
     disk: VolatileDisk | None
 
-    def wait_until(self, has_come: Callable[[], bool], what: str, poll_seconds: float) -> None:
-        while not has_come():
-            if not self.agents.is_running():
-                raise RunError(f"the job ended before {what}")
+    def wait_until(self, has_come: Callable[[], bool], poll_seconds: float) -> None:
+        while self.agents.is_running():
+            if has_come():
+                return
             time.sleep(poll_seconds)
+        raise JobEndedError
 
-    def wait_for_round(self, wanted: int) -> None:
-        self.wait_until(lambda: self.agents.status().get("round", -1) >= wanted, f"round {wanted}", STATUS_POLL_SECONDS)
+    def wait_for_status(self, field: str, least: int) -> None:
+        self.wait_until(lambda: self.agents.status().get(field, -1) >= least, STATUS_POLL_SECONDS)
 
     def wait_for_moment(self, fault: str, machine: Machine) -> None:
-        self.wait_for_round(round_at(self.reference, LATE_IN_THE_BUILD if fault == "power" else 1))
+        # Without a commit the job would merely start again, which tests no recovery.
+        self.wait_for_status("committed_round", 1)
+        self.wait_for_status("round", round_at(self.reference, LATE_IN_THE_BUILD if fault == "power" else 1))
         if fault == "power":
             state = self.agents.state(machine)
             # The status file's length also changes, by a few bytes.
             enough_bytes = file_bytes(state) + 4096
-            self.wait_until(lambda: file_bytes(state) > enough_bytes, f"a write on {machine.name}", DISK_POLL_SECONDS)
+            self.wait_until(lambda: file_bytes(state) > enough_bytes, DISK_POLL_SECONDS)
 
     def strike(self, fault: str, machine: Machine) -> Iterator[Record]:
         """Yields once the fault holds, and again once it is undone. A destroyed machine never returns."""
@@ -103,11 +110,12 @@ class Saboteur:
         self.agents.start(machine)
         yield {"dropped_bytes": dropped_bytes}
 
-    def measure(self, fault: str, machine: Machine, found: Record) -> None:
-        """Fills in `found` as it goes, so that a run that fails keeps what it has seen."""
+    def measure(self, fault: str, machine: Machine, findings: list[Record]) -> None:
+        """Fills in its finding as it goes, so that a run that fails keeps what it has seen."""
         self.wait_for_moment(fault, machine)
         status, observer = self.agents.status(), self.agents.observer
-        found |= {"fault": fault, "host": machine.name, "rss_bytes": status["rss_bytes"]}
+        found = {"fault": fault, "host": machine.name, "rss_bytes": status["rss_bytes"]}
+        findings.append(found)
         phases, struck = self.strike(fault, machine), time.monotonic()
         next(phases)
         named, culprit = observer.wait_for(NAMED)
@@ -117,5 +125,5 @@ class Saboteur:
         found |= next(phases)
         resumed, start = observer.wait_for(STARTED)
         found |= {"seconds_to_resume": resumed - named, "rounds_lost": found["round"] - int(start[1] or 0)}
-        self.wait_for_round(found["round"] + 1)
+        self.wait_for_status("round", found["round"] + 1)
         found["seconds_to_catch_up"] = time.monotonic() - resumed

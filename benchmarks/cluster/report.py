@@ -57,7 +57,7 @@ def faults(record: Record, records: list[Record]) -> Iterator[Cells]:
             "named after, s": found["seconds_to_name"],
             "resumed after a further, s": found["seconds_to_resume"],
             "rounds lost": found["rounds_lost"],
-            "redone in, s": found["seconds_to_catch_up"],
+            "redone in, s": found.get("seconds_to_catch_up", ""),
         }
 
 

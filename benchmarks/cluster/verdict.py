@@ -14,7 +14,7 @@ KIND = ("step", "job", "layers", "processes", "machines", "program", "round_trip
 
 def latest(records: list[Record]) -> list[Record]:
     """The last run of each kind, in the order of the tables."""
-    by_kind = {tuple(record["plan"][name] or 0 for name in KIND): record for record in records}
+    by_kind = {(*(r["plan"][name] or 0 for name in KIND), *r["plan"]["victims"]): r for r in records}
     return [by_kind[kind] for kind in sorted(by_kind)]
 
 
@@ -51,16 +51,10 @@ def wrong_answers(record: Record, records: list[Record]) -> Iterator[str]:
         contenders.check(record["job"], result, right)
     except contenders.RunError as error:
         yield str(error)
-    if plan["step"] != "growth" and (other := find(records, step="growth", **same_work(plan))):
-        # As text, because 0.0 equals -0.0.
-        if json.dumps(result["evaluations"]) != json.dumps(other["result"]["evaluations"]):
-            yield "other bits than in `growth`"
-    elif plan["step"] == "faults":
-        yield "no run in `growth` to compare its bits with"
-
-
-def same_work(plan: Record) -> Record:
-    return {name: plan[name] for name in ("job", "layers", "processes")}
+    other = find(records, step="growth", job=plan["job"], layers=plan["layers"], processes=plan["processes"])
+    # As text, because 0.0 equals -0.0.
+    if other and json.dumps(result["evaluations"]) != json.dumps(other["result"]["evaluations"]):
+        yield "other bits than in `growth`"
 
 
 def misses(record: Record, records: list[Record]) -> list[str]:
@@ -69,8 +63,10 @@ def misses(record: Record, records: list[Record]) -> list[str]:
     plan, found = record["plan"], list(wrong_answers(record, records))
     if plan["program"] != OURS:
         return found
-    if (restarts := record["result"]["restarts"]) != len(plan["victims"]):
-        found.append(f"{restarts} restarts for {len(plan['victims'])} faults")
+    if unstruck := list(plan["victims"])[len(record["faults"]) :]:
+        found.append(f"the job ended before {', '.join(unstruck)}")
+    if (restarts := record["result"]["restarts"]) != len(record["faults"]):
+        found.append(f"{restarts} restarts for {len(record['faults'])} faults")
     if record["seconds_to_join"] > JOIN_LIMIT_SECONDS:
         found.append(f"not joined within {JOIN_LIMIT_SECONDS} s")
     if plan["step"] == "growth" and plan["job"] in memory.BYTES_PER_TERM:
