@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::{Builder, JoinHandle};
 
-use super::{Fixtures, Input, Up};
+use super::{Fixtures, Input, Site, Up};
 use crate::bounds::FLUSH_INTERVAL;
 use crate::store::{Disk, Epoch, Folder, Job, NoDisk, PulseWatch, RealDisk, Standing, Vault};
 use crate::{Event, Pace, folder};
@@ -15,6 +15,17 @@ pub struct Clerk {
     jobs: Sender<(Epoch, Job)>,
     thread: JoinHandle<()>,
     pub pulse: PulseWatch,
+}
+
+/// What to say if no other machine's folder shows. It is no error, since a network file system may be slow to show one.
+fn not_shared_warning(site: &Site) -> Option<String> {
+    let dir = site.dir.as_ref().filter(|_| site.launch.shared_storage && site.hosts.len() > 1)?;
+    Some(format!(
+        "on {}, {} shows no other machine's folder. If it is on a local disk, leave out --shared-storage, \
+         or commits have no second copy",
+        site.hosts[usize::from(site.machine)],
+        dir.display()
+    ))
 }
 
 impl Clerk {
@@ -37,12 +48,19 @@ impl Clerk {
         }
         let (standing, inbox, (jobs, queue)) = (vault.standing(), fixtures.inbox.clone(), channel());
         let pulse = PulseWatch::new(folder.pulse.clone());
+        let (outbox, mut not_shared) = (fixtures.outbox.clone(), not_shared_warning(site));
         let mut work = move || -> io::Result<()> {
             // Here it takes place while the ranks start.
             folder.sync_name()?;
             loop {
                 match queue.recv_timeout(FLUSH_INTERVAL) {
                     Ok((epoch, job)) => {
+                        // By now the other members have made their folders.
+                        if let Some(warning) = not_shared.take_if(|_| matches!(job, Job::Open { .. }))
+                            && folder.visible_machines()?.len() == 1
+                        {
+                            let _ = outbox.send(Up::Event(Event::Notice(warning)));
+                        }
                         let done = vault.execute(epoch, job)?;
                         inbox.send(Input::Disk { life, result: Ok((epoch, done, vault.standing())) });
                     }

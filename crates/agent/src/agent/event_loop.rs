@@ -35,6 +35,8 @@ pub struct Agent<'a> {
     scribe: Scribe,
     attempt: Option<Attempt>,
     last_crew: Option<Wake>,
+    /// A machine with other terms, and when it was met.
+    mismatch: Option<(u16, Duration)>,
     born: Instant,
     exit: Option<Exit>,
 }
@@ -65,6 +67,7 @@ impl<'a> Agent<'a> {
             node: Node::new(config.clone(), life, standing, site.setback.clone(), Duration::ZERO),
             attempt: None,
             last_crew: None,
+            mismatch: None,
             born: Instant::now(),
             exit: None,
             fixtures,
@@ -100,6 +103,7 @@ impl<'a> Agent<'a> {
         if self.fixtures.is_stopping {
             self.node.stop();
         }
+        self.refuse_mismatch(now);
         let mut is_beat = now >= self.node.next_beat();
         if is_beat {
             let silence = self.clerk.pulse.silence(now);
@@ -215,13 +219,20 @@ impl<'a> Agent<'a> {
                 }
                 _ => {}
             },
-            // A job that runs is not stopped by a launch that does not fit it.
-            Arrival::Mismatch(machine) if self.fixtures.crews_made == 0 && self.node.directive().authority == 0 => {
-                let host = self.config.hosts.get(usize::from(machine)).map_or("another host", String::as_str);
-                let message = format!("{host} runs another job, release or setting; give every host the same command");
-                self.quit(Error::new(ErrorKind::Usage, message));
-            }
-            Arrival::Mismatch(_) => {}
+            Arrival::Mismatch(machine) => _ = self.mismatch.get_or_insert((machine, now)),
+        }
+    }
+
+    /// Ends the launch some time after a host has shown other terms, so that hosts which start later meet it too.
+    fn refuse_mismatch(&mut self, now: Duration) {
+        // A job that runs is not stopped by a launch that does not fit it.
+        if let Some((machine, _)) = self.mismatch.take_if(|(_, since)| now - *since >= FAREWELL)
+            && self.fixtures.crews_made == 0
+            && self.node.directive().authority == 0
+        {
+            let host = self.config.hosts.get(usize::from(machine)).map_or("another host", String::as_str);
+            let message = format!("{host} runs another job, release or setting; give every host the same command");
+            self.node.fail(Error::new(ErrorKind::Usage, message));
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::Config;
 use super::layout::Layout;
-use super::message::{Ident, Report, Work};
+use super::message::{Ident, Report, Stuck, Work};
 use super::roll::Roll;
 use crate::bounds::SYMPTOM_GRACE;
 use crate::{Culprit, Fault};
@@ -121,6 +121,9 @@ impl Inquest {
             return is_unexplained.then(|| Finding::Guilty(culprit.clone(), false));
         }
         let is_calm = is_beat && scene.now - self.last_suspect >= scene.config.timeout + SYMPTOM_GRACE;
+        if is_calm && let Some(culprit) = scene.blocked_dial() {
+            return Some(Finding::Guilty(culprit, false));
+        }
         let deadlock = is_calm.then(|| scene.deadlock()).flatten();
         // A long sync on a slow disk looks the same, and a restart would only queue behind it, so this ends no attempt.
         deadlock.map(|culprit| Finding::Guilty(culprit, true)).or_else(|| scene.hung_disk().map(Finding::Suspect))
@@ -216,10 +219,28 @@ impl Scene<'_> {
         Some((Culprit { detail, ..self.lost(machine, Fault::CutOff) }, silence))
     }
 
-    fn deadlock(&self) -> Option<Culprit> {
+    fn long_stuck(&self) -> impl Iterator<Item = &Stuck> {
         let stuck = self.works.iter().flat_map(|(_, work)| work.crew.stuck.iter());
-        let waits: BTreeMap<_, _> =
-            stuck.filter(|(.., age)| *age >= self.config.timeout).map(|&(rank, on, _)| (rank, on)).collect();
+        stuck.filter(|stuck| stuck.age >= self.config.timeout)
+    }
+
+    /// A rank answers calls whenever it waits. So if it waits and a call goes unanswered, the network has dropped it.
+    fn blocked_dial(&self) -> Option<Culprit> {
+        let waiting: BTreeSet<_> = self.long_stuck().map(|stuck| stuck.rank).collect();
+        let machine = |rank: u32| self.layout.machine_of[rank as usize];
+        let &Stuck { rank, on, .. } = self.long_stuck().find(|stuck| {
+            stuck.is_dialling && waiting.contains(&stuck.on) && machine(stuck.rank) != machine(stuck.on)
+        })?;
+        let detail = format!(
+            "rank {rank} on {} cannot connect to it, though their agents can; a firewall must let the hosts reach each \
+             other on all TCP ports, not on --port alone",
+            self.config.host(machine(rank))
+        );
+        Some(self.config.culprit(on, machine(on), self.round, Fault::CutOff, detail))
+    }
+
+    fn deadlock(&self) -> Option<Culprit> {
+        let waits: BTreeMap<_, _> = self.long_stuck().map(|stuck| (stuck.rank, stuck.on)).collect();
         let early: BTreeSet<_> = self.works.iter().flat_map(|(_, work)| work.crew.early.iter()).collect();
         let name = |rank: u32, detail: String| {
             Some(self.config.culprit(

@@ -184,7 +184,7 @@ impl Member {
     pub fn look_for_silence(&mut self, now: Duration) {
         let mut wanted = BTreeSet::new();
         if let Some((attempt, work)) = self.attempt.as_ref().zip(self.report.work.as_ref()) {
-            let awaited = work.crew.stuck.iter().filter_map(|(_, on, _)| attempt.layout.machine_of.get(*on as usize));
+            let awaited = work.crew.stuck.iter().filter_map(|stuck| attempt.layout.machine_of.get(stuck.on as usize));
             wanted = awaited.copied().collect::<BTreeSet<_>>().into_iter().take(MAX_PROBES).collect();
             wanted.extend(attempt.fetches.keys().copied().chain(attempt.layout.buddy(self.config.machine)));
             wanted.remove(&self.config.machine);

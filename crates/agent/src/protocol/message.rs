@@ -172,6 +172,16 @@ pub enum CrewStage {
     Exited,
 }
 
+/// A rank that waits for another, and has made no step for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stuck {
+    pub rank: u32,
+    pub on: u32,
+    pub age: Duration,
+    /// It has called the other, and has had no answer.
+    pub is_dialling: bool,
+}
+
 /// What an agent sees of its ranks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CrewView {
@@ -195,8 +205,7 @@ pub struct CrewView {
     /// Rank 0 waits for a request, and there is none.
     pub is_idle: bool,
     pub progress: Option<Progress>,
-    /// Ranks that have made no step for a while: each with the rank it waits for, and for how long.
-    pub stuck: Arc<Vec<(u32, u32, Duration)>>,
+    pub stuck: Arc<Vec<Stuck>>,
     /// Ranks that are done while others are not.
     pub early: Arc<Vec<u32>>,
     /// A rank that has ended, and whether by its own doing.

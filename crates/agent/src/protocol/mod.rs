@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use hashferry_control::Order;
 pub use layout::{Layout, neighbours};
-pub use message::{CrewStage, CrewView, Ending, Gossip, Ident, Setback, Verdict};
+pub use message::{CrewStage, CrewView, Ending, Gossip, Ident, Setback, Stuck, Verdict};
 pub use node::Node;
 
 use crate::store::{Epoch, Job};

@@ -8,6 +8,7 @@ use hashferry_control::{Reading, Wait};
 use super::Hub;
 use crate::Progress;
 use crate::bounds::{MAX_PROCESS_CHECKS, RSS_SAMPLES};
+use crate::protocol::Stuck;
 use crate::system::{self, Activity};
 
 #[derive(Clone, Default)]
@@ -29,8 +30,8 @@ pub struct Sighting {
     pub progress: Option<Progress>,
     /// Of all the ranks, going by a sample.
     pub private_bytes: u64,
-    /// Ranks that have made no step since the last look: each with the rank it waits for, and for how long.
-    pub stuck: Vec<(u32, u32, Duration)>,
+    /// Ranks that have made no step since the last look.
+    pub stuck: Vec<Stuck>,
     /// The post that has been suspended longest, and for how long.
     pub suspended: Option<(usize, Duration)>,
 }
@@ -69,7 +70,10 @@ impl Watch {
                 && !is_suspended
                 && let Wait::Link(on) | Wait::Receive(on) | Wait::Send(on) = reading.wait
             {
-                sighting.stuck.push((hub.ranks[post], on, now - seen.still_since));
+                let rank = hub.ranks[post];
+                // Of two ranks, the lower one dials.
+                let is_dialling = reading.wait == Wait::Link(on) && rank < on;
+                sighting.stuck.push(Stuck { rank, on, age: now - seen.still_since, is_dialling });
             }
             let Reading { round, terms, work_done, work_total, .. } = reading;
             let own = Progress { round, committed_round: 0, terms, work_done, work_total, rss_bytes: self.rss_bytes };

@@ -63,7 +63,8 @@ impl Monitor {
             }
             _ if self.place_in_log > 0 => {}
             Event::Started { round } => {
-                (self.pace_from, self.holdup) = (None, None);
+                // The ranks have yet to say where they are.
+                (self.pace_from, self.holdup, self.last_line) = (None, None, Instant::now());
                 match round {
                     0 => self.log("started".into()),
                     _ => self.line(format!("resumed from round {round}")),

@@ -86,6 +86,31 @@ fn hosts_with_different_secrets_never_start() {
     }
 }
 
+/// Runs [`SOLVE`] on four hosts, each with a folder of its own.
+fn on_four_hosts(options: impl Fn(u16) -> &'static str) -> Vec<Finished> {
+    let (scratch, port) = (Scratch::new(), free_port());
+    together((0..4).map(|machine| {
+        let place = format!("--hosts 127.0.0.[9-12] --port {port} --machine {machine} --dir disk-{machine}");
+        let mut command = scratch.command(&format!("{SOLVE} {place} {}", options(machine)));
+        command.env("HASHFERRY_SECRET", SECRET);
+        command
+    }))
+}
+
+#[test]
+fn every_host_hears_that_one_has_another_setting() {
+    for finished in on_four_hosts(|machine| if machine == 2 { "--commit-every 5" } else { "" }) {
+        finished.expect(2, &["give every host the same command"]);
+    }
+}
+
+#[test]
+fn shared_storage_that_is_not_shared_is_pointed_out() {
+    for finished in on_four_hosts(|_| "--shared-storage") {
+        finished.expect(0, &["shows no other machine's folder"]);
+    }
+}
+
 #[test]
 fn ranks_do_not_inherit_the_secret() {
     let scratch = Scratch::new();

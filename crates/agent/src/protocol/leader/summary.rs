@@ -17,7 +17,7 @@ pub fn update_progress(directive: &mut Directive, works: &[(&Report, &Work)]) {
         directive.progress = Progress { committed_round, round: progress.round.max(committed_round), ..progress };
     }
     directive.waits =
-        crews().flat_map(|crew| crew.stuck.iter()).map(|&(rank, on, _)| (rank, on)).take(MAX_SHOWN_WAITS).collect();
+        crews().flat_map(|crew| crew.stuck.iter()).map(|stuck| (stuck.rank, stuck.on)).take(MAX_SHOWN_WAITS).collect();
 }
 
 /// The fingerprint that all ranks gave.
