@@ -97,7 +97,7 @@ fn count(world: &mut World, header: &Header, by_bucket: bool) -> Result<Census> 
     }
 
     let network = Prune::start(world, &circuit, built)?.finish(world, &circuit, &pace)?;
-    let kept_terms = network.needed[0] as usize;
+    let kept_terms = network.needed[0].slots as usize;
     if by_bucket {
         let hashes = network.keys.chunks(2 * words).map(|keys| hash.of(|half| &keys[half]));
         tally(world, hashes, kept_terms, &mut buckets, |counts| [&mut counts.kept_terms, &mut counts.kept_ends])?;

@@ -6,7 +6,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::circuit::Header;
 use super::lanes::Lanes;
-use super::limits::LANES;
+use super::limits::{LANES, WINDOW_GATES};
 use super::sweeps::Alive;
 
 /// The sizes of a finished build.
@@ -31,6 +31,16 @@ pub struct Seed {
     pub coefficient: f64,
 }
 
+/// What a window needs.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Needs {
+    /// How many of the first slots matter in it or later.
+    pub slots: u64,
+    /// Its gates that have a pair on some rank. Replays take no round for the others.
+    pub gates: u64,
+}
+
 /// One rank's terms that can reach the value, in blocks of [`LANES`].
 pub struct Network {
     pub summary: Summary,
@@ -38,8 +48,8 @@ pub struct Network {
     pub keys: Buffer<Lanes<u32>>,
     /// For each block, the window in which its first term is created.
     pub births: Buffer<u32>,
-    /// For each window, how many of the first slots matter in it or later. Then how many have only Z factors.
-    pub needed: Buffer<u32>,
+    /// For each window, and then for the value, whose slots are the terms with only Z factors.
+    pub needed: Buffer<Needs>,
     pub seeds: Buffer<Seed>,
 }
 
@@ -72,17 +82,18 @@ impl Network {
 
     /// The terms with only Z factors, which have the first slots.
     pub fn diagonal_terms(&self) -> usize {
-        self.needed[self.needed.len() - 1] as usize
+        self.needed[self.needed.len() - 1].slots as usize
     }
 
     /// The terms to sweep on entering a window. Past the last window, those are the ones that give the value.
     pub fn alive(&self, header: &Header, window: usize) -> Alive<'_> {
-        let births = &self.births[..(self.needed[window] as usize).div_ceil(LANES)];
+        let births = &self.births[..(self.needed[window].slots as usize).div_ceil(LANES)];
         Alive { keys: &self.keys, halves: 2 * header.words, births, window: window as u32 }
     }
 
-    /// The handle of a gate's pruned layer.
-    pub fn layer(header: &Header, layer: usize) -> Layer {
-        Layer((2 * header.layers - layer) as u64)
+    /// The handle of a gate's pruned layer, unless that is empty on all ranks.
+    pub fn layer(&self, header: &Header, layer: usize) -> Option<Layer> {
+        let has_pairs = self.needed[layer / WINDOW_GATES].gates >> (layer % WINDOW_GATES) & 1 != 0;
+        has_pairs.then_some(Layer((2 * header.layers - layer) as u64))
     }
 }

@@ -11,7 +11,7 @@ use super::circuit::Circuit;
 use super::found::{Found, VACANT};
 use super::lanes::{half, lanes};
 use super::limits::{LANES, PRUNE_WORK, WINDOW_GATES};
-use super::network::{Network, Seed, Summary};
+use super::network::{Needs, Network, Seed, Summary};
 use super::pace::Pace;
 
 #[derive(Serialize, Deserialize)]
@@ -21,6 +21,8 @@ struct Position {
     pairs: u64,
     /// The ends of pairs that this rank has kept so far.
     kept_ends: u64,
+    /// The gates of this window at which it has kept any.
+    kept_gates: u64,
 }
 
 /// Unpacks a layer into the memory of the last one.
@@ -38,21 +40,21 @@ pub struct Prune {
     keys: Buffer<u64>,
     born: Buffer<u32>,
     found: Found,
-    /// The terms with only Z factors, and then the slots given out after each window so far.
-    found_counts: Buffer<u32>,
+    /// For the value, and then for each window so far. The gates are only this rank's.
+    needed: Buffer<Needs>,
 }
 
 impl Prune {
     pub fn start(world: &World, circuit: &Circuit, built: Built) -> Result<Self> {
         let (found, diagonal) = Found::diagonal(world.budget(), &built.keys, circuit.header.words)?;
-        let mut found_counts = Buffer::new(world.budget());
-        found_counts.push(diagonal as u32)?;
+        let mut needed = Buffer::new(world.budget());
+        needed.push(Needs { slots: diagonal as u64, gates: 0 })?;
         Ok(Self {
-            position: Position { layers_left: circuit.header.layers, pairs: built.pairs, kept_ends: 0 },
+            position: Position { layers_left: circuit.header.layers, pairs: built.pairs, kept_ends: 0, kept_gates: 0 },
             found,
             keys: built.keys,
             born: built.born,
-            found_counts,
+            needed,
         })
     }
 
@@ -60,9 +62,9 @@ impl Prune {
     pub fn restore(world: &mut World, circuit: &Circuit) -> Result<Option<Self>> {
         let Some(position) = world.restore_value("prune position")? else { return Ok(None) };
         let (keys, old_slots) = (world.restore("keys")?, world.restore("found")?);
-        let (born, found_counts) = (world.restore("born")?, world.restore::<u32>("found counts")?);
-        let found = Found::new(world.budget(), keys.len() / circuit.header.words, found_counts[0] as usize, old_slots)?;
-        Ok(Some(Self { position, keys, born, found, found_counts }))
+        let (born, needed) = (world.restore("born")?, world.restore::<Needs>("needed so far")?);
+        let found = Found::new(world.budget(), keys.len() / circuit.header.words, needed[0].slots as usize, old_slots)?;
+        Ok(Some(Self { position, keys, born, found, needed }))
     }
 
     fn save<'a>(&'a self, save: &mut Save<'a>) {
@@ -70,7 +72,7 @@ impl Prune {
             .append("keys", &self.keys)
             .append("born", &self.born)
             .rewrite("found", &self.found.old_slots)
-            .append("found counts", &self.found_counts);
+            .append("needed so far", &self.needed);
     }
 
     /// Prunes the layers that are left, and frees the build's.
@@ -80,10 +82,13 @@ impl Prune {
         for layer in (0..self.position.layers_left).rev() {
             let handle = Layer(1 + layer as u64);
             let open = reopen(world, handle, &mut open)?;
-            self.layer(world, handle, open, &mut flags)?;
+            let kept_ends = self.layer(world, handle, open, &mut flags)?;
+            self.position.kept_ends += kept_ends;
+            self.position.kept_gates |= u64::from(kept_ends > 0) << (layer % WINDOW_GATES);
             self.position.layers_left = layer;
             if layer.is_multiple_of(WINDOW_GATES) {
-                self.found_counts.push(self.found.old_slots.len() as u32)?;
+                let gates = std::mem::take(&mut self.position.kept_gates);
+                self.needed.push(Needs { slots: self.found.old_slots.len() as u64, gates })?;
             }
             world.show_progress(terms, header.work_before(0) - PRUNE_WORK * layer as u64, header.work());
             pace.safe_point(world, |save| self.save(save))?;
@@ -94,7 +99,8 @@ impl Prune {
         self.into_network(world, circuit, pace)
     }
 
-    fn layer(&mut self, world: &mut World, layer: Layer, open: &mut OpenLayer, flags: &mut Buffer<u8>) -> Result<()> {
+    /// Returns the ends that it kept.
+    fn layer(&mut self, world: &mut World, layer: Layer, open: &mut OpenLayer, flags: &mut Buffer<u8>) -> Result<u64> {
         let (bits, sent) = (&self.found.bits[..], open.route.sent());
         flags.set_len(sent + open.route.arrived())?;
         let replay = world.begin::<u8>(layer, Direction::Both, |entries, out| {
@@ -108,8 +114,7 @@ impl Prune {
             Chosen { slots: &mut open.target_slots, tags: &mut open.target_tags, flags: &flags[sent..] },
         ];
         let kept = retain_chosen(world, &open.route, ends, |slots| self.found.renumber(slots))?;
-        self.position.kept_ends += (kept.sent() + kept.arrived()) as u64;
-        Ok(())
+        Ok((kept.sent() + kept.arrived()) as u64)
     }
 
     fn into_network(self, world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Network> {
@@ -143,8 +148,11 @@ impl Prune {
             let oldest = block.slots.iter().fold(u32::MAX, |oldest, &old| oldest.min(old));
             births.push(self.born.partition_point(|&born| born <= oldest) as u32)?;
         }
-        let mut needed = self.found_counts;
+        let mut needed = self.needed;
         needed.reverse();
+        let mut gates = Buffer::collect(budget, needed.iter().map(|needs| needs.gates))?;
+        world.all_reduce(&mut gates, |a, b| a | b)?;
+        needed.iter_mut().zip(gates.iter()).for_each(|(needs, &gates)| needs.gates = gates);
 
         world.all_reduce(&mut counts, |a, b| a + b)?;
         let [terms, pairs] = counts;

@@ -1,6 +1,6 @@
 //! One evaluation: a forward pass for the value, and a backward pass for the gradient.
 
-use hashferry::{Buffer, Direction, Result, Save, World};
+use hashferry::{Buffer, Direction, Layer, Result, Save, World};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -128,13 +128,17 @@ impl Replay {
             None => self.start_forward(inputs)?,
         }
         for step in self.position.steps..2 * layers {
+            let layer = layer_at(step);
+            let pairs = inputs.network.layer(&inputs.circuit.header, layer);
             if step < layers {
-                self.forward(world, inputs, step)?;
+                self.forward(world, inputs, layer, pairs)?;
             } else {
-                self.backward(world, inputs, layer_at(step))?;
+                self.backward(world, inputs, layer, pairs)?;
             }
             self.position.steps += 1;
-            after_layer(world, self, step + 1)?;
+            if pairs.is_some() || layer.is_multiple_of(WINDOW_GATES) {
+                after_layer(world, self, step + 1)?;
+            }
         }
         match layers {
             0 => self.turn_around(inputs)?,
@@ -167,13 +171,14 @@ impl Replay {
         Ok(())
     }
 
-    fn forward(&mut self, world: &mut World, inputs: Inputs<'_>, layer: usize) -> Result<()> {
+    fn forward(&mut self, world: &mut World, inputs: Inputs<'_>, layer: usize, pairs: Option<Layer>) -> Result<()> {
         if layer.is_multiple_of(WINDOW_GATES) {
             self.enter_forward(inputs, layer / WINDOW_GATES)?;
         }
+        let Some(pairs) = pairs else { return Ok(()) };
         let turn = Turn { rotations: &self.rotations, gate: layer % WINDOW_GATES };
         let (cells, saved) = (view(&mut self.words), &mut self.saved[self.position.saved..]);
-        let replay = world.begin(Network::layer(&inputs.circuit.header, layer), Direction::Both, |entries, out| {
+        let replay = world.begin(pairs, Direction::Both, |entries, out| {
             let saved = &mut saved[entries.first..][..out.len()];
             fetch(saved);
             turn.gather_values(cells, entries.slots, out);
@@ -210,7 +215,7 @@ impl Replay {
         Ok(())
     }
 
-    fn backward(&mut self, world: &mut World, inputs: Inputs<'_>, layer: usize) -> Result<()> {
+    fn backward(&mut self, world: &mut World, inputs: Inputs<'_>, layer: usize, pairs: Option<Layer>) -> Result<()> {
         let (header, gate) = (&inputs.circuit.header, layer % WINDOW_GATES);
         if layer + 1 == header.layers {
             self.turn_around(inputs)?;
@@ -218,8 +223,9 @@ impl Replay {
         if layer + 1 == header.layers || gate + 1 == WINDOW_GATES {
             self.enter_backward(inputs, Some(layer / WINDOW_GATES))?;
         }
+        let Some(pairs) = pairs else { return Ok(()) };
         let (turn, terms) = (Turn { rotations: &self.rotations, gate }, view(&mut self.words));
-        let replay = world.begin(Network::layer(header, layer), Direction::Both, |entries, out| {
+        let replay = world.begin(pairs, Direction::Both, |entries, out| {
             turn.gather_adjoints(terms, entries.slots, &mut self.slopes, out);
             self.position.saved -= out.len();
             fetch(&self.saved[self.position.saved..][..out.len()]);
