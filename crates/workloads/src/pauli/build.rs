@@ -13,7 +13,7 @@ use super::pace::Pace;
 pub struct Built {
     /// Every key, in order of creation.
     pub keys: Buffer<u64>,
-    /// The number of keys at the end of each window.
+    /// The number of keys at the start of each window.
     pub born: Buffer<u32>,
     /// The pairs that this rank asked for.
     pub pairs: u64,
@@ -49,6 +49,7 @@ pub fn build(world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Built>
     let (mut most_asks, mut most_listed) = (0, 0);
     for layer in build.position.layers_done..circuit.header.layers {
         if layer.is_multiple_of(WINDOW_GATES) {
+            build.born.push(build.operator.table.len() as u32)?;
             build.operator.enter(circuit.window(layer / WINDOW_GATES)?, &point)?;
             let mut live_gates = [build.operator.listed_gates()];
             world.all_reduce(&mut live_gates, |a, b| a | b)?;
@@ -62,9 +63,6 @@ pub fn build(world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Built>
         most_asks = most_asks.max(build.hashes.len());
         most_listed = most_listed.max(build.operator.listed_slots.len());
         let terms = build.operator.table.len();
-        if build.position.layers_done % WINDOW_GATES == 0 {
-            build.born.push(terms as u32)?;
-        }
         world.show_progress(terms as u64, BUILD_WORK * (layer as u64 + 1), circuit.header.work());
         pace.safe_point(world, |save| build.save(save))?;
         build.operator.unpack_cells()?;

@@ -1,6 +1,7 @@
 //! Drops the pairs that cannot reach the value, and renumbers the terms that are left.
 //!
-//! Going backward from the terms with only Z factors, a pair matters if either of its terms does, and then both do.
+//! Going backward from the terms with only Z factors, a pair matters if a term that matters gains from it, and then
+//! both of its terms do. A term gains nothing from a partner that the pair creates, since that is 0 at every point.
 
 use hashferry::{Buffer, Direction, Layer, OpenLayer, Result, Save, World};
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,10 @@ use super::lanes::{half, lanes};
 use super::limits::{LANES, PRUNE_WORK, WINDOW_GATES};
 use super::network::{Needs, Network, Seed, Summary};
 use super::pace::Pace;
+
+/// What each end of a pair tells the other: that its term matters after the pair, and that it exists before.
+const MATTERS: u8 = 1;
+const EXISTS: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Position {
@@ -79,10 +84,15 @@ impl Prune {
     pub fn finish(mut self, world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Network> {
         let (header, mut flags, mut open) = (&circuit.header, Buffer::new(world.budget()), None);
         let terms = self.found.new_slots.len() as u64;
+        let mut born = Vec::new();
         for layer in (0..self.position.layers_left).rev() {
+            if born.is_empty() {
+                born = self.born_up_to(world, layer, &mut open)?;
+            }
+            let born = born.pop().expect("there is one for each layer");
             let handle = Layer(1 + layer as u64);
             let open = reopen(world, handle, &mut open)?;
-            let kept_ends = self.layer(world, handle, open, &mut flags)?;
+            let kept_ends = self.layer(world, handle, open, born, &mut flags)?;
             self.position.kept_ends += kept_ends;
             self.position.kept_gates |= u64::from(kept_ends > 0) << (layer % WINDOW_GATES);
             self.position.layers_left = layer;
@@ -99,15 +109,38 @@ impl Prune {
         self.into_network(world, circuit, pace)
     }
 
-    /// Returns the ends that it kept.
-    fn layer(&mut self, world: &mut World, layer: Layer, open: &mut OpenLayer, flags: &mut Buffer<u8>) -> Result<u64> {
+    /// The number of keys before each layer of a window, up to `last`. A new key is a target in the layer that makes it.
+    fn born_up_to(&self, world: &World, last: usize, open: &mut Option<OpenLayer>) -> Result<Vec<u32>> {
+        let mut born = vec![self.born[last / WINDOW_GATES]];
+        for layer in last - last % WINDOW_GATES..last {
+            let targets = &reopen(world, Layer(1 + layer as u64), open)?.target_slots;
+            born.push(targets.iter().fold(born[born.len() - 1], |born, &slot| born.max(slot + 1)));
+        }
+        Ok(born)
+    }
+
+    /// Prunes a layer before which there are `born` keys, and returns the ends that it kept.
+    fn layer(
+        &mut self,
+        world: &mut World,
+        layer: Layer,
+        open: &mut OpenLayer,
+        born: u32,
+        flags: &mut Buffer<u8>,
+    ) -> Result<u64> {
         let (bits, sent) = (&self.found.bits[..], open.route.sent());
         flags.set_len(sent + open.route.arrived())?;
         let replay = world.begin::<u8>(layer, Direction::Both, |entries, out| {
-            out.iter_mut().zip(entries.slots).for_each(|(flag, &slot)| *flag = has_bit(bits, slot).into());
+            let flag_of = |slot| (MATTERS * u8::from(has_bit(bits, slot))) | (EXISTS * u8::from(slot < born));
+            out.iter_mut().zip(entries.slots).for_each(|(flag, &slot)| *flag = flag_of(slot));
             flags[entries.first..][..out.len()].copy_from_slice(out);
         })?;
-        replay.finish(|entries, theirs| flags[entries.first..].iter_mut().zip(theirs).for_each(|(a, b)| *a |= b))?;
+        let gains = |term: u8, partner: u8| (term & MATTERS != 0) & (partner & EXISTS != 0);
+        replay.finish(|entries, theirs| {
+            for (mine, &theirs) in flags[entries.first..].iter_mut().zip(theirs) {
+                *mine = u8::from(gains(*mine, theirs) | gains(theirs, *mine));
+            }
+        })?;
 
         let ends = [
             Chosen { slots: &mut open.source_slots, tags: &mut open.source_tags, flags: &flags[..sent] },
@@ -146,7 +179,7 @@ impl Prune {
                 *keys = lanes(block.slots.iter().map(|&old| half(&self.keys, 2 * words * old as usize + at)));
             }
             let oldest = block.slots.iter().fold(u32::MAX, |oldest, &old| oldest.min(old));
-            births.push(self.born.partition_point(|&born| born <= oldest) as u32)?;
+            births.push(self.born.partition_point(|&born| born <= oldest).saturating_sub(1) as u32)?;
         }
         let mut needed = self.needed;
         needed.reverse();
