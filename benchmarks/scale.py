@@ -79,7 +79,7 @@ def parse_arguments() -> argparse.Namespace:
     mpi.add_argument("--mpi", type=Path, required=True, metavar="PROGRAM", help="see README.md")
     mpi.add_argument("--modes", nargs="*", default=["sparse --combine", "dense --combine"], help="the baseline's")
     mpi.add_argument("--layers", type=int, default=20, help="to keep")
-    mpi.set_defaults(limit=180)
+    mpi.set_defaults(limit=240)
     steps.add_parser("report", help="runs nothing, and prints the tables")
     return parser.parse_args()
 

@@ -39,9 +39,9 @@ def send(pids: list[int], number: signal.Signals) -> None:
 
 
 def round_at(reference: Record, share_of_build: float) -> int:
-    """Where the run without faults was at that time."""
+    """The first round that the run without faults showed after that time."""
     seconds = share_of_build * reference["result"]["seconds"]["build"]
-    return int(max((round_ for at, round_ in reference["rounds_by_time"] if at <= seconds), default=0))
+    return int(min((round_ for at, round_ in reference["rounds_by_time"] if at >= seconds), default=0))
 
 
 @dataclass
