@@ -22,6 +22,7 @@ from typing import Any
 
 PATIENCE_SECONDS = 280
 NAMING_TIMEOUT_SECONDS = 5
+LARGE_CUT_BYTES = 16 << 20
 COMMITTED = r"committed round (\d+)"
 STARTED = r"started|resumed from round (\d+)"
 
@@ -135,6 +136,30 @@ def loss(bench: Bench, _: argparse.Namespace) -> None:
             lost = int(run.wait_for(r"is dead in round (\d+)")[1][1]) - int(run.wait_for(STARTED)[1][1])
             row(share * interval, lost, lost / rate)
             last_time = run.wait_for(COMMITTED)[0]
+
+
+def written_bytes(run: Run) -> int:
+    return int(re.findall(r"wchar: (\d+)", Path(f"/proc/{run.launcher.pid}/io").read_text())[0])
+
+
+def exposure(bench: Bench, arguments: argparse.Namespace) -> None:
+    """The work that a crash would lose at the worst moment, which is just before each commit is reported."""
+    heading("commit, round", "cut at, s", "reported at, s", "written, MB", "at risk until then, s")
+    with bench.state() as state, bench.solve(bench.job_file(), "--dir", state) as run:
+        safe_since, safe_bytes, cut_time = run.launched, 0, None
+        while run.launcher.poll() is None and time.monotonic() - run.launched < arguments.limit:
+            try:
+                total_bytes = written_bytes(run)
+                # A large cut shows by its writes. A small one is reported within milliseconds.
+                if cut_time is None and total_bytes - safe_bytes > LARGE_CUT_BYTES:
+                    cut_time = time.monotonic()
+                when, line = run.lines.get(timeout=0.02)
+            except (queue.Empty, PermissionError):
+                continue
+            if match := re.search(COMMITTED, line or ""):
+                cut_time, megabytes = cut_time or when, (total_bytes - safe_bytes) // 10**6
+                row(match[1], cut_time - run.launched, when - run.launched, megabytes, when - safe_since)
+                safe_since, safe_bytes, cut_time = cut_time, total_bytes, None
 
 
 @contextmanager
@@ -262,9 +287,8 @@ def pace(bench: Bench, arguments: argparse.Namespace) -> None:
             with suppress(subprocess.TimeoutExpired):
                 run.launcher.wait(arguments.limit)
             if run.launcher.poll() is None:
-                written = re.findall(r"wchar: (\d+)", Path(f"/proc/{run.launcher.pid}/io").read_text())[0]
                 reached = re.findall(COMMITTED, "".join(run.log)) or [0]
-                row(name, f"over {arguments.limit}", f"{int(written) / 1e6:,.0f}", f"only {reached[-1]}")
+                row(name, f"over {arguments.limit}", f"{written_bytes(run) / 1e6:,.0f}", f"only {reached[-1]}")
             else:
                 result = run.next_json()
                 row(name, result["seconds"]["total"], f"{result['disk_bytes_written'] / 1e6:,.0f}", result["rounds"])
@@ -284,6 +308,7 @@ def main() -> None:
         return figure
 
     add(loss, "xor-90m", 16)
+    add(exposure, "ising-91m", 16).add_argument("--limit", type=int, default=120, help="seconds")
     add(naming, "xor-9m", 64).add_argument("--repeats", type=int, default=3)
     add(resume, "xor-90m", 4096)
     add(tail, "ising-10m", 16).add_argument("--evaluations", type=int, default=200)

@@ -59,7 +59,7 @@ impl Attempt {
         let mut crew = Crew::new(
             fixtures.crews_made,
             ranks,
-            site.own_cores(),
+            site.most_porters(),
             door,
             fixtures.payload.clone(),
             fixtures.inbox.clone(),

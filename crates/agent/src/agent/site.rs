@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::{MAX_JOURNAL_PORTERS, MAX_PORTERS};
 use crate::protocol::{Config, Layout, Setback};
 use crate::store::Epoch;
 use crate::{Launch, Pace, Placement};
@@ -74,9 +75,10 @@ impl Site {
         matches!(self.launch.placement, Placement::Machines { .. })
     }
 
-    /// This machine's share of the host's cores.
-    pub fn own_cores(&self) -> usize {
-        self.host_cores.div_ceil(if self.shares_launcher() { self.hosts.len() } else { 1 })
+    /// The most threads that may drain this machine's ranks.
+    pub fn most_porters(&self) -> usize {
+        let own_cores = self.host_cores.div_ceil(if self.shares_launcher() { self.hosts.len() } else { 1 });
+        own_cores.min(if self.launch.pace == Pace::Timed { MAX_PORTERS } else { MAX_JOURNAL_PORTERS })
     }
 
     /// A digest of all that the machines must agree on.

@@ -29,7 +29,7 @@ use session::Session;
 pub use tally::Tally;
 
 use crate::agent::{Input, Sink};
-use crate::bounds::{MAX_PORTERS, MAX_STARTERS};
+use crate::bounds::MAX_STARTERS;
 use crate::mailbox::{self, Mailbox};
 use crate::system::Lifeline;
 use crate::{Error, Launch};
@@ -100,7 +100,7 @@ impl Crew {
     pub fn new(
         number: u64,
         ranks: Vec<u32>,
-        cores: usize,
+        most_porters: usize,
         door: Door,
         payload: Arc<File>,
         inbox: Mailbox<Input>,
@@ -119,7 +119,7 @@ impl Crew {
             ranks,
             _presence,
         });
-        let porter = porter::start(hub.ranks.len().min(cores).min(MAX_PORTERS))?;
+        let porter = porter::start(hub.ranks.len().min(most_porters))?;
         Ok(Self { hub, door, porter, nursery: None, wake: Wake(wake) })
     }
 
