@@ -44,23 +44,26 @@ fn fetch_row<T: Plain>(items: &[T], slot: u32, width: usize) {
 }
 
 impl Block<'_> {
-    /// Starts to fetch the next block's rows, and the first block its own too.
+    /// The first block starts to fetch its own rows, since no block before it did.
     #[inline(always)]
-    pub fn fetch_ahead<T: Plain>(&self, items: &[T], width: usize) {
+    pub fn fetch_if_first<T: Plain>(&self, items: &[T], width: usize) {
         if self.first == 0 {
             fetch_all(items, self.slots, width);
         }
-        fetch_all(items, self.ahead, width);
     }
 
-    /// Visits each lane's item, and fetches one of the next block with each, which keeps memory busier than a burst.
+    /// Starts to fetch one row of the next block. One amid each lane's work keeps memory busier than a burst does.
+    #[inline(always)]
+    pub fn fetch_ahead<T: Plain>(&self, lane: usize, items: &[T], width: usize) {
+        fetch_row(items, self.ahead.get(lane).copied().unwrap_or(0), width);
+    }
+
+    /// Visits each lane's item, and fetches ahead.
     #[inline(always)]
     pub fn visit<T: Plain>(&self, items: &mut [T], mut visit: impl FnMut(usize, &mut T)) {
-        if self.first == 0 {
-            fetch_all(items, self.slots, 1);
-        }
+        self.fetch_if_first(items, 1);
         for (lane, &slot) in self.slots.iter().enumerate() {
-            fetch_row(items, *self.ahead.get(lane).unwrap_or(&slot), 1);
+            self.fetch_ahead(lane, items, 1);
             visit(lane % LANES, &mut items[slot as usize]);
         }
     }
@@ -72,15 +75,27 @@ impl Block<'_> {
     }
 }
 
+/// The number of each set bit, ascending.
+#[inline(always)]
+pub fn set_bits(mut bits: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let bit = (bits != 0).then_some(bits.trailing_zeros() as usize)?;
+        bits &= bits - 1;
+        Some(bit)
+    })
+}
+
 /// Appends `first` plus the number of each set bit to `list[..count]`, and returns the new count.
 #[inline(always)]
-pub fn push_set_bits(list: &mut [u32], mut count: usize, first: usize, mut bits: u64) -> usize {
-    while bits != 0 {
-        list[count] = first as u32 + bits.trailing_zeros();
-        count += 1;
-        bits &= bits - 1;
+pub fn push_set_bits(list: &mut [u32], count: usize, first: usize, bits: u64) -> usize {
+    if bits == u64::MAX {
+        list[count..][..64].iter_mut().zip(first as u32..).for_each(|(item, number)| *item = number);
+        return count + 64;
     }
-    count
+    set_bits(bits).fold(count, |count, bit| {
+        list[count] = (first + bit) as u32;
+        count + 1
+    })
 }
 
 /// One bit for each of up to 64 items, in a form that compiles to vector comparisons.

@@ -8,9 +8,11 @@ use std::hint::select_unpredictable;
 use hashferry::{Budget, Buffer, Result, Table, prefetch};
 use multiversion::multiversion;
 
-use super::blocks::{bits_where, blocks, has_bit, push_set_bits, set_bit};
+use super::blocks::{bits_where, blocks, fetch, has_bit, push_set_bits, set_bit, set_bits};
 use super::lanes::{half, lanes};
-use super::limits::{ANSWER_WORDS, COMPACT_EVERY_GATES, LANES, NEGLIGIBLE_IN_BUILD, SWEEP_TERMS, WINDOW_GATES};
+use super::limits::{
+    ANSWER_WORDS, BLOCKS_AHEAD, COMPACT_EVERY_GATES, LANES, NEGLIGIBLE_IN_BUILD, SWEEP_TERMS, WINDOW_GATES,
+};
 use super::strings::{Generator, is_diagonal, signed, weight};
 use super::window::{ALL, Cell, Rotations, Window, after, before};
 
@@ -205,9 +207,10 @@ impl Operator {
         let Side { slots, tags, kept, replies } = &mut self.asked;
         let (tags, kept, replies) = (&tags[..], &mut kept[..], &replies[..]);
         for (block, places) in blocks(slots).zip(blocks(&self.askers)) {
-            block.fetch_ahead(cells, 1);
-            places.fetch_ahead(listed_masks, 1);
-            for (entry, (&slot, &place)) in (block.first..).zip(block.slots.iter().zip(places.slots)) {
+            for (lane, (&slot, &place)) in block.slots.iter().zip(places.slots).enumerate() {
+                block.fetch_ahead(lane, cells, 1);
+                places.fetch_ahead(lane, listed_masks, 1);
+                let entry = block.first + lane;
                 let cell = &mut cells[slot as usize];
                 let is_alone = cell.mask & ASKING != 0;
                 let rotated = cos * cell.value + signed(sin, tags[entry]) * replies[entry];
@@ -283,20 +286,41 @@ fn sweep(operator: &mut Operator, old: &Rotations) -> Result<()> {
             word += 1;
         }
         for block in blocks(&slots[..count]) {
-            block.fetch_ahead(cells, 1);
-            block.fetch_ahead(keys, words);
-            let values = old.settle(ALL, block.of(cells)).values;
-            let masks = operator
-                .window
-                .masks
-                .of(|at| lanes(block.slots.iter().map(|&slot| half(keys, 2 * words * slot as usize + at))));
-            for ((&slot, value), &mask) in block.slots.iter().zip(&values).zip(&masks) {
-                let joins = value.abs() * largest_sine > least;
-                joining.add_if(joins, slot, mask);
-                let is_awake = value.abs() > least * NEGLIGIBLE_IN_BUILD;
-                awake[slot as usize / 64] ^= u64::from(!is_awake) << (slot % 64);
-                let value = f64::from_bits(only_if(is_awake, value.to_bits()));
-                cells[slot as usize] = Cell { value, mask: only_if(is_awake, mask) | only_if(joins, LISTED) };
+            let first = block.slots[0] as usize;
+            let (values, masks);
+            // Without Clifford gates nearly all terms are awake.
+            if block.slots.get(LANES - 1) == Some(&((first + LANES - 1) as u32)) {
+                let ahead = first + BLOCKS_AHEAD * LANES;
+                fetch(cells.get(ahead..ahead + LANES).unwrap_or_default());
+                fetch(keys.get(ahead * words..(ahead + LANES) * words).unwrap_or_default());
+                values = old.settle(ALL, cells[first..][..LANES].iter().copied()).values;
+                masks = operator.window.masks.of_records(&keys[first * words..][..LANES * words], words);
+            } else {
+                block.fetch_if_first(cells, 1);
+                block.fetch_if_first(keys, words);
+                let cell = |(lane, cell)| {
+                    block.fetch_ahead(lane, cells, 1);
+                    block.fetch_ahead(lane, keys, words);
+                    cell
+                };
+                values = old.settle(ALL, block.of(cells).enumerate().map(cell)).values;
+                let halves = |at| lanes(block.slots.iter().map(|&slot| half(keys, 2 * words * slot as usize + at)));
+                masks = operator.window.masks.of(halves);
+            }
+            let used = u64::MAX >> (LANES - block.slots.len());
+            let joins = bits_where(&values, |value| value.abs() * largest_sine > least) & used;
+            let sleeps = bits_where(&values, |value| value.abs() <= least * NEGLIGIBLE_IN_BUILD) & used;
+            for ((&slot, &value), &mask) in block.slots.iter().zip(&values).zip(&masks) {
+                cells[slot as usize] = Cell { value, mask };
+            }
+            for lane in set_bits(sleeps) {
+                let slot = block.slots[lane] as usize;
+                awake[slot / 64] &= !(1 << (slot % 64));
+                cells[slot] = Cell::default();
+            }
+            for lane in set_bits(joins) {
+                joining.add_if(true, block.slots[lane], masks[lane]);
+                cells[block.slots[lane] as usize].mask |= LISTED;
             }
             joining.move_to(&mut operator.listed_slots, &mut operator.listed_masks)?;
         }
@@ -344,10 +368,13 @@ fn ask_among(
     let (askers_left, records_left) = (&mut askers[..], &mut records[..]);
     let (asked_slots, tags, kept) = (&mut asked.slots[..], &mut asked.tags[..], &mut asked.kept[..]);
     for block in blocks(&slots[..places.len()]) {
-        block.fetch_ahead(cells, 1);
-        block.fetch_ahead(keys, words);
+        block.fetch_if_first(cells, 1);
+        block.fetch_if_first(keys, words);
         let values = rotations.settle(before(gate), block.of(cells)).values;
-        for ((&slot, &place), &value) in block.slots.iter().zip(&places[block.first..]).zip(&values) {
+        for (lane, ((&slot, &place), &value)) in block.slots.iter().zip(&places[block.first..]).zip(&values).enumerate()
+        {
+            block.fetch_ahead(lane, cells, 1);
+            block.fetch_ahead(lane, keys, words);
             let key = &keys[slot as usize * words..][..words];
             let record = &mut records_left[count * stride..][..stride];
             (0..words).for_each(|word| record[word] = key[word] ^ string[word]);
@@ -376,11 +403,12 @@ fn answer(operator: &mut Operator, gate: usize, generator: &Generator, records: 
     let (cells, awake, words, (sin, cos)) = (&mut cells[..], &mut awake[..], table.words(), rotations.sin_cos(gate));
     let mut joining = Joining::new();
     for (block, records) in blocks(&answered.slots[first..]).zip(records.chunks(LANES * (words + 1))) {
-        block.fetch_ahead(cells, 1);
+        block.fetch_if_first(cells, 1);
         block.slots.iter().for_each(|&slot| prefetch(awake, slot as usize / 64));
         let masks = window.masks.of_records(records, words + 1);
         let olds = rotations.settle(before(gate), block.of(cells)).values;
         for (lane, (&slot, record)) in block.slots.iter().zip(records.chunks_exact(words + 1)).enumerate() {
+            block.fetch_ahead(lane, cells, 1);
             let (entry, cell) = (first + block.first + lane, &mut cells[slot as usize]);
             let (old, tag, mask) = (olds[lane], generator.sign_tag(record), masks[lane] & after(gate));
             let value = cos * old + signed(sin, tag) * f64::from_bits(record[words]);

@@ -174,7 +174,7 @@ impl Prune {
         let key_lanes = old_slots.len().div_ceil(LANES) * 2 * words;
         let (mut keys, mut births) = (Buffer::zeroed(budget, key_lanes)?, Buffer::new(budget));
         for (block, keys) in blocks(&old_slots).zip(keys.chunks_exact_mut(2 * words)) {
-            block.fetch_ahead(&self.keys, words);
+            (0..LANES).for_each(|lane| block.fetch_ahead(lane, &self.keys, words));
             for (at, keys) in keys.iter_mut().enumerate() {
                 *keys = lanes(block.slots.iter().map(|&old| half(&self.keys, 2 * words * old as usize + at)));
             }
