@@ -61,4 +61,4 @@ A lost SYN is sent again after a second, whatever `TCP_RTO_MIN_US` says. Two hos
 | 0.1% | 30 | 31.9 | 8.1 |
 
 A firewall that opened only the agents' port let the job start, and its ranks, whose dials went unanswered, were then
-named as deadlocked.
+named as deadlocked. A dial that a waiting rank leaves unanswered is now [blamed on the network](naming-the-culprit.md).

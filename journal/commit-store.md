@@ -39,7 +39,8 @@ was mostly idle. Two changes followed, and were not measured apart:
 - Large edits go to four files from four threads, since a file takes one buffered writer at a time.
 - The pacer guesses the next cut from how much the ranks' memory has grown, and keeps its tenth of the run by that guess too.
 
-The price is that a job whose state grows faster than 100 MB/s a machine can lose up to a minute before its first commit.
+The price was that a job whose state grew faster than 100 MB/s a machine could lose up to a minute. That guess has since
+[been dropped](cost-of-commits.md).
 
 ## The bound on running ahead leaked
 

@@ -50,3 +50,13 @@ With some 7,000 processes of other jobs on the machine, 5 of the 200 schedules t
 their job end before its fault. All bits were right. The tests found their victims by reading the environment of every
 process on the machine, which then took longer than a short job. They now walk down from their own launcher. The search
 of all processes remains where it matters, to show that a run leaves none behind. No seed, limit or job changed.
+
+## A test that counted too much
+
+`a_short_pause_of_a_rank_is_waited_out` demanded exactly one `waiting` line in the whole log. When machines take over a
+second to start, the launcher rightly says that it waits for them too. The test now demands exactly one after `started`,
+and allows only "absent in round 0" before it.
+
+The fault that made added machines pass for lost ones depended on timing. The simulation now grows a job from 1 machine to 3
+and from 2 to 5, and cuts all power at every millisecond until the first new commit. Without the fix it fails with the
+message that the independent check saw.

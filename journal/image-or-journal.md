@@ -49,8 +49,27 @@ that its regions were stored, and name them with `keep` the next time.
 An image is also due after 5 s, which bounds what recovery repeats, and when one cut's frames pass half an image, which
 bounds the memory that holds them.
 
-## What is left
+## The reduction at each cut stays
 
 All ranks must make the same choice, so each cut costs a reduction, and under `--commit-every` a paused rank holds up all
-others at the next cut. A journal alone needs none. That may be much of the gap at one round a commit on `ising-10m`
-(31 s against 11 s), but the load differed too, and the two causes were not separated.
+others at the next cut. I had guessed that this was most of the gap to a journal alone. On `ising-10m` at P = 16 and one
+round a commit, in single runs taken in turn, it is about a fifth of the time:
+
+| | time | written |
+| --- | --: | --: |
+| a journal alone, no reduction | 7.9 s | 4.7 GB |
+| a journal alone, with an idle reduction at each cut | 10.0 s | 4.7 GB |
+| the product | 11.2 s | 6.6 GB |
+
+The soft reasons for an image, its age and the journal's length, could travel as an order from the agents. The hard one
+cannot: a rank whose frames outgrew its buffer has no journal to give at *this* cut, and the others have passed it. Three
+ways round that were weighed on paper.
+
+| option | what it costs |
+| --- | --- |
+| Spill frames to the agent, so that a journal is always whole | Between two cuts the disk takes all traffic, without a bound, which is what images are there to prevent. |
+| That rank voids the cut, and the agents order an image soon after | A cut that the user asked for is skipped. Void cuts never commit, so the bound of 256 must be lifted until the image arrives, or the job hangs. |
+| Each rank chooses for itself | It [breaks ordinary solver code](safe-points.md). |
+
+The second is the one to build if the barrier ever matters. It changes which cuts may be committed, the core of the first
+promise, for a gain under one option that is not the default.

@@ -31,3 +31,13 @@ is ended, so no rank lives long enough to report a partner's death.
 A process descriptor for each rank would be a fourth file a rank, 16,384 of a limit of 20,000 at P = 4,096. Instead each
 thread that starts ranks waits for its own children with `__WNOTHREAD`, which also leaves alone the other children of a
 program that embeds the agent.
+
+## A hung disk, and a firewall
+
+Every call on a machine's folder is counted as it begins and returns. If calls are under way and none has returned for a
+timeout, the machine is named. Timing the disk thread's jobs was rejected: a survey of a large commit rightly takes
+minutes, and the threads that drain ranks can hang too. The attempt is not ended. One sync of gigabytes on a slow disk looks
+the same, and a restart would throw that commit away, queue behind the same call, and do so again each time.
+
+Ranks behind a firewall showed as a cycle of waits. But a rank answers calls in every wait, so a call to a waiting rank on
+another machine can stay unanswered only if the network drops it. That is now looked for before cycles are.

@@ -40,6 +40,32 @@ and puts each new pipe there. A start is then mostly a wait for the child to get
 The parent wakes just before the child's memory becomes its own, so the agent now reads a rank's size only once it has
 joined. One run had shown 4.4 MiB for ranks that never passed 2.6.
 
+## Small jobs
+
+Jobs of a few milliseconds are charged with their start. A trace of every system call, from launch to exit at P = 16, showed
+no sleep and no polling interval, only small serial steps. (Tracing by process made each `clone` take over a millisecond,
+and pointed at the wrong thing; tracing by core did not.)
+
+| step | change |
+| --- | --- |
+| Threads that drain ranks: 0.17 ms each to start, and 16 of them took 3 ms to end | One at first. A rank that proves busy is handed to another. |
+| Free memory was read twice from every cgroup above the process, 1 ms | A group without a limit is skipped, and a file takes one read. |
+| The sync of the new folder's name, 1 ms | It runs while the ranks start. |
+
+Medians of 40 launches of a synthetic job of 1,000 terms, in turn, on 16 cores:
+
+| | reported build, ms | launch to exit, ms |
+| --- | --: | --: |
+| with commits | 13.3 to 10.8 | 24.1 to 20.0 |
+| `--no-commit` | 10.3 to 8.3 | 16.9 to 13.4 |
+
+The larger loss came after the start. Ranks woken by one thread shared cores, and polled there. Moving each to its own core
+once took `xor-100k` from 42.7 to 24.6 ms. The same is done after a large image.
+
+What remains is about 3 ms to start 16 processes, 2 ms to open their links, and 3 ms for the five syncs of the promise, the
+record and the index. Making the promise while the ranks start would save half of the last. It was not done, because a
+mistyped program would then leave a ledger that refuses the corrected command.
+
 ## Left open
 
 - The lifeline is still quadratic. Several lines would cure that, but ranks would no longer die in one stroke, and the

@@ -115,6 +115,8 @@ impl World {
     }
 
     /// Tells the progress display how many keys this rank holds, and how far the job has come.
+    ///
+    /// A job that is on course to end within seconds of its start makes no commit but its last.
     pub fn show_progress(&self, keys: u64, work_done: u64, work_total: u64) {
         if let Some(agent) = &self.links.agent {
             agent.post.show_progress(keys, work_done, work_total);

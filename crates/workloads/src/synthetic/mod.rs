@@ -178,14 +178,17 @@ impl<N: Number> Solver<N> {
         self.waves.iter().for_each(|waves| waves.save(save));
     }
 
-    /// In layers, of which the build and each half of an evaluation have the same number.
+    /// Building a layer takes about as long as replaying it so many times.
+    const BUILD_WORK: u64 = 4;
+
+    /// In replays of one layer.
     fn work_done(&self) -> u64 {
         let layers = self.rules.job.layers;
         let share = |replayed: u64| layers * replayed / self.progress.retained.max(1);
-        let before = layers * (1 + 2 * self.progress.evaluations);
+        let before = layers * (Self::BUILD_WORK + 2 * self.progress.evaluations);
         match self.progress.stage {
             Stage::Loading => 0,
-            Stage::Building { next_layer } => next_layer,
+            Stage::Building { next_layer } => Self::BUILD_WORK * next_layer,
             Stage::BetweenEvaluations => before,
             Stage::Forward { replayed } => before + share(replayed),
             Stage::Backward { replayed } => before + layers + share(replayed),
@@ -193,7 +196,7 @@ impl<N: Number> Solver<N> {
     }
 
     fn work_total(&self) -> u64 {
-        self.rules.job.layers * (1 + 2 * self.rules.job.evaluations)
+        self.rules.job.layers * (Self::BUILD_WORK + 2 * self.rules.job.evaluations)
     }
 }
 
