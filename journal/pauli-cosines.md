@@ -31,7 +31,7 @@ Three more things keep the sweeps short:
   against 63 million ends of pairs: 1.2 to 1, not 40 to 1.
 
 The gradient keeps `value * adjoint` for each term, which is constant between pairs, and adds it to the gates in the
-mask whenever those are applied. Gates of a window with the same parameter and scale share one sum.
+mask whenever those are applied. Gates of a window with the same parameter share one sum.
 
 ## Measurements on the way
 
@@ -68,7 +68,8 @@ and copying of layers each take a similar share.
 - **Vector code alone made the replay slower.** The scalar loop had overlapped its cache misses with arithmetic. The
   blocked one waited for them first, until it fetched ahead. The hardware does not follow a walk that skips blocks.
 - **Sorting the slots for locality gained nothing.** By creation within each window of last use, in two variants, the
-  evaluation of `ising-10m` took 4.3 to 4.9 s, against 3.7 to 4.2 s in the order of discovery.
+  evaluation of `ising-10m` took 4.3 to 4.9 s, against 3.7 to 4.2 s in the order of discovery. With 16
+  processes [it does gain](pauli-other-shapes.md).
 - **The guess was that 16 processes would be short of memory bandwidth.** Sixteen copies at once each ran as fast as
   one. The limit is latency: a random update took 13 ns even with many in flight.
 - **Fresh pages are a tenth of the build**, and make the first evaluation slower than the rest. Later ones reuse its

@@ -66,6 +66,16 @@ Time from launch to the end of the build, at P = 4 with `--memory 500MiB`, in si
 | 1e-4 | 1.40 s | 0.18 s | 3.7 s | 0.55 s | 26.5 MiB | 5.8 MiB |
 | 2e-5 | 2.47 s | 0.18 s | 6.8 s | 0.54 s | 57.1 MiB | 5.6 MiB |
 
+## A bound in place of pilots
+
+Pilots took 52 ms of the 131 that a lattice of 94,000 terms took to build. No gate raises the sum of the squared
+coefficients, and a term asks only if `c² sin² θ` is above the threshold's square. So the pairs of a job are at most
+`Σ c² · Σ sin² θ / min_coefficient²`. That is hundreds of times too high, but it is certain, which no extrapolation is,
+and for small jobs on a large machine it is enough. It needs no terms, so the launcher works it out without a child.
+
+Starting the ranks first and sizing the job beside them would also hide the pilots, but it takes a core from ranks that
+wait for each other, and a refusal would come after they had started.
+
 ## Where it runs
 
 Pilots first ran in the launcher, which goes on to be the agent, and showed in its peak. Now a child makes the whole

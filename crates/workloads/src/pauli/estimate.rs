@@ -1,7 +1,8 @@
 //! A job's size, which is unknown until it is built, and the memory that follows from it.
 //!
-//! Pilots build the job with a coarser cut-off, and their growth is extrapolated. That settles it only if the job
-//! fits with a wide margin. Otherwise the job itself is built and counted, if this machine can hold it.
+//! A bound settles small jobs. For others, pilots build the job with a coarser cut-off, and their growth is
+//! extrapolated. That settles it only if the job fits with a wide margin. Otherwise the job itself is built and
+//! counted, if this machine can hold it.
 
 use hashferry::{Prediction, Result, Sizes, Table, Traffic, first_hash};
 
@@ -105,7 +106,7 @@ pub fn estimate(job: &PauliJob, question: Question<'_>) -> Result<Estimate> {
 
 /// The lesser of two bounds. One is every string that the gates could make, paired in every layer. The other holds
 /// because the sum of the squared coefficients never grows, which limits the terms that can pass the threshold.
-fn upper_bound(job: &PauliJob, header: &Header) -> Census {
+pub fn upper_bound(job: &PauliJob, header: &Header) -> Census {
     let (entries, layers) = (job.observable.len() as f64, header.layers as f64);
     let strings = 4f64.powf(job.qubits.into()).min(entries * 2f64.powf(layers));
     let least = header.min_coefficient.unwrap_or(0.0);

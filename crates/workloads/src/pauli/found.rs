@@ -87,3 +87,30 @@ impl Found {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_hold_one_cohort_and_a_restored_numbering_carries_on_alike() {
+        let (budget, terms) = (Budget::unlimited(), 5 * SMALLEST_COHORT_TERMS);
+        let keys: Vec<u64> = (0..terms as u64).map(|slot| slot % 500).collect();
+        let layer = |number: usize| (0..700).map(|at| ((700 * number + at) * 7919 % terms) as u32).collect::<Vec<_>>();
+        let (mut found, diagonal) = Found::diagonal(&budget, &keys, 1).unwrap();
+        for number in 0..70 {
+            let saved = Buffer::collect(&budget, found.old_slots.iter().copied()).unwrap();
+            let mut restored = Found::new(&budget, terms, diagonal, saved).unwrap();
+            let (mut slots, mut slots_after_restore) = (layer(number), layer(number));
+            found.renumber(&mut slots).unwrap();
+            restored.renumber(&mut slots_after_restore).unwrap();
+            assert_eq!(slots, slots_after_restore);
+            assert!(slots.iter().map(|&new| found.old_slots[new as usize]).eq(layer(number)));
+        }
+        assert!(found.old_slots.len() <= terms + LANES * cohorts(terms));
+        for block in found.old_slots.chunks(LANES).skip(diagonal.div_ceil(LANES)) {
+            let cohort = |old: u32| old as usize / SMALLEST_COHORT_TERMS;
+            assert!(block.iter().all(|&old| old == VACANT || cohort(old) == cohort(block[0])));
+        }
+    }
+}

@@ -10,11 +10,10 @@ pub const OBSERVABLE_BLOCK: usize = 256;
 /// work through as the next one takes to arrive from memory.
 pub const LANES: usize = 64;
 
-/// How far ahead a replay's sweep fetches keys. A block takes less time than memory does to answer.
+/// How far ahead a sweep fetches keys. A block takes less time than memory does to answer.
 pub const BLOCKS_AHEAD: usize = 4;
 
-/// Terms that were created one after another share blocks with no others. The half of a block that each such cohort
-/// leaves vacant is then 0.4% of it.
+/// The terms of a cohort at least. The half of a block that each cohort leaves vacant is then 0.4% of it.
 pub const SMALLEST_COHORT_TERMS: usize = 1 << 13;
 
 /// Pruning fills a block for each cohort at once, and those stay in the first-level cache.

@@ -4,8 +4,8 @@
 //! | --- | --- |
 //! | before any rank starts, find the job's size and pack its gates | `estimate`, `census`, `circuit` |
 //! | build one layer for each gate | `build`, `operator` |
-//! | drop what cannot reach the value | `prune`, `network` |
-//! | replay forward and backward at each point | `session`, `replay`, `sweeps` |
+//! | drop what cannot reach the value | `prune`, `found`, `network` |
+//! | replay forward and backward at each point | `session`, `replay`, `sweeps`, `slopes` |
 //!
 //! No step multiplies by a gate's cosine when it passes the gate: see `window`.
 

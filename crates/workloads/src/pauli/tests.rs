@@ -151,6 +151,15 @@ proptest! {
     }
 
     #[test]
+    fn no_job_outgrows_its_bound(job in jobs(6, 100)) {
+        let (header, payload) = circuit::pack(&job, Mode::default());
+        let bound = estimate::upper_bound(&job, &header);
+        let real = census::census(&payload, &header, false, Spare { bytes: 1 << 30, cores: 1 }).unwrap().unwrap();
+        prop_assert!(real.total.terms <= bound.total.terms && real.total.ends <= bound.total.ends);
+        prop_assert!(real.most_asks <= bound.most_asks, "{real:?} is above {bound:?}");
+    }
+
+    #[test]
     fn a_damaged_payload_is_refused_or_read(job in jobs(3, 80), flips in vec(any::<prop::sample::Index>(), 1..4)) {
         let mut bytes = payload(&job, Mode::default());
         let windows = circuit::pack(&job, Mode::default()).0.windows();
@@ -205,6 +214,24 @@ fn the_gradient_keeps_its_precision_where_the_cosine_is_tiny() {
 fn a_job_with_no_terms_or_no_gates_has_an_answer() {
     assert_matches_reference(&PauliJob { observable: Vec::new(), ..doubling_job(3) }, 2);
     assert_matches_reference(&PauliJob { gates: Vec::new(), ..doubling_job(3) }, 2);
+}
+
+#[test]
+fn pairs_that_only_create_a_dead_end_are_pruned() {
+    let job = doubling_job(8);
+    let (header, payload) = circuit::pack(&job, Mode::default());
+    let counted = census::census(&payload, &header, false, Spare { bytes: 1 << 30, cores: 1 }).unwrap().unwrap();
+    assert_eq!((counted.total.ends, counted.total.kept_ends), (2.0 * 255.0, 0.0));
+    assert_matches_reference(&job, 3);
+}
+
+#[test]
+fn a_coarse_threshold_settles_the_size_with_no_pilot() {
+    let job = PauliJob { min_coefficient: Some(0.01), ..named_job("ising-200k") };
+    let accepts = &|need: &Prediction| need.peak_bytes() <= 1 << 30;
+    let question = Question { processes: 4, accepts, spare: Spare { bytes: 0, cores: 1 }, is_for_plan: false };
+    assert!(!estimate(&job, question).unwrap().predict(4).is_lower_bound);
+    assert!(estimate(&named_job("ising-91m"), question).unwrap().predict(4).is_lower_bound);
 }
 
 #[test]

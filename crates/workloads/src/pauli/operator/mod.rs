@@ -3,16 +3,15 @@
 //! Between pairs a coefficient only shrinks, so a term below the threshold cannot ask until it has been asked. Only
 //! the few terms above it are *listed*, and a layer looks at no other.
 
+mod sweep;
+
 use std::hint::select_unpredictable;
 
 use hashferry::{Budget, Buffer, Result, Table, prefetch};
 use multiversion::multiversion;
 
-use super::blocks::{bits_where, blocks, fetch, has_bit, push_set_bits, set_bit, set_bits};
-use super::lanes::{half, lanes};
-use super::limits::{
-    ANSWER_WORDS, BLOCKS_AHEAD, COMPACT_EVERY_GATES, LANES, NEGLIGIBLE_IN_BUILD, SWEEP_TERMS, WINDOW_GATES,
-};
+use super::blocks::{bits_where, blocks, has_bit, push_set_bits, set_bit};
+use super::limits::{ANSWER_WORDS, COMPACT_EVERY_GATES, LANES, SWEEP_TERMS, WINDOW_GATES};
 use super::strings::{Generator, is_diagonal, signed, weight};
 use super::window::{ALL, Cell, Rotations, Window, after, before};
 
@@ -159,7 +158,7 @@ impl Operator {
         let old = self.move_to(window, point);
         self.listed_slots.clear();
         self.listed_masks.clear();
-        sweep(self, &old)
+        sweep::sweep(self, &old)
     }
 
     /// The gates of the current window at which some listed term may ask.
@@ -271,61 +270,6 @@ impl Joining {
         slots.extend_from_slice(&self.slots[..count])?;
         masks.extend_from_slice(&self.masks[..count])
     }
-}
-
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn sweep(operator: &mut Operator, old: &Rotations) -> Result<()> {
-    let (keys, words, cells) = (operator.table.keys(), operator.table.words(), &mut operator.cells[..]);
-    let (least, largest_sine) = (operator.rules.min_coefficient, operator.largest_sine);
-    let (awake, mut joining) = (&mut operator.awake[..], Joining::new());
-    let (mut slots, mut word) = ([0; SWEEP_TERMS], 0);
-    while word < awake.len() {
-        let mut count = 0;
-        while word < awake.len() && count + 64 <= SWEEP_TERMS {
-            count = push_set_bits(&mut slots, count, 64 * word, awake[word]);
-            word += 1;
-        }
-        for block in blocks(&slots[..count]) {
-            let first = block.slots[0] as usize;
-            let (values, masks);
-            // Without Clifford gates nearly all terms are awake.
-            if block.slots.get(LANES - 1) == Some(&((first + LANES - 1) as u32)) {
-                let ahead = first + BLOCKS_AHEAD * LANES;
-                fetch(cells.get(ahead..ahead + LANES).unwrap_or_default());
-                fetch(keys.get(ahead * words..(ahead + LANES) * words).unwrap_or_default());
-                values = old.settle(ALL, cells[first..][..LANES].iter().copied()).values;
-                masks = operator.window.masks.of_records(&keys[first * words..][..LANES * words], words);
-            } else {
-                block.fetch_if_first(cells, 1);
-                block.fetch_if_first(keys, words);
-                let cell = |(lane, cell)| {
-                    block.fetch_ahead(lane, cells, 1);
-                    block.fetch_ahead(lane, keys, words);
-                    cell
-                };
-                values = old.settle(ALL, block.of(cells).enumerate().map(cell)).values;
-                let halves = |at| lanes(block.slots.iter().map(|&slot| half(keys, 2 * words * slot as usize + at)));
-                masks = operator.window.masks.of(halves);
-            }
-            let used = u64::MAX >> (LANES - block.slots.len());
-            let joins = bits_where(&values, |value| value.abs() * largest_sine > least) & used;
-            let sleeps = bits_where(&values, |value| value.abs() <= least * NEGLIGIBLE_IN_BUILD) & used;
-            for ((&slot, &value), &mask) in block.slots.iter().zip(&values).zip(&masks) {
-                cells[slot as usize] = Cell { value, mask };
-            }
-            for lane in set_bits(sleeps) {
-                let slot = block.slots[lane] as usize;
-                awake[slot / 64] &= !(1 << (slot % 64));
-                cells[slot] = Cell::default();
-            }
-            for lane in set_bits(joins) {
-                joining.add_if(true, block.slots[lane], masks[lane]);
-                cells[block.slots[lane] as usize].mask |= LISTED;
-            }
-            joining.move_to(&mut operator.listed_slots, &mut operator.listed_masks)?;
-        }
-    }
-    Ok(())
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
