@@ -35,7 +35,7 @@ pub struct hf_entries {
 
 impl From<Entries<'_>> for hf_entries {
     #[inline]
-    fn from(Entries { slots, tags, first }: Entries<'_>) -> Self {
+    fn from(Entries { slots, tags, first, .. }: Entries<'_>) -> Self {
         Self { count: slots.len(), slots: slots.as_ptr(), tags: tags.as_ptr(), first }
     }
 }

@@ -25,6 +25,9 @@ pub const UNIT_BYTES: usize = 32;
 /// What one rank may send to one other in a pass, beyond twice an even share. Even traffic never reaches it.
 pub const QUOTA_SLACK_UNITS: usize = 16;
 
+/// Up to this size, the table that finds equal records has four buckets for each, which makes second tries rare.
+pub const SPARSE_COMBINING_BUCKETS: usize = 1 << 14;
+
 /// The different shifts that get direct links. An idle socket costs the kernel a few KiB, so this keeps them near
 /// 1 MiB. It covers the 271 generators of a 127-qubit heavy-hexagon lattice.
 pub const DIRECT_SHIFTS: usize = 320;
@@ -59,6 +62,10 @@ pub const RESEND_AFTER: Duration = Duration::from_millis(20);
 
 /// Connections that have proved nothing yet. The oldest makes way for the next, and a real partner dials again.
 pub const MAX_STRANGERS: usize = 64;
+
+/// A call that has not connected in this time is made afresh, with twice as long. The kernel would repeat a lost
+/// first packet only after a second.
+pub const FIRST_CONNECT_TIME: Duration = Duration::from_millis(30);
 
 /// The pause before dialling again. Each try adds a random share of it, so that ranks do not return together.
 pub const REDIAL_PAUSE: Duration = Duration::from_millis(20);
@@ -116,6 +123,9 @@ pub const LOGGED_ONE_IN: usize = 4;
 
 /// A wave defers its contributions only if it reads no more than one bucket in so many.
 pub const DEFER_READING_ONE_IN: usize = 3;
+
+/// A log with an entry for one slot in so many has its whole bucket fetched in order.
+pub const STREAM_FROM_ONE_IN: usize = 8;
 
 /// The values in one chunk of a log.
 pub const LOG_CHUNK: usize = 128;

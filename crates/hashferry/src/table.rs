@@ -14,6 +14,12 @@ const KEYS_PER_LINE: usize = 11;
 /// Lookups whose cache misses overlap.
 const BATCH: usize = 128;
 
+/// How far ahead of its use a line is fetched, in keys.
+const AHEAD: usize = 64;
+
+/// Lookups whose doubts are settled together. A few in a hundred have one.
+const STRETCH: usize = 2048;
+
 type Line = [u32; 16];
 
 /// Keys of a fixed number of 64-bit words. Slots count from 0 in order of insertion, and change only on request.
@@ -139,34 +145,59 @@ impl Table {
 
     /// Appends the slot of each key to `slots`, or [`ABSENT`](Self::ABSENT).
     pub fn find(&mut self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
-        self.each_batch(keys, slots, |table, batch, probes, slots| {
-            table.prefetch_keys(probes);
-            for ((key, &probe), slot) in batch.chunks_exact(table.words).zip(probes).zip(slots) {
-                *slot = table.search(key, probe);
+        let slots = self.prepare_search(keys, slots)?;
+        for (batch, slots) in keys.chunks(BATCH * self.words).zip(slots.chunks_mut(BATCH)) {
+            let probes = &self.probes(batch)[..slots.len()];
+            self.prefetch_keys(probes);
+            for ((key, &probe), slot) in batch.chunks_exact(self.words).zip(probes).zip(slots) {
+                *slot = self.search(key, probe);
             }
-        })
+        }
+        Ok(())
     }
 
     /// Like [`find`](Self::find) for keys that are known to be there, with one cache miss in place of two.
     ///
     /// A key that is missing after all may get another key's slot.
     pub fn find_present(&mut self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
-        self.each_batch(keys, slots, |table, batch, probes, slots| {
-            let (mut doubtful, mut doubts) = ([0u8; BATCH], 0);
-            for (index, (&probe, slot)) in probes.iter().zip(slots.iter_mut()).enumerate() {
-                let line = &table.lines[probe.line as usize];
-                let matches = table.matches(line, probe);
-                *slot = table.slot_at(line, matches);
-                doubtful[doubts] = index as u8;
-                doubts += usize::from(!matches.is_power_of_two() | (line[15] != 0));
+        let slots = self.prepare_search(keys, slots)?;
+        for (keys, slots) in keys.chunks(STRETCH * self.words).zip(slots.chunks_mut(STRETCH)) {
+            match self.words {
+                1 => self.find_stretch(keys, 1, slots),
+                words => self.find_stretch(keys, words, slots),
             }
-            for &index in &doubtful[..doubts] {
-                prefetch(&table.keys, slots[usize::from(index)] as usize * table.words);
+        }
+        Ok(())
+    }
+
+    /// Reads each line a fixed number of keys after asking for it, so that misses overlap with the work. Only where
+    /// the fingerprint leaves a doubt is the key itself compared.
+    #[inline(always)]
+    fn find_stretch(&self, keys: &[u64], words: usize, slots: &mut [u32]) {
+        let (key, lines) = (|index: usize| &keys[index * words..][..words], &self.lines[..]);
+        let (mut ahead, mut doubtful, mut doubts) = ([Probe::default(); AHEAD], [0u16; STRETCH], 0);
+        (0..AHEAD.min(slots.len())).for_each(|index| ahead[index] = self.probe(key(index)));
+        for index in 0..slots.len() {
+            let probe = ahead[index % AHEAD];
+            if index + AHEAD < slots.len() {
+                ahead[index % AHEAD] = self.probe(key(index + AHEAD));
             }
-            for index in doubtful[..doubts].iter().map(|&index| usize::from(index)) {
-                slots[index] = table.search(&batch[index * table.words..][..table.words], probes[index]);
+            let line = &lines[probe.line as usize];
+            // An empty word may match too, which only raises a doubt.
+            let matches = matching(line, !self.slot_mask, probe.fingerprint);
+            slots[index] = self.slot_at(line, matches);
+            doubtful[doubts % STRETCH] = index as u16;
+            doubts += usize::from((matches & matches.wrapping_sub(1) != 0) | (matches == 0) | (line[15] != 0));
+        }
+        for indices in doubtful[..doubts].chunks(AHEAD) {
+            for (probe, &index) in ahead.iter_mut().zip(indices) {
+                *probe = self.probe(key(index.into()));
             }
-        })
+            ahead[..indices.len()].iter().for_each(|&probe| self.prefetch_candidates(probe));
+            for (&probe, index) in ahead.iter().zip(indices.iter().map(|&index| usize::from(index))) {
+                slots[index] = self.search(key(index), probe);
+            }
+        }
     }
 
     /// Gives slot `s` the key that had slot `old_slots[s]`. Keys that are not named are removed.
@@ -194,45 +225,47 @@ impl Table {
         Ok(())
     }
 
-    fn each_batch(
-        &mut self,
-        keys: &[u64],
-        slots: &mut Buffer<u32>,
-        resolve: impl Fn(&Self, &[u64], &[Probe], &mut [u32]),
-    ) -> Result<()> {
+    /// Returns the room for the keys' slots.
+    fn prepare_search<'s>(&mut self, keys: &[u64], slots: &'s mut Buffer<u32>) -> Result<&'s mut [u32]> {
         self.check_width(keys)?;
         self.reserve(0)?;
-        let slots = slots.extend_by(keys.len() / self.words)?;
-        for (batch, slots) in keys.chunks(BATCH * self.words).zip(slots.chunks_mut(BATCH)) {
-            resolve(self, batch, &self.probes(batch)[..slots.len()], slots);
-        }
-        Ok(())
+        slots.extend_by(keys.len() / self.words)
     }
 
-    /// Hashes a batch, and starts to fetch its lines. The hash has nothing in common with any owner hash.
-    #[inline]
-    fn probes(&self, batch: &[u64]) -> [Probe; BATCH] {
+    /// Hashes a key, and starts to fetch its line. The hash has nothing in common with any owner hash.
+    #[inline(always)]
+    fn probe(&self, key: &[u64]) -> Probe {
+        const SEED: u64 = 0x2D35_8DCC_AA6C_78A5;
         let fold = |state: u64, word: u64| {
             let product = u128::from(state ^ word) * 0xD6E8_FEB8_6659_FD93;
             (product >> 64) as u64 ^ product as u64
         };
-        let lines = &self.lines[..];
-        let probe_of = |state: u64| {
-            let hash = fold(state, 0);
-            let line = (((hash >> 32) * lines.len() as u64) >> 32) as u32;
-            prefetch(lines, line as usize);
-            Probe { line, fingerprint: hash as u32 & !self.slot_mask }
-        };
-        const SEED: u64 = 0x2D35_8DCC_AA6C_78A5;
+        let (hash, lines) = (fold(key.iter().copied().fold(SEED, fold), 0), &self.lines[..]);
+        let line = (((hash >> 32) * lines.len() as u64) >> 32) as u32;
+        prefetch(lines, line as usize);
+        Probe { line, fingerprint: hash as u32 & !self.slot_mask }
+    }
+
+    #[inline]
+    fn probes(&self, batch: &[u64]) -> [Probe; BATCH] {
         let mut probes = [Probe::default(); BATCH];
         if self.words == 1 {
-            probes.iter_mut().zip(batch).for_each(|(probe, &key)| *probe = probe_of(fold(SEED, key)));
+            probes.iter_mut().zip(batch).for_each(|(probe, &key)| *probe = self.probe(&[key]));
         } else {
-            for (probe, key) in probes.iter_mut().zip(batch.chunks_exact(self.words)) {
-                *probe = probe_of(key.iter().copied().fold(SEED, fold));
-            }
+            probes.iter_mut().zip(batch.chunks_exact(self.words)).for_each(|(probe, key)| *probe = self.probe(key));
         }
         probes
+    }
+
+    /// Starts to fetch all that a search is likely to compare, and the line that a full one leads on to.
+    fn prefetch_candidates(&self, probe: Probe) {
+        let line = &self.lines[probe.line as usize];
+        prefetch(&self.lines, probe.line as usize + usize::from(line[15] != 0));
+        let first = self.matches(line, probe);
+        for matches in [first, first & first.wrapping_sub(1)] {
+            let slot = if matches == 0 { 0 } else { self.slot_at(line, matches) };
+            prefetch(&self.keys, slot as usize * self.words);
+        }
     }
 
     fn prefetch_keys(&self, probes: &[Probe]) {

@@ -18,6 +18,21 @@ pub fn prefetch_address<T>(address: *const T) {
     let _ = address;
 }
 
+/// Starts to fetch a stretch of `values` into the second-level cache, which leaves the first to the work at hand.
+#[inline(always)]
+pub fn prefetch_stretch<T>(values: &[T], stretch: std::ops::Range<usize>) {
+    let start = values.as_ptr().wrapping_add(stretch.start).cast::<i8>();
+    for address in (0..stretch.len() * size_of::<T>()).step_by(64).map(|offset| start.wrapping_add(offset)) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: as in `prefetch_address`.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address);
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        let _ = address;
+    }
+}
+
 /// A bit for each word that equals `wanted` under `mask`.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
@@ -38,4 +53,10 @@ pub fn matching(words: &[u32; 16], mask: u32, wanted: u32) -> u32 {
 #[inline(always)]
 pub fn matching(words: &[u32; 16], mask: u32, wanted: u32) -> u32 {
     words.iter().enumerate().fold(0, |bits, (index, word)| bits | u32::from(word & mask == wanted) << index)
+}
+
+/// The least and the most of some numbers.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+pub fn bounds(numbers: &[u32]) -> (u32, u32) {
+    numbers.iter().fold((u32::MAX, 0), |(least, most), &number| (least.min(number), most.max(number)))
 }

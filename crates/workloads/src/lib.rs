@@ -21,7 +21,7 @@ const SYNTHETIC: u8 = b's';
 const PAULI: u8 = b'p';
 
 /// Names the layout of what the workloads commit. The launcher names the job, by [`Job::fingerprint`].
-const STATE_FORMAT: &str = "hashferry workloads 1";
+const STATE_FORMAT: &str = "hashferry workloads 2";
 
 /// What every rank of a job is given. Only a `pauli` job has modes.
 pub fn payload(job: &Job, mode: Mode) -> Vec<u8> {

@@ -46,8 +46,8 @@ pub(crate) struct Arena {
     handles: Handles,
     /// The mark before every `INDEX_STRIDE`th record.
     index: Vec<Mark>,
-    /// The mark before the record that was last replayed, which is looked up several times, and then the next.
-    recent: Option<Mark>,
+    /// The marks from one indexed record to the next, around the layer that was last replayed.
+    recent: Vec<Mark>,
     records: usize,
     last_recorded: u64,
     /// The part of the last image's bytes that this buffer still starts with.
@@ -62,7 +62,8 @@ impl Arena {
     /// An arena from the bytes of an image.
     pub fn restore(handles: Handles, bytes: Buffer<u8>) -> Result<Self> {
         let saved = 0..bytes.len() as u64;
-        let mut arena = Self { bytes, handles, index: Vec::new(), recent: None, records: 0, last_recorded: 0, saved };
+        let mut arena =
+            Self { bytes, handles, index: Vec::new(), recent: Vec::new(), records: 0, last_recorded: 0, saved };
         if arena.reindex() == arena.bytes.len() { Ok(arena) } else { Err(malformed()) }
     }
 
@@ -128,9 +129,15 @@ impl Arena {
         (self.records, self.last_recorded) = (self.records + 1, handle);
     }
 
-    /// Makes the lookups of this layer, and of the one after it, quick.
+    /// Makes the lookups of this layer, and of those near it, quick.
     pub fn go_to(&mut self, layer: Layer) {
-        self.recent = Some(self.seek(layer));
+        if self.recall(layer).is_none() {
+            let mut recent = std::mem::take(&mut self.recent);
+            recent.clear();
+            let marks = std::iter::successors(Some(self.indexed(layer)), |&mark| self.step(mark).map(|(next, _)| next));
+            recent.extend(marks.take(INDEX_STRIDE + 1));
+            self.recent = recent;
+        }
     }
 
     /// This rank's record of a layer, which may be empty.
@@ -178,7 +185,7 @@ impl Arena {
     fn reindex(&mut self) -> usize {
         let mut mark = self.start();
         self.index.clear();
-        self.recent = None;
+        self.recent.clear();
         (self.records, self.last_recorded) = (0, mark.previous_handle);
         while let Some((next, _)) = self.step(mark) {
             self.note_record(next.previous_handle, mark.offset);
@@ -193,15 +200,27 @@ impl Arena {
 
     /// The mark before the first record of `layer` or a later one.
     fn seek(&self, layer: Layer) -> Mark {
-        let is_near = |mark: &Mark| (1..=2).contains(&layer.0.wrapping_sub(mark.previous_handle));
-        let mut mark = self.recent.filter(is_near).unwrap_or_else(|| {
-            let indexed = self.index.partition_point(|mark| mark.previous_handle < layer.0);
-            indexed.checked_sub(1).map_or(self.start(), |at| self.index[at])
-        });
+        if let Some(mark) = self.recall(layer) {
+            return mark;
+        }
+        let mut mark = self.indexed(layer);
         while let Some((next, _)) = self.step(mark).filter(|(next, _)| next.previous_handle < layer.0) {
             mark = next;
         }
         mark
+    }
+
+    /// What `seek` finds, if that is among the recent marks.
+    fn recall(&self, layer: Layer) -> Option<Mark> {
+        let after = self.recent.partition_point(|mark| mark.previous_handle < layer.0);
+        let mark = *self.recent.get(after.checked_sub(1)?)?;
+        (after < self.recent.len() || mark.offset == self.bytes.len()).then_some(mark)
+    }
+
+    /// The last indexed mark before `layer`.
+    fn indexed(&self, layer: Layer) -> Mark {
+        let after = self.index.partition_point(|mark| mark.previous_handle < layer.0);
+        after.checked_sub(1).map_or(self.start(), |at| self.index[at])
     }
 
     /// The record after a mark, and the mark after that record.

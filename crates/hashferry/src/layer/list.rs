@@ -161,7 +161,7 @@ pub(super) struct EndList {
     /// The bit of the record at which the next block starts.
     pub position: usize,
     pub remaining: usize,
-    has_tags: bool,
+    pub has_tags: bool,
 }
 
 impl EndList {
@@ -206,18 +206,16 @@ impl EndList {
         })
     }
 
-    /// Unpacks the next block into the start of both slices, and returns its length.
+    /// Unpacks the next block into the start of both slices, and returns its length. Without tags, `tags` is left.
     #[inline]
     pub fn unpack_block(&mut self, record: &[u8], slots: &mut [u32], tags: &mut [u32]) -> usize {
         let count = self.remaining.min(BLOCK);
         let mut from = BitReader::new(record, self.position);
         // The solver's own random accesses keep the hardware from noticing that the record is read in order.
-        (0..16).for_each(|line| prefetch(record, self.position / 8 + 1024 + 64 * line));
+        (0..count / 16).for_each(|line| prefetch(record, self.position / 8 + 1024 + 64 * line));
         read_block(&mut from, &mut slots[..count]);
         if self.has_tags {
-            read_block(&mut from, &mut tags[..count])
-        } else {
-            tags[..count].fill(0)
+            read_block(&mut from, &mut tags[..count]);
         }
         (self.position, self.remaining) = (from.position, self.remaining - count);
         count
@@ -225,7 +223,8 @@ impl EndList {
 
     pub fn unpack_all(mut self, record: &[u8], slots: &mut Buffer<u32>, tags: &mut Buffer<u32>) -> Result<()> {
         slots.set_len(self.remaining)?;
-        tags.set_len(self.remaining)?;
+        tags.clear();
+        tags.resize(self.remaining, 0)?;
         for (slots, tags) in slots.chunks_mut(BLOCK).zip(tags.chunks_mut(BLOCK)) {
             self.unpack_block(record, slots, tags);
         }

@@ -4,6 +4,8 @@ mod arena;
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 mod bits;
+mod cursor;
+mod entries;
 mod list;
 mod record;
 mod replay;
@@ -13,8 +15,11 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub(crate) use self::arena::{Arena, Handles};
+pub(crate) use self::cursor::{Blocks, NO_TAGS};
+pub use self::entries::Entries;
+pub(crate) use self::entries::consecutive;
 pub(crate) use self::replay::ReplayScratch;
-pub use self::replay::{Entries, Replay, Suspended};
+pub use self::replay::{Replay, Suspended};
 pub use self::split::Home;
 use crate::error::require;
 use crate::memory::Buffer;

@@ -11,6 +11,7 @@ use crate::limits::{BLOCK, MAX_LANES};
 use crate::memory::Buffer;
 use crate::round::Route;
 use crate::round::route::{Hop, Lane};
+use crate::vector::bounds;
 use crate::{Error, Result};
 
 pub(super) fn write(
@@ -98,33 +99,32 @@ pub(super) fn read(bytes: &[u8], size: u32, route: &mut Route, notes: &mut Vec<V
 
 /// Returns the number of entries after the hop.
 fn read_hop(from: &mut BitReader<'_>, entries: usize, size: u32, route: &mut Route) -> Result<usize> {
-    let mut lanes = [Lane { rank: route.rank, count: 0 }; 2 * MAX_LANES];
-    let (outbound, inbound) = lanes.split_at_mut(MAX_LANES);
-    let stays = from.get(1) as usize;
-    let outbound = outbound[..MAX_LANES - 1].get_mut(..stays + from.get_count()).ok_or_else(malformed)?;
-    outbound[stays..].iter_mut().for_each(|lane| lane.rank = from.get(rank_bits(size)) as u32);
-    let inbound = inbound.get_mut(..from.get_count()).ok_or_else(malformed)?;
-    inbound
-        .iter_mut()
-        .for_each(|lane| *lane = Lane { rank: from.get(rank_bits(size)) as u32, count: from.get_count() + 1 });
-    check(outbound[stays..].iter().chain(&*inbound).all(|lane| lane.rank < size && lane.rank != route.rank))?;
+    let (rank, lanes_from) = (route.rank, route.lanes.len());
+    let (stays, leaving) = (from.get(1) as usize, from.get_count());
+    check(stays + leaving < MAX_LANES)?;
+    route.lanes.extend((0..stays).map(|_| Lane { rank, count: entries }));
+    route.lanes.extend((0..leaving).map(|_| Lane { rank: from.get(rank_bits(size)) as u32, count: entries }));
+    let (ways, arriving) = (stays + leaving, from.get_count());
+    check(arriving <= MAX_LANES)?;
+    route
+        .lanes
+        .extend((0..arriving).map(|_| Lane { rank: from.get(rank_bits(size)) as u32, count: from.get_count() + 1 }));
+    check(route.lanes[lanes_from + stays..].iter().all(|lane| lane.rank < size && lane.rank != rank))?;
 
     let merges_from = route.merges.len();
     read_list(from, &mut route.merges)?;
     let merged = route.merges.len() - merges_from;
-    if outbound.len() > 1 || merged > 0 {
+    if ways > 1 || merged > 0 {
         read_blocks(from, entries, |digits| route.digits.extend(digits.iter().map(|&digit| digit as u8)))?;
-        let counts = route.count_digits(outbound.len() + 1);
-        outbound.iter_mut().zip(counts).for_each(|(lane, count)| lane.count = count);
-        check(counts[outbound.len()] == merged)?;
-    } else {
-        outbound.iter_mut().for_each(|lane| lane.count = entries);
+        let counts = route.count_digits(ways + 1);
+        route.lanes[lanes_from..][..ways].iter_mut().zip(counts).for_each(|(lane, count)| lane.count = count);
+        check(counts[ways] == merged)?;
     }
-    let dealt: usize = outbound.iter().map(|lane| lane.count).sum();
-    check(!from.is_overrun() && dealt + merged == entries)?;
-    check(route.merges[merges_from..].iter().max().is_none_or(|&twin| (twin as usize) < dealt))?;
-    route.push_hop(outbound, inbound);
-    Ok(outbound[..stays].iter().chain(&*inbound).map(|lane| lane.count).sum())
+    let hop = route.claim_hop(ways);
+    let dealt = hop.entries_before() - merged;
+    check(!from.is_overrun() && dealt + merged == entries && hop.outbound.iter().all(|lane| lane.count > 0))?;
+    check(merged == 0 || (bounds(hop.merges).1 as usize) < dealt)?;
+    Ok(hop.entries_after(rank))
 }
 
 fn read_list(from: &mut BitReader<'_>, values: &mut Vec<u32>) -> Result<()> {
@@ -133,13 +133,17 @@ fn read_list(from: &mut BitReader<'_>, values: &mut Vec<u32>) -> Result<()> {
 }
 
 fn read_blocks(from: &mut BitReader<'_>, count: usize, mut take: impl FnMut(&[u32])) -> Result<()> {
+    if count == 0 {
+        return check(!from.is_overrun());
+    }
+    let mut room = [0; BLOCK];
     for first in (0..count).step_by(BLOCK) {
-        let block = &mut [0; BLOCK][..BLOCK.min(count - first)];
+        let block = &mut room[..BLOCK.min(count - first)];
         read_block(from, block);
         check(!from.is_overrun())?;
         take(block);
     }
-    check(!from.is_overrun())
+    Ok(())
 }
 
 /// The share of a record's bits that belongs to the `local` entries, which never leave the process.

@@ -20,7 +20,9 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 use super::ring::{self, Ring};
 use super::stream::Link;
 use super::{address_of, core, find, host_of, options};
-use crate::limits::{MAX_RING_RANKS, MAX_STRANGERS, REDIAL_PAUSE, SOCKET_BYTES, SOCKET_TOTAL_BYTES};
+use crate::limits::{
+    FIRST_CONNECT_TIME, MAX_RING_RANKS, MAX_STRANGERS, REDIAL_PAUSE, SOCKET_BYTES, SOCKET_TOTAL_BYTES,
+};
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -41,6 +43,8 @@ struct Stranger {
 struct Dial {
     partner: u32,
     state: DialState,
+    /// How long its next call may take to connect.
+    patience: Duration,
 }
 
 enum DialState {
@@ -51,7 +55,8 @@ enum DialState {
 struct Call {
     socket: Socket,
     nonce: [u8; 16],
-    hello_sent: bool,
+    /// When to give up connecting. `None` once the hello is sent, since the partner may then count on this link.
+    deadline: Option<Instant>,
     /// On a local socket, the answer opens with the ring's file, or with none.
     files: Option<Vec<File>>,
     proof: [u8; 32],
@@ -121,7 +126,7 @@ impl Doorway {
     pub(super) fn want(&mut self, partner: u32) -> bool {
         let is_new = self.rank < partner && self.dials.iter().all(|dial| dial.partner != partner);
         if is_new {
-            self.dials.push(Dial { partner, state: DialState::Paused(Instant::now()) });
+            self.dials.push(Dial { partner, state: DialState::Paused(Instant::now()), patience: FIRST_CONNECT_TIME });
         }
         is_new
     }
@@ -132,11 +137,11 @@ impl Doorway {
         watched.extend(listening.map(|socket| PollFd::new(socket, PollFlags::IN)));
         let mut pause = None;
         for dial in &self.dials {
-            match &dial.state {
-                DialState::Paused(_) => pause = Some(REDIAL_PAUSE),
-                DialState::Calling(call) => watched
-                    .push(PollFd::new(&call.socket, if call.hello_sent { PollFlags::IN } else { PollFlags::OUT })),
+            let connects = !matches!(dial.state, DialState::Calling(Call { deadline: None, .. }));
+            if let DialState::Calling(call) = &dial.state {
+                watched.push(PollFd::new(&call.socket, if connects { PollFlags::OUT } else { PollFlags::IN }));
             }
+            pause = pause.or(connects.then_some(REDIAL_PAUSE));
         }
         pause
     }
@@ -157,7 +162,7 @@ impl Doorway {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Err((Some(dial.partner), error)),
                 Err(error) if is_exhaustion(&error) => return Err((None, error)),
-                // A full backlog, a cut or a crowd of strangers. The agents decide when it has lasted too long.
+                // A lost packet, a full backlog, a cut or a crowd of strangers. The agents decide when it has lasted too long.
                 Err(_) => dial.state = paused(),
             }
             self.dials.push(dial);
@@ -220,16 +225,22 @@ impl Doorway {
     fn advance(&self, dial: &mut Dial) -> io::Result<Link> {
         let partner = dial.partner;
         if matches!(dial.state, DialState::Paused(until) if until <= Instant::now()) {
-            dial.state = DialState::Calling(self.call(partner)?);
+            dial.state = DialState::Calling(self.call(partner, dial.patience)?);
         }
         let DialState::Calling(call) = &mut dial.state else { return Err(ErrorKind::WouldBlock.into()) };
         let nonce = call.nonce;
         let terms = |label: &'static [u8]| [label, self.rank.as_bytes(), partner.as_bytes(), &nonce];
-        if !call.hello_sent {
+        if let Some(deadline) = call.deadline {
             // A socket that is still connecting says `WouldBlock`, and a new one has room for all of this.
             let hello = Hello { from: self.rank, nonce, proof: self.key.prove(&terms(b"dial")) };
-            send(&call.socket, hello.as_bytes(), SendFlags::NOSIGNAL)?;
-            call.hello_sent = true;
+            match send(&call.socket, hello.as_bytes(), SendFlags::NOSIGNAL) {
+                Err(Errno::AGAIN) if deadline <= Instant::now() => {
+                    dial.patience = dial.patience.saturating_mul(2);
+                    return Err(ErrorKind::TimedOut.into());
+                }
+                sent => _ = sent?,
+            }
+            call.deadline = None;
         }
         if self.is_local(partner) && call.files.is_none() {
             call.files = Some(wire::receive_files(&call.socket)?);
@@ -245,7 +256,7 @@ impl Doorway {
         }
     }
 
-    fn call(&self, partner: u32) -> io::Result<Call> {
+    fn call(&self, partner: u32, patience: Duration) -> io::Result<Call> {
         let is_local = self.is_local(partner);
         let address = if is_local { self.local_address(partner)? } else { address_of(&self.addresses, partner).into() };
         let socket = self.socket(address.domain())?;
@@ -260,7 +271,14 @@ impl Doorway {
             Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => return Err(error),
             _ => {}
         }
-        Ok(Call { socket, nonce: random_bytes(), hello_sent: false, files: None, proof: [0; 32], read: 0 })
+        Ok(Call {
+            socket,
+            nonce: random_bytes(),
+            deadline: Some(Instant::now() + patience),
+            files: None,
+            proof: [0; 32],
+            read: 0,
+        })
     }
 
     /// Accepted TCP sockets inherit their listener's buffer sizes and lack of delay.

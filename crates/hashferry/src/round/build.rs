@@ -13,7 +13,7 @@ use super::grid::GridStage;
 use super::route::Lane;
 use super::{Arrivals, Combine, Records, RoundKind, Route, shift, sort};
 use crate::error::require;
-use crate::limits::{MAX_LANES, PASS_UNITS, QUOTA_SLACK_UNITS, UNIT_BYTES};
+use crate::limits::{MAX_LANES, MAX_RADIX, PASS_UNITS, QUOTA_SLACK_UNITS, UNIT_BYTES};
 use crate::link::{Label, Purpose};
 use crate::memory::{Budget, Buffer};
 use crate::{Error, Result, World, owner};
@@ -252,7 +252,8 @@ impl World {
         let each = records.width.map(units);
         if let Some(each) = each {
             let most = records.len().min((PASS_UNITS / each).max(1));
-            if combine == Combine::Equal || most * each <= quota {
+            if combine == Combine::Equal || most * each <= quota || is_even(&records.hashes[..most], size, quota / each)
+            {
                 return Ok(most);
             }
         }
@@ -327,6 +328,21 @@ fn assign_digits(step: &Step, single_file: bool, size: u32, hashes: &[u32], digi
             digits.extend(owners.map(|owner| step.targets.iter().position(|&rank| rank == owner).unwrap_or(0) as u8))
         }
     }
+}
+
+/// Whether no rank is due more than `most` of the records. It counts with vectors, so it knows only for a few ranks.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn is_even(hashes: &[u32], size: u32, most: usize) -> bool {
+    if size > MAX_RADIX {
+        return false;
+    }
+    let (mut owners, mut totals) = ([0; 2048], [0; MAX_RADIX as usize]);
+    for hashes in hashes.chunks(owners.len()) {
+        owners.iter_mut().zip(hashes).for_each(|(to, &hash)| *to = owner(hash, size) as u8);
+        let counts = sort::count(&owners[..hashes.len()], size as usize);
+        totals.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
+    }
+    totals.iter().all(|&total| total <= most)
 }
 
 /// Lays out a frame for each lane, back to back, and returns where each ends.

@@ -1,20 +1,23 @@
 //! Finding the equal records of one hop.
 //!
-//! Whether a record is a repeat cannot be predicted, so no loop branches on it. Each bucket of a table takes the
-//! first record that hashes to it. The few records that differ from their bucket's first try again with another hash.
+//! Whether a record is a repeat cannot be predicted, so no loop branches on it. The table is sparse enough that a
+//! record mostly finds its twin, or an empty bucket, at the first try.
+
+use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use super::Records;
 use crate::Result;
-use crate::limits::{BLOCK, MAX_LANES};
+use crate::limits::{BLOCK, MAX_LANES, SPARSE_COMBINING_BUCKETS};
 use crate::memory::{Budget, Buffer};
 
+const EMPTY: u32 = u32::MAX;
+
 pub(super) struct Combiner {
-    /// The index of each bucket's first record.
+    /// Open addressing: the index of the first record of each kind.
     firsts: Buffer<u32>,
     /// For each record, the index of the first one that equals it. Later, a first one's place within its lane.
     twins: Buffer<u32>,
-    /// The records that have found no twin yet, try after try.
-    unsettled: Buffer<u32>,
     /// Where each ragged record starts.
     starts: Buffer<u64>,
 }
@@ -23,7 +26,7 @@ impl Combiner {
     pub fn new(budget: &Budget) -> Self {
         const PURPOSE: &str = "combining a round's records";
         let list = || Buffer::named(budget, PURPOSE);
-        Self { firsts: list(), twins: list(), unsettled: list(), starts: Buffer::named(budget, PURPOSE) }
+        Self { firsts: list(), twins: list(), starts: Buffer::named(budget, PURPOSE) }
     }
 
     /// Moves each record that equals an earlier one to the lane after the last, and appends its twin's place.
@@ -60,7 +63,6 @@ impl Combiner {
     }
 
     fn find_twins(&mut self, records: &Records<'_>) -> Result<()> {
-        self.firsts.set_len(3 * records.len() / 2 + 1)?;
         self.twins.set_len(records.len())?;
         self.starts.clear();
         if let Some(lengths) = records.lengths() {
@@ -69,75 +71,54 @@ impl Combiner {
                 self.starts.push(self.starts[self.starts.len() - 1] + u64::from(length))?;
             }
         }
-        let (bytes, starts, unsettled) = (records.bytes, &self.starts[..], &mut self.unsettled);
-        let mut search = Search { records, firsts: &mut self.firsts, twins: &mut self.twins, multiplier: 1 };
-        match records.width {
-            Some(8) => search.run(unsettled, |index| u64::from_ne_bytes(bytes.as_chunks().0[index])),
-            Some(width) => search.run(unsettled, |index| &bytes[index * width..][..width]),
-            None => search.run(unsettled, |index| &bytes[starts[index] as usize..starts[index + 1] as usize]),
+        // Only records with one mark can be equal. If those lie together, each group gets a table that fits the cache.
+        let groups = records.marks.filter(|marks| marks.is_sorted());
+        let (bytes, starts, mut start) = (records.bytes, &self.starts[..], 0);
+        while start < records.len() {
+            let end = groups.map_or(records.len(), |marks| marks.partition_point(|&mark| mark <= marks[start]));
+            self.firsts.clear();
+            self.firsts
+                .resize((3 * (end - start) / 2 + 1).max(SPARSE_COMBINING_BUCKETS.min(4 * (end - start))), EMPTY)?;
+            let mut search = Search { hashes: records.hashes, firsts: &mut self.firsts, twins: &mut self.twins };
+            let mark = |index: usize| records.marks.map_or(0, |marks| marks[index]);
+            let word = |index: usize| u64::from_ne_bytes(bytes.as_chunks().0[index]);
+            match records.width {
+                Some(8) if groups.is_some() || records.marks.is_none() => {
+                    search.run(start..end, |index| (0, word(index)))
+                }
+                Some(8) => search.run(start..end, |index| (mark(index), word(index))),
+                Some(width) => search.run(start..end, |index| (mark(index), &bytes[index * width..][..width])),
+                None => search.run(start..end, |index| (0, &bytes[starts[index] as usize..starts[index + 1] as usize])),
+            }
+            start = end;
         }
+        Ok(())
     }
 }
 
 struct Search<'a> {
-    records: &'a Records<'a>,
+    hashes: &'a [u32],
     firsts: &'a mut [u32],
     twins: &'a mut [u32],
-    multiplier: u64,
 }
 
 impl Search<'_> {
+    /// `record` gives a record's mark and bytes.
     #[inline]
-    fn run<R: PartialEq>(&mut self, unsettled: &mut Buffer<u32>, record: impl Fn(usize) -> R) -> Result<()> {
-        let count = self.records.len();
-        unsettled.clear();
-        self.claim_buckets(0..count);
-        for first in (0..count).step_by(BLOCK) {
-            let block = &mut std::array::from_fn::<_, BLOCK, _>(|at| (first + at) as u32)[..BLOCK.min(count - first)];
-            let left = self.settle(block, &record);
-            unsettled.extend_from_slice(&block[..left])?;
+    fn run<R: PartialEq>(&mut self, indices: Range<usize>, record: impl Fn(usize) -> (u32, R)) {
+        for index in indices {
+            let (hash, (mark, bytes)) = (self.hashes[index], record(index));
+            let mixed = (hash ^ mark.wrapping_mul(0x85EB_CA6B)).wrapping_mul(0x9E37_79B1);
+            let mut at = ((u64::from(mixed) * self.firsts.len() as u64) >> 32) as usize;
+            self.twins[index] = loop {
+                let first = select_unpredictable(self.firsts[at] == EMPTY, index as u32, self.firsts[at]);
+                let (first_mark, first_bytes) = record(first as usize);
+                if (self.hashes[first as usize] == hash) & (first_mark == mark) & (first_bytes == bytes) {
+                    self.firsts[at] = first;
+                    break first;
+                }
+                at = if at + 1 == self.firsts.len() { 0 } else { at + 1 };
+            };
         }
-        let mut rest = &mut unsettled[..];
-        while !rest.is_empty() {
-            self.claim_buckets(rest.iter().map(|&index| index as usize));
-            let left = self.settle(rest, &record);
-            rest = &mut rest[..left];
-        }
-        Ok(())
-    }
-
-    /// Starts a try with a new hash. Going backward leaves each bucket with its first record.
-    #[inline]
-    fn claim_buckets(&mut self, indices: impl DoubleEndedIterator<Item = usize>) {
-        self.multiplier = self.multiplier.wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        for index in indices.rev() {
-            self.firsts[self.bucket(self.identity(index))] = index as u32;
-        }
-    }
-
-    /// Moves the records that differ from their bucket's first to the front, and counts them.
-    #[inline]
-    fn settle<R: PartialEq>(&mut self, indices: &mut [u32], record: impl Fn(usize) -> R) -> usize {
-        let mut left = 0;
-        for at in 0..indices.len() {
-            let index = indices[at] as usize;
-            let identity = self.identity(index);
-            let first = self.firsts[self.bucket(identity)] as usize;
-            self.twins[index] = first as u32;
-            indices[left] = index as u32;
-            left += usize::from((self.identity(first) != identity) | (record(first) != record(index)));
-        }
-        left
-    }
-
-    #[inline(always)]
-    fn identity(&self, index: usize) -> u64 {
-        let Records { hashes, marks, .. } = *self.records;
-        u64::from(hashes[index]) | u64::from(marks.map_or(0, |marks| marks[index])) << 32
-    }
-
-    #[inline(always)]
-    fn bucket(&self, identity: u64) -> usize {
-        ((u128::from(identity.wrapping_mul(self.multiplier)) * self.firsts.len() as u128) >> 64) as usize
     }
 }

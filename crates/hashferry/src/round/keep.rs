@@ -34,8 +34,8 @@ impl World {
                 self.mover.behind.extend_from_slice(last)?;
                 for hop in route.hops_of(pass).rev() {
                     after.push(self.mover.behind.to_vec());
-                    self.mover.depart(&mut self.links, hop, Direction::Backward)?;
-                    self.mover.arrive(&mut self.links, hop, Direction::Backward)?;
+                    self.mover.depart(&mut self.links, hop, Direction::Backward, false)?;
+                    self.mover.arrive(&mut self.links, hop, Direction::Backward, false)?;
                 }
             }
             let returned =

@@ -7,10 +7,9 @@ use std::mem;
 use zerocopy::IntoBytes;
 
 use super::route::{Hop, Lane, Pass};
-use super::sort::{self, Cursors};
+use super::sort::{self, Lanes};
 use super::{Route, Value, ValueKind};
 use crate::error::require;
-use crate::limits::MAX_LANES;
 use crate::link::{Label, Links, Purpose};
 use crate::memory::{Budget, Buffer};
 use crate::{Result, World};
@@ -50,7 +49,8 @@ pub(crate) struct Mover {
     pub ahead: Buffer<u8>,
     /// The same for values on their way back.
     pub behind: Buffer<u8>,
-    pub(super) outgoing: Buffer<u8>,
+    /// The frames that go out. Between exchanges it is free for other use.
+    pub outgoing: Buffer<u8>,
     pub(super) incoming: Buffer<u8>,
     /// The values of all passes, forward and backward, when there are several.
     waiting: [Buffer<u8>; 2],
@@ -59,6 +59,8 @@ pub(crate) struct Mover {
     round: u64,
     layer: u64,
 }
+
+type Deliver<'a> = &'a mut dyn FnMut(&mut Mover, &Pass) -> Result<()>;
 
 impl Mover {
     pub fn new(budget: &Budget) -> Self {
@@ -76,7 +78,7 @@ impl Mover {
         }
     }
 
-    /// Sizes `ahead` and `behind` for the caller to fill.
+    /// Sizes `ahead` and `behind` for the caller to fill. `ahead` takes each pass's values in its [`Lanes`].
     pub fn prepare(
         &mut self,
         route: &Route,
@@ -103,26 +105,27 @@ impl Mover {
             self.load(first, &mut [0, 0])?;
         }
         if let Some((hop, direction)) = steps(first, self.direction).next() {
-            self.depart(links, route.hop(hop), direction)?;
+            self.depart(links, route.hop(hop), direction, hop == first.hops.start)?;
             links.start(&self.outgoing)?;
         }
         Ok(())
     }
 
-    /// Completes the move. After each pass, `deliver` finds its values in `ahead` and `behind`.
-    pub fn finish(&mut self, links: &mut Links, route: &Route, deliver: &mut dyn FnMut(&mut Self)) -> Result<()> {
+    /// Completes the move. After each pass, `deliver` finds its values in `ahead`, and in their [`Lanes`] in `behind`.
+    pub fn finish(&mut self, links: &mut Links, route: &Route, deliver: Deliver<'_>) -> Result<()> {
         let mut loaded = route.passes.first().map_or([0, 0], |first| [first.sent, first.arrived]);
         for (number, pass) in route.passes.iter().enumerate() {
             if number > 0 {
                 self.load(pass, &mut loaded)?;
             }
             for (step, (hop, direction)) in steps(pass, self.direction).enumerate() {
+                let is_at_source = hop == pass.hops.start;
                 if (number, step) != (0, 0) {
-                    self.depart(links, route.hop(hop), direction)?;
+                    self.depart(links, route.hop(hop), direction, is_at_source)?;
                 }
-                self.arrive(links, route.hop(hop), direction)?;
+                self.arrive(links, route.hop(hop), direction, is_at_source)?;
             }
-            deliver(self);
+            deliver(self, pass)?;
         }
         links.leave_round();
         Ok(())
@@ -147,18 +150,28 @@ impl Mover {
     }
 
     /// Lays out a hop's frames. Each buffer holds the forward values first, then the backward ones.
-    pub(super) fn depart(&mut self, links: &mut Links, hop: Hop<'_>, direction: Direction) -> Result<()> {
+    ///
+    /// With `in_lanes`, the values on the sources' side of the hop are in the order of its lanes.
+    pub(super) fn depart(
+        &mut self,
+        links: &mut Links,
+        hop: Hop<'_>,
+        direction: Direction,
+        in_lanes: bool,
+    ) -> Result<()> {
         let (rank, bytes) = (links.rank, self.kind.bytes);
         let (dealt_bytes, gathered_bytes) = (hop.entries_before() * bytes, hop.entries_after(rank) * bytes);
         let staying_bytes = hop.staying(rank) * bytes;
         links.begin(Label::new(self.round, self.direction.purpose(), self.layer, bytes));
         let (mut outgoing_end, mut incoming_end) = (0, 0);
         if direction.is_forward() {
-            if hop.digits.is_empty() {
+            if in_lanes || hop.digits.is_empty() {
                 mem::swap(&mut self.outgoing, &mut self.ahead);
             } else {
                 self.outgoing.set_len(dealt_bytes)?;
-                sort::deal(&self.ahead, bytes, hop.digits, &mut cursors(&hop, bytes), &mut self.outgoing);
+                Lanes::new(hop, bytes).deal(&self.ahead, &mut self.outgoing);
+            }
+            if !hop.merges.is_empty() {
                 (self.kind.merge)(&mut self.outgoing, hop.merges, bytes);
             }
             // The values have left `ahead`, but its memory is still in the cache.
@@ -184,7 +197,13 @@ impl Mover {
         Ok(())
     }
 
-    pub(super) fn arrive(&mut self, links: &mut Links, hop: Hop<'_>, direction: Direction) -> Result<()> {
+    pub(super) fn arrive(
+        &mut self,
+        links: &mut Links,
+        hop: Hop<'_>,
+        direction: Direction,
+        in_lanes: bool,
+    ) -> Result<()> {
         links.complete(&self.outgoing, &mut self.incoming)?;
         let bytes = self.kind.bytes;
         let forward_bytes = if direction.is_forward() { hop.entries_after(links.rank) * bytes } else { 0 };
@@ -192,17 +211,18 @@ impl Mover {
             // The frames have gone, but their memory is still in the cache.
             mem::swap(&mut self.behind, &mut self.outgoing);
         }
-        if direction == Direction::Backward && hop.digits.is_empty() {
-            mem::swap(&mut self.behind, &mut self.incoming);
-        } else if direction.is_backward() {
+        if direction.is_backward() {
             let lanes = &mut self.incoming[forward_bytes..];
-            self.behind.set_len(lanes.len())?;
-            if hop.digits.is_empty() {
-                self.behind.copy_from_slice(lanes);
+            let (kept, merged) = lanes.split_at_mut(lanes.len() - hop.merges.len() * bytes);
+            sort::pick(merged, bytes, hop.merges, kept);
+            if !in_lanes && !hop.digits.is_empty() {
+                self.behind.set_len(lanes.len())?;
+                Lanes::new(hop, bytes).collect(&mut self.behind, lanes);
+            } else if direction == Direction::Backward {
+                mem::swap(&mut self.behind, &mut self.incoming);
             } else {
-                let (kept, merged) = lanes.split_at_mut(lanes.len() - hop.merges.len() * bytes);
-                sort::pick(merged, bytes, hop.merges, kept);
-                sort::collect(&mut self.behind, bytes, hop.digits, &mut cursors(&hop, bytes), lanes);
+                self.behind.clear();
+                self.behind.extend_from_slice(lanes)?;
             }
         }
         if direction.is_forward() {
@@ -226,13 +246,6 @@ fn steps(pass: &Pass, direction: Direction) -> impl Iterator<Item = (usize, Dire
     let first = if at_once { Direction::Both } else { Direction::Forward };
     let backward = hops(direction.is_backward() && !at_once).rev().map(|hop| (hop, Direction::Backward));
     hops(direction.is_forward()).map(move |hop| (hop, first)).chain(backward)
-}
-
-/// Where each lane starts, the lane of merged entries included.
-fn cursors(hop: &Hop<'_>, bytes: usize) -> Cursors {
-    let mut cursors = [0; MAX_LANES];
-    hop.outbound.iter().enumerate().for_each(|(digit, lane)| cursors[digit + 1] = cursors[digit] + lane.count * bytes);
-    cursors
 }
 
 fn each_remote(
@@ -289,22 +302,37 @@ impl World {
         route: &Route,
         direction: Direction,
         kind: ValueKind,
-        from: &[u8],
+        mut from: &[u8],
         mut to: &mut [u8],
     ) -> Result<()> {
-        fn side(mover: &mut Mover) -> &mut Buffer<u8> {
-            if mover.direction.is_forward() { &mut mover.ahead } else { &mut mover.behind }
-        }
-        require!(kind.bytes > 0, "a value needs a width of at least 1");
+        let bytes = kind.bytes;
+        require!(bytes > 0, "a value needs a width of at least 1");
+        let (entries, given) = (if direction.is_forward() { route.sent() } else { route.arrived() }, from.len());
+        require!(entries * bytes == given, "{entries} entries take {bytes} bytes each, not {given} in all");
         let round = self.next_round();
         self.mover.prepare(route, direction, kind, round, 0)?;
-        let (entries, given) = (side(&mut self.mover).len() / kind.bytes, from.len());
-        require!(entries * kind.bytes == given, "{entries} entries take {} bytes each, not {given} in all", kind.bytes);
-        side(&mut self.mover).copy_from_slice(from);
+        if direction.is_forward() {
+            let mut room = &mut self.mover.ahead[..];
+            for pass in &route.passes {
+                let (values, lanes) = (from.split_off(..pass.sent * bytes), room.split_off_mut(..pass.sent * bytes));
+                let (values, lanes) = values.zip(lanes).expect("sized for the route");
+                match route.source_lanes(pass, bytes) {
+                    Some(mut order) => order.deal(values, lanes),
+                    None => lanes.copy_from_slice(values),
+                }
+            }
+        } else {
+            self.mover.behind.copy_from_slice(from);
+        }
         self.mover.start(&mut self.links, route)?;
-        self.mover.finish(&mut self.links, route, &mut |mover| {
-            let values = side(mover);
-            to.split_off_mut(..values.len()).expect("sized for the route").copy_from_slice(values);
+        self.mover.finish(&mut self.links, route, &mut |mover, pass| {
+            let values = if direction.is_forward() { &mover.ahead } else { &mover.behind };
+            let room = to.split_off_mut(..values.len()).expect("sized for the route");
+            match route.source_lanes(pass, bytes).filter(|_| direction.is_backward()) {
+                Some(mut order) => order.collect(room, values),
+                None => room.copy_from_slice(values),
+            }
+            Ok(())
         })
     }
 }

@@ -75,8 +75,8 @@ pub struct Route {
     pub(crate) rank: u32,
     pub(crate) passes: Vec<Pass>,
     hops: Vec<HopPlace>,
-    lanes: Vec<Lane>,
-    /// A hop's digits and merges are appended here, and then claimed by [`Self::push_hop`].
+    /// A hop's lanes, digits and merges are appended here, and then claimed by [`Self::claim_hop`].
+    pub(crate) lanes: Vec<Lane>,
     pub(crate) digits: Vec<u8>,
     pub(crate) merges: Vec<u32>,
     charge: Reservation,
@@ -133,6 +133,12 @@ impl Route {
         pass.hops.clone().map(|index| self.hop(index))
     }
 
+    /// The order in which a pass's values leave their sources, unless that is the order of the entries.
+    #[inline]
+    pub(crate) fn source_lanes(&self, pass: &Pass, bytes: usize) -> Option<sort::Lanes<'_>> {
+        self.hops_of(pass).next().filter(|hop| !hop.digits.is_empty()).map(|hop| sort::Lanes::new(hop, bytes))
+    }
+
     /// The digits and merges that no hop has claimed start here.
     fn unclaimed(&self) -> (usize, usize) {
         self.hops.last().map_or((0, 0), |hop| (hop.digits.end, hop.merges.end))
@@ -167,12 +173,20 @@ impl Route {
             self.lanes.truncate(lanes_from);
             return;
         }
+        self.claim_hop(outbound_end - lanes_from);
+    }
+
+    /// Makes a hop of all that was appended since the last, with the first `ways` lanes as its outbound ones.
+    pub(crate) fn claim_hop(&mut self, ways: usize) -> Hop<'_> {
+        let (digits_from, merges_from) = self.unclaimed();
+        let lanes_from = self.hops.last().map_or(0, |hop| hop.inbound.end);
         self.hops.push(HopPlace {
-            outbound: lanes_from..outbound_end,
-            inbound: outbound_end..self.lanes.len(),
+            outbound: lanes_from..lanes_from + ways,
+            inbound: lanes_from + ways..self.lanes.len(),
             digits: digits_from..self.digits.len(),
             merges: merges_from..self.merges.len(),
         });
+        self.hop(self.hops.len() - 1)
     }
 
     /// Closes a pass over the hops added since the last one. A pass in which this rank has no part is left out.

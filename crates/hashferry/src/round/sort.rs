@@ -1,5 +1,6 @@
 //! Dealing entries into lanes by their digits, and collecting them again. Order within a lane is kept.
 
+use super::route::Hop;
 use crate::limits::MAX_LANES;
 
 /// A byte offset, or a count, for each lane.
@@ -29,6 +30,38 @@ pub(crate) fn count(digits: &[u8], lanes: usize) -> Cursors {
         counts[..lanes].iter_mut().zip(0..).for_each(|(count, lane)| *count = bytecount::count(digits, lane));
     }
     counts
+}
+
+/// A walk through a hop's entries, which moves their values into its lanes or out of them, a run at a time.
+pub(crate) struct Lanes<'a> {
+    digits: &'a [u8],
+    bytes: usize,
+    cursors: Cursors,
+}
+
+impl<'a> Lanes<'a> {
+    /// The lanes lie back to back, with that of the merged entries last.
+    #[inline]
+    pub fn new(hop: Hop<'a>, bytes: usize) -> Self {
+        let mut cursors = [0; MAX_LANES];
+        hop.outbound
+            .iter()
+            .enumerate()
+            .for_each(|(digit, lane)| cursors[digit + 1] = cursors[digit] + lane.count * bytes);
+        Self { digits: hop.digits, bytes, cursors }
+    }
+
+    pub fn deal(&mut self, values: &[u8], lanes: &mut [u8]) {
+        deal(values, self.bytes, self.next_digits(values), &mut self.cursors, lanes);
+    }
+
+    pub fn collect(&mut self, values: &mut [u8], lanes: &[u8]) {
+        collect(values, self.bytes, self.next_digits(values), &mut self.cursors, lanes);
+    }
+
+    fn next_digits(&mut self, values: &[u8]) -> &'a [u8] {
+        self.digits.split_off(..values.len() / self.bytes).expect("a digit for each entry")
+    }
 }
 
 /// So many entries in a row that share a lane, as those of one shift do, are moved with one copy.
@@ -75,7 +108,7 @@ pub(super) fn deal_ragged(mut entries: &[u8], lengths: &[u32], digits: &[u8], cu
 }
 
 /// Undoes [`deal`].
-pub(super) fn collect(entries: &mut [u8], bytes: usize, digits: &[u8], cursors: &mut Cursors, lanes: &[u8]) {
+fn collect(entries: &mut [u8], bytes: usize, digits: &[u8], cursors: &mut Cursors, lanes: &[u8]) {
     #[inline(always)]
     fn kernel(entries: &mut [u8], bytes: usize, digits: &[u8], cursors: &mut Cursors, lanes: &[u8]) {
         for (entries, digits) in entries.chunks_mut(RUN * bytes).zip(digits.chunks(RUN)) {

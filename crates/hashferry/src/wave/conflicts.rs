@@ -3,7 +3,9 @@
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::Result;
+use crate::layer::consecutive;
 use crate::memory::{Budget, Buffer};
+use crate::vector::bounds;
 
 const NEVER: u32 = u32::MAX;
 
@@ -47,15 +49,18 @@ impl Conflicts {
     }
 
     pub fn find(&mut self, reads: Accesses<'_>, writes: Accesses<'_>) -> Result<()> {
-        if writes.steps.iter().copied().fold(NEVER, u32::min) >= reads.steps.iter().copied().fold(0, u32::max) {
+        if bounds(writes.steps).0 >= bounds(reads.steps).1 {
             self.blocked.clear();
             self.held.clear();
             return Ok(());
         }
         self.marks.set_len((reads.slots.len() / 2 + 1).next_power_of_two())?;
-        meet(&mut self.marks, reads.slots.iter().copied(), writes.slots, &mut self.held)?;
-        let written = self.held.iter().map(|&write| writes.slots[write as usize]);
-        meet(&mut self.marks, written, reads.slots, &mut self.blocked)?;
+        let mut marks = Marks::cleared(&mut self.marks);
+        reads.slots.chunks(RUN).for_each(|slots| marks.set_all(slots));
+        marks.find(writes.slots, &mut self.held)?;
+        let mut marks = Marks::cleared(&mut self.marks);
+        self.held.iter().for_each(|&write| marks.set(writes.slots[write as usize]));
+        marks.find(reads.slots, &mut self.blocked)?;
 
         self.contested.clear();
         self.contested
@@ -79,22 +84,60 @@ impl Conflicts {
     }
 }
 
-/// Sets `found` to the positions of those `slots` that may be among the `marked` ones.
-fn meet(marks: &mut [u64], marked: impl Iterator<Item = u32>, slots: &[u32], found: &mut Buffer<u32>) -> Result<()> {
-    let last = marks.len() - 1;
-    let word = |slot: u32| (slot as usize / 64) & last;
-    marks.fill(0);
-    marked.for_each(|slot| marks[word(slot)] |= 1 << (slot % 64));
-    found.clear();
-    for (block, first) in slots.chunks(256).zip((0..).step_by(256)) {
-        let (mut hits, mut count) = ([0; 256], 0);
-        for (position, &slot) in (first..).zip(block) {
-            hits[count % 256] = position;
-            count += (marks[word(slot)] >> (slot % 64) & 1) as usize;
-        }
-        found.extend_from_slice(&hits[..count])?;
+/// Consecutive slots are marked, and looked up, this many at a time.
+const RUN: usize = 64;
+
+struct Marks<'a>(&'a mut [u64]);
+
+impl<'a> Marks<'a> {
+    fn cleared(words: &'a mut [u64]) -> Self {
+        words.fill(0);
+        Self(words)
     }
-    Ok(())
+
+    #[inline(always)]
+    fn word(&self, slot: usize) -> usize {
+        (slot / 64) & (self.0.len() - 1)
+    }
+
+    #[inline(always)]
+    fn set(&mut self, slot: u32) {
+        self.0[self.word(slot as usize)] |= 1 << (slot % 64);
+    }
+
+    #[inline]
+    fn set_all(&mut self, slots: &[u32]) {
+        let Some(run) = consecutive(slots) else { return slots.iter().for_each(|&slot| self.set(slot)) };
+        let bits = ((1u128 << run.len()) - 1) << (run.start % 64);
+        self.0[self.word(run.start)] |= bits as u64;
+        self.0[self.word(run.start + 64)] |= (bits >> 64) as u64;
+    }
+
+    /// Sets `found` to the positions of those `slots` that may have been marked.
+    fn find(&self, slots: &[u32], found: &mut Buffer<u32>) -> Result<()> {
+        found.clear();
+        for (slots, first) in slots.chunks(RUN).zip((0..).step_by(RUN)) {
+            let mut hits = match consecutive(slots) {
+                Some(run) => {
+                    let [low, high] = [0, 64].map(|offset| u128::from(self.0[self.word(run.start + offset)]));
+                    ((high << 64 | low) >> (run.start % 64) & ((1 << run.len()) - 1)) as u64
+                }
+                None => test_each(self.0, slots),
+            };
+            while hits != 0 {
+                found.push(first + hits.trailing_zeros())?;
+                hits &= hits - 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A bit for each of up to 64 slots, set if it is marked.
+#[multiversion::multiversion(targets("x86_64+bmi1+bmi2"))]
+fn test_each(words: &[u64], slots: &[u32]) -> u64 {
+    let Some(last) = words.len().checked_sub(1) else { return 0 };
+    slots.iter().rfold(0, |hits, &slot| 2 * hits + (words[(slot as usize / 64) & last] >> (slot % 64) & 1))
 }
 
 #[inline]

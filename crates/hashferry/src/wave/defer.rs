@@ -9,6 +9,7 @@ use crate::limits::{
     BLOCK, DEFER_FROM_SLOTS, DEFER_READING_ONE_IN, HUGE_FROM_START_BYTES, LOG_BUCKETS, LOG_CHUNK, LOGGED_ONE_IN,
 };
 use crate::memory::Buffer;
+use crate::vector::bounds;
 use crate::{Result, Save, World};
 
 /// How a rank's contributions wait until their slots are needed. Like the waves, it shapes the order of additions.
@@ -47,7 +48,7 @@ impl Deferral {
 
 /// The build's copy of the logs, which holds each contribution's slot where a replay holds its value.
 pub(super) struct Deferrer {
-    deferral: Deferral,
+    pub deferral: Deferral,
     logs: Logs<u32>,
     /// The solver has asked whether it may stop, so the next wave leaves nothing behind.
     pub is_draining: bool,
@@ -132,9 +133,4 @@ impl Deferrer {
         }
         Ok(())
     }
-}
-
-#[multiversion::multiversion(targets("x86_64+avx2"))]
-fn bounds(slots: &[u32]) -> (u32, u32) {
-    slots.iter().fold((u32::MAX, 0), |(least, most), &slot| (least.min(slot), most.max(slot)))
 }

@@ -1,11 +1,13 @@
 //! Replaying a wave. Backward is the exact transpose of forward, exceptions included.
 
 use super::Exceptions;
+use super::apply::{Applied, apply, unapply};
 use super::logs::Logs;
 use crate::error::require;
+use crate::layer::NO_TAGS;
 use crate::limits::BLOCK;
 use crate::memory::Buffer;
-use crate::{Direction, Entries, Layer, Replay, Result, Save, Value, World};
+use crate::{Direction, Entries, Layer, Result, Save, Value, World};
 
 /// The values that one wave leaves for a later one. It is empty before a pass over all waves, and after.
 pub struct Carry<V> {
@@ -62,17 +64,13 @@ impl World {
         mut scatter: impl FnMut(&mut S, Entries<'_>, &[V]),
     ) -> Result<()> {
         let replay = self.prepare_replay(layer, Direction::Forward, 1)?;
-        if let Some(applied) = Applied::Needed.among(replay.notes()) {
-            apply(&replay, applied, logs, |targets, values| scatter(state, targets, values))?;
-        }
+        apply(&replay, Applied::Needed, logs, |targets, values| scatter(state, targets, values))?;
         let mut replay = replay.gather(&mut |sources, values, notes| {
             gather(state, sources, values);
             each_exception(Exceptions::from_notes(notes).blocked, sources, |at, _| values[at].zero());
         })?;
 
-        if let Some(applied) = Applied::Crowded.among(replay.notes()) {
-            apply(&replay, applied, logs, |targets, values| scatter(state, targets, values))?;
-        }
+        apply(&replay, Applied::Crowded, logs, |targets, values| scatter(state, targets, values))?;
 
         let Exceptions { held, released, released_slots, logs: log_count, .. } = Exceptions::from_notes(replay.notes());
         let defers = !log_count.is_empty();
@@ -126,9 +124,7 @@ impl World {
             });
         })?;
 
-        if let Some(applied) = Applied::Crowded.among(replay.notes()) {
-            unapply(&replay, applied, logs, |targets, values| gather(state, targets, values))?;
-        }
+        unapply(&replay, Applied::Crowded, logs, |targets, values| gather(state, targets, values))?;
 
         let Exceptions { released, released_slots, .. } = Exceptions::from_notes(replay.notes());
         carry.set_len(staying + released.len())?;
@@ -148,67 +144,13 @@ impl World {
             each_exception(Exceptions::from_notes(notes).blocked, sources, |at, _| values[at].zero());
             scatter(state, sources, values);
         })?;
-        if let Some(applied) = Applied::Needed.among(replay.notes()) {
-            unapply(&replay, applied, logs, |targets, values| gather(state, targets, values))?;
-        }
+        unapply(&replay, Applied::Needed, logs, |targets, values| gather(state, targets, values))?;
         Ok(())
     }
 }
 
-#[derive(Clone, Copy)]
-enum Applied {
-    Needed,
-    Crowded,
-}
-
-impl Applied {
-    /// These logs, if any, each as its bucket and length, and the place of their first slot in the extra list.
-    fn among(self, notes: &[Vec<u32>]) -> Option<(&[[u32; 2]], usize)> {
-        let Exceptions { needed, crowded, .. } = Exceptions::from_notes(notes);
-        let needed = needed.as_chunks().0;
-        let (logs, first) = match self {
-            Self::Needed => (needed, 0),
-            Self::Crowded => (crowded.as_chunks().0, needed.iter().map(|&[_, len]| len as usize).sum()),
-        };
-        (!logs.is_empty()).then_some((logs, first))
-    }
-}
-
-/// Empties logs into their slots.
-#[inline(never)]
-fn apply<V: Value>(
-    replay: &Replay<'_, V>,
-    (applied, first): (&[[u32; 2]], usize),
-    logs: &mut Logs<V>,
-    mut scatter: impl FnMut(Entries<'_>, &[V]),
-) -> Result<()> {
-    let mut slots = replay.extra_slots(first)?;
-    for [bucket, len] in applied.iter().map(|log| log.map(|number| number as usize)) {
-        require!(logs.len(bucket) == len, "waves were replayed out of order");
-        logs.drain(bucket, |values| slots.take(values.len(), |targets, run| scatter(targets, &values[run])));
-    }
-    Ok(())
-}
-
-/// Fills logs from their slots, with the replies that earlier waves will send.
-#[inline(never)]
-fn unapply<V: Value>(
-    replay: &Replay<'_, V>,
-    (applied, first): (&[[u32; 2]], usize),
-    logs: &mut Logs<V>,
-    mut gather: impl FnMut(Entries<'_>, &mut [V]),
-) -> Result<()> {
-    let mut slots = replay.extra_slots(first)?;
-    for [bucket, len] in applied.iter().map(|log| log.map(|number| number as usize)) {
-        require!(logs.len(bucket) == 0, "waves were replayed out of order");
-        logs.reserve(bucket + 1, len)?;
-        logs.refill(bucket, len, |values| slots.take(values.len(), |targets, run| gather(targets, &mut values[run])));
-    }
-    Ok(())
-}
-
 fn untagged(slots: &[u32]) -> Entries<'_> {
-    Entries { slots, tags: &[0; BLOCK][..slots.len()], first: 0 }
+    Entries::new(slots, &NO_TAGS[..slots.len()], 0)
 }
 
 /// Visits the exceptions within a run: each one's place in the run, and its number.

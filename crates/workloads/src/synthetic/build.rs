@@ -36,6 +36,11 @@ impl Sends {
     }
 }
 
+/// Every lookup of a large index misses the cache, and a sparser one needs a second line less often.
+pub(super) fn has_sparse_index(keys: u64) -> bool {
+    keys >= 1 << 20
+}
+
 impl<N: Number> Solver<N> {
     pub(super) fn build(&mut self, world: &mut World, mut next_layer: u64) -> Result<()> {
         let budget = world.budget().clone();
@@ -44,8 +49,7 @@ impl<N: Number> Solver<N> {
         let mut targets = Buffer::new(&budget);
         let layers = self.rules.job.layers;
         let Schedule { layers_per_wave, deferral } = self.progress.schedule;
-        if deferral.buckets > 0 {
-            // Every lookup of so large an index misses the cache, and a sparser one needs a second line less often.
+        if has_sparse_index(self.table.len() as u64) {
             self.table.reserve(self.table.len() / 8 * 11)?;
         }
         self.waves =

@@ -118,8 +118,9 @@ impl Weights<'_> {
     /// The next senders most likely follow these in memory.
     #[inline(always)]
     fn prefetch_after<N>(self, senders: Entries<'_>, values: &[N]) {
-        let last = senders.slots.last().map_or(0, |&slot| slot as usize);
-        for slot in (last..last + senders.slots.len()).step_by(8) {
+        let (Some(&first), Some(&last)) = (senders.slots.first(), senders.slots.last()) else { return };
+        let (last, span) = (last as usize, (last.wrapping_sub(first) as usize).min(2 * senders.slots.len()));
+        for slot in (last..last + span).step_by(8) {
             prefetch(self.keys, slot);
             prefetch(values, slot);
         }

@@ -2,6 +2,7 @@
 
 use hashferry::{Entries, Prediction, Sizes, Traffic};
 
+use super::build::has_sparse_index;
 use super::layers_per_wave;
 use super::load::{BUCKET_KEYS, CHUNK_TERMS};
 use super::rules::{Rules, TURN};
@@ -14,7 +15,7 @@ const SAMPLED_LAYERS: u64 = 1 << 16;
 /// A key's share of an index that was sized for the keys.
 const INDEX_BYTES_PER_KEY: u64 = 6;
 
-/// The same for the sparser index of a rank that defers contributions.
+/// The same for the sparser index of a rank with many keys.
 const SPARSE_INDEX_BYTES_PER_KEY: u64 = 8;
 
 /// A deferred entry stores its slot in two parts, and some blocks span two buckets.
@@ -135,7 +136,11 @@ fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) ->
         fixed_bytes: 96 * job.evaluations,
     };
     let building = Sizes {
-        bytes_per_key: 8 + if defers { SPARSE_INDEX_BYTES_PER_KEY } else { INDEX_BYTES_PER_KEY },
+        bytes_per_key: 8 + if has_sparse_index(share(job.terms as f64) as u64) {
+            SPARSE_INDEX_BYTES_PER_KEY
+        } else {
+            INDEX_BYTES_PER_KEY
+        },
         record_bytes: if is_waved || defers { 12 } else { 8 },
         value_bytes: 0,
         fixed_bytes: 0,

@@ -10,6 +10,9 @@ use crate::job::{Pattern, SyntheticJob};
 /// Phases count modulo this.
 pub(super) const TURN: u64 = 1 << 32;
 
+/// The keys that go through several loops together, and stay in the first-level cache meanwhile.
+const CACHED_KEYS: usize = 512;
+
 /// What each draw is for.
 #[derive(Clone, Copy)]
 pub(super) enum Tag {
@@ -122,14 +125,20 @@ impl Rules {
 
     /// Where each key sends in a layer. A destination of `terms` or more means nowhere.
     pub fn destinations(&self, keys: &[u64], layer: u64, destinations: &mut [u64]) {
-        let (draws, terms) = ([self.draw(Tag::Destination), self.draw(Tag::Reach)], self.job.terms);
-        match self.job.pattern {
-            Pattern::Xor => {
-                let shift = self.shift(layer);
-                destinations.iter_mut().zip(keys).for_each(|(destination, key)| *destination = key ^ shift);
+        let (draw, terms, shift) = (self.draw(Tag::Destination), self.job.terms, self.shift(layer));
+        let divisor =
+            Divisor::new(if self.job.pattern == Pattern::Zipf { u64::from(self.key_bits) + 1 } else { terms });
+        for (keys, destinations) in keys.chunks(CACHED_KEYS).zip(destinations.chunks_mut(CACHED_KEYS)) {
+            match self.job.pattern {
+                Pattern::Xor => {
+                    destinations.iter_mut().zip(keys).for_each(|(destination, key)| *destination = key ^ shift)
+                }
+                Pattern::Uniform => draw_below(keys, layer, draw, divisor, destinations),
+                Pattern::Zipf => {
+                    draw_below(keys, layer, self.draw(Tag::Reach), divisor, destinations);
+                    draw_within_reach(keys, layer, draw, terms, destinations);
+                }
             }
-            Pattern::Uniform => uniform(keys, layer, draws[0], terms, destinations),
-            Pattern::Zipf => zipf(keys, layer, draws, terms, self.key_bits, destinations),
         }
     }
 }
@@ -139,29 +148,24 @@ fn low_bits(count: u64) -> u64 {
     (1 << count) - 1
 }
 
-/// A divisor with its reciprocal, since vector units cannot divide integers.
+/// A divisor with its reciprocal, since two multiplications are faster than a division.
 #[derive(Clone, Copy)]
 struct Divisor {
     value: u64,
-    reciprocal: f64,
+    reciprocal: u64,
 }
 
 impl Divisor {
-    /// At most 2^48.
     fn new(value: u64) -> Self {
-        Self { value, reciprocal: 1.0 / value as f64 }
+        Self { value, reciprocal: u64::MAX / value }
     }
 
-    /// Exact: long division in two steps, whose quotients are small enough for a float to get right to within one.
+    /// Exact: the quotient is at most one too small.
     #[inline(always)]
     fn remainder(self, dividend: u64) -> u64 {
-        // Adding 1.5 * 2^52 leaves a number's nearest integer in the low bits, which is cheaper than a conversion.
-        const ROUNDER: f64 = (3u64 << 51) as f64;
-        let nearest = |quotient: f64| (quotient + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits());
-        let coarse = nearest((dividend >> 14) as i64 as f64 * self.reciprocal);
-        let rest = (dividend >> 14).wrapping_sub(coarse.wrapping_mul(self.value)) << 14 | dividend & low_bits(14);
-        let rest = rest.wrapping_sub(nearest(rest as i64 as f64 * self.reciprocal).wrapping_mul(self.value));
-        if (rest as i64) < 0 { rest.wrapping_add(self.value) } else { rest }
+        let quotient = ((u128::from(dividend) * u128::from(self.reciprocal)) >> 64) as u64;
+        let rest = dividend - quotient * self.value;
+        rest.min(rest.wrapping_sub(self.value))
     }
 }
 
@@ -170,21 +174,25 @@ fn mixing_hashes(keys: &[u64], hashes: &mut [u32]) {
     hashes.iter_mut().zip(keys).for_each(|(hash, &key)| *hash = (mix(key) >> 32) as u32);
 }
 
+/// Sets each number to a key's draw modulo `divisor`. Only the draws vectorise, so they have a loop of their own.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn uniform(keys: &[u64], layer: u64, draw: Draw, terms: u64, destinations: &mut [u64]) {
-    let terms = Divisor::new(terms);
-    for (destination, &key) in destinations.iter_mut().zip(keys) {
-        *destination = terms.remainder(draw.at(key, layer));
-    }
+fn draw_below(keys: &[u64], layer: u64, draw: Draw, divisor: Divisor, numbers: &mut [u64]) {
+    numbers.iter_mut().zip(keys).for_each(|(number, &key)| *number = draw.at(key, layer));
+    reduce(divisor, numbers);
 }
 
+#[inline(never)]
+fn reduce(divisor: Divisor, numbers: &mut [u64]) {
+    numbers.iter_mut().for_each(|number| *number = divisor.remainder(*number));
+}
+
+/// Replaces each reach with a destination of that many bits.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn zipf(keys: &[u64], layer: u64, draws: [Draw; 2], terms: u64, key_bits: u32, destinations: &mut [u64]) {
-    let reaches = Divisor::new(u64::from(key_bits) + 1);
-    for (destination, &key) in destinations.iter_mut().zip(keys) {
+fn draw_within_reach(keys: &[u64], layer: u64, draw: Draw, terms: u64, numbers: &mut [u64]) {
+    for (number, &key) in numbers.iter_mut().zip(keys) {
         // This is below twice `terms`.
-        let drawn = draws[0].at(key, layer) & low_bits(reaches.remainder(draws[1].at(key, layer)));
-        *destination = if drawn < terms { drawn } else { drawn - terms };
+        let drawn = draw.at(key, layer) & low_bits(*number);
+        *number = if drawn < terms { drawn } else { drawn - terms };
     }
 }
 
