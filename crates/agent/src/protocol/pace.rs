@@ -21,6 +21,8 @@ pub struct Pacer {
     committed: u64,
     /// The last commit could not wait for a cheap safe point.
     was_forced: bool,
+    /// What the last such commit took. Cheap ones since say nothing of the next.
+    forced_latency: Duration,
     /// The solver's first word of its progress in this attempt, and its newest, each with when it came.
     progress: Option<[(Progress, Duration); 2]>,
     /// The first safe point after a commit became urgent.
@@ -40,6 +42,7 @@ impl Pacer {
             saved_bytes: 0,
             committed: 0,
             was_forced: false,
+            forced_latency: Duration::ZERO,
             progress: None,
             urgent_from: None,
         }
@@ -71,7 +74,8 @@ impl Pacer {
         // What the ranks have gained since the last cut will be in the next, which takes that much longer.
         let grown_bytes = fullest_bytes(crews).saturating_sub(self.saved_bytes);
         let guess = Duration::from_secs_f64(grown_bytes as f64 / ASSUMED_BYTES_PER_SECOND);
-        let interval = LOSS_TARGET.saturating_sub(self.latency.max(guess)).max(LOSS_TARGET / 4);
+        let interval =
+            LOSS_TARGET.saturating_sub(self.latency.max(self.forced_latency).max(guess)).max(LOSS_TARGET / 4);
         // Only a cost that was measured may put a commit off.
         let least = RUN_PER_STALL * self.stall;
         let is_timed = self.pace == Pace::Timed && !self.is_cutting() && !self.is_short_job(now);
@@ -104,6 +108,9 @@ impl Pacer {
             self.safe_since = self.cutting_since.take().unwrap_or(now);
             (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));
             self.was_forced = commits.order.any_from != u64::MAX;
+            if self.was_forced {
+                self.forced_latency = self.latency;
+            }
             let stall_so_far = crews.iter().map(|crew| crew.stall).max().unwrap_or_default();
             self.stall = stall_so_far.saturating_sub(std::mem::replace(&mut self.stall_so_far, stall_so_far));
         }

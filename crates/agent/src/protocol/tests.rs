@@ -66,6 +66,27 @@ fn commits_come_within_ten_seconds_unless_they_would_cost_a_tenth() {
     assert!(dear.len() >= 4 && dear[1..].iter().all(|gap| (40..=41).contains(gap)), "{dear:?}");
 }
 
+#[test]
+fn a_cheap_commit_does_not_make_the_next_dear_one_late() {
+    let (mut pacer, mut commits, mut crew) =
+        (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default(), CrewView::default());
+    // In tenths of a second: a cheap safe point comes every 130, and any other takes 30 to commit.
+    let (mut cut, mut obeyed, mut safe_since, mut at_risk) = (None, 0, 0, Vec::new());
+    for tenths in 1..2000 {
+        let (order, is_cheap) = (commits.order, tenths % 130 == 0);
+        if order.number > obeyed && tenths >= if is_cheap { order.cheap_from } else { order.any_from } {
+            (cut, obeyed, crew.last_cut) = (Some(tenths + if is_cheap { 1 } else { 30 }), order.number, tenths);
+        }
+        if cut == Some(tenths) {
+            commits.committed = Some(Point { safe_point: crew.last_cut, round: 0, obeyed });
+            at_risk.push(tenths - std::mem::replace(&mut safe_since, crew.last_cut));
+        }
+        crew.held = (commits.turn, tenths);
+        pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
+    }
+    assert!(at_risk.len() > 20 && at_risk[1..].iter().all(|tenths| *tenths <= 100), "{at_risk:?}");
+}
+
 /// The tenth of a second at which a job is first told to cut, if that is within 12 s.
 fn first_order_tenths(percent_done: impl Fn(u64) -> u64) -> Option<u64> {
     let (mut pacer, mut commits) = (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default());
