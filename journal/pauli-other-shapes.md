@@ -29,13 +29,13 @@ medians of two or three runs for large jobs, and of seven for small ones.
 | | `ising-10m`, evaluation | 0.31 s | 0.28 s |
 | A bound in place of pilots ([the size of a job](pauli-size.md)) | `lattice-small`, build | 126 ms | 72 ms |
 | All of those, with no child process for the bound, and faster links | `lattice-small`, build | 112 ms | 48 ms |
-| One prefetch with each term, and the saved values fetched early | `lattice-large`, best evaluation | 230 ms | 218 ms |
+| One prefetch with each term, and the saved values fetched early | `lattice-large`, best evaluation | 294 ms | 273 ms |
 | No round in a replay for a gate with no pairs | `lattice-small`, evaluation | 8.2 ms | 7.2 ms |
 | **No pairs that only create a dead end** | `chemistry-small`, evaluation | 12.1 ms | 4.4 ms |
 | | `lattice-large`, evaluation | 0.33 s | 0.26 s |
 | | `lattice-large`, worst rank | 97.6 MiB | 82.1 MiB |
 | | `ising-10m`, worst rank | 63.9 MiB | 59.6 MiB |
-| The build sweeps runs of awake terms in place | `lattice-large`, build | 1.87 s | 1.78 s |
+| The build sweeps runs of awake terms in place, and spreads its prefetches | `lattice-large`, build | 1.87 s | 1.78 s |
 
 **Dead ends.** Pruning kept a pair if either of its terms mattered afterwards. But when a term that matters creates a
 partner that does not, it gains nothing, since that partner is still 0 at every point. The pair is then a cosine like
