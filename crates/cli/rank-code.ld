@@ -10,6 +10,7 @@ SECTIONS {
     *(.text.*hashferry_agent* .text.*clap* .text.*indicatif* .text.*console* .text.*serde_json* .text.*signal_hook*)
     *(.text.*hashferry_workloads3job* .text.*hashferry_workloads..job* .text.*hashferry_workloads*reference*)
     *(.text.*hashferry_workloads*estimate* .text.*hashferry_workloads*census* .text.*hashferry5local*)
+    *(.text.*hashferry_workloads5pauli7circuit4pack*)
     *(.text.*hashferry*command_line* .text.*hashferry*commands* .text.*hashferry*args* .text.*hashferry*cluster*)
     *(.text.*hashferry*display* .text.*hashferry3fit* .text.*hashferry*launch* .text.*hashferry5input*)
     *(.text.*mpmc* .text.*mpsc* .text.*4sort6stable* .text.*PhantomData* .text.*flt2dec*)
@@ -28,6 +29,9 @@ SECTIONS {
   .text.deferring : {
     *(.text.*hashferry4wave6replay5apply* .text.*hashferry4wave6replay7unapply* .text.*hashferry4wave4logs*7reserve17*)
   }
+
+  /* Only processors without AVX2 run these. */
+  .text.pauli_without_avx2 : { *(.text.*hashferry_workloads5pauli*default_version*) }
 
   /* A rank runs one workload, so each lies apart. Only one of them uses waves. */
   .text.pauli : { *(.text.*hashferry_workloads*pauli*) *libm*.a:s_sincos-fma.o(.text*) }
