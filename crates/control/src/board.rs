@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use rustix::param::page_size;
-use rustix::thread::futex;
+use rustix::thread::{futex, gettid};
 use serde::{Deserialize, Serialize};
 
 use crate::{SharedMemory, memory_file};
@@ -30,6 +30,7 @@ const WAIT: usize = 24;
 const TERMS: usize = 32;
 const WORK_DONE: usize = 40;
 const WORK_TOTAL: usize = 48;
+const THREAD: usize = 56;
 
 /// Where to cut: once, at the first safe point that meets either bound.
 ///
@@ -94,6 +95,8 @@ pub struct Reading {
     pub steps: u64,
     /// What it is blocked on.
     pub wait: Wait,
+    /// The id of the thread that showed the wait, which need not be the process's first.
+    pub thread: u32,
     /// The keys that it owns, as the solver last said.
     pub terms: u64,
     /// How far the solver says that it is, out of `work_total`.
@@ -148,6 +151,7 @@ impl Board {
             round: field(ROUND),
             steps: field(STEPS),
             wait: Wait::decode(field(WAIT)),
+            thread: field(THREAD) as u32,
             terms: field(TERMS),
             work_done: field(WORK_DONE),
             work_total: field(WORK_TOTAL),
@@ -202,6 +206,8 @@ impl Post {
 
     /// Shows what the rank is blocked on, and a count that changes when it makes progress.
     pub fn show_wait(&self, wait: Wait, steps: u64) {
+        thread_local!(static ID: u64 = gettid().as_raw_pid() as u64);
+        self.show(THREAD, ID.with(|id| *id));
         self.show(STEPS, steps);
         self.show(WAIT, wait.encode());
     }
@@ -235,5 +241,6 @@ mod tests {
         assert_eq!(near.reach(4), Some(order));
         far.show_wait(Wait::Receive(17), 5);
         assert_eq!((board.read(99).wait, board.read(0).wait), (Wait::Receive(17), Wait::Busy));
+        assert_eq!(board.read(99).thread, gettid().as_raw_pid() as u32);
     }
 }

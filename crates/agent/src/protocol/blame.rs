@@ -84,6 +84,8 @@ pub struct Inquest {
     cut_off: Option<(u16, Duration)>,
     /// How many ranks had joined, and since when.
     joined: (u32, Duration),
+    /// When each rank was first heard to have finished.
+    finished: BTreeMap<u32, Duration>,
 }
 
 impl Inquest {
@@ -95,12 +97,18 @@ impl Inquest {
             last_isolated: None,
             cut_off: None,
             joined: (0, now),
+            finished: BTreeMap::new(),
         }
     }
 
     pub fn look(&mut self, scene: &Scene<'_>, is_beat: bool) -> Option<Finding> {
         if let Some(finding) = scene.death() {
             return Some(finding);
+        }
+        if is_beat {
+            for &rank in scene.works.iter().flat_map(|(_, work)| work.crew.early.iter()) {
+                self.finished.entry(rank).or_insert(scene.now);
+            }
         }
         let silent = self.silent_machine(scene);
         let suspects = [silent, scene.stopped_rank(), scene.cut_pair(self.last_silent), self.absent_rank(scene)];
@@ -120,11 +128,13 @@ impl Inquest {
             let is_unexplained = scene.now - *self.symptom_since.get_or_insert(scene.now) >= grace;
             return is_unexplained.then(|| Finding::Guilty(culprit.clone(), false));
         }
-        let is_calm = is_beat && scene.now - self.last_suspect >= scene.config.timeout + SYMPTOM_GRACE;
+        // After its own pause, a leader holds reports from before it beside reports from after it.
+        let calm_since = self.last_suspect.max(scene.roll.woke.unwrap_or_default());
+        let is_calm = is_beat && scene.now - calm_since >= scene.config.timeout + SYMPTOM_GRACE;
         if is_calm && let Some(culprit) = scene.blocked_dial() {
             return Some(Finding::Guilty(culprit, false));
         }
-        let deadlock = is_calm.then(|| scene.deadlock()).flatten();
+        let deadlock = is_calm.then(|| scene.deadlock(&self.finished)).flatten();
         // A long sync on a slow disk looks the same, and a restart would only queue behind it, so this ends no attempt.
         deadlock.map(|culprit| Finding::Guilty(culprit, true)).or_else(|| scene.hung_disk().map(Finding::Suspect))
     }
@@ -239,9 +249,10 @@ impl Scene<'_> {
         Some(self.config.culprit(on, machine(on), self.round, Fault::CutOff, detail))
     }
 
-    fn deadlock(&self) -> Option<Culprit> {
+    /// Reports are from different moments, and a frame takes time to arrive. So every fact in a verdict must have held
+    /// for a whole timeout, which is longer than either: each wait, and also a rank's having finished.
+    fn deadlock(&self, finished: &BTreeMap<u32, Duration>) -> Option<Culprit> {
         let waits: BTreeMap<_, _> = self.long_stuck().map(|stuck| (stuck.rank, stuck.on)).collect();
-        let early: BTreeSet<_> = self.works.iter().flat_map(|(_, work)| work.crew.early.iter()).collect();
         let name = |rank: u32, detail: String| {
             Some(self.config.culprit(
                 rank,
@@ -255,7 +266,7 @@ impl Scene<'_> {
         for &start in waits.keys() {
             let (mut chain, mut rank) = (Vec::new(), start);
             while let Some(&on) = waits.get(&rank).filter(|_| seen.insert(rank)) {
-                if early.contains(&on) {
+                if finished.get(&on).is_some_and(|since| self.now - *since >= self.config.timeout) {
                     return name(rank, format!("it waits for rank {on}, which has finished"));
                 }
                 chain.push(rank);

@@ -6,6 +6,8 @@
 //! a message that is lost, repeated or overtaken needs no handling.
 
 mod blame;
+#[cfg(test)]
+mod blame_tests;
 mod layout;
 mod leader;
 mod member;

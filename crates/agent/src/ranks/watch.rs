@@ -55,7 +55,7 @@ impl Watch {
             }
             let has_moved = seen.reading.replace(reading) != Some(reading);
             let is_checked = !has_moved && (seen.suspended_since.is_some() || has_turn(post, MAX_PROCESS_CHECKS));
-            let activity = is_checked.then(|| system::activity(pid));
+            let activity = is_checked.then(|| system::activity(pid, reading.thread));
             let is_suspended = activity == Some(Activity::Suspended);
             seen.suspended_since = is_suspended.then(|| seen.suspended_since.unwrap_or(now));
             if let Some(since) = seen.suspended_since {

@@ -30,9 +30,11 @@ pub enum Activity {
     Asleep,
 }
 
-pub fn activity(pid: u32) -> Activity {
+/// The process's first thread stands in if it has no such thread, as when it numbers them in a namespace of its own.
+pub fn activity(pid: u32, thread: u32) -> Activity {
+    let stat_of = |thread: u32| fs::read(format!("/proc/{pid}/task/{thread}/stat"));
+    let stat = stat_of(thread).or_else(|_| stat_of(pid)).unwrap_or_default();
     // The state follows the program's name, which may itself hold brackets and any bytes.
-    let stat = fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
     match stat.rsplit(|byte| *byte == b')').next() {
         Some([b' ', b'R' | b'D', ..]) => Activity::Working,
         Some([b' ', b'T' | b't', ..]) => Activity::Suspended,
@@ -91,6 +93,19 @@ pub fn raise_file_limit() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_thread_that_wants_a_core_is_working_though_another_sleeps() {
+        let (pid, own_id) = (std::process::id(), || rustix::thread::gettid().as_raw_pid() as u32);
+        let sleeper = own_id();
+        let worker = std::thread::spawn(move || {
+            while activity(pid, sleeper) != Activity::Asleep {
+                std::thread::yield_now();
+            }
+            activity(pid, own_id())
+        });
+        assert!(worker.join().unwrap() == Activity::Working);
+    }
 
     #[test]
     fn the_tightest_cgroup_above_a_process_is_its_limit() {

@@ -1,0 +1,91 @@
+//! Verdicts of deadlock, from reports of different ages.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::blame::{Finding, Inquest, Scene};
+use super::message::{Report, Work};
+use super::roll::Roll;
+use super::*;
+use crate::simulation::config;
+use crate::store::Epoch;
+
+/// A leader of two machines, which run the ranks 0 and 1.
+struct Leader {
+    config: Config,
+    roll: Roll,
+    inquest: Inquest,
+    now: Duration,
+}
+
+impl Leader {
+    fn new() -> Self {
+        let now = Duration::ZERO;
+        Self { config: config(2, 2, Pace::Timed), roll: Roll::new(now), inquest: Inquest::new(now), now }
+    }
+
+    /// Hears both machines one beat later, and returns the verdict.
+    fn beat(&mut self, crews: [CrewView; 2]) -> Option<String> {
+        self.now += self.config.beat();
+        let members = [0, 1].map(|machine| Ident { machine, life: 0 });
+        for (from, crew) in members.into_iter().zip(crews) {
+            let work = Some(Work { crew, ..Work::default() });
+            self.roll.hear(Arc::new(Report { from, work, ..Report::default() }), self.now);
+        }
+        let Self { config, roll, inquest, now } = self;
+        let (works, layout): (Vec<_>, _) = (roll.works(&members, Epoch::default()).collect(), Layout::home(config));
+        let scene = Scene { config, roll, members: &members, works: &works, layout: &layout, round: 0, now: *now };
+        inquest.look(&scene, true).map(|(Finding::Guilty(culprit, _) | Finding::Suspect(culprit))| culprit.detail)
+    }
+
+    /// Rank 1 waits for rank 0, which computes for longer than any limit.
+    fn after_a_long_wait() -> Self {
+        let mut leader = Self::new();
+        while leader.now < 20 * leader.config.timeout {
+            assert_eq!(leader.beat([CrewView::default(), waiting(1, 0, leader.now)]), None);
+        }
+        leader
+    }
+}
+
+fn waiting(rank: u32, on: u32, age: Duration) -> CrewView {
+    CrewView { stuck: Arc::new(vec![Stuck { rank, on, age, is_dialling: false }]), ..CrewView::default() }
+}
+
+fn finished(rank: u32) -> CrewView {
+    CrewView { early: Arc::new(vec![rank]), ..CrewView::default() }
+}
+
+#[test]
+fn a_wait_for_a_finished_rank_is_a_deadlock_only_a_timeout_after_it_finished() {
+    let mut leader = Leader::after_a_long_wait();
+    let due = leader.now + leader.config.timeout;
+    // Its last frame may be on its way, or may have arrived since the other machine looked.
+    while leader.now < due {
+        assert_eq!(leader.beat([finished(0), waiting(1, 0, leader.now)]), None);
+    }
+    let verdict = leader.beat([finished(0), waiting(1, 0, leader.now)]);
+    assert_eq!(verdict.unwrap(), "it waits for rank 0, which has finished");
+}
+
+#[test]
+fn a_leader_that_was_paused_makes_no_cycle_of_an_old_report_and_a_new_one() {
+    let mut leader = Leader::after_a_long_wait();
+    let (before, pause) = (leader.now, 3 * leader.config.timeout);
+    leader.now += pause;
+    leader.roll.forgive_silence(leader.now);
+    // Meanwhile the two ranks have changed parts, and only one machine's news of that has been read.
+    assert_eq!(leader.beat([waiting(0, 1, pause / 2), waiting(1, 0, before)]), None);
+    assert_eq!(leader.beat([waiting(0, 1, pause / 2), CrewView::default()]), None);
+}
+
+#[test]
+fn a_cycle_is_named_once_its_last_wait_is_a_timeout_old() {
+    let mut leader = Leader::after_a_long_wait();
+    let closed = leader.now;
+    while leader.now - closed < leader.config.timeout {
+        assert_eq!(leader.beat([waiting(0, 1, leader.now - closed), waiting(1, 0, leader.now)]), None);
+    }
+    let verdict = leader.beat([waiting(0, 1, leader.now - closed), waiting(1, 0, leader.now)]);
+    assert_eq!(verdict.unwrap(), "it waits for rank 1, which waits for it");
+}
