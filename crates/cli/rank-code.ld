@@ -7,27 +7,29 @@
 SECTIONS {
   .text.unused_by_ranks : {
     /* The launcher and the agent, with the generic code that only they use. */
+    *libhashferry_agent*.rlib:*(.text.*) *libclap*.rlib:*(.text.*) *libindicatif*.rlib:*(.text.*)
     *(.text.*hashferry_agent* .text.*clap* .text.*indicatif* .text.*console* .text.*serde_json* .text.*signal_hook*)
     *(.text.*hashferry_workloads3job* .text.*hashferry_workloads..job* .text.*hashferry_workloads*reference*)
     *(.text.*hashferry_workloads*estimate* .text.*hashferry_workloads*census* .text.*hashferry5local*)
     *(.text.*hashferry_workloads5pauli7circuit4pack*)
     *(.text.*hashferry*command_line* .text.*hashferry*commands* .text.*hashferry*args* .text.*hashferry*cluster*)
     *(.text.*hashferry*display* .text.*hashferry3fit* .text.*hashferry*launch* .text.*hashferry5input*)
-    *(.text.*mpmc* .text.*mpsc* .text.*4sort6stable* .text.*PhantomData* .text.*flt2dec*)
+    *(.text.*mpmc* .text.*mpsc* .text.*4sort6stable* .text.*PhantomData* .text.*flt2dec* .text.*btree*)
     *(.text.*gimli* .text.*addr2line* .text.*backtrace_rs* .text.*rustc_demangle*)
 
     /* The C library's name look-up, locales, wide characters, number formats, loader and rarer string functions. */
     *libc.a:res*(.text) *libc.a:ns*(.text) *libc.a:files-*(.text) *libc.a:dns-*(.text) *libc.a:getaddrinfo*(.text)
     *libc.a:*_r.o(.text) *libc.a:check_*(.text) *libc.a:inet*(.text) *libc.a:if*(.text) *libc.a:gconv*(.text)
     *libc.a:*locale.o(.text) *libc.a:*gettext*(.text) *libc.a:load*(.text) *libc.a:plural*(.text) *libc.a:tz*(.text)
-    *libc.a:w*ops.o(.text) *libc.a:*printf*(.text) *libc.a:strto[df]*(.text) *libc.a:strtold*(.text)
+    *libc.a:w*ops.o(.text) *libc.a:*printf*(.text) *libc.a:*scanf*(.text)
+    *libc.a:strto[df]*(.text) *libc.a:strtold*(.text)
     *libc.a:dl-open*(.text) *libc.a:dl-c*(.text) *libc.a:dl-deps*(.text) *libc.a:*spawn*(.text)
     *libc.a:w[cm]*-*(.text*) *libc.a:str*case*-*(.text*) *libc.a:st*c[ap][ty]-*(.text*) *libc.a:*-sse*(.text*)
   }
 
   /* Only very large ranks defer contributions. */
   .text.deferring : {
-    *(.text.*hashferry4wave6replay5apply* .text.*hashferry4wave6replay7unapply* .text.*hashferry4wave4logs*7reserve17*)
+    *(.text.*hashferry4wave5apply* .text.*hashferry4wave4logs*7reserve17*)
   }
 
   /* Only processors without AVX2 run these. */
@@ -43,7 +45,7 @@ SECTIONS {
     *(.text.*3sys3env* .text.*try_statx* .text.*File6open_c* .text.*read_to_* .text.*read_exact* .text.*2io5error*)
     *(.text.*io..error* .text.*4time* .text.*4sync4once* .text.*once_lock* .text.*4core3fmt* .text.*fmt..Display*)
     *(.text.*format_inner* .text.*from_utf8* .text.*4sort* .text.*raw_vec* .text.*5alloc3vec* .text.*vec_deque*)
-    *(.text.*drop_slow* .text.*core..iter* .text.*slice..iter* .text.unlikely.*3std* .text.*5btree*)
+    *(.text.*drop_slow* .text.*core..iter* .text.*slice..iter* .text.unlikely.*3std*)
     *crt*.o(.text) *libgcc_eh.a:*(.text*) *libc.a:*(.text*)
     *libm*.a:s_sin.o(.text) *libm*.a:s_sincos.o(.text) *libm*.a:e_log.o(.text) *libm*.a:e_log2.o(.text)
     *libm*.a:e_pow.o(.text)

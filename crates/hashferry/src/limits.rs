@@ -4,9 +4,15 @@
 
 use std::time::Duration;
 
-/// The grid's default radix at most. Up to 256 processes, an open round is then one hop or two. Beyond, a further
-/// hop buys fewer messages, and halves the records that the owner of a hot key holds.
+/// The grid's default radix at most. Up to 256 processes, an open round is then one hop or two. Beyond, further hops
+/// buy fewer messages, and cut the records that the owner of a hot key holds, which do not shrink with P.
 pub fn default_radix(processes: u32) -> u32 {
+    if processes <= 256 { 16 } else { 4 }
+}
+
+/// The radix of the grid that shifts cross when they have no direct link. They take one message a hop, or a few, so
+/// fewer hops are better, as far as their links are cheap.
+pub fn shift_radix(processes: u32) -> u32 {
     if processes <= 256 { 16 } else { 8 }
 }
 

@@ -1,11 +1,11 @@
 //! Safe points, and the cuts that are made at them.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
 use hashferry_control::{Cut, Edit, ToAgent, ToRank};
 
+use super::by_stream::ByStream;
 use super::region::{Remembered, sample};
 use super::save::Region;
 use super::{Commits, FORMAT_VERSION, JOURNAL_STREAM, LAYERS_STREAM, REGION_PREFIX, Save, WORLD_STREAM, WorldImage};
@@ -137,7 +137,8 @@ impl World {
             });
         }
         let is_unnamed = |stream: &&String| changes.iter().all(|change| change.0 != *stream);
-        let dropped: Vec<String> = self.commits.streams.keys().filter(is_unnamed).cloned().collect();
+        let dropped: Vec<String> =
+            self.commits.streams.0.iter().map(|(stream, _)| stream).filter(is_unnamed).cloned().collect();
         changes.extend(dropped.iter().map(|stream| (stream.as_str(), 0..0, &[][..])));
 
         let agent = self.links.agent.as_mut().expect("commits are on");
@@ -168,10 +169,10 @@ impl World {
 
 impl Commits {
     /// Checks that append-only regions have only grown, and returns what to remember once this image is cut.
-    fn remember(&self, save: &Save<'_>, occasion: Occasion) -> Result<BTreeMap<String, Remembered>> {
-        let mut regions = BTreeMap::new();
+    fn remember(&self, save: &Save<'_>, occasion: Occasion) -> Result<ByStream<Remembered>> {
+        let mut regions = ByStream(Vec::new());
         for (stream, region) in &save.regions {
-            let (name, before) = (&stream[REGION_PREFIX.len()..], self.regions.get(stream).copied());
+            let (name, before) = (&stream[REGION_PREFIX.len()..], self.regions.get(stream));
             let written = |bytes: &[u8]| Some(Remembered { sample: sample(bytes), depends_on_timing: true });
             let now = match region {
                 Region::Kept => before,
@@ -188,7 +189,7 @@ impl Commits {
             };
             if let Some(mut now) = now {
                 now.depends_on_timing &= occasion != Occasion::Awaited;
-                regions.insert(stream.clone(), now);
+                regions.set(stream, Some(now));
             }
         }
         Ok(regions)
@@ -201,10 +202,7 @@ impl Commits {
             if keep == (0..self.length(stream)) && bytes.is_empty() {
                 continue;
             }
-            match keep.end - keep.start + bytes.len() as u64 {
-                0 => self.streams.remove(stream),
-                length => self.streams.insert(stream.to_owned(), length),
-            };
+            self.streams.set(stream, Some(keep.end - keep.start + bytes.len() as u64).filter(|&length| length > 0));
             edits.push(Edit { stream: stream.to_owned(), keep, append_bytes: bytes.len() as u64 });
             raw.push(bytes);
         }

@@ -4,6 +4,7 @@
 //! arrived since the last image; recovery runs the solver again from the image, and feeds it those. All ranks make
 //! the same choice at every cut, so they all go back to the same image.
 
+mod by_stream;
 mod cut;
 mod inherit;
 mod journal;
@@ -11,12 +12,12 @@ mod region;
 mod restore;
 mod save;
 
-use std::collections::BTreeMap;
 use std::time::Instant;
 
 use hashferry_control::{Resume, Welcome};
 use serde::{Deserialize, Serialize};
 
+use self::by_stream::ByStream;
 pub(crate) use self::journal::Journal;
 use self::region::Remembered;
 pub use self::save::Save;
@@ -38,7 +39,7 @@ struct WorldImage {
     radix: u32,
     direct_shifts: DirectShifts,
     handles: Handles,
-    regions: BTreeMap<String, Remembered>,
+    regions: ByStream<Remembered>,
 }
 
 /// Where this rank stands with its commits.
@@ -54,9 +55,9 @@ pub(crate) struct Commits {
     last_cut_round: u64,
     obeyed_order: u64,
     /// The length of each stream as of the last cut.
-    streams: BTreeMap<String, u64>,
+    streams: ByStream<u64>,
     /// The regions of the last image, by stream.
-    regions: BTreeMap<String, Remembered>,
+    regions: ByStream<Remembered>,
     /// Whether this attempt has passed a safe point.
     is_under_way: bool,
     image_time: Instant,
@@ -78,8 +79,8 @@ impl Commits {
             last_cut_round: resume.map_or(0, |resume| resume.round),
             inherited: welcome.and_then(|welcome| welcome.inherited.clone()),
             obeyed_order: 0,
-            streams: resume.iter().flat_map(|resume| resume.streams.iter().cloned()).collect(),
-            regions: BTreeMap::new(),
+            streams: ByStream(resume.map_or_else(Vec::new, |resume| resume.streams.clone())),
+            regions: ByStream(Vec::new()),
             is_under_way: false,
             image_time: Instant::now(),
             image_bytes: [0; 3],
@@ -88,7 +89,7 @@ impl Commits {
     }
 
     fn length(&self, stream: &str) -> u64 {
-        self.streams.get(stream).copied().unwrap_or(0)
+        self.streams.get(stream).unwrap_or(0)
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::arch::x86_64::*;
 
-use super::list::{Block, Shape};
+use super::block::{Block, Shape};
 
 /// Does what the portable loop does, unless the processor cannot. Returns whether it did.
 #[inline]

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use super::Entries;
-use super::list::{Block, EndList};
+use super::block::Block;
+use super::list::EndList;
 use crate::limits::BLOCK;
 
 /// Room for an unpacked block. Clearing a new one would cost more than a small layer's whole replay.

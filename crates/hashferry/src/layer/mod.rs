@@ -4,6 +4,7 @@ mod arena;
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 mod bits;
+mod block;
 mod cursor;
 mod entries;
 mod list;

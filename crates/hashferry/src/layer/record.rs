@@ -5,7 +5,8 @@
 //! go out, and all offsets, are derived. The same record serves both directions.
 
 use super::bits::{BitReader, BitWriter, width_of};
-use super::list::{Block, EndList, read_block, write_block, write_list};
+use super::block::{Block, read_block, write_block};
+use super::list::{EndList, write_list};
 use super::{Ends, Notes};
 use crate::limits::{BLOCK, MAX_LANES};
 use crate::memory::Buffer;

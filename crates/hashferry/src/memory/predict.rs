@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::buffer::HUGE_PAGE_BYTES;
 use crate::limits::{
     BLOCK, DIRECT_SHIFTS, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES, PASS_UNITS,
-    QUOTA_SLACK_UNITS, UNIT_BYTES, default_radix,
+    QUOTA_SLACK_UNITS, UNIT_BYTES, default_radix, shift_radix,
 };
 use crate::link::ring_total_bytes;
 use crate::round::Grid;
@@ -170,9 +170,14 @@ impl Sizes {
         }
     }
 
-    /// The ways out of each of an entry's hops.
-    fn lanes(&self, processes: u32) -> Vec<f64> {
-        let grid = Grid::new(0, processes, default_radix(processes)).stages().map(|stage| f64::from(stage.radix));
+    fn grid(&self, processes: u32) -> Grid {
+        let radix = if matches!(self.traffic, Traffic::Shifts { .. }) { shift_radix } else { default_radix };
+        Grid::new(0, processes, radix(processes))
+    }
+
+    /// The ways out of each of an entry's hops, at the default radix.
+    pub fn lanes(&self, processes: u32) -> Vec<f64> {
+        let grid = self.grid(processes).stages().map(|stage| f64::from(stage.radix));
         match self.traffic {
             Traffic::Shifts { distinct } if distinct.min(processes.into()) <= DIRECT_SHIFTS as u64 => {
                 vec![if processes.is_power_of_two() { 1.0 } else { f64::from(processes.min(4)) }]
@@ -273,8 +278,10 @@ impl Sizes {
     }
 
     fn links(&self, processes: u32) -> u64 {
-        let grid: u64 =
-            Grid::new(0, processes, default_radix(processes)).stages().map(|stage| u64::from(stage.radix - 1)).sum();
+        let open = Grid::new(0, processes, default_radix(processes));
+        let other = Some(self.grid(processes)).filter(|grid| grid.max_radix() != open.max_radix());
+        let stages = [open].into_iter().chain(other).flat_map(Grid::stages);
+        let grid: u64 = stages.map(|stage| u64::from(stage.radix - 1)).sum();
         // Unless P is a power of two, a rank sends to and hears from different ranks, and reduces with others still.
         let (grid, per_shift) =
             if processes.is_power_of_two() { (grid, 1) } else { (2 * grid + u64::from(processes.ilog2()) + 1, 4) };

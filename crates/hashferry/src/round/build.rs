@@ -9,11 +9,11 @@ use std::mem;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::combine::Combiner;
-use super::grid::GridStage;
+use super::grid::{Grid, GridStage};
 use super::route::Lane;
 use super::{Arrivals, Combine, Records, RoundKind, Route, shift, sort};
 use crate::error::require;
-use crate::limits::{MAX_LANES, MAX_RADIX, PASS_UNITS, QUOTA_SLACK_UNITS, UNIT_BYTES};
+use crate::limits::{MAX_LANES, MAX_RADIX, PASS_UNITS, QUOTA_SLACK_UNITS, UNIT_BYTES, shift_radix};
 use crate::link::{Label, Purpose};
 use crate::memory::{Budget, Buffer};
 use crate::{Error, Result, World, owner};
@@ -125,6 +125,12 @@ struct Plan {
     in_passes: bool,
 }
 
+impl Plan {
+    fn of_grid(label: Label, grid: Grid, combine: Combine) -> Self {
+        Self { label, steps: grid.stages().map(Step::of_grid).collect(), combine, single_file: false, in_passes: true }
+    }
+}
+
 type Receiver<'a> = &'a mut dyn FnMut(Arrivals<'_>) -> Result<()>;
 
 impl World {
@@ -137,7 +143,7 @@ impl World {
         combine: Combine,
         mut receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        let plan = self.grid_plan(Purpose::OpenRound, combine as u64, &records, combine)?;
+        let plan = Plan::of_grid(self.round_label(Purpose::OpenRound, combine as u64, &records)?, self.grid, combine);
         self.run_round(&plan, records, &mut receive)
     }
 
@@ -167,17 +173,6 @@ impl World {
         }
     }
 
-    fn grid_plan(&mut self, purpose: Purpose, setting: u64, records: &Records<'_>, combine: Combine) -> Result<Plan> {
-        let label = self.round_label(purpose, setting, records)?;
-        Ok(Plan {
-            label,
-            steps: self.grid.stages().map(Step::of_grid).collect(),
-            combine,
-            single_file: false,
-            in_passes: true,
-        })
-    }
-
     fn shift_plan(&mut self, shift: u32, records: &Records<'_>) -> Result<Plan> {
         let (rank, size) = (self.rank(), self.size());
         let partners = shift::partners(rank, size, shift);
@@ -188,18 +183,18 @@ impl World {
         };
         require!(all_reachable, "rank {rank} sends a record whose hash is not one of its own XOR the shift {shift:#x}");
 
-        let direct = self.direct_shifts.admit(shift, size);
+        let label = self.round_label(Purpose::ShiftRound, shift.into(), records)?;
+        let (direct, grid) = (self.direct_shifts.admit(shift, size), Grid::new(rank, size, shift_radix(size)));
         if !direct && !size.is_power_of_two() {
-            return self.grid_plan(Purpose::ShiftRound, shift.into(), records, Combine::No);
+            return Ok(Plan::of_grid(label, grid, Combine::No));
         }
         let steps = if direct {
             vec![Step::direct(rank, partners)]
         } else {
             // Every rank's records have the same distance to go, so each stage has one partner, or none.
-            let relays = self.grid.stages().map(|stage| stage.target(stage.digit(partners[0])));
+            let relays = grid.stages().map(|stage| stage.target(stage.digit(partners[0])));
             relays.map(|relay| Step::direct(rank, vec![relay])).filter(|step| !step.sources.is_empty()).collect()
         };
-        let label = self.round_label(Purpose::ShiftRound, shift.into(), records)?;
         Ok(Plan { label, steps, combine: Combine::No, single_file: size.is_power_of_two(), in_passes: false })
     }
 

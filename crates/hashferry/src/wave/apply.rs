@@ -70,7 +70,7 @@ impl Lookahead {
 }
 
 /// Empties logs into their slots.
-#[inline]
+#[inline(never)]
 pub(super) fn apply<V: Value>(
     replay: &Replay<'_, V>,
     applied: Applied,
@@ -90,7 +90,7 @@ pub(super) fn apply<V: Value>(
 }
 
 /// Fills logs from their slots, with the replies that earlier waves will send.
-#[inline]
+#[inline(never)]
 pub(super) fn unapply<V: Value>(
     replay: &Replay<'_, V>,
     applied: Applied,

@@ -24,9 +24,16 @@ const DEFERRAL_BITS: f64 = 2.0;
 /// What a slot takes in a block of 256 that spans up to twice as many.
 const GAP_BITS: f64 = 9.0;
 
+/// What a block of runs takes for the end of each, and for itself.
+const RUN_END_BITS: f64 = 9.0;
+const RUNS_BITS: f64 = 64.0;
+
 /// The hottest keys of `zipf` that one rank may own, and their share of all sends.
 const HOT_KEYS: f64 = 2.0;
 const HOT_SHARE: f64 = 0.12;
+
+/// Early hops have merged too little for a hot key to come in on all of their lanes.
+const MOST_HOT_LANES: f64 = 15.0;
 
 /// The need of the worst process at any P, from the job's fields alone.
 pub fn plan(job: &SyntheticJob) -> impl Fn(u32) -> Prediction {
@@ -109,7 +116,8 @@ fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) ->
     let (usually_blocked, most_blocked) = (blocked(together * sends.mean + sends.deviation), blocked(heaviest));
     let slot_bits = share(job.terms as f64).log2().ceil();
     // The library allows for hot keys once in a layer, but a wave has them in each of its steps.
-    let lanes = f64::from(processes.min(16) - 1);
+    let hops = Sizes { traffic: Traffic::Combined, ..Sizes::default() }.lanes(processes);
+    let lanes: f64 = hops.iter().map(|lanes| lanes - 1.0).sum::<f64>().min(MOST_HOT_LANES);
     let hot = |sends: f64| match job.pattern {
         Pattern::Zipf if is_waved => f64::from(processes) * (sends * HOT_SHARE).min(HOT_KEYS * lanes),
         _ => 0.0,
@@ -172,7 +180,12 @@ fn source_bits(job: &SyntheticJob, sends: &Sends, processes: u32, slot_bits: f64
     let weights = (0..=job.spread).map(|halvings| 0.5f64.powi(halvings as i32));
     let (count, total) = ((job.spread + 1) as f64, weights.clone().sum::<f64>());
     let mixed: f64 = weights.map(|weight| (weight / total).min(block / mean / count)).sum();
-    mixed * (slot_bits + (1.0 + steps.min(block / mean)).log2().ceil()) + (1.0 - mixed) * run_bits
+    // Unless the block is stored as runs, which it is if they are long enough to save half of its bits.
+    let packed = |bits: f64| {
+        Some((bits + RUN_END_BITS) / mean + RUNS_BITS / block).filter(|&runs| 3.0 * runs < bits).unwrap_or(bits)
+    };
+    let tag_bits = (1.0 + steps.min(block / mean)).log2().ceil();
+    mixed * (if gap_bits > 0.0 { slot_bits } else { packed(slot_bits) } + packed(tag_bits)) + (1.0 - mixed) * run_bits
 }
 
 #[cfg(test)]
