@@ -5,9 +5,9 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread;
 
 use super::pulse::Pulse;
+use super::shares::in_shares;
 use crate::bounds::{MAX_PORTERS, SLOW_REMOVAL_BYTES};
 
 /// A file system. Nothing is durable until it is synced: a file's bytes with the file, its name with its folder.
@@ -233,11 +233,7 @@ impl Folder {
         if bytes < SLOW_REMOVAL_BYTES {
             return remove(names);
         }
-        thread::scope(|scope| {
-            let shares = names.chunks(names.len().div_ceil(MAX_PORTERS).max(1));
-            let workers: Vec<_> = shares.map(|share| scope.spawn(move || remove(share))).collect();
-            workers.into_iter().try_for_each(|worker| worker.join().expect("removing does not panic"))
-        })
+        in_shares(names, MAX_PORTERS, remove).into_iter().collect()
     }
 
     /// Makes this folder's own name durable.

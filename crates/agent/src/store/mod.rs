@@ -10,6 +10,7 @@ mod live;
 mod parcel;
 mod pulse;
 mod segment;
+mod shares;
 mod shelf;
 #[cfg(test)]
 mod tests;

@@ -1,14 +1,15 @@
 //! What a folder really holds of one commit, found by reading its index and checking every byte.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
-use std::{io, thread};
 
 use super::disk::Folder;
 use super::index::{Entry, INDEX, IndexReader, Places};
 use super::ledger::Commit;
 use super::parcel::Parcel;
 use super::segment::{self, Extent, Segment, SegmentId, Streams};
+use super::shares::in_shares;
 use crate::bounds::{EARLY_FLUSH_BYTES, MAX_VERIFIERS};
 
 /// The ranks that a folder holds whole at a commit.
@@ -99,11 +100,7 @@ impl Shelf {
         if bytes < EARLY_FLUSH_BYTES {
             return check(&parts);
         }
-        thread::scope(|scope| {
-            let shares = parts.chunks(parts.len().div_ceil(MAX_VERIFIERS));
-            let workers: Vec<_> = shares.map(|share| scope.spawn(move || check(share))).collect();
-            workers.into_iter().flat_map(|worker| worker.join().expect("verifying does not panic")).collect()
-        })
+        in_shares(&parts, MAX_VERIFIERS, check).into_iter().flatten().collect()
     }
 }
 
