@@ -57,6 +57,17 @@ of all processes remains where it matters, to show that a run leaves none behind
 second to start, the launcher rightly says that it waits for them too. The test now demands exactly one after `started`,
 and allows only "absent in round 0" before it.
 
+A second model, which had not written the change, checked it and upheld it.
+
+- **The old test was wrong.** With one of two hosts started 3 s late, a healthy job printed `waiting: ... is absent in round 0`
+  at 1.2 s. The old test would have counted that line against the pause.
+- **The new one is as strict about the pause.** The job, fault, limits and the checks of bits and restarts are unchanged. The one
+  wait after `started` must be rank 5's, since the test has waited for that line and no such line may come earlier.
+- **It no longer notices a needless "absent" at the start.** `a_rank_that_computes_for_long_is_no_fault` still does, as it
+  allows no wait at all. For the same reason, that test would fail if its machines started over a second apart.
+
+The only other change to the fault tests in that period was a new one, for a firewall.
+
 The fault that made added machines pass for lost ones depended on timing. The simulation now grows a job from 1 machine to 3
 and from 2 to 5, and cuts all power at every millisecond until the first new commit. Without the fix it fails with the
 message that the independent check saw.

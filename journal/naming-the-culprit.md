@@ -17,6 +17,32 @@ silent machine. Waits serve only two cases that have no other sign:
 A machine that loses the leader cannot tell which of them is cut off. It says nothing until a new leader has counted who is
 left, and a leader in a minority names itself. An agent that finds a gap in its own clock forgives all silence in it.
 
+## A deadlock made of two true reports
+
+On a crowded machine, a healthy job once ended with "rank 2 is deadlocked: it waits for rank 0, which has finished". Load
+looked like the cause, but the schedule needs none. Rank 2 waits for longer than the timeout, because another rank computes.
+Then rank 0 sends its last frame and finishes. Its machine looks and reports, while the leader still holds the other machine's
+report from before. Each report was true when it was made. The leader's beat must fall between rank 0's end and the job's,
+which load makes likelier. So does any solver that writes its output on some ranks only: with the other ranks working on for
+a second, 5 of 6 runs on real processes ended in this verdict.
+
+A cycle never had this flaw: each of its waits must be a timeout old, and reports are at most three beats apart, so all the
+waits held at one moment. Having finished was the only fact without an age.
+
+| option | verdict |
+| --- | --- |
+| Ask for one more report from the waiting machine | A frame that TCP is still resending would yet look like a deadlock. |
+| Confirm every verdict a timeout later | Doubles the time to name a true cycle. |
+| Count a rank as finished a timeout after the leader first heard so | Chosen. Cycles are named as soon as before. |
+
+Two more holes came from the same reading, and neither was seen in a run. A leader that wakes from a pause takes its old
+reports for fresh, and could join one with a new one into a cycle; its waking now counts like a suspect. And the check for a
+starved rank read the state of the process's first thread, which sleeps if the solver runs on another; a rank now shows the
+id of the thread that waits. Looking at all threads was rejected, since one spinning pool would hide every true deadlock.
+
+`protocol/blame_tests.rs` feeds the leader both false schedules. Before the fix, both ended in a verdict. Two fault
+tests run the first schedule, and a true wait for a finished rank, on real processes.
+
 ## Leaving no process behind
 
 | option | verdict |

@@ -41,6 +41,29 @@ fn a_rank_that_computes_for_long_is_no_fault() {
 }
 
 #[test]
+fn a_rank_that_ends_a_long_wait_and_finishes_first_is_no_deadlock() {
+    let program = solver("a_rank_that_ends_a_long_wait_and_finishes_first_is_no_deadlock", |world| {
+        let sleep_if =
+            |is_slow: bool, seconds: u64| std::thread::sleep(Duration::from_secs(seconds * u64::from(is_slow)));
+        sleep_if(world.rank() == 0, 5);
+        world.all_reduce(&mut [1_u64], u64::wrapping_add)?;
+        // The job goes on for some beats, so the leader judges while its reports of the wait are stale.
+        sleep_if(world.rank() != 0, 1);
+        Ok(())
+    });
+    scratch().run(&format!("run -n 4 --machines 4 {TIMEOUT} --max-restarts 0 {program}")).expect(0, &[]);
+}
+
+#[test]
+fn a_wait_for_a_rank_that_has_finished_is_named() {
+    let program = solver("a_wait_for_a_rank_that_has_finished_is_named", |world| {
+        (0..=world.rank()).try_for_each(|_| world.all_reduce(&mut [1_u64], u64::wrapping_add))
+    });
+    let finished = scratch().run(&format!("run -n 2 --machines 2 {TIMEOUT} --max-restarts 0 {program}"));
+    finished.expect(1, &["rank 1 on machine-1 is deadlocked", "it waits for rank 0, which has finished"]);
+}
+
+#[test]
 fn a_solver_that_crashes_every_time_ends_the_job_with_its_own_error() {
     let program = solver("a_solver_that_crashes_every_time_ends_the_job_with_its_own_error", |world| {
         world.commit(|_| {})?;
