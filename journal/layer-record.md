@@ -19,6 +19,21 @@ the order of the slots, and senders are usually consecutive, which packs to 0 bi
 Routing bytes over traffic bytes, on the worst rank at P = 512, layer by layer: `uniform-90m` 0.13, `xor-90m` 0.20,
 `ising-91m` 0.27. The limit is 0.5 on these jobs.
 
+## Runs
+
+`zipf-90m` at P = 4,096 reached 5.34 MiB on 256 machines after some unrelated changes, and its ceiling is 5.31. The typical
+rank's layers took 47 bits a send, where the digits and the target explain 28. The rest was the sources, which had been
+thought free. They are while a block lies within one layer's senders. At 4,096 a layer has 44 senders a rank, so every
+block of a wave spans six layers, and stored whole slots and tags.
+
+A block may now be stored as runs: where each ends, and its first value. That is chosen only if it halves the block,
+because runs unpack more slowly. The typical rank's routing fell from 1.29 to 0.83 MB.
+
+The gain doubles with each halving of P, so it flattens the curve: the fall from 2,048 to 4,096 became 1.25, the least
+allowed. The parts that do not shrink had to go too. [A smaller radix](nbx-or-grid.md) took 0.33 MiB from the owner of the
+hot keys, and replacing two `BTreeMap`s, whose code every rank mapped, another 0.15. Unmapping start-up code with
+`madvise` would have lowered the figure further, and was not done, since it frees no memory on the machine.
+
 ## Unpacking
 
 | option | result |

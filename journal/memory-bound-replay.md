@@ -82,8 +82,53 @@ seventh. Pushing and popping touch hundreds of cache lines in turn, and in a pro
 much as applying the logs does. The build does the same work once with slots, so for `uniform` the logs pay only from
 the second evaluation on.
 
+## A second attempt
+
+The waiting was the first suspect, and a wave of slack between ranks the intended cure. Counting it for each rank ended
+that: the ranks of one run waited for 6, 6, 6, 7, 15, 16 ... 30% of their time. The same few are the slowest throughout,
+since virtual cores differ, and they hardly wait. Only less work makes them faster.
+
+A small C program gave the bounds of the machine (EPYC family 26, 16 threads). It streams 148 GB/s when reading and 87 GB/s
+when updating in place. A push onto one of 687 logs takes 2.1 ns. Applying a log takes 3.8 ns an entry if each entry's
+line is fetched, and 2.5 ns if the next bucket is fetched in order meanwhile. Write-combining buffers with non-temporal
+stores made the push slower, at 3.1 ns.
+
+Whole runs varied by a third from one minute to the next, on an idle virtual machine too, as its neighbours used the
+memory bus. So most changes were judged by their share of a profile.
+
+| change | effect | kept |
+| --- | --- | --- |
+| fetch the next log's bucket in order | as above in isolation; lost in the noise of a whole run | yes |
+| fill runs of slots with vector code, and leave absent tags alone | unpacking of runs from 3.3% of an evaluation to 1.5% | yes |
+| deal each block into lanes as it is gathered, and collect likewise | one pass over a wave's values less; dealing stays near 2 ns an entry, since a lane's cursor is a chain through memory | yes |
+| mark a wave's sources 64 at a time when looking for conflicts | from 4.8% of a build to 2.1% | yes |
+| check the quota with vector counts | the round's own code from 3.1% to 1.6% | yes |
+| one pass with linear probing to combine, and a table for each step | from 21% of `zipf`'s build to 14% | yes |
+| the same without branches, with retries from a list or a bit mask | slower, and no faster | no |
+| look keys up with a rolling prefetch, and settle doubts together | 16.4% to 14.9%: a miss costs 14 ns whatever the order | yes |
+| waves of 7, 11 and 16 layers in place of 4 (`uniform`, 2,000 layers) | fastest evaluation 1.20, 1.26 and 1.38 s against 1.10: the kernel's share halves, but the buffers leave the cache | no |
+| the same for `zipf` | 0.98, 0.89 and 1.20 s against 1.03, for 7 MiB more at 11 | no |
+| logs twice as deep; 512 or 2,048 logs at most | no gain that repeated | no |
+| logs for `zipf`, again | 1.15 s against 0.89 | no |
+| non-temporal prefetches for records and keys | 1.38 s against 1.37 | no |
+
+The slow dealing looked like a processor with speculative store bypass turned off. It was not: a plain scatter takes
+0.3 ns, dealing to 16 even lanes 0.65 ns, and 1.1 ns when half of the entries share a lane.
+
 ## What remains
 
-In that profile, the copies through the rings cost about as much as the logs, and on an idle machine a quarter of the
-time was spent waiting for the slowest rank. Not tried: a wave of slack between ranks, dealing straight into the rings,
-non-temporal stores, and pinning ranks to cores.
+Shares of `uniform`, 90m, over TCP, on an idle EPYC of family 25, with waves of 11 layers:
+
+| evaluation | % | build | % |
+| --- | --: | --- | --: |
+| applying logs to their slots | 21 | looking keys up | 23 |
+| waiting for the slowest rank | 17 | waiting for the slowest rank | 17 |
+| TCP, with its copies | 13 | TCP, with its copies | 12 |
+| pushing and popping | 12 | loading, sorting and indexing | 11 |
+| the workload's weights | 11 | the workload's destinations and hashes | 7 |
+| dealing and collecting | 9 | copies | 6 |
+| unpacking | 7 | finding conflicts | 5 |
+
+No part is a quarter, and the largest are the memory's own time. The one design left on paper is to defer a build's
+lookups as its contributions are deferred, which would stream the index. It needs slots that can be told from keys, which
+`synthetic` has and few solvers do.

@@ -85,7 +85,21 @@ to three times faster at radix 2 than at 16.
 Not measured: shared memory, where a message is cheap and a hop's copying is not; rounds of tens of thousands of records;
 and real networks, where every hop adds a latency. All three favour a larger radix.
 
-The default became 16 up to 256 processes and 8 beyond. What decided it was memory, not time: at radix 16 the owner of
+The default first became 16 up to 256 processes and 8 beyond. What decided it was memory, not time: at radix 16 the owner of
 `zipf-90m`'s hottest keys hears of each from 16 ranks in every layer, and peaked at 5.70 MiB at P = 4,096, over the
-ceiling of 5.3. At radix 8 it peaks at 5.19, and `uniform-90m` goes from 4.21 to 4.31. Radix 4 would send fewer messages
-still, and was left until it can be tried on a real network.
+ceiling of 5.3. At radix 8 it peaked at 5.19, and `uniform-90m` went from 4.21 to 4.31.
+
+Radix 4 was then tried on the whole jobs, with one evaluation. Single runs on one busy machine, radix 8 first and 4 second:
+
+| job | P | worst rank, MiB | messages | build, s | evaluation, s |
+| --- | --: | --- | --- | --- | --- |
+| `zipf-90m` | 512 | 14.65, 13.87 | 5,437, 3,406 | 5.0, 6.4 | 5.5, 4.4 |
+| `zipf-90m` | 1,024 | 8.93, 8.92 | 5,164, 3,902 | 9.5, 10.8 | 6.3, 6.6 |
+| `zipf-90m` | 2,048 | 6.21, 5.86 | 6,160, 4,143 | 10.9, 11.2 | 8.6, 8.8 |
+| `zipf-90m` | 4,096 | 4.98, 4.65 | 7,167, 4,654 | 18.5, 16.8 | 16.6, 14.5 |
+| `uniform-90m` | 512 | 13.66, 13.77 | 5,432, 3,393 | 4.9, 5.4 | 4.0, 5.1 |
+| `uniform-90m` | 1,024 | 8.20, 8.19 | 5,159, 3,893 | 8.0, 8.0 | 7.4, 5.7 |
+
+The times are level and the rest is better, so open rounds beyond 256 processes use 4. That is 6 hops in place of 4 at
+4,096, and on a real network each is a latency; `set_radix` is there for that. Shifts without a direct link keep radix 8,
+since they send one message a hop however many lanes it has.
