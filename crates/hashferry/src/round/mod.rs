@@ -3,6 +3,7 @@
 mod build;
 mod collective;
 mod combine;
+mod frames;
 mod grid;
 mod keep;
 mod mover;

@@ -1,0 +1,136 @@
+//! The frames of a round that is being built.
+//!
+//! A frame holds its record count, a flag for "another pass follows", and then columns: hashes (unless this is the
+//! last hop), tags or lengths (if the records have them), and the records.
+
+use std::mem;
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::{Records, sort};
+use crate::Result;
+use crate::limits::MAX_LANES;
+use crate::memory::{Budget, Buffer};
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(super) struct FrameHead {
+    pub count: u32,
+    pub more: u32,
+}
+
+/// The records that a rank holds between two hops.
+pub(super) struct Columns {
+    pub count: usize,
+    hashes: Buffer<u8>,
+    pub marks: Buffer<u8>,
+    pub bytes: Buffer<u8>,
+}
+
+impl Columns {
+    pub fn new(budget: &Budget) -> Self {
+        let column = || Buffer::named(budget, "a round's records");
+        Self { count: 0, hashes: column(), marks: column(), bytes: column() }
+    }
+
+    pub fn clear(&mut self) {
+        self.count = 0;
+        [&mut self.hashes, &mut self.marks, &mut self.bytes].into_iter().for_each(Buffer::clear);
+    }
+
+    pub fn as_records(&self, form: &Records<'_>) -> Records<'_> {
+        let marks = form.marks.map(|_| self.marks.view());
+        Records { hashes: self.hashes.view(), bytes: &self.bytes, width: form.width, marks }
+    }
+
+    /// Appends a frame's records, and returns its head. `None` means that the frame is malformed.
+    pub fn take(&mut self, frame: &[u8], form: &Records<'_>, has_hashes: bool) -> Result<Option<FrameHead>> {
+        let split = || {
+            let (head, rest) = FrameHead::read_from_prefix(frame).ok()?;
+            let column = |present: bool| 4 * head.count as usize * usize::from(present);
+            let (hashes, rest) = rest.split_at_checked(column(has_hashes))?;
+            let (marks, bytes) = rest.split_at_checked(column(form.marks.is_some()))?;
+            let expected = match form.width {
+                Some(width) => width.checked_mul(head.count as usize)?,
+                None => marks.as_chunks().0.iter().map(|&length| u32::from_ne_bytes(length) as usize).sum(),
+            };
+            (bytes.len() == expected).then_some((head, hashes, marks, bytes))
+        };
+        let Some((head, hashes, marks, bytes)) = split() else { return Ok(None) };
+        self.count += head.count as usize;
+        self.hashes.extend_from_slice(hashes)?;
+        self.marks.extend_from_slice(marks)?;
+        self.bytes.extend_from_slice(bytes)?;
+        Ok(Some(head))
+    }
+}
+
+/// Lays out a frame for each lane, back to back, and returns where each ends.
+pub(super) fn write_frames(
+    records: &Records<'_>,
+    digits: &[u8],
+    counts: &[usize],
+    with_hashes: bool,
+    more: bool,
+    frames: &mut Buffer<u8>,
+) -> Result<sort::Cursors> {
+    let mut record_bytes = [0; MAX_LANES];
+    match records.lengths() {
+        Some(lengths) => {
+            digits.iter().zip(lengths).for_each(|(&d, &length)| record_bytes[usize::from(d)] += length as usize)
+        }
+        None => record_bytes.iter_mut().zip(counts).for_each(|(bytes, &count)| *bytes = records.bytes_of(0..count)),
+    }
+    let columns = [Some(records.hashes).filter(|_| with_hashes), records.marks];
+    let column_bytes = 4 * columns.iter().flatten().count();
+    let (mut cursors, mut end) = ([0; MAX_LANES], 0);
+    for (lane, &count) in counts.iter().enumerate() {
+        cursors[lane] = end + size_of::<FrameHead>();
+        end = cursors[lane] + count * column_bytes + record_bytes[lane];
+    }
+    frames.set_len(end)?;
+    for (&count, &cursor) in counts.iter().zip(&cursors) {
+        let head = FrameHead { count: count as u32, more: more.into() };
+        frames[cursor - mem::size_of_val(&head)..cursor].copy_from_slice(head.as_bytes());
+    }
+    // Each column starts where the one before it ended.
+    for column in columns.into_iter().flatten() {
+        sort::deal(column.as_bytes(), 4, digits, &mut cursors, frames);
+    }
+    match (records.lengths(), counts.iter().position(|&count| count == digits.len())) {
+        (_, Some(only)) => {
+            frames[cursors[only]..][..records.bytes.len()].copy_from_slice(records.bytes);
+            cursors[only] += records.bytes.len();
+        }
+        (Some(lengths), _) => sort::deal_ragged(records.bytes, lengths, digits, &mut cursors, frames),
+        (None, _) => sort::deal(records.bytes, records.width.unwrap_or(0), digits, &mut cursors, frames),
+    }
+    Ok(cursors)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 4096, rng_seed: RngSeed::Fixed(3), ..Default::default() })]
+
+        #[test]
+        fn any_frame_is_refused_or_holds_whole_records(
+            words in prop::collection::vec(prop_oneof![9 => 0u32..5, 1 => any::<u32>()], 0..10),
+            width in prop::option::of(0usize..9),
+            has_hashes: bool,
+        ) {
+            let form = Records { hashes: &[], bytes: &[], width, marks: width.is_none().then_some(&[]) };
+            let mut columns = Columns::new(&Budget::unlimited());
+            if columns.take(words.as_bytes(), &form, has_hashes).unwrap().is_some() {
+                prop_assert_eq!(columns.as_records(&form).bytes_of(0..columns.count), columns.bytes.len());
+            } else {
+                prop_assert_eq!(columns.count, 0);
+            }
+        }
+    }
+}
