@@ -1,6 +1,8 @@
 """The tables of docs/scale.md."""
 
+import re
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 
 import memory
 from memory import MIB
@@ -13,6 +15,22 @@ Cells = dict[str, object]
 Rows = Callable[[Record, list[Record]], Iterator[Cells]]
 
 
+def seconds_at(reference: Record, round_: int) -> float:
+    """When the run without faults reached that round, between the two samples of its status on either side."""
+    for (since, first), (until, last) in pairwise(reference["rounds_by_time"]):
+        if round_ <= last:
+            return float(since + (until - since) * (round_ - first) / (last - first))
+    return float(reference["result"]["seconds"]["total"])
+
+
+def seconds_at_risk(record: Record) -> Iterator[float]:
+    """The work that a crash would have lost just before each commit was reported."""
+    safe_since = record["seconds_to_join"]
+    for seconds, round_ in re.findall(r"\[([\d.]+)s\] committed round (\d+)", "".join(record["log"])):
+        yield float(seconds) - safe_since
+        safe_since = seconds_at(record, int(round_))
+
+
 def times(record: Record, _: list[Record]) -> Iterator[Cells]:
     seconds, result = record["result"]["seconds"], record["result"]
     yield {
@@ -23,6 +41,7 @@ def times(record: Record, _: list[Record]) -> Iterator[Cells]:
         "links": result["links"]["max"],
         "written, GB": result["disk_bytes_written"] / 1e9,
         "sent, GB": record["network"]["bytes"] / 1e9,
+        "most at risk, s": max(seconds_at_risk(record)),
     }
 
 
@@ -50,6 +69,7 @@ def faults(record: Record, records: list[Record]) -> Iterator[Cells]:
     assert reference
     for found in record["faults"]:
         dropped = f", {found['dropped_bytes'] / 1e6:.3g} MB dropped" if "dropped_bytes" in found else ""
+        resumed_round = found["round"] - found["rounds_lost"]
         yield {
             "fault": f"{found['fault']} {found['host']}{dropped}",
             "memory, of the peak": f"{found['rss_bytes'] / reference['result']['peak_rss_bytes']['max']:.0%}",
@@ -57,6 +77,7 @@ def faults(record: Record, records: list[Record]) -> Iterator[Cells]:
             "named after, s": found["seconds_to_name"],
             "resumed after a further, s": found["seconds_to_resume"],
             "rounds lost": found["rounds_lost"],
+            "work lost, s": round(seconds_at(reference, found["round"]) - seconds_at(reference, resumed_round), 1),
             "redone in, s": found.get("seconds_to_catch_up", ""),
         }
 
