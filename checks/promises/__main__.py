@@ -13,11 +13,13 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import builds
 import doctor
 import faults
 import judge
 import pauses
 import relaunch
+import scripts
 import sizes
 from record import COMMIT, RESUME, logged, of_kind
 from trial import PointsTrial, Trial
@@ -25,6 +27,12 @@ from trial import PointsTrial, Trial
 ROOT = Path(__file__).resolve().parents[2]
 # Long enough for several faults to build on each other, and short enough to try many shapes of job.
 TRIAL_S = 20.0
+RUNNERS = {
+    **dict.fromkeys(relaunch.SCENARIOS, relaunch.run),
+    **dict.fromkeys(scripts.SCRIPTS, scripts.run),
+    "pauses": pauses.run,
+    "builds": builds.run,
+}
 
 
 def perform(name: str, folder: Path, binaries: Path) -> None:
@@ -34,8 +42,8 @@ def perform(name: str, folder: Path, binaries: Path) -> None:
     if kind == "sizes":
         sizes.run(binaries, folder, name)
         return
-    if kind == "pauses" or kind in relaunch.SCENARIOS:
-        (pauses.run if kind == "pauses" else relaunch.run)(binaries, folder, name, TRIAL_S)
+    if kind in RUNNERS:
+        RUNNERS[kind](binaries, folder, name, TRIAL_S)
         return
     trial = (PointsTrial if kind == "points" else Trial)(binaries, folder, name, TRIAL_S)
     if kind == "timed":
@@ -54,7 +62,12 @@ def summary(record: judge.Record) -> str:
     if trial["workload"] == "relaunch":
         cases = of_kind(events, "case")
         text = f"{len(cases)} jobs, {len(of_kind(events, 'fault'))} faults, {len(logged(events, RESUME))} resumptions, "
-        return text + f"{sum(case['reference']['contributions'] for case in cases)} contributions a pass"
+        text += f"{sum(case['reference'].get('contributions') or case['reference'].get('pairs', 0) for case in cases)}"
+        images = Counter(event["of"] for event in of_kind(events, "image"))
+        return text + " contributions a pass" + f"; images by pass: {dict(images)}" * bool(images)
+    is_paced = trial["workload"] == "builds" or of_kind(events, "paced")
+    if is_paced:
+        return "seconds of work at risk: " + " ".join(f"{loss:.2f}" for loss in judge.losses(record))
     logs = [log for ranks in record.attempts.values() for log in ranks.values()]
     applied = sum(row[3] for log in logs for step in log.applied.values() for row in step.rows)
     text = f"P={trial['processes']} on {trial['machines']} machines, pace {trial['pace'] or 'default'}: "
@@ -65,14 +78,14 @@ def summary(record: judge.Record) -> str:
 
 
 def assess(folder: Path, is_doctored: bool) -> bool:
-    record = judge.Record.read(folder)
+    record, kind = judge.Record.read(folder), folder.name.split("-")[0]
     found, shown = judge.violations(record), Counter[int]()
     lines = [f"{'FAIL' if found else 'ok'} {folder.name}: {summary(record)}"]
     for statement, what in found:
         shown[statement] += 1
         if shown[statement] <= 3:
             lines.append(f"  statement {statement}: {what}")
-    verdicts = doctor.verdicts(record) if is_doctored and not of_kind(record.events, "stuck") else {}
+    verdicts = doctor.verdicts(record, kind) if is_doctored and not of_kind(record.events, "stuck") else {}
     missed = [name for name, is_caught in verdicts.items() if not is_caught]
     lines += [f"  caught {len(verdicts) - len(missed)} of {len(verdicts)} forgeries"] * bool(verdicts)
     lines += [f"  FAIL: the forgery {name} passed" for name in missed]
@@ -135,7 +148,7 @@ def main() -> bool:
             kinds = ["points" if number % 3 == 1 else "witness" for number in range(options.lanes)]
             lanes = [pool.submit(lane, kind, number, options) for number, kind in enumerate(kinds)]
             results = [memory.result(), *(result for each in lanes for result in each.result())]
-            names = [f"{kind}-{options.seed}-0" for kind in (*relaunch.SCENARIOS, "pauses")]
+            names = [f"{kind}-{options.seed}-0" for kind in RUNNERS]
             results += pool.map(lambda name: check(name, options), names)
             results.append(check(f"timed-{options.seed}-0", options))
     print(f"{sum(results)} of {len(results)} trials passed in {time.time() - start:.0f} s")

@@ -3,11 +3,13 @@
 import json
 import math
 import pickle
+import re
+import time
 from collections.abc import Callable
 
 import judge
 from judge import Record
-from record import COMMIT, CULPRIT, RESTART, Event, of_kind
+from record import COMMIT, CULPRIT, RESTART, Event, logged, of_kind
 from witness_log import Applied, RankLog
 
 Forgery = Callable[[Record], object]
@@ -178,14 +180,51 @@ def other_job_accepted(record: Record) -> None:
 def nudge_result(record: Record, change: Callable[[float], float]) -> None:
     event = an_answer(record.events)
     result = json.loads(event["line"])
-    result["evaluations"][-1]["adjoint"] = change(result["evaluations"][-1]["adjoint"])
+    value = result["evaluations"][-1]["value"]
+    result["evaluations"][-1]["value"] = value + "0" if isinstance(value, str) else change(value)
     event["line"] = json.dumps(result)
 
 
 @forges(7, "relaunch")
 def sum_out_of_tolerance(record: Record) -> None:
-    scale = of_kind(record.events, "case")[-1]["reference"]["evaluations"][-1]["scale"]
-    nudge_result(record, lambda sum_: sum_ + 2e-12 * scale)
+    case = of_kind(record.events, "case")[-1]
+    right = case["reference"]["evaluations"][-1]
+    nudge_result(record, lambda sum_: sum_ + 2 * judge.tolerance(case["job"], "value", right))
+
+
+@forges(7, "circuits")
+def gradient_out_of_tolerance(record: Record) -> None:
+    of_kind(record.events, "calm")[-1]["result"]["evaluations"][-1]["gradient"][-1] += 1e-9
+
+
+@forges(23, "relaunch")
+def false_deadlock(record: Record) -> None:
+    record.events.append(line("restart 1: rank 0 on machine-0 is deadlocked in round 0", 0))
+
+
+def silence(record: Record) -> None:
+    record.events = [event for event in record.events if not re.search("error: |stalled", event.get("line", ""))]
+
+
+for number, kind in [(10, "firewall"), (20, "settings"), (21, "outage"), (22, "disks"), (23, "early")]:
+    forges(number, kind)(silence)
+
+
+@forges(4, "disks")
+def commit_on_a_hung_disk(record: Record) -> None:
+    hung = next(event for event in of_kind(record.events, "expect") if event["statement"] == 4)
+    record.events.insert(record.events.index(hung) + 1, line("committed round 1", time.time()))
+
+
+@forges(24, "pace", "hasty", "builds")
+def commits_left_out(record: Record) -> None:
+    end = (of_kind(record.events, "paced") + of_kind(record.events, "watched"))[-1]["time"]
+    record.events = [event for event in record.events if event["time"] >= end or not logged([event], COMMIT)]
+
+
+@forges(25, "hasty")
+def short_job_cut_early(record: Record) -> None:
+    next(event for event in record.events if logged([event], COMMIT))["time"] -= 4
 
 
 @forges(8, "relaunch")
@@ -205,10 +244,11 @@ def bystander_held_up(record: Record) -> None:
     pause["through"] = pause["free"][1:]
 
 
-def verdicts(record: Record) -> dict[str, bool]:
+def verdicts(record: Record, kind: str) -> dict[str, bool]:
     """Whether each forgery for this kind of record is caught."""
     clean, known, caught = pickle.dumps(record), set(judge.violations(record)), {}
-    for statement, forgery in FORGERIES["timed" if record.trial.get("is_timed") else record.trial["workload"]]:
+    shared = FORGERIES["relaunch"] if record.trial["workload"] == "relaunch" else []
+    for statement, forgery in FORGERIES.get(kind, []) + shared:
         forged = pickle.loads(clean)
         forgery(forged)
         caught[forgery.__name__] = any(broken == statement for broken, _ in set(judge.violations(forged)) - known)

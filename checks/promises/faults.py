@@ -56,15 +56,19 @@ def suspended(pids: list[int]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def dropping(pairs: list[tuple[int, int]]) -> Iterator[None]:
-    """Loses what the first machine of each pair sends to the second, in this trial's own network namespace."""
-    rules = "".join(f"ip saddr 127.0.0.{a + 1} ip daddr 127.0.0.{b + 1} drop\n" for a, b in pairs)
+def filtering(rules: str) -> Iterator[None]:
+    """Applies `nft` rules to incoming packets, in this trial's own network namespace."""
     table = f"table ip cut {{ chain input {{ type filter hook input priority 0\n{rules} }}\n}}\n"
     subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
     try:
         yield
     finally:
         subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
+
+
+def dropping(pairs: list[tuple[int, int]]) -> contextlib.AbstractContextManager[None]:
+    """Loses what the first machine of each pair sends to the second."""
+    return filtering("".join(f"ip saddr 127.0.0.{a + 1} ip daddr 127.0.0.{b + 1} drop\n" for a, b in pairs))
 
 
 def linger(trial: Trial) -> None:

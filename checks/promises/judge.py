@@ -2,16 +2,30 @@
 
 import itertools
 import json
+import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import models
-from record import COMMIT, CULPRIT, FULL_DISK, RESTART, RESUME, WAITING, Event, logged, of_kind, printed, read_events
+from record import (
+    COMMIT,
+    CULPRIT,
+    DEADLOCK,
+    FULL_DISK,
+    RESTART,
+    RESUME,
+    WAITING,
+    Event,
+    logged,
+    of_kind,
+    printed,
+    read_events,
+)
 from witness_log import Attempts, RankLog, read_attempts
 
-SUMS = ("value", "adjoint")
+LOSS_S, SHORT_JOB_S = 10.0, 9.0
 Violations = Iterator[tuple[int, str]]
 
 
@@ -197,16 +211,22 @@ def points(record: Record) -> Violations:
                 yield 13 if is_misplaced else 8, f"answer {index} of a launch is {answer}, not {calm[point]}"
 
 
+def excess_routing(result: Event) -> str | None:
+    for which in ("max", "median"):
+        routing, traffic = result["routing_bytes"][which], result["traffic_bytes"][which]
+        if routing > 2 * traffic + 64 * result["processes"] + 4096:
+            return f"keeps {routing} bytes to route {traffic} ({which})"
+    return None
+
+
 def sizes(record: Record) -> Violations:
     for run in of_kind(record.events, "answer") + of_kind(record.events, "memory"):
         if run["status"] != 0:
             yield 17 if "budget" in run else 6, f"{run['arguments']} exited with {run['status']}: {run['stderr']}"
             continue
         result = run["result"]
-        for which in ("max", "median"):
-            routing, traffic = result["routing_bytes"][which], result["traffic_bytes"][which]
-            if routing > 2 * traffic + 64 * result["processes"] + 4096:
-                yield 14, f"{run['arguments']} keeps {routing} bytes to route {traffic} ({which})"
+        if problem := excess_routing(result):
+            yield 14, f"{run['arguments']} {problem}"
         if "job" in run and any(result[field] != right for field, right in models.synthetic(run["job"]).items()):
             yield 7, f"{run['arguments']} on {run['job']} gave {result['evaluations']}"
     runs = [run for run in of_kind(record.events, "memory") if run["status"] == 0]
@@ -230,28 +250,52 @@ def peak_bytes(run: Event) -> int:
     return int(max(run["result"]["peak_rss_bytes"]["max"], run["seen_bytes"]))
 
 
+def tolerance(job: Event, field: str, right: Event) -> float:
+    if job["kind"] == "synthetic":
+        return float(1e-12 * right["scale"])
+    norm: float = sum(abs(entry["coefficient"]) for entry in job["observable"])
+    return norm * (1e-12 if field == "value" else 1e-10)
+
+
+def agrees(job: Event, given: Event, right: Event) -> bool:
+    """Whether one evaluation is within the tolerances of docs/jobs.md."""
+    if job.get("values") == "u64":
+        return all(given[field] == right[field] for field in ("value", "adjoint"))
+    pairs = [("value", given["value"], right["value"])]
+    if job["kind"] == "synthetic":
+        pairs.append(("adjoint", given["adjoint"], right["adjoint"]))
+    else:
+        pairs += [("gradient", a, b) for a, b in zip(given["gradient"], right["gradient"], strict=True)]
+    return all(abs(a - b) <= tolerance(job, field, right) for field, a, b in pairs)
+
+
 def relaunches(record: Record) -> Violations:
     for case, *events in periods(record.events, "case"):
-        where, reference = f"{case['job']} at pace {case['pace']}", case["reference"]
+        where, reference = f"{case['name']} at pace {case['pace']}", case["reference"]
         calm = {event["result"]["processes"]: event["result"] for event in of_kind(events, "calm")}
         results = printed(events, "evaluations")
         if len(results) < sum(event["status"] == 0 for event in of_kind(events, "exit")):
             yield 7, f"{where}: a launcher succeeded and printed no result"
-        for result in results:
-            if any(result[count] != reference[count] for count in ("terms", "contributions")):
-                yield 1, f"{where}: {result['contributions']} contributions, not {reference['contributions']}"
-            pairs = list(itertools.zip_longest(result["evaluations"], reference["evaluations"]))
-            if not all(a and b and abs(a[key] - b[key]) <= 1e-12 * b["scale"] for a, b in pairs for key in SUMS):
-                yield 7, f"{where}: {result['evaluations']} is not within tolerance of the reference"
+        for result in [*results, *calm.values()]:
+            for count in ("terms", "contributions", "pairs"):
+                if result.get(count) != reference.get(count):
+                    yield 1, f"{where}: {result[count]} {count}, not {reference[count]}"
+            for given, right in itertools.zip_longest(result["evaluations"], reference["evaluations"]):
+                if not (given and right and agrees(case["job"], given, right)):
+                    yield 7, f"{where}: {given} is not within tolerance of {right}"
             # After a resize, the bits may be those of neither P.
             if not of_kind(events, "resize") and repr(result["evaluations"]) != repr(
                 calm[result["processes"]]["evaluations"]
             ):
                 yield 8, f"{where}: the bits differ from those of the undisturbed run"
+            if problem := excess_routing(result):
+                yield 14, f"{where} {problem}"
+        for _, line in logged(events, DEADLOCK):
+            yield 23, f"{where}: {line}"
         # Hosts print with different delays, so only what was reported before a fault binds the attempts after it.
         highest = binding = 0
         for event in events:
-            if event["kind"] == "resize":
+            if event["kind"] in ("resize", "loss"):
                 highest = binding = 0
             if event["kind"] in ("fault", "launch"):
                 binding = highest
@@ -268,10 +312,56 @@ def pauses(record: Record) -> Violations:
             yield 19, f"rank {pause['rank']}, paused before step {pause['step']}, held up the bystanders {held}"
 
 
+def expectations(record: Record) -> Violations:
+    unclosed: list[tuple[Event, list[str]]] = []
+    for event in record.events:
+        if event["kind"] == "expect":
+            unclosed.append((event, []))
+        for _, lines in unclosed if event["kind"] == "stderr" else []:
+            lines.append(event["line"])
+        if event["kind"] == "expected":
+            expect, lines = unclosed.pop()
+            for pattern in expect["says"]:
+                if not any(re.search(pattern, line) for line in lines):
+                    yield expect["statement"], f"{expect['name']}: nothing matches {pattern!r} in {lines[-3:]}"
+            for pattern, line in itertools.product(expect["never"], lines):
+                if re.search(pattern, line):
+                    yield expect["statement"], f"{expect['name']} led to: {line}"
+
+
+def losses(record: Record) -> list[float]:
+    """The work that a crash would have lost just before each commit was reported, and when the watch ended."""
+    if record.trial["workload"] == "builds":
+        # These jobs do not show when they were cut, so each loss counts only from the report before it.
+        found = []
+        for launch in periods(record.events, "launch"):
+            times = [time for time, _ in logged(launch, re.compile(r"\] (started|committed round)"))]
+            times += [event["time"] for event in of_kind(launch, "watched") if not event["has_ended"]]
+            found += [later - earlier for earlier, later in itertools.pairwise(sorted(times))]
+        return found
+    end = of_kind(record.events, "paced")[0]["time"]
+    log = min((ranks[0] for ranks in record.attempts.values()), key=lambda log: log.time)
+    commits = [(time, int(round_)) for time, round_ in logged(record.events, COMMIT) if time < end]
+    cuts = [max(each.time for each in log.applied.values() if each.round <= round_) for _, round_ in commits]
+    return [report - cut for cut, report in zip([log.time, *cuts], [*(time for time, _ in commits), end], strict=True)]
+
+
+def pace(record: Record) -> Violations:
+    watches = of_kind(record.events, "paced") + of_kind(record.events, "watched")
+    for loss in losses(record) if watches else []:
+        if loss > LOSS_S:
+            yield 24, f"a crash would have lost {loss:.2f} s"
+    if any(watch.get("is_hasty") for watch in watches):
+        first = min(time for time, _ in logged(record.events, COMMIT)) - of_kind(record.events, "launch")[0]["time"]
+        if first < SHORT_JOB_S:
+            yield 25, f"a job that said it was about to end committed after {first:.2f} s"
+
+
 JUDGES = {
-    "relaunch": [endings, relaunches],
+    "builds": [pace],
+    "relaunch": [endings, relaunches, expectations],
     "pauses": [pauses],
-    "witness": [endings, reported_commits, culprits, contributions, lineage, surviving_history],
+    "witness": [endings, reported_commits, culprits, contributions, lineage, surviving_history, expectations, pace],
     "points": [endings, reported_commits, culprits, points],
     "sizes": [sizes],
 }

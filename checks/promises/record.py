@@ -1,9 +1,11 @@
 """A trial's record: what was done to a job and what came back, with times, kept outside its state folder."""
 
+import contextlib
 import json
 import re
 import threading
 import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -13,8 +15,9 @@ COMMIT = re.compile(r"\] committed round (\d+)")
 RESUME = re.compile(r"\] resumed from round (\d+)")
 RESTART = re.compile(r"\] restart \d+: (.*)")
 WAITING = re.compile(r"\] waiting: (rank .*)")
+DEADLOCK = re.compile(r"(rank \d+ on \S+ is deadlocked.*)")
 FULL_DISK = re.compile(r"error: .*(machine-\d).*disk/state/.*No space left")
-CULPRIT = re.compile(r"rank (\d+) on machine-(\d+) is (dead|stopped|cut off|absent|deadlocked) in round (\d+)")
+CULPRIT = re.compile(r"rank (\d+) on machine-(\d+) is (dead|stopped|cut off|absent|deadlocked|stalled) in round (\d+)")
 
 
 class Recorder:
@@ -30,6 +33,15 @@ class Recorder:
             event = {"time": time.time(), "kind": kind, **fields}
             self._file.write(json.dumps(event) + "\n")
             self.events.append(event)
+
+    @contextlib.contextmanager
+    def expecting(
+        self, statement: int, name: str, says: Sequence[str] = (), never: Sequence[str] = ()
+    ) -> Iterator[None]:
+        """Meanwhile, some line of standard error must match each pattern of `says`, and none any of `never`."""
+        self.add("expect", statement=statement, name=name, says=says, never=never)
+        yield
+        self.add("expected")
 
 
 def read_events(folder: Path) -> list[Event]:

@@ -1,106 +1,26 @@
-"""Short `f64` jobs that are hit at random moments: in waves, on several hosts, on shared storage, and in a resize."""
+"""Short jobs under `solve` that are hit at random moments, or launched in a way that cannot work, and then resumed."""
 
+import contextlib
 import json
 import random
+import re
 import shutil
-import subprocess
 import time
-from collections.abc import Callable
 from pathlib import Path
-from signal import SIGKILL, SIGTERM
-from typing import Any
+from signal import SIGKILL
 
-from faults import wait_for_death
+import shapes
+from case import Case
+from faults import filtering, suspended
 from launch import Launch, send
-from record import COMMIT, Recorder, logged
-from trial import PATIENCE_S, TIMEOUT_S, Stuck
+from record import COMMIT, RESTART, Recorder
+from trial import TIMEOUT_S, Stuck
 
 FAULTS_A_JOB = 5
 
 
-class Case:
-    """One job, from its undisturbed runs to the result that it gives after the faults."""
-
-    def __init__(self, binaries: Path, folder: Path, recorder: Recorder, draw: random.Random) -> None:
-        self.binary, self.folder, self.recorder, self.random = str(binaries / "hashferry"), folder, recorder, draw
-        self.launches: list[Launch] = []
-        self.processes, self.pace = draw.randint(4, 8), draw.choice([1, 20, 300])
-        kind = folder.parent.name.split("-")[0]
-        job = {
-            "kind": "synthetic",
-            "pattern": draw.choice(["uniform", "zipf", "xor"]),
-            "terms": draw.randint(200_000, 500_000),
-            "layers": draw.randint(600, 1200),
-            "one_in": draw.choice([64, 128, 300] + [8] * (kind not in ("waves", "logs"))),
-            "spread": draw.choice([0, 3]),
-            "evaluations": 12,
-            "seed": draw.getrandbits(32),
-        }
-        if kind == "logs":
-            self.processes = draw.randint(2, 3)
-            job |= {"pattern": draw.choice(["uniform", "xor"]), "terms": self.processes * 1_100_000, "evaluations": 3}
-            job["layers"] = draw.randint(100, 200)
-        # Dense layers take a round each, and so many of them would make a job too long.
-        if job["one_in"] == 8:
-            job["layers"] = draw.randint(60, 120)
-        folder.mkdir()
-        (folder / "job.json").write_text(json.dumps(job))
-        (folder / "secret").touch(0o600)
-        (folder / "secret").write_text(draw.randbytes(16).hex())
-        recorder.add("case", job=job, pace=self.pace, reference=self.output("reference job.json"))
-        self.calm_s = self.run_calmly(self.processes)
-
-    def output(self, arguments: str) -> Any:
-        command = [self.binary, *arguments.split(), "--json"]
-        return json.loads(subprocess.run(command, cwd=self.folder, capture_output=True, check=True).stdout)
-
-    def run_calmly(self, processes: int) -> float:
-        result = self.output(f"solve job.json -n {processes} --no-commit")
-        self.recorder.add("calm", result=result)
-        return float(result["seconds"]["total"])
-
-    def start(self, options: str) -> Launch:
-        options += f" -n {self.processes} --commit-every {self.pace} --timeout {TIMEOUT_S}s --max-restarts 100"
-        command = [self.binary, "solve", "job.json", "--json", *options.split()]
-        self.launches.append(Launch(command, self.folder, self.recorder))
-        return self.launches[-1]
-
-    def start_host(self, hosts: list[str], machine: int, storage: str) -> Launch:
-        return self.start(f"--hosts {','.join(hosts)} --machine {machine} --secret-file secret {storage}")
-
-    def any_hosts(self) -> list[str]:
-        return [f"127.0.0.{number}" for number in self.random.sample(range(1, 20), self.random.randint(2, 4))]
-
-    def wait(self, what: str, condition: Callable[[], object]) -> None:
-        deadline = time.time() + 2 * PATIENCE_S
-        while not condition():
-            if time.time() > deadline:
-                raise Stuck(f"{2 * PATIENCE_S:.0f} s passed without {what}")
-            time.sleep(0.005)
-
-    def wait_for_commit(self, launch: Launch) -> None:
-        seen = len(self.recorder.events)
-        self.wait("a commit", lambda: launch.has_ended() or logged(self.recorder.events[seen:], COMMIT))
-
-    def outlasts_a_delay(self, launch: Launch, share: float = 0.4) -> bool:
-        time.sleep(self.random.uniform(0, share * self.calm_s + 0.1))
-        return not launch.has_ended()
-
-    def kill(self, name: str, launches: list[Launch]) -> None:
-        self.recorder.add("fault", name=name)
-        wait_for_death([pid for launch in launches for pid in launch.kill()])
-        for launch in launches:
-            # It may have finished just before the kill.
-            launch.finish(0 if launch.launcher.wait() == 0 else -SIGKILL)
-
-    def finish(self, launches: list[Launch]) -> None:
-        for launch in launches:
-            self.wait("the launcher's exit", launch.has_ended)
-            launch.finish(0)
-
-
-def waves(case: Case) -> None:
-    options = f"--dir state --machines {case.random.randint(1, min(3, case.processes))}"
+def kills(case: Case) -> None:
+    options = f"--dir state --machines {case.any_machines()}"
     launch = case.start(options)
     for _ in range(FAULTS_A_JOB):
         if case.random.random() < 0.7:
@@ -150,18 +70,15 @@ def shared(case: Case) -> None:
 
 
 def resize(case: Case) -> None:
-    old, machines = case.processes, case.random.randint(1, 3)
-    new = case.random.choice([2 * old, old + 3, old - 1])
+    old, machines = case.processes, case.any_machines()
+    new = case.random.choice([2 * old, old + 3, old - 1 if old > machines else old + 1])
     case.run_calmly(new)
     launch = case.start(f"--dir state --machines {machines}")
     case.wait_for_commit(launch)
     case.outlasts_a_delay(launch, 1)
-    case.recorder.add("fault", name=f"SIGTERM, to go from {old} to {new}")
-    launch.launcher.send_signal(SIGTERM)
-    case.wait("the launcher's exit", launch.has_ended)
-    launch.finish(0 if launch.launcher.returncode == 0 else 75)
+    case.stop(f"SIGTERM, to go from {old} to {new}", launch)
     case.recorder.add("resize", old=old, new=new)
-    case.processes, options = new, f"--dir state --machines {case.random.randint(machines, 3)} --resize"
+    case.processes, options = new, f"--dir state --machines {case.random.randint(machines, min(3, new))} --resize"
     launch = case.start(options)
     for _ in range(FAULTS_A_JOB):
         if not case.outlasts_a_delay(launch, 0.3):
@@ -175,19 +92,126 @@ def resize(case: Case) -> None:
     case.finish([launch])
 
 
-SCENARIOS = {"waves": waves, "logs": waves, "hosts": hosts, "shared": shared, "resize": resize}
+def undisturbed(case: Case) -> None:
+    case.finish([case.start(f"--dir state --machines {case.any_machines()}")])
+
+
+def passes(case: Case) -> None:
+    """Walks through a `pauli` job a commit or two at a time, and notes the pass that each image was cut in."""
+    for _ in range(4 * FAULTS_A_JOB):
+        launch = case.start(f"--dir state --machines {min(2, case.processes)}")
+        case.wait_for_commit(launch)
+        if not case.outlasts_a_delay(launch, 0.05):
+            break
+        if case.random.random() < 0.4:
+            case.stop("SIGTERM", launch)
+        else:
+            case.kill("kill everything", [launch])
+        index = (case.folder / "state/machine-0/index").read_bytes()
+        case.recorder.add("image", of=re.findall(rb"(build|prune|replay|session) position", index)[-1].decode())
+    else:
+        launch = case.start(f"--dir state --machines {min(2, case.processes)}")
+    case.finish([launch])
+
+
+def rings(case: Case) -> None:
+    """Pauses outlast the 2 ms for which a partner polls, so it falls asleep and has to be woken."""
+    with case.recorder.expecting(12, "pauses among ranks that share memory", never=[RESTART.pattern]):
+        launch, deadline, pauses = case.start("--dir state"), time.time() + 8, 0
+        while not launch.has_ended() and time.time() < deadline:
+            pids = [rank.pid for rank in launch.ranks() if case.random.random() < 0.5]
+            with suspended(pids):
+                time.sleep(case.random.choice([0.001, 0.002, 0.003, 0.005, 0.03]))
+            pauses += bool(pids)
+            time.sleep(case.random.uniform(0, 0.004))
+        case.recorder.add("fault", name=f"{pauses} short pauses")
+        case.finish([launch])
+
+
+def lossy(case: Case) -> None:
+    """Lost handshakes make a rank dial again, and a late answer can then leave two connections for one link."""
+    flags, percent = case.random.choice([("syn", 30), ("syn,ack", 30), ("ack", 2)])
+    rules = f"tcp flags {flags} / syn,ack numgen random mod 100 < {percent} drop\nnumgen random mod 1000 < 3 drop\n"
+    case.recorder.add("fault", name=f"lose {percent}% of packets with {flags}")
+    with filtering(rules), case.recorder.expecting(12, "lost packets", never=[RESTART.pattern]):
+        case.finish([case.start(f"--dir state --machines {case.random.randint(2, 4)} --tcp")])
+
+
+def firewall(case: Case) -> None:
+    names = case.any_hosts()
+    walled, verdict = case.random.choice(names[1:]), case.random.choice(["drop", "reject", "reject with tcp reset"])
+    name = f"a firewall on {walled} of {names}: {verdict}"
+    case.recorder.add("fault", name=name)
+    with (
+        filtering(f"ip daddr {walled} tcp flags syn / syn,ack tcp dport != 7431 {verdict}\n"),
+        case.recorder.expecting(10, name, says=[rf"error: .*on {walled} is cut off"], never=["is dead"]),
+    ):
+        case.finish([case.start_host(names, k, f"--dir host-{k} --max-restarts 1") for k in range(len(names))], 75)
+    case.finish([case.start_host(names, k, f"--dir host-{k}") for k in range(len(names))])
+
+
+def settings(case: Case) -> None:
+    names = case.any_hosts()
+    (case.folder / "other.json").write_text(json.dumps(case.job | {"seed": case.job["seed"] + 1}))
+    odd, usual = case.random.randrange(len(names)), ("", "job.json")
+    wrong = case.random.choice([("", "other.json"), ("-n 9", "job.json"), ("--commit-every 2", "job.json")])
+    name = f"host {odd} of {len(names)} has {wrong}"
+    case.recorder.add("fault", name=name)
+    with case.recorder.expecting(20, name, says=["error: "], never=[COMMIT.pattern]):
+        given = enumerate(wrong if k == odd else usual for k in range(len(names)))
+        launches = [case.start_host(names, k, f"--dir host-{k} --timeout 30s {more}", job) for k, (more, job) in given]
+        case.finish(launches, 2)
+    case.finish([case.start_host(names, k, f"--dir host-{k}") for k in range(len(names))])
+
+
+def outage(case: Case) -> None:
+    """Two of three hosts stay away. Then the first two lose their folders, and with them both copies of their ranks."""
+    names = [f"127.0.0.{k + 1}" for k in range(3)]
+    launches = [case.start_host(names, k, f"--dir host-{k}") for k in range(3)]
+    case.wait_for_commit(launches[0])
+    case.kill("kill every host", launches)
+    with case.recorder.expecting(21, "no majority", says=[rf"error: .*{names[0]}.*{names[1]}"], never=[COMMIT.pattern]):
+        case.finish([case.start_host(names, 2, "--dir host-2 --max-restarts 0")], 75)
+    for k in (0, 1):
+        shutil.rmtree(case.folder / f"host-{k}")
+    case.recorder.add("fault", name="wipe two hosts")
+    with case.recorder.expecting(18, "both copies lost", says=[rf"error: .*{names[0]}"], never=[COMMIT.pattern]):
+        case.finish([case.start_host(names, k, f"--dir host-{k}") for k in range(3)], 1)
+    case.recorder.add("loss")
+    case.finish([case.start_host(names, k, f"--dir host-{k} --accept-loss") for k in range(3)])
+
+
+SCENARIOS = {
+    "waves": (shapes.waves, kills),
+    "logs": (shapes.logs, kills),
+    "runs": (shapes.runs, kills),
+    "wide": (shapes.wide, kills),
+    "hosts": (shapes.mixed, hosts),
+    "shared": (shapes.mixed, shared),
+    "resize": (shapes.mixed, resize),
+    "split": (shapes.runs, resize),
+    "circuits": (shapes.small_circuit, undisturbed),
+    "passes": (shapes.large_circuit, passes),
+    "rebuild": (shapes.large_circuit, resize),
+    "rings": (shapes.chatty, rings),
+    "lossy": (shapes.many_links, lossy),
+    "firewall": (shapes.mixed, firewall),
+    "settings": (shapes.mixed, settings),
+    "outage": (shapes.mixed, outage),
+}
 
 
 def run(binaries: Path, folder: Path, seed: str, seconds: float) -> None:
     recorder, deadline, number = Recorder(folder), time.time() + seconds, 0
     recorder.add("trial", workload="relaunch")
+    draw_shape, scenario = SCENARIOS[seed.split("-")[0]]
     while time.time() < deadline:
         number += 1
-        case = Case(binaries, folder / f"job-{number}", recorder, random.Random(f"{seed}-{number}"))
-        try:
-            SCENARIOS[seed.split("-")[0]](case)
-        except Stuck as error:
-            recorder.add("stuck", why=str(error))
-        finally:
-            for launch in case.launches:
-                launch.kill()
+        draw = random.Random(f"{seed}-{number}")
+        with contextlib.ExitStack() as stack:
+            try:
+                case = Case(binaries, folder / f"job-{number}", recorder, draw, draw_shape(draw))
+                stack.callback(case.close)
+                scenario(case)
+            except Stuck as error:
+                recorder.add("stuck", why=str(error))

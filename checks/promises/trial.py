@@ -61,8 +61,8 @@ class Trial:
     def feed_calm_run(self) -> None:
         pass
 
-    def start(self) -> None:
-        options = f"--dir disk/state --machines {self.machines} --timeout {TIMEOUT_S}s --max-restarts 1000"
+    def start(self, max_restarts: int = 1000) -> None:
+        options = f"--dir disk/state --machines {self.machines} --timeout {TIMEOUT_S}s --max-restarts {max_restarts}"
         options += f" --commit-every {self.pace}" if self.pace else ""
         self.launch = Launch(self.command(options, "."), self.folder, self.recorder)
 
@@ -169,9 +169,9 @@ class PointsTrial(Trial):
                     in_flight += 1
                 time.sleep(0.005)
 
-    def start(self) -> None:
+    def start(self, max_restarts: int = 1000) -> None:
         seen = len(self.recorder.events)
-        super().start()
+        super().start(max_restarts)
         arguments = (self.launch, seen, random.Random(self.random.random()))
         self._feeder = threading.Thread(target=self._feed, args=arguments, daemon=True)
         self._feeder.start()

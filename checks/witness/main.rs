@@ -7,13 +7,14 @@ use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hashferry::{Buffer, Combine, Direction, Ends, Layer, Records, Result, RoundKind, World};
+use hashferry::{Buffer, Combine, Direction, Ends, Layer, Records, Result, RoundKind, Save, World};
 
 const KEYS: u64 = 1 << 15;
 const SENDS: u64 = 64;
 const HOT_KEYS: u64 = 5;
+const HASTY_MS: u64 = 6000;
 
 /// Source key, amount, 1 and step. Combining adds each, so the 1 counts the contributions that were merged.
 type Contribution = [u64; 4];
@@ -56,6 +57,10 @@ impl Witness {
         let frame = [entry as u64, (head.len() + rows.len()) as u64];
         let bytes: Vec<u8> = frame.iter().chain(head).chain(rows).flat_map(|word| word.to_le_bytes()).collect();
         Ok((&self.log).write_all(&bytes)?)
+    }
+
+    fn save<'a>(&'a self, save: &mut Save<'a>, position: (u64, u64)) {
+        save.value("position", &position).rewrite("values", &self.values).append("trail", &self.trail);
     }
 
     fn digest(&self) -> u64 {
@@ -127,12 +132,15 @@ impl Witness {
     }
 }
 
+fn is_set(world: &World, folder: &Path, name: &str) -> bool {
+    folder.join(format!("{name}-{}", world.rank())).exists()
+}
+
 /// Files in the folder change the timing, and nothing that is sent: `hold` slows the job and keeps it from ending before
 /// the faults do, `busy-R` keeps rank R computing, and `greedy-R` makes it ask for more than its budget.
 fn dawdle(world: &World, folder: &Path, steps_left: u64) -> Result<()> {
-    let is_set = |name: &str| folder.join(format!("{name}-{}", world.rank())).exists();
-    while is_set("busy") {}
-    if is_set("greedy") {
+    while is_set(world, folder, "busy") {}
+    if is_set(world, folder, "greedy") {
         world.budget().reserve(world.budget().limit_bytes())?;
     }
     while folder.join("hold").exists() {
@@ -141,6 +149,19 @@ fn dawdle(world: &World, folder: &Path, steps_left: u64) -> Result<()> {
         if steps_left > 1 {
             break;
         }
+    }
+    Ok(())
+}
+
+/// One more shift round after the last commit, so that ranks finish at different times. `late-R` keeps rank R computing
+/// before it, and `deserter-R` makes it finish without it.
+fn epilogue(world: &mut World, folder: &Path) -> Result<()> {
+    File::create(folder.join(format!("ready-{}", world.rank())))?;
+    while is_set(world, folder, "late") {
+        std::thread::yield_now();
+    }
+    if !is_set(world, folder, "deserter") {
+        world.shift_round(hash(1), Records::fixed::<u64>(&[], &[], 1), |_| Ok(()))?;
     }
     Ok(())
 }
@@ -160,24 +181,29 @@ fn solve(world: &mut World, folder: &Path, steps: u64) -> Result<()> {
         [attempt, rank.into(), now_ns(), parent, first, world.rounds(), witness.digest(), world.stats()?.messages];
     witness.note(Entry::Start, &start, &[])?;
 
+    // A hasty witness shows progress that would end it after `HASTY_MS`, and offers only cheap safe points.
+    let (is_hasty, started) = (folder.join("hasty").exists(), Instant::now());
     for step in first..steps {
         dawdle(world, folder, steps - step)?;
         let arrived = if step % 6 < 3 { witness.build(world, step)? } else { witness.replay(world, step)? };
         witness.apply(world, step, &arrived)?;
-        world.safe_point(|save| {
-            save.value("position", &(attempt, step + 1));
-            save.rewrite("values", &witness.values).append("trail", &witness.trail);
-        })?;
+        let position = (attempt, step + 1);
+        if is_hasty {
+            world.show_progress(0, (started.elapsed().as_millis() as u64).min(HASTY_MS - 1), HASTY_MS);
+            world.cheap_safe_point(|save| witness.save(save, position))?;
+        } else {
+            world.safe_point(|save| witness.save(save, position))?;
+        }
     }
     let weighted = witness.keys.iter().zip(witness.values.iter()).map(|(&key, value)| mix(key ^ value));
     let mut sum = [weighted.fold(0, u64::wrapping_add)];
     world.reduce(&mut sum, u64::wrapping_add)?;
-    world.commit(|save| {
-        save.value("position", &(attempt, steps));
-        save.rewrite("values", &witness.values).append("trail", &witness.trail);
-    })?;
+    world.commit(|save| witness.save(save, (attempt, steps)))?;
     if rank == 0 {
         world.publish(format!("sum {} attempt {attempt}", sum[0]).as_bytes())?;
+    }
+    if folder.join("epilogue").exists() {
+        epilogue(world, folder)?;
     }
     Ok(())
 }

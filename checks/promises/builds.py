@@ -1,0 +1,47 @@
+"""Long builds on one core at the default pace, which are killed once they have had time for two commits."""
+
+import json
+import os
+import random
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import shapes
+from faults import wait_for_death
+from launch import Launch
+from record import Recorder
+
+WATCH_S = 22.0
+
+
+def watch(machine: Path, recorder: Recorder) -> None:
+    """Notes each new data file, which tells a late cut from a slow commit."""
+    deadline, known = time.time() + WATCH_S, set[str]()
+    while time.time() < deadline:
+        if new := {path.name for path in machine.glob("data-*")} - known:
+            recorder.add("written", files=sorted(new))
+            known |= new
+        time.sleep(0.05)
+
+
+def run(binaries: Path, folder: Path, seed: str, seconds: float) -> None:
+    recorder, draw, binary = Recorder(folder), random.Random(seed), str(binaries / "hashferry")
+    recorder.add("trial", workload="builds")
+    ising = json.loads(subprocess.run([binary, "example", "ising-10m"], capture_output=True, check=True).stdout)
+    # With this cut-off, the build takes one core about as long as it is watched.
+    ising["min_coefficient"] *= 0.8
+    synthetic = shapes.synthetic(draw, 500, pattern="zipf", terms=9_000_000, layers=15_000, spread=0)
+    for job in (ising, synthetic):
+        (folder / "job.json").write_text(json.dumps(job))
+        core = draw.choice(sorted(os.sched_getaffinity(0)))
+        arguments = f"solve job.json -n {draw.randint(2, 4)} --dir state --json".split()
+        launch = Launch(["taskset", "-c", str(core), binary, *arguments], folder, recorder)
+        deadline, seen = time.time() + 4 * WATCH_S, len(recorder.events)
+        while len(recorder.events) == seen and time.time() < deadline:
+            time.sleep(0.05)
+        watch(folder / "state/machine-0", recorder)
+        recorder.add("watched", name=job["kind"], has_ended=launch.has_ended())
+        wait_for_death(launch.kill())
+        shutil.rmtree(folder / "state")

@@ -1,0 +1,129 @@
+"""Random jobs, each with a process count and a pace that suit it."""
+
+import math
+from dataclasses import dataclass
+from random import Random
+
+from models import Job
+from trial import TIMEOUT_S
+
+# The launcher's default, for trials in which no fault has to outlast it.
+LONG_TIMEOUT_S = 30.0
+
+
+@dataclass
+class Shape:
+    job: Job
+    processes: int
+    pace: int | None
+    timeout_s: float = TIMEOUT_S
+
+
+def synthetic(draw: Random, one_in: int, **fields: object) -> Job:
+    return {
+        "kind": "synthetic",
+        "pattern": draw.choice(["uniform", "zipf", "xor"]),
+        "terms": draw.randint(200_000, 500_000),
+        # Dense layers take a round each, and so many of them would make a job too long.
+        "layers": draw.randint(60, 120) if one_in <= 8 else draw.randint(600, 1200),
+        "one_in": one_in,
+        "spread": draw.choice([0, 3]),
+        "evaluations": 12,
+        "seed": draw.getrandbits(32),
+        **fields,
+    }
+
+
+def waves(draw: Random) -> Shape:
+    return Shape(synthetic(draw, draw.choice([64, 128, 300])), draw.randint(4, 8), draw.choice([1, 20, 300]))
+
+
+def mixed(draw: Random) -> Shape:
+    return Shape(synthetic(draw, draw.choice([8, 64, 128, 300])), draw.randint(4, 8), draw.choice([1, 20, 300]))
+
+
+def logs(draw: Random) -> Shape:
+    shape, processes = waves(draw), draw.randint(2, 3)
+    shape.job |= {"pattern": draw.choice(["uniform", "xor"]), "terms": processes * 1_100_000, "evaluations": 3}
+    return Shape(shape.job | {"layers": draw.randint(100, 200)}, processes, shape.pace)
+
+
+def runs(draw: Random) -> Shape:
+    """Where every term sends, slots are consecutive. Small jobs put the ends of runs at every place in a block."""
+    sizes = {"terms": int(2 ** draw.uniform(8, 17)), "layers": draw.randint(30, 80), "evaluations": 30}
+    job = synthetic(draw, draw.choice([1, 1, 1, 2]), values=draw.choice(["u64", "f64"]), **sizes)
+    return Shape(job, draw.randint(1, 6), draw.choice([1, 20, 100]))
+
+
+def wide(draw: Random) -> Shape:
+    """Beyond 256 processes. `xor` has more shifts than get direct links."""
+    pattern = draw.choice(["uniform", "zipf", "uniform", "zipf", "xor"])
+    sizes = {"terms": draw.randint(20_000, 300_000), "layers": 340 if pattern == "xor" else 12, "evaluations": 3}
+    job = synthetic(draw, draw.choice([2, 8, 64]), pattern=pattern, values=draw.choice(["u64", "f64"]), **sizes)
+    processes = draw.choice([257, 300, 512, draw.randint(258, 600)])
+    return Shape(job, processes, 150 if pattern == "xor" else draw.choice([3, 10]), LONG_TIMEOUT_S)
+
+
+def chatty(draw: Random) -> Shape:
+    """Many small frames, or a few that are larger than a ring."""
+    sizes = draw.choice([{"terms": 3000, "layers": 500}, {"terms": 400_000, "layers": 10}])
+    job = synthetic(draw, draw.choice([1, 4]), evaluations=40, **sizes)
+    return Shape(job, draw.randint(2, 4), draw.choice([None, 2000]), LONG_TIMEOUT_S)
+
+
+def many_links(draw: Random) -> Shape:
+    job = synthetic(draw, 8, terms=30_000, layers=30, evaluations=2)
+    return Shape(job, draw.randint(8, 24), draw.choice([None, 20]), LONG_TIMEOUT_S)
+
+
+def any_angle(draw: Random, clifford_share: float) -> float:
+    if draw.random() < clifford_share:
+        return draw.randint(-2, 4) * math.pi / 2 + draw.choice([0, 0, 0, 1e-9, -1e-4])
+    return draw.uniform(-1.5, 1.5)
+
+
+def circuit(draw: Random, qubits: int, gates: int, **cut_offs: object) -> Job:
+    """Gates on `qubits` of a register that may be far wider, with repeats, identities and commuting stretches."""
+    width = draw.choice([qubits, qubits, 33, 70, 200])
+    used, count = draw.sample(range(width), qubits), draw.randint(1, 6)
+    clifford_share = draw.choice([0, 0.3, 0.8])
+
+    def string(letters: str, weight: int) -> str:
+        first, is_local = draw.randrange(qubits), draw.random() < 0.8
+        places = (used * 2)[first : first + min(weight, qubits)] if is_local else draw.sample(used, min(weight, qubits))
+        return " ".join(f"{draw.choice(letters)}{place}" for place in places)
+
+    listed: list[Job] = []
+    while len(listed) < gates:
+        letters = draw.choice(["XYZ", "XYZ", "XY", "X", "Y", "Z"])
+        for _ in range(draw.randint(1, qubits)):
+            pauli = string(letters, draw.choice([1, 1, 1, 2, 2, 2, 2, 3, 4, 0]))
+            parameter = {"parameter": draw.randrange(count)}
+            forms: list[Job] = [parameter, parameter, parameter | {"scale": draw.choice([-1, 0.5, 2, 0])}]
+            angle = draw.choice([*forms, {"angle": any_angle(draw, clifford_share)}])
+            listed += [{"pauli": pauli, **angle}] * draw.choice([1] * 9 + [2])
+    strings = [
+        string(draw.choice(["Z", "Z", "XYZ"]), draw.choice([1, 1, 1, 2, 2, 3, 0])) for _ in range(draw.randint(1, 4))
+    ]
+    return {
+        "kind": "pauli",
+        "qubits": width,
+        "observable": [{"pauli": pauli, "coefficient": draw.uniform(-1, 1)} for pauli in strings],
+        "gates": listed,
+        "parameters": [any_angle(draw, clifford_share) for _ in range(count)],
+        "evaluate_at": [[any_angle(draw, share) for _ in range(count)] for share in (0, 0.5, 1)],
+        **cut_offs,
+    }
+
+
+def small_circuit(draw: Random) -> Shape:
+    qubits, weight = draw.randint(1, 7), draw.choice([None, None, 1, 2, 3, 5])
+    cut_offs = {"max_weight": weight, "min_coefficient": draw.choice([None, 1.1e-7, 1.1e-3, 0.03, 0.2])}
+    gates = draw.choice([draw.randint(1, 30), draw.randint(55, 130), draw.randint(130, 400)])
+    return Shape(circuit(draw, qubits, gates, **cut_offs), draw.choice([1, 2, 3, 4, 5, 8, 13]), draw.choice([None, 7]))
+
+
+def large_circuit(draw: Random) -> Shape:
+    cut_offs = {"max_weight": draw.choice([None, 5]), "min_coefficient": draw.choice([1.1e-3, 3e-3])}
+    job = circuit(draw, draw.randint(7, 10), draw.randint(300, 900), **cut_offs)
+    return Shape(job, draw.randint(1, 6), draw.choice([1, 7, 40, 150]))
