@@ -4,8 +4,8 @@
 
 No real machines could be had. `--machines` rehearses agents, copies and TCP, but one launcher sizes the job once and
 hands out the addresses, a killed machine's sockets close at once, its page cache survives, and loopback has no delay.
-`benchmarks/scale.py` removes those four, for up to 1,000 machines. All figures below are single rehearsals at small
-sizes, on cores that other jobs shared.
+`benchmarks/scale.py` removes those four, for up to 1,000 machines. Up to the last section, the figures are single
+rehearsals at small sizes, on cores that other jobs shared.
 
 ## Adding delay
 
@@ -52,13 +52,26 @@ with their namespaces, together. Making and ending 128 machines fell from 12.7 s
 ## What it found that `--machines` had not
 
 A lost SYN is sent again after a second, whatever `TCP_RTO_MIN_US` says. Two hosts opened too few links to show it.
-`ising-1m` at P = 128 on 8 machines, with a round trip of 2.2 ms:
-
-| loss | SYNs sent again | build, s | evaluation, s |
-| --- | --: | --: | --: |
-| none | 0 | 8.1 | 3.2 |
-| 0.1%, with SYNs spared by a changed switch | 0 | 18.7 | 7.9 |
-| 0.1% | 30 | 31.9 | 8.1 |
+It took a build from 18.7 s to 31.9 s, and such a call is now [made afresh](slow-network.md#a-lost-first-packet).
 
 A firewall that opened only the agents' port let the job start, and its ranks, whose dials went unanswered, were then
 named as deadlocked. A dial that a waiting rank leaves unanswered is now [blamed on the network](naming-the-culprit.md).
+
+## At full size
+
+[The figures](../docs/scale.md) come from the first run of each kind. Every answer was right, and all eight faults were
+blamed on the right machine. What we had not expected:
+
+- **The switch costs a third of the host**, 10 to 12 cores at 4,096 processes. `zipf-90m` takes 147 s there, and 60 s
+  under one agent.
+- **A starved agent looks cut off.** Agents tell the user of a machine that has been silent for a few heartbeats, long
+  before `--timeout`. In one sample the leader's thread had run for 0.7 s and queued for 8.8 s. The notice was left as it
+  is, since it ends no attempt and the machine was indeed silent.
+- **The pace of commits does not keep 10 s here.** The faults lost 8 s at most, which would have passed for success. Holding
+  each commit's line in the log against the time of the round before showed up to 23 s at risk, and 57 s on 1,000 machines.
+  One cut is under way at a time, so the risk is at least two commits long, and no pace helps once a commit takes 5 s.
+  The first commit was late in every run, by 0.4 to 5.4 s in `growth`: the pacer guesses its cost from a fast disk of the
+  machine's own. This is not fixed.
+- **The power cuts dropped almost nothing**, 94 kB and 0. They strike when the files start to grow, which on a starved
+  machine may be well before the bulk of a cut is written, or, with a starved watcher, after its sync. We did not find out
+  which.
