@@ -20,3 +20,34 @@ reached that gate, and had no safe point left to commit at. The last 600 steps a
 
 **What it found.** No wrong answer and no lost commit. All findings were in messages: an error for two lost copies that
 named one host and no path, a commit with no line in the log, and bystanders named in `waiting:` lines around cuts.
+
+## The second check
+
+The promises were listed afresh from the manual, and trials added for what the first check lacked.
+
+**Hanging a disk without root.** `fsfreeze` needs root and a file system of its own. `strace` can attach to one agent
+and delay or fail just its syncs or its writes, which also shows that no commit is reported while a sync is held.
+
+**Resuming inside a pass.** Kills at random moments mostly hit the build. The `passes` trial walks through a job a commit
+or two at a time, and reads from the index which pass each image was cut in, so that the pruning is known to be hit.
+
+**Do the new trials find real bugs?** On a build from before their fixes, `firewall`, `settings` and `disks` all failed,
+with the old symptoms. `early` passed three times on that launcher, so it does not reproduce the race behind the false
+deadlock. It checks only the plain cases.
+
+**A wrong trial.** `hasty-8103-1` failed because its witness claimed to be 99.9% done while advancing at a rate that left
+64 s. The pacer goes by the rate, and rightly committed. The witness now shows a rate that would end it after 6 s, and
+the limits are the same.
+
+**What it found.** No wrong answer, no lost commit and no false verdict. Three things fall short of the manual:
+
+- With a load average of 600 to 900 on 32 cores, `builds-8103-2` reported its first commit after 14.8 s, and
+  `builds-8104-0` had 12.2 s between two. In the first, even the progress line came 5 s late. In the second, the cuts were
+  9.7 s apart and the commit took 3.6 s, after one of 1.1 s. The pacer leaves only 1 s for such changes.
+- Under `--commit-every`, a hung sync is not named while writes to the page cache still return, which lasts until the
+  ranks are 256 cuts ahead. With a pace of 100 and `--timeout 3s`, 45 s passed with no commit and no word. `disks` uses
+  only paces at which that point comes soon.
+- When most machines have lost their folders, the error names their hosts, but neither ranks nor the lost paths.
+  `outage` asks only for a host.
+
+The `pauli` job of `builds` was made longer after those two runs, since in one of them it ended before the watch did.
