@@ -5,11 +5,14 @@ use multiversion::multiversion;
 
 use super::rules::{Draw, Rules, Tag};
 
-/// The terms that a rank sends in one round.
-pub(super) const CHUNK_TERMS: u64 = 1 << 16;
-
 /// The keys in a bucket of the first sorting pass, at most on average. The second pass then stays in the cache.
 pub(super) const BUCKET_KEYS: usize = 1 << 14;
+
+/// The terms that a rank sends in one round. Their buffers take several times as much as the keys, so a rank that sent
+/// its whole share at once would have its peak here.
+pub(super) fn chunk_terms(share: u64) -> u64 {
+    share.div_ceil(4).clamp(1 << 12, 1 << 16)
+}
 
 /// Each rank reads a share of the terms, as it would from a file, and sends them to their owners.
 pub(super) fn own_keys(world: &mut World, rules: &Rules) -> Result<Buffer<u64>> {
@@ -17,9 +20,9 @@ pub(super) fn own_keys(world: &mut World, rules: &Rules) -> Result<Buffer<u64>> 
     let (terms, size) = (rules.job.terms, u64::from(world.size()));
     let share = terms.div_ceil(size);
     let (mut read, mut hashes, mut keys) = (Buffer::new(&budget), Buffer::new(&budget), Buffer::new(&budget));
-    let first = share * u64::from(world.rank());
-    for done in (0..share).step_by(CHUNK_TERMS as usize) {
-        let chunk = terms.min(first + done)..terms.min(first + share.min(done + CHUNK_TERMS));
+    let (first, chunk_terms) = (share * u64::from(world.rank()), chunk_terms(share));
+    for done in (0..share).step_by(chunk_terms as usize) {
+        let chunk = terms.min(first + done)..terms.min(first + share.min(done + chunk_terms));
         read.set_len((chunk.end - chunk.start) as usize)?;
         read.iter_mut().zip(chunk).for_each(|(slot, key)| *slot = key);
         rules.hash_all(&read, &mut hashes)?;

@@ -4,7 +4,7 @@ use hashferry::{Entries, Prediction, Sizes, Traffic};
 
 use super::build::has_sparse_index;
 use super::layers_per_wave;
-use super::load::{BUCKET_KEYS, CHUNK_TERMS};
+use super::load::{BUCKET_KEYS, chunk_terms};
 use super::rules::{Rules, TURN};
 use super::schedule::Schedule;
 use crate::job::{Pattern, SyntheticJob};
@@ -92,7 +92,8 @@ fn with_part(sizes: &Sizes, processes: u32, name: &str, bytes: u64) -> Predictio
 }
 
 fn loading(job: &SyntheticJob, processes: u32) -> Prediction {
-    let largest_round = job.terms.min(CHUNK_TERMS * u64::from(processes));
+    let size = u64::from(processes);
+    let largest_round = job.terms.min(chunk_terms(job.terms.div_ceil(size)) * size);
     Sizes { keys: job.terms, bytes_per_key: 8, largest_round, record_bytes: 8, ..Sizes::default() }.predict(processes)
 }
 
