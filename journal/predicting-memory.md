@@ -27,7 +27,10 @@ A margin of 3% on the rounds came after these, since one job was within 0.5% of 
 ## What was wrong
 
 - **Phases.** Loading, sorting, building and evaluating free each other's scratch, so the peak is their largest and
-  not their sum. Below about 100,000 terms a rank the largest is usually loading, with its full pass of 65,536 keys.
+  not their sum. Below about 100,000 terms a rank the largest was usually loading, with its full pass of 65,536 keys.
+  That pass did not shrink with P until it held a rank's whole share, and `xor-90m` fell only 1.22 times from 1,024 to
+  2,048 processes (5.64 to 4.62 MiB). The prediction's parts showed why. A pass is now a quarter of the share, within
+  4,096 to 65,536 keys, and the same points are 5.32 and 3.86 MiB.
 - **Sources are nearly free** when they are runs of slots, which halves a layer. But the guess that `xor`'s are runs was
   wrong: it drops senders without a destination, and the gaps cost 9 bits an entry. Layers came out 29% short.
 - **A wave has its hot keys in every step**, not once. Rank for rank, a sparse `zipf` wave is far less even than a
