@@ -51,3 +51,10 @@ the limits are the same.
   `outage` asks only for a host.
 
 The `pauli` job of `builds` was made longer after those two runs, since in one of them it ended before the watch did.
+
+| commit | load average | trials | failed | faults | small circuits | jobs beyond 256 processes |
+| --- | --- | --: | --- | --: | --: | --: |
+| 75beef9, seeds 8101 to 8107 | up to 1,100 | 103 | the `hasty` and two `builds` above | 922 | 446 | 21 |
+| 60f532c, `--seed 8200 --lanes 8` | little but its own | 40 | none | 472 | 65 | 3 |
+
+A storm of pauses or a spell of lost packets counts as one fault. In the second run, the most work at risk was 9.05 s.
