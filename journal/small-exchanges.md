@@ -40,3 +40,9 @@ Rings four times as large, which would cost each rank 3 MiB: 0.136 s against 0.1
 
 The profile showed 25 to 37 microseconds an exchange, against MPI's 15. Without the profiler the two were nearly level,
 and most of the gap in the first survey had been ranks that shared a core.
+
+## Forty milliseconds on another machine
+
+On a second machine, small builds took 53 to 67 ms at P = 16 and 17 ms at P = 12. The suspect was the launcher's table of
+open files, which passes 64 entries between the two: with threads, each doubling waits for a grace period of RCU. Growing
+it once, before any thread starts, took `huge-layers-small` from 52.5 to 18.4 ms there.
