@@ -1,16 +1,11 @@
 //! Several hosts, played by loopback addresses.
 
-use std::net::TcpListener;
 use std::process::Command;
 
-use crate::support::{Finished, Running, Scratch, result_bits};
+use crate::support::{Finished, Port, Running, Scratch, result_bits};
 
 const SECRET: &str = "a secret of the tests";
 const SOLVE: &str = "solve shifts.json -n 5 --json";
-
-fn free_port() -> u16 {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
-}
 
 fn together(commands: impl Iterator<Item = Command>) -> Vec<Finished> {
     let runs: Vec<_> = commands.map(|mut command| Running::start(&mut command)).collect();
@@ -19,7 +14,7 @@ fn together(commands: impl Iterator<Item = Command>) -> Vec<Finished> {
 
 #[test]
 fn the_same_command_on_each_host_forms_a_cluster() {
-    let (scratch, port) = (Scratch::new(), free_port());
+    let (scratch, port) = (Scratch::new(), Port::claim());
     let bits = result_bits(&scratch.run(SOLVE).json());
     scratch.write("hosts", "\u{feff}# three hosts\r\n127.0.0.1 slots=4\r\n\r\n127.0.0.[2-3]\r\n");
     scratch.write("secret", format!("{SECRET}\r\n"));
@@ -44,7 +39,8 @@ fn srun_and_mpirun_number_the_hosts_and_one_of_them_speaks() {
     let srun = "export SLURM_STEP_NODELIST='127.0.0.[4-6]' SLURM_STEP_NUM_TASKS=3 SLURM_PROCID=$K SLURM_NODEID=$K";
     let mpirun = "export OMPI_COMM_WORLD_SIZE=3 OMPI_COMM_WORLD_RANK=$K";
     for (variables, options) in [(srun, "--dir shared --shared-storage"), (mpirun, "--hosts 127.0.0.[4-6]")] {
-        let arguments = format!("{SOLVE} --port {} {options}", free_port());
+        let port = Port::claim();
+        let arguments = format!("{SOLVE} --port {port} {options}");
         let task = |number| {
             let shell = format!("K={number}; {variables} HASHFERRY_SECRET='{SECRET}'");
             scratch.command_after(&shell, &arguments)
@@ -74,7 +70,7 @@ fn a_cluster_that_cannot_form_is_refused() {
 
 #[test]
 fn hosts_with_different_secrets_never_start() {
-    let (scratch, port) = (Scratch::new(), free_port());
+    let (scratch, port) = (Scratch::new(), Port::claim());
     let host = |machine| {
         let place = format!("--hosts 127.0.0.7,127.0.0.8 --port {port} --machine {machine} --dir disk-{machine}");
         let mut command = scratch.command(&format!("{SOLVE} {place} --timeout 1s --max-restarts 0"));
@@ -88,7 +84,7 @@ fn hosts_with_different_secrets_never_start() {
 
 /// Runs [`SOLVE`] on four hosts, each with a folder of its own.
 fn on_four_hosts(options: impl Fn(u16) -> &'static str) -> Vec<Finished> {
-    let (scratch, port) = (Scratch::new(), free_port());
+    let (scratch, port) = (Scratch::new(), Port::claim());
     together((0..4).map(|machine| {
         let place = format!("--hosts 127.0.0.[9-12] --port {port} --machine {machine} --dir disk-{machine}");
         let mut command = scratch.command(&format!("{SOLVE} {place} {}", options(machine)));

@@ -1,7 +1,6 @@
 //! Hosts that die, lose their disks, come back or stay away. Each has its own launcher and its own folder.
 
 use std::fs;
-use std::net::TcpListener;
 
 use rustix::process::Signal;
 
@@ -9,20 +8,22 @@ use super::{
     LOAD, Log, TIMEOUT, assert_resumed, assert_unharmed, copy_folder, damage, flip_bits, kill_everything, processes_on,
     scratch, signal_all, start_load, wait_for_attempt, wait_for_commit,
 };
-use crate::support::{Finished, Running, Scratch};
+use crate::support::{Finished, Port, Running, Scratch};
 
 struct Cluster {
     runs: Vec<Option<Running>>,
     scratch: Scratch,
     command: String,
+    _port: Port,
 }
 
 impl Cluster {
     /// Returns after the first commit.
     fn start(machines: usize, options: &str) -> Self {
-        let port = TcpListener::bind("127.0.1.1:0").unwrap().local_addr().unwrap().port();
+        let port = Port::claim();
         let command = format!("{LOAD} --hosts 127.0.1.[1-{machines}] --port {port} --secret-file secret {options}");
-        let mut cluster = Self { runs: (0..machines).map(|_| None).collect(), scratch: scratch(), command };
+        let runs = (0..machines).map(|_| None).collect();
+        let mut cluster = Self { runs, scratch: scratch(), command, _port: port };
         cluster.scratch.write("secret", format!("the secret of {}", cluster.scratch.path("").display()));
         (0..machines).for_each(|machine| cluster.boot(machine, ""));
         wait_for_commit(cluster.witness());

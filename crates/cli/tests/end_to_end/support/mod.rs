@@ -1,6 +1,7 @@
 //! Runs the real binary in a scratch folder, and finds, pauses and kills the processes of that run alone.
 
 mod answers;
+mod port;
 mod processes;
 mod running;
 
@@ -13,6 +14,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 pub use answers::{assert_close, result_bits};
+pub use port::Port;
 pub use processes::Process;
 pub use running::{Finished, Running, committed_round};
 
