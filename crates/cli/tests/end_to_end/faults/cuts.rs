@@ -1,7 +1,7 @@
 //! Links that lose every packet. Machine K runs ranks 2K and 2K + 1, machine 0 leads, and 0-1 and 2-3 share copies.
 
 use super::namespace::{Namespace, both_ways, from, reversed};
-use super::{LOAD, Log, TIMEOUT, assert_unharmed, scratch, wait_for_attempt, wait_for_commit};
+use super::{LOAD, Log, TIMEOUT, assert_unharmed, scratch, wait_for_attempt, wait_for_commit, wait_for_news};
 
 const MACHINES: u16 = 4;
 
@@ -16,7 +16,7 @@ fn cut_until(pairs: &[(u16, u16)], options: &str, until: &str) -> Option<String>
     let mut run = network.start(&format!("{LOAD} --machines {MACHINES} {options}"));
     wait_for_commit(&mut run);
     network.cut(pairs);
-    run.wait_for_log(until);
+    wait_for_news(&mut run, until);
     network.heal();
     let finished = run.finish();
     let log = finished.stderr.clone();
@@ -26,7 +26,7 @@ fn cut_until(pairs: &[(u16, u16)], options: &str, until: &str) -> Option<String>
 
 fn is_waited_for(pairs: &[(u16, u16)], machine: u16) {
     let Some(log) = cut_until(pairs, "", "waiting: ") else { return };
-    assert!(Log(&log).waits().iter().all(|wait| wait.starts_with(&culprit(machine))), "{log}");
+    assert!(Log(&log).once_started().waits().iter().all(|wait| wait.starts_with(&culprit(machine))), "{log}");
     assert!(Log(&log).restarts().is_empty(), "{log}");
 }
 

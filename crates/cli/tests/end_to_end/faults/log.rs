@@ -25,6 +25,14 @@ impl<'a> Log<'a> {
         self.lines().filter_map(|line| line.strip_prefix("waiting: ")).collect()
     }
 
+    /// What follows a new job's start. Until then, it may have waited only for those that had yet to arrive.
+    #[track_caller]
+    pub fn once_started(self) -> Self {
+        let (starting, running) = self.0.split_once("] started\n").unwrap_or_else(|| panic!("no start:\n{}", self.0));
+        assert!(Self(starting).waits().iter().all(|wait| wait.contains(" is absent in round 0: ")), "{}", self.0);
+        Self(running)
+    }
+
     pub fn committed_round(self) -> u64 {
         self.lines().filter_map(commit).max().unwrap_or(0)
     }

@@ -46,6 +46,12 @@ fn wait_for_commit(run: &mut Running) {
     run.wait_for("a commit", |run| Log(&run.stderr()).is_committing().then_some(()));
 }
 
+/// Waits for a text in what a new job, which has started, has logged since.
+#[track_caller]
+fn wait_for_news(run: &mut Running, text: &str) {
+    run.wait_for(text, |run| Log(&run.stderr()).once_started().0.contains(text).then_some(()));
+}
+
 /// Waits until so many attempts have started, and the last has committed.
 #[track_caller]
 fn wait_for_attempt(run: &mut Running, attempts: usize) {

@@ -4,7 +4,7 @@ use rustix::process::Signal;
 
 use super::{
     LOAD, Log, TIMEOUT, assert_resumed, assert_unharmed, kill_everything, processes_on, scratch, signal_all,
-    start_load, wait_for_attempt, wait_for_commit,
+    start_load, wait_for_attempt, wait_for_commit, wait_for_news,
 };
 use crate::support::{Running, result_bits};
 
@@ -24,11 +24,7 @@ fn a_short_pause_of_a_rank_is_waited_out() {
     run.wait_for("the status", |_| (scratch.json("status --dir state")["culprit"]["rank"] == 5).then_some(()));
     run.rank(5).signal(Signal::CONT);
     let finished = run.finish();
-    // Machines that are slow to start are waited for too, and rightly so.
-    let log = &finished.stderr;
-    let (starting, running) = log.split_once("] started\n").unwrap();
-    assert!(Log(starting).waits().iter().all(|wait| wait.contains(" is absent in round 0: ")), "{log}");
-    assert_eq!(Log(running).waits().len(), 1, "{log}");
+    assert_eq!(Log(&finished.stderr).once_started().waits().len(), 1, "{}", finished.stderr);
     assert_eq!(assert_unharmed(finished)["restarts"], 0);
 }
 
@@ -38,7 +34,7 @@ fn a_short_pause_of_the_leading_machine_is_waited_out() {
     let mut run = start_load(&scratch, "--machines 4");
     let machine = processes_on(&run, 0);
     signal_all(&machine, Signal::STOP);
-    run.wait_for_log("waiting: rank 0 on machine-0 is ");
+    wait_for_news(&mut run, "waiting: rank 0 on machine-0 is ");
     signal_all(&machine, Signal::CONT);
     assert_eq!(assert_unharmed(run.finish())["restarts"], 0);
 }
@@ -65,7 +61,8 @@ fn no_relay_is_blamed_for_a_pause_behind_it() {
     let mut run = scratch.start(&command);
     strike(&mut run, Signal::STOP);
     let log = run.finish().expect(75, &["error: rank 5 on machine-0 is stopped in round "]).stderr;
-    assert_eq!(log.matches("rank ").count(), log.matches("rank 5 ").count(), "{log}");
+    let Log(news) = Log(&log).once_started();
+    assert_eq!(news.matches("rank ").count(), news.matches("rank 5 ").count(), "{log}");
     assert_eq!(result_bits(&scratch.run(&command).json()), bits);
 }
 

@@ -36,7 +36,7 @@ fn a_rank_that_computes_for_long_is_no_fault() {
     });
     let finished = scratch().run(&format!("run -n 6 --machines 3 {TIMEOUT} {program}")).expect(0, &[]);
     let log = Log(&finished.stderr);
-    assert!(log.restarts().is_empty() && log.waits().is_empty(), "{}", finished.stderr);
+    assert!(log.restarts().is_empty() && log.once_started().waits().is_empty(), "{}", finished.stderr);
     assert_eq!(finished.stdout.matches("counted 6").count(), 6);
 }
 
