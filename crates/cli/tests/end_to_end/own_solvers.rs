@@ -55,9 +55,11 @@ fn dropped_layers_free_their_disk_and_a_kill_changes_nothing() {
     // Ranks run up to 256 cuts ahead of the commit, so the job must outlast that, or a slow disk lets it end unharmed.
     for pace in [1, 200] {
         let mut run = scratch.start(&format!("run -n 4 --dir state-{pace} --commit-every {pace} -- {window} 10000"));
-        for round in [2000, 9000] {
+        for (round, restart) in [(2000, "restart 1: "), (9000, "restart 2: ")] {
             wait_for_round(&mut run, round);
             run.rank(2).signal(Signal::KILL);
+            // One commit may cover both rounds, and the second kill must not go to the rank that is dying.
+            run.wait_for_log(restart);
         }
         assert_eq!(printed(run.finish().expect(0, &["restart 1: rank 2 ", "restart 2: rank 2 "])), expected);
         // One commit is about 1 MB, and all of them together at least 40 MB.
