@@ -14,20 +14,39 @@ from .plan import OURS, Record
 Cells = dict[str, object]
 Rows = Callable[[Record, list[Record]], Iterator[Cells]]
 
+# The status is written once a second, from reports that are a heartbeat or two old.
+STATUS_LAG_SECONDS = 2
+
+
+def holds(record: Record) -> list[tuple[float, float]]:
+    """When each wait of the ranks for a commit ended, and its length. A status that shows them moving cuts it short."""
+    found = []
+    for end, length in re.findall(r"\[([\d.]+)s\] the ranks waited ([\d.]+) s", "".join(record["log"])):
+        moved = [at for at, _ in record["rounds_by_time"] if at < float(end)]
+        found.append((float(end), min(float(length), float(end) - max(moved, default=0) + STATUS_LAG_SECONDS)))
+    return found
+
+
+def running_seconds(waits: list[tuple[float, float]], seconds: float) -> float:
+    """The time by a clock that stands still during those waits."""
+    return seconds - sum(min(max(seconds - (end - length), 0), length) for end, length in waits)
+
 
 def seconds_at(reference: Record, round_: int) -> float:
-    """When the run without faults reached that round, between the two samples of its status on either side."""
-    for (since, first), (until, last) in pairwise(reference["rounds_by_time"]):
+    """The running time in which the run without faults reached that round, between two samples of its status."""
+    waits = holds(reference)
+    samples = [(running_seconds(waits, at), seen) for at, seen in reference["rounds_by_time"]]
+    for (since, first), (until, last) in pairwise(samples):
         if round_ <= last:
             return float(since + (until - since) * (round_ - first) / (last - first))
-    return float(reference["result"]["seconds"]["total"])
+    return running_seconds(waits, reference["result"]["seconds"]["total"])
 
 
 def seconds_at_risk(record: Record) -> Iterator[float]:
     """The work that a crash would have lost just before each commit was reported."""
-    safe_since = record["seconds_to_join"]
+    safe_since, waits = record["seconds_to_join"], holds(record)
     for seconds, round_ in re.findall(r"\[([\d.]+)s\] committed round (\d+)", "".join(record["log"])):
-        yield float(seconds) - safe_since
+        yield running_seconds(waits, float(seconds)) - safe_since
         safe_since = seconds_at(record, int(round_))
 
 
@@ -42,6 +61,7 @@ def times(record: Record, _: list[Record]) -> Iterator[Cells]:
         "written, GB": result["disk_bytes_written"] / 1e9,
         "sent, GB": record["network"]["bytes"] / 1e9,
         "most at risk, s": max(seconds_at_risk(record)),
+        "waited for commits, s": sum(length for _, length in holds(record)),
     }
 
 

@@ -61,11 +61,15 @@ pub const SYMPTOM_GRACE: Duration = Duration::from_secs(1);
 /// How long a finished agent waits for its last words to be read.
 pub const FAREWELL: Duration = Duration::from_secs(1);
 
-/// The most work that a crash should lose at the default pace, less a second for the time to name it.
+/// The default pace aims to have each commit done this long after the cut before. Ranks wait for one that is over half
+/// a second late.
 pub const LOSS_TARGET: Duration = Duration::from_secs(9);
 
-/// Ranks run for this many times as long as they were held up by a commit before the next, which caps its cost.
+/// Ranks run for this many times as long as they were held up by a commit before the next, up to that target.
 pub const RUN_PER_STALL: u32 = 10;
+
+/// A shorter wait for a commit is not worth a line in the log.
+pub const NOTABLE_HOLD: Duration = Duration::from_millis(100);
 
 /// How fast a fast disk stores what the ranks' memory has gained. A commit that is slower by that guess starts earlier.
 pub const ASSUMED_BYTES_PER_SECOND: f64 = 2e9;

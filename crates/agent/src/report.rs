@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use hashferry_control::Stats;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ pub enum Event {
         /// The rounds that the commit covers.
         round: u64,
     },
+    /// Ranks have waited so long for the commit that follows, or a crash would have lost over 10 s of work.
+    HeldBack(Duration),
     /// The job is held up by a fault that may yet pass. Comes when the cause changes.
     Waiting(Culprit),
     /// An attempt failed, and another follows.

@@ -17,9 +17,12 @@ use crate::{SharedMemory, memory_file};
 
 // The first page is the agent's.
 const HELD: usize = 0;
+const CHANGES: usize = 4;
 const ORDER_NUMBER: usize = 8;
 const CHEAP_FROM: usize = 16;
 const ANY_FROM: usize = 24;
+const COMMITTED: usize = 32;
+const IDLE_NANOS: usize = 40;
 
 // A post has two cache lines to itself, since processors fetch them in pairs.
 const POST_BYTES: usize = 128;
@@ -59,6 +62,8 @@ pub enum Wait {
     Receive(u32),
     /// This rank, to take what was sent.
     Send(u32),
+    /// The next commit, because of its [`Exposure`](crate::Exposure). Its steps are the last commit that it has seen.
+    Commit,
 }
 
 impl Wait {
@@ -69,6 +74,7 @@ impl Wait {
             Self::Link(rank) => (2, rank),
             Self::Receive(rank) => (3, rank),
             Self::Send(rank) => (4, rank),
+            Self::Commit => (5, 0),
         };
         kind << 32 | u64::from(rank)
     }
@@ -79,6 +85,7 @@ impl Wait {
             (2, rank) => Self::Link(rank),
             (3, rank) => Self::Receive(rank),
             (4, rank) => Self::Send(rank),
+            (5, _) => Self::Commit,
             _ => Self::Busy,
         }
     }
@@ -139,8 +146,29 @@ impl Board {
         self.memory.word(ANY_FROM).store(order.any_from, SeqCst);
         self.memory.word(ORDER_NUMBER).store(order.number, SeqCst);
         self.memory.half_word(HELD).store(0, SeqCst);
+        self.wake_ranks();
+    }
+
+    /// Shows the safe point of the newest commit.
+    pub fn show_committed(&self, safe_point: u64) {
+        self.memory.word(COMMITTED).store(safe_point, SeqCst);
+        self.wake_ranks();
+    }
+
+    /// What [`show_committed`](Self::show_committed) was last given, or 0.
+    pub fn committed(&self) -> u64 {
+        self.memory.word(COMMITTED).load(Relaxed)
+    }
+
+    /// Shows how long this attempt has waited for requests. Only rank 0 could tell that from work by itself.
+    pub fn show_idle_time(&self, time: Duration) {
+        self.memory.word(IDLE_NANOS).store(time.as_nanos() as u64, Relaxed);
+    }
+
+    fn wake_ranks(&self) {
+        self.memory.half_word(CHANGES).fetch_add(1, SeqCst);
         // Waiters also wake on a timer, so a failed wake only delays them.
-        let _ = futex::wake(self.memory.half_word(HELD), futex::Flags::empty(), i32::MAX as u32);
+        let _ = futex::wake(self.memory.half_word(CHANGES), futex::Flags::empty(), i32::MAX as u32);
     }
 
     /// What one rank shows.
@@ -192,11 +220,26 @@ impl Post {
         })
     }
 
-    /// Sleeps until the hold may have ended, for `most` at most.
-    pub fn await_release(&self, most: Duration) {
+    /// The safe point of this attempt's newest commit, or 0.
+    pub fn committed(&self) -> u64 {
+        self.orders.word(COMMITTED).load(SeqCst)
+    }
+
+    /// How long this attempt has waited for requests, as of a moment ago.
+    pub fn idle_time(&self) -> Duration {
+        Duration::from_nanos(self.orders.word(IDLE_NANOS).load(Relaxed))
+    }
+
+    /// Counts the releases and the commits. Read it before looking for either.
+    pub fn changes(&self) -> u32 {
+        self.orders.half_word(CHANGES).load(SeqCst)
+    }
+
+    /// Sleeps until [`changes`](Self::changes) may differ from `seen`, for `most` at most.
+    pub fn await_change(&self, seen: u32, most: Duration) {
         let most = most.try_into().ok();
-        // Woken, timed out, interrupted or no longer held: the caller looks again in every case.
-        let _ = futex::wait(self.orders.half_word(HELD), futex::Flags::empty(), 1, most.as_ref());
+        // Woken, timed out, interrupted or changed already: the caller looks again in every case.
+        let _ = futex::wait(self.orders.half_word(CHANGES), futex::Flags::empty(), seen, most.as_ref());
     }
 
     /// Shows the round that is under way.

@@ -5,6 +5,7 @@
 
 mod adopt;
 mod board;
+mod exposure;
 mod message;
 mod secret;
 mod shared;
@@ -12,12 +13,13 @@ pub mod wire;
 
 pub use adopt::{Adoption, Doorstep, Settings};
 pub use board::{Board, Order, Post, Reading, Wait};
+pub use exposure::{Exposure, MAX_EXPOSURE};
 pub use message::{Addresses, Cut, Edit, Failure, Resume, Stats, ToAgent, ToRank, Welcome};
 pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// The most processes in one job.
 pub const MAX_PROCESSES: u32 = 1 << 20;

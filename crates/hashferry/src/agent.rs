@@ -72,17 +72,19 @@ impl Agent {
         self.waiting(|agent| agent.socket.read_exact(into).map_err(gone))
     }
 
-    /// Arrives at a safe point, waits out any hold, and returns the order in force.
-    pub fn reach(&mut self, safe_point: u64) -> Result<Order> {
-        if let Some(order) = self.post.reach(safe_point) {
-            return Ok(order);
-        }
+    /// Waits at a safe point until no hold is on and `must_wait` lets the rank go, given the newest commit and the
+    /// order in force. Returns that order.
+    #[cold]
+    pub fn wait_at(&mut self, safe_point: u64, must_wait: &mut dyn FnMut(u64, Order) -> bool) -> Result<Order> {
         self.waiting(|agent| {
             loop {
-                agent.post.await_release(HOLD_CHECK);
-                if let Some(order) = agent.post.reach(safe_point) {
-                    return Ok(order);
+                let (seen, committed) = (agent.post.changes(), agent.post.committed());
+                match agent.post.reach(safe_point) {
+                    Some(order) if !must_wait(committed, order) => return Ok(order),
+                    Some(_) => agent.post.show_wait(Wait::Commit, committed),
+                    None => {}
                 }
+                agent.post.await_change(seen, HOLD_CHECK);
                 agent.check()?;
             }
         })

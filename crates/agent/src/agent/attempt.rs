@@ -96,7 +96,11 @@ impl Attempt {
             }
             CrewOrder::Hold(turn) => view.held = (turn, crew.hold()),
             CrewOrder::Release(order) => crew.release(order),
-            CrewOrder::Committed(safe_point) => crew.committed(safe_point),
+            CrewOrder::Committed(safe_point) => {
+                view.held_back = Arc::default();
+                crew.committed(safe_point);
+            }
+            CrewOrder::Idled(time) => crew.show_idle_time(time),
             CrewOrder::Finish => {
                 crew.say(&ToRank::Release);
                 view.result = fixtures.result.clone().filter(|_| crew.ranks().first() == Some(&0));

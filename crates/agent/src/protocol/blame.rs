@@ -249,11 +249,30 @@ impl Scene<'_> {
         Some(self.config.culprit(on, machine(on), self.round, Fault::CutOff, detail))
     }
 
+    /// The ranks that are held back beyond the newest cut, each with a rank that has yet to make that cut. The second
+    /// needs nothing from the first, unless they count their safe points differently.
+    fn waits_for_a_cut(&self) -> BTreeMap<u32, u32> {
+        let crews = || self.works.iter().map(|(_, work)| &work.crew);
+        let cut = crews().map(|crew| crew.last_cut).max().unwrap_or(0);
+        let rearmost = crews().filter_map(|crew| crew.rearmost).min().filter(|(safe_point, _)| *safe_point < cut);
+        let held_back = crews().flat_map(|crew| crew.held_back.iter());
+        let past_the_cut = held_back.filter(|held| held.safe_point > cut && held.age >= self.config.timeout);
+        past_the_cut.filter_map(|held| Some((held.rank, rearmost?.1))).collect()
+    }
+
     /// Reports are from different moments, and a frame takes time to arrive. So every fact in a verdict must have held
     /// for a whole timeout, which is longer than either: each wait, and also a rank's having finished.
     fn deadlock(&self, finished: &BTreeMap<u32, Duration>) -> Option<Culprit> {
-        let waits: BTreeMap<_, _> = self.long_stuck().map(|stuck| (stuck.rank, stuck.on)).collect();
-        let name = |rank: u32, detail: String| {
+        let (waits_for_a_cut, stuck) = (self.waits_for_a_cut(), self.long_stuck().map(|stuck| (stuck.rank, stuck.on)));
+        let waits: BTreeMap<_, _> = stuck.chain(waits_for_a_cut.clone()).collect();
+        let name = |ranks: &[u32], mut detail: String| {
+            if let Some((rank, on)) = ranks.iter().find_map(|rank| waits_for_a_cut.get_key_value(rank)) {
+                detail += &format!(
+                    "; rank {rank} has made a cut that rank {on} has not reached, and all ranks must pass the same \
+                     safe points"
+                );
+            }
+            let rank = ranks[0];
             Some(self.config.culprit(
                 rank,
                 self.layout.machine_of[rank as usize],
@@ -267,7 +286,7 @@ impl Scene<'_> {
             let (mut chain, mut rank) = (Vec::new(), start);
             while let Some(&on) = waits.get(&rank).filter(|_| seen.insert(rank)) {
                 if finished.get(&on).is_some_and(|since| self.now - *since >= self.config.timeout) {
-                    return name(rank, format!("it waits for rank {on}, which has finished"));
+                    return name(&[rank], format!("it waits for rank {on}, which has finished"));
                 }
                 chain.push(rank);
                 rank = on;
@@ -276,7 +295,7 @@ impl Scene<'_> {
                 let links: Vec<_> =
                     chain[first + 1..].iter().take(8).map(|rank| format!("rank {rank}, which waits for ")).collect();
                 let more = if chain.len() - first > 9 { "others that wait for " } else { "" };
-                return name(rank, format!("it waits for {}{more}it", links.concat()));
+                return name(&chain[first..], format!("it waits for {}{more}it", links.concat()));
             }
         }
         None

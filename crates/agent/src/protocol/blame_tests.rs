@@ -80,6 +80,18 @@ fn a_leader_that_was_paused_makes_no_cycle_of_an_old_report_and_a_new_one() {
 }
 
 #[test]
+fn a_wait_for_a_rank_that_is_held_back_is_a_deadlock_only_from_short_of_the_cut() {
+    let verdict = |safe_point| {
+        let mut leader = Leader::after_a_long_wait();
+        let held_back = Arc::new(vec![HeldBack { rank: 0, safe_point: 9, age: leader.now }]);
+        let ahead = CrewView { held_back, last_cut: 5, rearmost: Some((9, 0)), ..CrewView::default() };
+        leader.beat([ahead, CrewView { rearmost: Some((safe_point, 1)), ..waiting(1, 0, leader.now) }])
+    };
+    assert_eq!([5, 8].map(verdict), [None, None]);
+    assert!(verdict(4).unwrap().contains("rank 0 has made a cut that rank 1 has not reached"));
+}
+
+#[test]
 fn a_cycle_is_named_once_its_last_wait_is_a_timeout_old() {
     let mut leader = Leader::after_a_long_wait();
     let closed = leader.now;

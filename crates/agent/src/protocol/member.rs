@@ -41,6 +41,7 @@ struct Attempt {
     turn: u64,
     proposed: Option<Point>,
     committed: Option<Point>,
+    idle_time: Duration,
 }
 
 impl Member {
@@ -105,6 +106,7 @@ impl Member {
             turn: 0,
             proposed: None,
             committed: None,
+            idle_time: Duration::ZERO,
         });
     }
 
@@ -259,6 +261,9 @@ impl Attempt {
             if commits.turn % 2 == 1 {
                 actions.push(Action::Crew(CrewOrder::Hold(commits.turn)));
             }
+        }
+        if std::mem::replace(&mut self.idle_time, commits.idle_time) != commits.idle_time {
+            actions.push(Action::Crew(CrewOrder::Idled(commits.idle_time)));
         }
         if std::mem::replace(&mut self.committed, commits.committed) != commits.committed {
             actions.extend(commits.committed.map(|point| Action::Disk(epoch, Job::Settle(commit(point)))));

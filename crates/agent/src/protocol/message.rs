@@ -109,6 +109,10 @@ pub struct Commits {
     pub proposed: Option<Point>,
     /// Every member has written its record.
     pub committed: Option<Point>,
+    /// How long ranks have been held back in this attempt, as of that commit.
+    pub held_time: Duration,
+    /// How long the attempt has waited for requests, as of the last beat.
+    pub idle_time: Duration,
 }
 
 /// Everything that one machine has done and seen.
@@ -182,6 +186,15 @@ pub struct Stuck {
     pub is_dialling: bool,
 }
 
+/// A rank that waits for a commit, because it has as much work at risk as a crash may lose.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldBack {
+    pub rank: u32,
+    pub safe_point: u64,
+    /// How long it has been there.
+    pub age: Duration,
+}
+
 /// What an agent sees of its ranks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CrewView {
@@ -206,6 +219,9 @@ pub struct CrewView {
     pub is_idle: bool,
     pub progress: Option<Progress>,
     pub stuck: Arc<Vec<Stuck>>,
+    pub held_back: Arc<Vec<HeldBack>>,
+    /// The earliest safe point that is a rank's last, and that rank.
+    pub rearmost: Option<(u64, u32)>,
     /// Ranks that are done while others are not.
     pub early: Arc<Vec<u32>>,
     /// A rank that has ended, and whether by its own doing.

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use hashferry_control::Order;
 pub use layout::{Layout, neighbours};
-pub use message::{CrewStage, CrewView, Ending, Gossip, Ident, Setback, Stuck, Verdict};
+pub use message::{CrewStage, CrewView, Ending, Gossip, HeldBack, Ident, Setback, Stuck, Verdict};
 pub use node::Node;
 
 use crate::store::{Epoch, Job};
@@ -113,6 +113,8 @@ pub enum CrewOrder {
     Release(Order),
     /// The cuts up to this safe point are committed, and can be read.
     Committed(u64),
+    /// The attempt has waited for requests for so long.
+    Idled(Duration),
     /// Every rank of the job is done.
     Finish,
     /// End the ranks and all copying, for this reason.

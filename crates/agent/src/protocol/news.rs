@@ -1,7 +1,10 @@
 //! Turns the changes between directives into events for the user.
 
+use std::time::Duration;
+
 use super::Action;
 use super::message::{Directive, Phase};
+use crate::bounds::NOTABLE_HOLD;
 use crate::store::Epoch;
 use crate::{Event, Fault, Progress};
 
@@ -14,6 +17,7 @@ pub struct News {
     epoch: Option<Epoch>,
     has_started: bool,
     committed: u64,
+    held_time: Duration,
     notices: usize,
 }
 
@@ -22,6 +26,7 @@ impl News {
         let mut tell = |event| actions.push(Action::Tell(event));
         if directive.epoch != self.epoch {
             (self.epoch, self.has_started, self.committed, self.notices) = (directive.epoch, false, 0, 0);
+            self.held_time = Duration::ZERO;
         }
         if let Some(setback) = &directive.setback
             && setback.count > self.restarts
@@ -46,6 +51,11 @@ impl News {
             && point.safe_point > self.committed
         {
             self.committed = point.safe_point;
+            let held_time = directive.commits.held_time;
+            let hold = held_time.saturating_sub(std::mem::replace(&mut self.held_time, held_time));
+            if hold >= NOTABLE_HOLD {
+                tell(Event::HeldBack(hold));
+            }
             tell(Event::Committed { round: point.round });
         }
         if directive.phase == Phase::Run && directive.progress != self.progress {

@@ -1,6 +1,8 @@
-//! Decides when the ranks cut.
+//! Decides when the ranks cut, so that they seldom have to wait for a commit. The bound itself is theirs to keep.
 
 use std::time::Duration;
+
+use hashferry_control::MAX_EXPOSURE;
 
 use super::message::{Commits, CrewView};
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, LOSS_TARGET, RUN_PER_STALL};
@@ -10,6 +12,8 @@ pub struct Pacer {
     pace: Pace,
     /// When the state was that a crash would go back to.
     safe_since: Duration,
+    /// The same, but later by the time that the ranks have had to wait since.
+    running_since: Duration,
     /// When the oldest cut that is not yet committed began.
     cutting_since: Option<Duration>,
     /// What the last commit took from its cut to its record, and how long it held the ranks up.
@@ -27,6 +31,23 @@ pub struct Pacer {
     progress: Option<[(Progress, Duration); 2]>,
     /// The first safe point after a commit became urgent.
     urgent_from: Option<u64>,
+    held: Stopwatch,
+    idle: Stopwatch,
+}
+
+/// Adds up the time for which something has been so.
+#[derive(Default)]
+struct Stopwatch {
+    total: Duration,
+    /// The last look, if it was so then.
+    since: Option<Duration>,
+}
+
+impl Stopwatch {
+    fn look(&mut self, is_so: bool, now: Duration) {
+        self.total += self.since.map_or(Duration::ZERO, |since| now - since);
+        self.since = is_so.then_some(now);
+    }
 }
 
 impl Pacer {
@@ -35,6 +56,7 @@ impl Pacer {
         Self {
             pace,
             safe_since: now,
+            running_since: now,
             cutting_since: None,
             latency,
             stall,
@@ -45,7 +67,14 @@ impl Pacer {
             forced_latency: Duration::ZERO,
             progress: None,
             urgent_from: None,
+            held: Stopwatch::default(),
+            idle: Stopwatch::default(),
         }
+    }
+
+    /// How long the job has waited for requests.
+    pub fn idle_time(&self) -> Duration {
+        self.idle.total
     }
 
     /// Whether a cut is on its way to a commit.
@@ -76,12 +105,15 @@ impl Pacer {
         let guess = Duration::from_secs_f64(grown_bytes as f64 / ASSUMED_BYTES_PER_SECOND);
         let interval =
             LOSS_TARGET.saturating_sub(self.latency.max(self.forced_latency).max(guess)).max(LOSS_TARGET / 4);
-        // Only a cost that was measured may put a commit off.
-        let least = RUN_PER_STALL * self.stall;
+        // Only a cost that was measured may put a commit off. If the ranks will wait anyway, they first run all they may.
+        let least = if self.latency >= LOSS_TARGET { LOSS_TARGET } else { LOSS_TARGET.min(RUN_PER_STALL * self.stall) };
+        let least_if_cheap = if self.was_forced { least.min(LOSS_TARGET / 2) } else { least };
         let is_timed = self.pace == Pace::Timed && !self.is_cutting() && !self.is_short_job(now);
-        let is_due = |after: Duration| is_timed && now - self.safe_since >= after.max(least);
-        let wants_any = (is_urgent && !self.has_caught_up()) || is_due(interval);
-        let wants_cheap = wants_any || is_due(interval / if self.was_forced { 4 } else { 2 });
+        let is_due = |after, least| is_timed && now - self.safe_since >= after && now - self.running_since >= least;
+        // When some ranks have cut without being forced to, the others cannot know that the cut is near.
+        let is_awaited = self.is_cutting() && crews.iter().any(|crew| !crew.held_back.is_empty());
+        let wants_any = (is_urgent && !self.has_caught_up()) || is_awaited || is_due(interval, least);
+        let wants_cheap = wants_any || is_due(interval / if self.was_forced { 4 } else { 2 }, least_if_cheap);
 
         let order = &mut commits.order;
         let is_obeyed = commits.committed.map_or(0, |point| point.obeyed) == order.number;
@@ -102,12 +134,17 @@ impl Pacer {
         }
     }
 
-    fn measure(&mut self, commits: &Commits, crews: &[&CrewView], now: Duration) {
+    fn measure(&mut self, commits: &mut Commits, crews: &[&CrewView], now: Duration) {
+        self.held.look(crews.iter().any(|crew| !crew.held_back.is_empty()), now);
+        self.idle.look(crews.iter().any(|crew| crew.is_idle), now);
         let committed = commits.committed.map_or(0, |point| point.safe_point);
         if committed > std::mem::replace(&mut self.committed, committed) {
+            commits.held_time = self.held.total;
             self.safe_since = self.cutting_since.take().unwrap_or(now);
+            let ran_until = (self.running_since + MAX_EXPOSURE).clamp(self.safe_since, now);
+            self.running_since = self.safe_since + (now - ran_until);
             (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));
-            self.was_forced = commits.order.any_from != u64::MAX;
+            self.was_forced = committed >= commits.order.any_from;
             if self.was_forced {
                 self.forced_latency = self.latency;
             }

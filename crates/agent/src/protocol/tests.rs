@@ -57,13 +57,13 @@ fn commit_seconds(private_bytes: u64, stall: Duration) -> Vec<u64> {
 }
 
 #[test]
-fn commits_come_within_ten_seconds_unless_they_would_cost_a_tenth() {
+fn commits_come_within_ten_seconds_and_dear_ones_no_sooner_than_they_must() {
     let gaps =
         |seconds: Vec<u64>| [&[0], &seconds[..]].concat().windows(2).map(|pair| pair[1] - pair[0]).collect::<Vec<_>>();
     let cheap = gaps(commit_seconds(100 << 20, Duration::from_millis(50)));
     assert!(cheap.len() >= 20 && cheap.iter().all(|gap| (8..=10).contains(gap)), "{cheap:?}");
     let dear = gaps(commit_seconds(4_000_000_000, Duration::from_secs(4)));
-    assert!(dear.len() >= 4 && dear[1..].iter().all(|gap| (40..=41).contains(gap)), "{dear:?}");
+    assert!(dear.len() >= 20 && dear[1..].iter().all(|gap| (9..=10).contains(gap)), "{dear:?}");
 }
 
 #[test]
@@ -85,6 +85,44 @@ fn a_cheap_commit_does_not_make_the_next_dear_one_late() {
         pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
     }
     assert!(at_risk.len() > 20 && at_risk[1..].iter().all(|tenths| *tenths <= 100), "{at_risk:?}");
+}
+
+#[test]
+fn after_a_commit_that_outlasts_the_bound_the_ranks_run_their_full_time() {
+    let (mut pacer, mut commits, mut crew) =
+        (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default(), CrewView::default());
+    // In tenths of a second: every commit takes 300.
+    let (mut committed, mut runs) = (0, Vec::new());
+    for tenths in 1..3000 {
+        if commits.order.number > runs.len() as u64 && tenths >= commits.order.any_from {
+            crew.last_cut = tenths;
+            runs.push(tenths - committed);
+        }
+        if crew.last_cut > 0 && tenths == crew.last_cut + 300 {
+            commits.committed = Some(Point { safe_point: crew.last_cut, round: 0, obeyed: commits.order.number });
+            committed = tenths;
+        }
+        crew.held = (commits.turn, tenths);
+        pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
+    }
+    assert!(runs.len() > 5 && runs.iter().all(|tenths| (75..=95).contains(tenths)), "{runs:?}");
+}
+
+#[test]
+fn a_rank_that_is_held_back_short_of_a_cheap_cut_is_sent_on() {
+    let (mut pacer, mut commits, mut crew) =
+        (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default(), CrewView::default());
+    for tenths in 1..110 {
+        // The rank in front cuts after 5 s, and the one behind it runs out of time.
+        crew.last_cut = if tenths < 50 { 0 } else { 50 };
+        if tenths == 100 {
+            assert_eq!((commits.order.number, commits.order.any_from), (1, u64::MAX));
+            crew.held_back = Arc::new(vec![HeldBack { rank: 1, safe_point: 48, age: Duration::ZERO }]);
+        }
+        crew.held = (commits.turn, tenths);
+        pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
+    }
+    assert!(commits.order.number == 1 && commits.order.any_from < u64::MAX && commits.turn.is_multiple_of(2));
 }
 
 /// The tenth of a second at which a job is first told to cut, if that is within 12 s.

@@ -177,7 +177,12 @@ impl Crew {
     }
 
     pub fn committed(&self, safe_point: u64) {
+        self.hub.board.show_committed(safe_point);
         self.call(Call::Committed(safe_point));
+    }
+
+    pub fn show_idle_time(&self, time: Duration) {
+        self.hub.board.show_idle_time(time);
     }
 
     pub fn hold(&self) -> u64 {

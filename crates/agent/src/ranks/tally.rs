@@ -157,6 +157,7 @@ impl Tally {
         let sighting = self.watch.look(&crew.hub, now);
         view.private_bytes = sighting.private_bytes;
         (view.progress, view.stuck) = (sighting.progress, Arc::new(sighting.stuck));
+        (view.held_back, view.rearmost) = (Arc::new(sighting.held_back), sighting.rearmost);
         view.stopped = sighting
             .suspended
             .map(|(post, age)| (self.culprit(crew, post, Fault::Stopped, "its process is suspended".into()), age));

@@ -8,7 +8,7 @@ use hashferry_control::{Reading, Wait};
 use super::Hub;
 use crate::Progress;
 use crate::bounds::{MAX_PROCESS_CHECKS, RSS_SAMPLES};
-use crate::protocol::Stuck;
+use crate::protocol::{HeldBack, Stuck};
 use crate::system::{self, Activity};
 
 #[derive(Clone, Default)]
@@ -32,6 +32,8 @@ pub struct Sighting {
     pub private_bytes: u64,
     /// Ranks that have made no step since the last look.
     pub stuck: Vec<Stuck>,
+    pub held_back: Vec<HeldBack>,
+    pub rearmost: Option<(u64, u32)>,
     /// The post that has been suspended longest, and for how long.
     pub suspended: Option<(usize, Duration)>,
 }
@@ -66,15 +68,19 @@ impl Watch {
             if has_moved || activity.is_some_and(|activity| activity != Activity::Asleep) {
                 seen.still_since = now;
             }
+            let (rank, safe_point, age) = (hub.ranks[post], reading.safe_point, now - seen.still_since);
             if !has_moved
                 && !is_suspended
                 && let Wait::Link(on) | Wait::Receive(on) | Wait::Send(on) = reading.wait
             {
-                let rank = hub.ranks[post];
                 // Of two ranks, the lower one dials.
                 let is_dialling = reading.wait == Wait::Link(on) && rank < on;
-                sighting.stuck.push(Stuck { rank, on, age: now - seen.still_since, is_dialling });
+                sighting.stuck.push(Stuck { rank, on, age, is_dialling });
             }
+            if reading.wait == Wait::Commit && reading.steps == hub.board.committed() {
+                sighting.held_back.push(HeldBack { rank, safe_point, age });
+            }
+            sighting.rearmost = sighting.rearmost.into_iter().chain([(safe_point, rank)]).min();
             let Reading { round, terms, work_done, work_total, .. } = reading;
             let own = Progress { round, committed_round: 0, terms, work_done, work_total, rss_bytes: self.rss_bytes };
             sighting.progress = Some(sighting.progress.map_or(own, |progress| progress.merge(own)));

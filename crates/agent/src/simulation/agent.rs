@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::ranks::{self, Crew, LAST_SAFE_POINT, Rank};
 use super::world::{Checked, Due, World, millis};
-use crate::protocol::{Action, CrewOrder, CrewStage, CrewView};
+use crate::protocol::{Action, CrewOrder, CrewStage, CrewView, HeldBack};
 use crate::store::{Done, Epoch, Parcel};
 use crate::{Event, Pace};
 
@@ -65,13 +65,19 @@ impl World {
     fn step_rank(&mut self, machine: u16, epoch: Epoch, post: usize) -> io::Result<()> {
         let (every, most_millis) =
             if let Pace::EveryRounds(every) = self.config.pace { (Some(every), 200) } else { (None, 1500) };
+        let now = self.now;
         let Some((crew, view)) = self.crew(machine, epoch) else { return Ok(()) };
         let (store, buddy, rank) =
             (crew.store.clone().expect("it is open"), crew.layout.buddy(machine), &mut crew.ranks[post]);
         if rank.passed == LAST_SAFE_POINT {
             return Ok(());
         }
-        if let Some(parcel) = rank.step(&store, (!crew.is_held).then_some(crew.order), every)? {
+        let order = (!crew.is_held).then_some(crew.order);
+        let order = if every.is_some() { order } else { rank.look(order, crew.committed, now) };
+        let held = HeldBack { rank: rank.rank, safe_point: rank.passed + 1, age: Duration::ZERO };
+        let others = view.held_back.iter().copied().filter(|other| other.rank != held.rank);
+        view.held_back = Arc::new(others.chain(rank.is_held_back.then_some(held)).collect());
+        if let Some(parcel) = rank.step(&store, order, every)? {
             view.last_cut = view.last_cut.max(rank.passed);
             let (place, content, mut copy) = (Some((epoch, rank.passed)), rank.content.clone(), Vec::new());
             self.oracle.rank_cuts(place, parcel.rank, content);
@@ -169,6 +175,7 @@ impl World {
                     store: None,
                     order: Default::default(),
                     is_held: false,
+                    committed: 0,
                 });
                 self.oracle.attempt_begins(epoch);
                 self.began.entry(epoch).or_insert(self.now);
@@ -178,16 +185,21 @@ impl World {
             CrewOrder::Dismiss(_) => agent.crew.take().map(|_| Epoch::default()),
             _ => agent.crew.as_ref().map(|crew| crew.epoch),
         };
+        let now = self.now;
         let Some((crew, view)) = epoch.and_then(|epoch| self.crew(machine, epoch)) else { return Ok(()) };
         let (epoch, posts) = (crew.epoch, crew.ranks.len());
         match order {
             CrewOrder::Welcome => self.welcome(machine, epoch)?,
-            CrewOrder::Start(_) => (0..posts).for_each(|post| self.soon(machine, Due::Rank(epoch, post))),
+            CrewOrder::Start(_) => {
+                crew.ranks.iter_mut().for_each(|rank| rank.exposure.rest_until(now));
+                (0..posts).for_each(|post| self.soon(machine, Due::Rank(epoch, post)));
+            }
             CrewOrder::Hold(turn) => {
                 (crew.is_held, view.held) = (true, (turn, crew.ranks.iter().map(|rank| rank.shown).max().unwrap_or(0)))
             }
             CrewOrder::Release(order) => (crew.is_held, crew.order) = (false, order),
             CrewOrder::Committed(LAST_SAFE_POINT) => view.stage = CrewStage::Done,
+            CrewOrder::Committed(safe_point) => (crew.committed, view.held_back) = (safe_point, Arc::default()),
             CrewOrder::Finish => self.soon(machine, Due::Crew(epoch, CrewStage::Exited)),
             _ => {}
         }

@@ -2,9 +2,10 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fastrand::Rng;
-use hashferry_control::{Cut, Edit, Order};
+use hashferry_control::{Cut, Edit, Exposure, Order};
 
 use super::oracle::Content;
 use crate::protocol::Layout;
@@ -21,6 +22,8 @@ pub struct Rank {
     pub passed: u64,
     pub shown: u64,
     pub obeyed: u64,
+    pub exposure: Exposure,
+    pub is_held_back: bool,
 }
 
 /// One machine's part of an attempt.
@@ -32,9 +35,23 @@ pub struct Crew {
     pub store: Option<Arc<Store>>,
     pub order: Order,
     pub is_held: bool,
+    pub committed: u64,
 }
 
 impl Rank {
+    /// Returns the order in force at its next safe point, or `None` if it has to wait there.
+    pub fn look(&mut self, order: Option<Order>, committed: u64, now: Duration) -> Option<Order> {
+        if self.shown > self.passed {
+            self.exposure.rest_until(now)
+        } else {
+            self.exposure.run_until(now)
+        }
+        let is_bounded = self.passed + 1 < LAST_SAFE_POINT;
+        self.is_held_back =
+            order.is_some_and(|order| is_bounded && self.exposure.must_wait(committed, order, self.obeyed));
+        order.filter(|_| !self.is_held_back)
+    }
+
     /// Reaches the next safe point, and cuts there if it should.
     pub fn step(&mut self, store: &Arc<Store>, order: Option<Order>, every: Option<u64>) -> io::Result<Option<Parcel>> {
         self.shown = self.passed + 1;
@@ -48,6 +65,7 @@ impl Rank {
     }
 
     fn cut(&mut self, store: &Arc<Store>) -> io::Result<Parcel> {
+        self.exposure.note_cut(self.passed);
         let mut rng = Rng::with_seed(store.epoch.id ^ self.passed << 32 ^ u64::from(self.rank));
         let (edits, bytes) = edit(&mut self.content, &mut rng, 60);
         let cut = Cut { safe_point: self.passed, round: self.passed, edits, awaited: false, obeyed: self.obeyed };

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hashferry_control::MAX_EXPOSURE;
+
 use super::ranks::LAST_SAFE_POINT;
 use super::world::{TIMEOUT, World, folder_of, millis};
 use crate::mutation::{ACTIVE, Mutation};
@@ -292,6 +294,31 @@ fn a_hung_disk_is_named_and_waited_for() {
         assert_eq!((culprit.machine, culprit.fault, waits.next()), (victim, Fault::Stalled, None));
         assert!((TIMEOUT..TIMEOUT + millis(500)).contains(&time), "{time:?}");
         assert!(culprit.detail.ends_with(&format!("job/machine-{victim}")), "{culprit}");
+    }
+}
+
+#[test]
+fn ranks_wait_for_a_late_commit_and_nobody_is_blamed() {
+    for seed in 0..40 {
+        let mut world = World::new(seed, 3, 6, Pace::Timed);
+        let passed = |world: &World| -> Vec<u64> {
+            let crews = world.agents.iter().flatten().flat_map(|agent| &agent.crew);
+            crews.flat_map(|crew| &crew.ranks).map(|rank| rank.passed).collect()
+        };
+        world.boot_all();
+        world.wait(millis(1000)).unwrap();
+        world.hang_disk(seed as u16 % 3, millis(60_000));
+        world.wait(MAX_EXPOSURE).unwrap();
+        // From here on, a rank goes on only as far as the cut that is ordered.
+        let cut = world.agent(0).unwrap().node.directive().commits.order.any_from;
+        let most: Vec<_> = passed(&world).into_iter().map(|passed| passed.max(cut)).collect();
+        world.wait(millis(45_000)).unwrap();
+        let passed = passed(&world);
+        assert!(passed.iter().zip(&most).all(|(passed, most)| passed <= most), "{seed}: {passed:?}, {most:?}");
+        assert!(most.iter().any(|most| *most < LAST_SAFE_POINT - 1), "{seed}: the job is too short to be held");
+        assert_eq!(world.succeed(None).restarts, 0);
+        let is_long_hold = |event: &Event| matches!(event, Event::HeldBack(time) if *time > millis(45_000));
+        assert!(world.events.iter().any(|(.., event)| is_long_hold(event)) && world.was_told("commits are slow"));
     }
 }
 

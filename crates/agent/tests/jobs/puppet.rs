@@ -109,9 +109,10 @@ impl Puppet {
             std::thread::sleep(self.script.round_time);
             self.misbehave(round, welcome.size, post)?;
             let order = loop {
+                let seen = post.changes();
                 match post.reach(round) {
                     Some(order) => break order,
-                    None => post.await_release(Duration::from_millis(50)),
+                    None => post.await_change(seen, Duration::from_millis(50)),
                 }
             };
             let is_ordered = order.number > self.obeyed && round >= order.any_from;

@@ -7,6 +7,7 @@ mod cluster;
 mod determinism;
 mod faults;
 mod growing;
+mod late_commits;
 mod memory;
 mod own_solvers;
 mod pagerank;

@@ -1,9 +1,9 @@
 //! Safe points, and the cuts that are made at them.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use hashferry_control::{Cut, Edit, ToAgent, ToRank};
+use hashferry_control::{Cut, Edit, Order, ToAgent, ToRank};
 
 use super::by_stream::ByStream;
 use super::region::{Remembered, sample};
@@ -29,7 +29,7 @@ impl World {
     /// Marks a place from which the solver can resume. All ranks must pass the same safe points.
     ///
     /// `save` runs only if a commit cuts here, and names all that the solver needs to go on. Otherwise this costs a
-    /// few nanoseconds. The rank does not wait for the commit.
+    /// few nanoseconds. The rank does not wait for the commit, unless it has run for 9.5 s past the last one.
     pub fn safe_point<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
         if self.image_is_due(Occasion::Ordinary)? { self.cut_image(collect(save), Occasion::Ordinary) } else { Ok(()) }
     }
@@ -41,7 +41,7 @@ impl World {
 
     /// Commits here, and returns once that is durable everywhere. All ranks must call it.
     pub fn commit<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        if self.reach_safe_point(true)?.is_none() {
+        if self.reach_safe_point(Occasion::Awaited)?.is_none() {
             return Ok(());
         }
         // A wait for a partner can be named if it never ends, and a wait for the agent cannot.
@@ -60,13 +60,16 @@ impl World {
     }
 
     /// Returns whether the agents order a cut here, or `None` if none can be made.
-    fn reach_safe_point(&mut self, is_cheap: bool) -> Result<Option<bool>> {
+    fn reach_safe_point(&mut self, occasion: Occasion) -> Result<Option<bool>> {
         self.links.check_no_round_is_unfinished()?;
         let Some(agent) = &mut self.links.agent else { return Ok(None) };
-        let commits = &mut self.commits;
-        commits.is_under_way = true;
-        if commits.checked_time.is_none_or(|time| time.elapsed() > RESIDENT_CHECK) {
-            commits.checked_time = Some(Instant::now());
+        let (commits, now) = (&mut self.commits, Instant::now());
+        // What a resumed rank does before its first safe point is mostly reading its state back.
+        if !std::mem::replace(&mut commits.is_under_way, true) && commits.resumed_round.is_some() {
+            commits.rest(agent);
+        }
+        if commits.checked_time.is_none_or(|time| now - time > RESIDENT_CHECK) {
+            commits.checked_time = Some(now);
             agent.check()?;
             let resident_bytes = self.budget.resident()?.now_bytes;
             if resident_bytes > self.budget.limit_bytes() {
@@ -77,9 +80,8 @@ impl World {
         if !commits.enabled || self.round < commits.last_cut_round {
             return Ok(None);
         }
-        commits.safe_point += 1;
-        let order = agent.reach(commits.safe_point)?;
-        let from = if is_cheap { order.cheap_from.min(order.any_from) } else { order.any_from };
+        let order = commits.reach(agent, occasion, now)?;
+        let from = if occasion == Occasion::Ordinary { order.any_from } else { order.cheap_from.min(order.any_from) };
         let is_ordered = order.number > commits.obeyed_order && commits.safe_point >= from;
         if is_ordered {
             commits.obeyed_order = order.number;
@@ -89,7 +91,7 @@ impl World {
 
     /// Passes a safe point. If a cut is due and the journal is the cheaper way, makes that cut.
     fn image_is_due(&mut self, occasion: Occasion) -> Result<bool> {
-        let Some(is_ordered) = self.reach_safe_point(occasion == Occasion::Cheap)? else { return Ok(false) };
+        let Some(is_ordered) = self.reach_safe_point(occasion)? else { return Ok(false) };
         let commits = &self.commits;
         if is_ordered || commits.every_rounds.is_none_or(|every| self.round - commits.last_cut_round < every) {
             return Ok(is_ordered);
@@ -168,6 +170,29 @@ impl World {
 }
 
 impl Commits {
+    /// Arrives at the next safe point, and returns the order in force once the rank may go on.
+    fn reach(&mut self, agent: &mut Agent, occasion: Occasion, now: Instant) -> Result<Order> {
+        self.safe_point += 1;
+        self.exposure.run_until(self.clock(agent, now));
+        let is_bounded = self.every_rounds.is_none() && occasion != Occasion::Awaited;
+        let mut must_wait =
+            |committed, order| is_bounded && self.exposure.must_wait(committed, order, self.obeyed_order);
+        match agent.post.reach(self.safe_point) {
+            Some(order) if !must_wait(agent.post.committed(), order) => Ok(order),
+            _ => agent.wait_at(self.safe_point, &mut must_wait).inspect(|_| self.rest(agent)),
+        }
+    }
+
+    /// It stands still while the job waits for a request.
+    fn clock(&self, agent: &Agent, now: Instant) -> Duration {
+        (now - self.join_time).saturating_sub(agent.post.idle_time())
+    }
+
+    /// The time since the last safe point was no work that a crash could lose.
+    fn rest(&mut self, agent: &Agent) {
+        self.exposure.rest_until(self.clock(agent, Instant::now()));
+    }
+
     /// Checks that append-only regions have only grown, and returns what to remember once this image is cut.
     fn remember(&self, save: &Save<'_>, occasion: Occasion) -> Result<ByStream<Remembered>> {
         let mut regions = ByStream(Vec::new());
@@ -211,7 +236,12 @@ impl Commits {
             &ToAgent::Cut(Cut { safe_point: self.safe_point, round, edits, awaited, obeyed: self.obeyed_order }),
             &raw,
         )?;
-        if awaited { agent.expect(&ToRank::Committed) } else { Ok(()) }
+        if awaited {
+            agent.expect(&ToRank::Committed)?;
+        }
+        self.exposure.note_cut(self.safe_point);
+        self.rest(agent);
+        Ok(())
     }
 }
 

@@ -14,7 +14,7 @@ mod save;
 
 use std::time::Instant;
 
-use hashferry_control::{Resume, Welcome};
+use hashferry_control::{Exposure, Resume, Welcome};
 use serde::{Deserialize, Serialize};
 
 use self::by_stream::ByStream;
@@ -54,6 +54,8 @@ pub(crate) struct Commits {
     safe_point: u64,
     last_cut_round: u64,
     obeyed_order: u64,
+    exposure: Exposure,
+    join_time: Instant,
     /// The length of each stream as of the last cut.
     streams: ByStream<u64>,
     /// The regions of the last image, by stream.
@@ -79,6 +81,8 @@ impl Commits {
             last_cut_round: resume.map_or(0, |resume| resume.round),
             inherited: welcome.and_then(|welcome| welcome.inherited.clone()),
             obeyed_order: 0,
+            exposure: Exposure::default(),
+            join_time: Instant::now(),
             streams: ByStream(resume.map_or_else(Vec::new, |resume| resume.streams.clone())),
             regions: ByStream(Vec::new()),
             is_under_way: false,

@@ -102,7 +102,7 @@ impl Attempt {
             return Turn::Stay;
         }
         let next = match directive.phase {
-            Phase::Run => self.run(roll, &works, directive, wants_stop, now),
+            Phase::Run => self.run(roll, &works, directive, wants_stop, now, is_beat),
             _ => self.advance(&works, directive, now),
         };
         next.map_or_else(
@@ -280,16 +280,25 @@ impl Attempt {
         directive: &mut Directive,
         wants_stop: bool,
         now: Duration,
+        is_beat: bool,
     ) -> Result<Phase, Turn> {
         let committed_before = directive.commits.committed;
         self.count_votes(works, directive).map_err(|error| Turn::End(Err(error)))?;
         let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
         let is_urgent = wants_stop || self.has_help_returned(roll, now);
         const HANDING_BACK: &str = "a machine has returned; committing, to give it its ranks again";
-        if is_urgent && !wants_stop && directive.notices.iter().all(|notice| notice != HANDING_BACK) {
-            directive.notices.push(HANDING_BACK.to_owned());
-        }
+        const SLOW_COMMITS: &str = "commits are slow, so the ranks have spent over a tenth of their time waiting, to keep \
+            what a crash would lose within 10 s; --commit-every sets a pace without that bound";
         self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
+        if is_beat {
+            directive.commits.idle_time = self.pacer.idle_time();
+        }
+        let is_slowed = directive.commits.held_time > LOSS_TARGET.max((now - self.began) / 10);
+        for (notice, is_true) in [(HANDING_BACK, is_urgent && !wants_stop), (SLOW_COMMITS, is_slowed)] {
+            if is_true && directive.notices.iter().all(|told| told != notice) {
+                directive.notices.push(notice.to_owned());
+            }
+        }
         if crews.iter().all(|crew| crew.stage >= CrewStage::Done) {
             return Ok(Phase::Finish);
         }

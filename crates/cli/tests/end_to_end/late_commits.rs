@@ -1,0 +1,37 @@
+//! At the default pace, ranks wait for a commit that is late, so that a crash never loses much.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use hashferry_control::MAX_EXPOSURE;
+use rustix::process::Signal;
+
+use crate::own_solvers::example;
+use crate::support::{Scratch, eventually};
+
+#[test]
+fn ranks_stop_by_themselves_when_their_agent_gets_no_time() {
+    let scratch = Scratch::new();
+    let mut run = scratch.start(&format!("run -n 3 -- {}", example("plodding")));
+    let round = || fs::read_to_string(scratch.path("round")).ok()?.parse::<u64>().ok();
+    run.wait_for("the first round", |_| round());
+    run.launcher().signal(Signal::STOP);
+    let (stopped, mut newest) = (Instant::now(), (0, Instant::now()));
+    let reached = eventually("the ranks to stand still", || {
+        newest = Some(newest).filter(|(seen, _)| Some(*seen) == round()).unwrap_or((round()?, Instant::now()));
+        (stopped.elapsed() > MAX_EXPOSURE && newest.1.elapsed() > Duration::from_secs(2)).then_some(newest.0)
+    });
+    // The rounds of 9.5 s, and those to the next safe point, to a cut that is ordered, and one beyond.
+    assert!(reached - run.committed_round() <= 950 + 4, "round {reached}:\n{}", run.stderr());
+    run.launcher().signal(Signal::CONT);
+    let finished = run.finish().expect(0, &["committed round"]);
+    assert!(finished.stdout.contains(&format!("the sum is {}", 3 * (1..=1100).sum::<u64>())), "{finished:?}");
+    assert!(!finished.stderr.contains("restart"), "{finished:?}");
+}
+
+#[test]
+fn a_wait_for_a_commit_that_can_never_come_is_named() {
+    let scratch = Scratch::new();
+    let run = scratch.run(&format!("run -n 2 --timeout 2s --max-restarts 0 -- {} lopsided", example("plodding")));
+    run.expect(1, &["is deadlocked", "rank 0 has made a cut that rank 1 has not reached"]);
+}

@@ -1,0 +1,37 @@
+//! A solver that takes at least 10 ms a round, so that its rounds bound its running time from below.
+//!
+//! Rank 0 keeps the file `round` up to date. With the argument `lopsided`, it alone has safe points.
+
+use std::time::Duration;
+
+use hashferry::{Combine, Records, first_hash};
+
+const ROUNDS: u64 = 1100;
+
+fn main() -> std::process::ExitCode {
+    let is_lopsided = std::env::args().nth(1).is_some_and(|argument| argument == "lopsided");
+    hashferry::run("plodding", |world| {
+        let (done, mut sum) = world.restore_value("state")?.unwrap_or((0, 0u64));
+        for round in done + 1..=ROUNDS {
+            std::thread::sleep(Duration::from_millis(10));
+            world.open_round(
+                Records::fixed(&[first_hash(0, world.size()) as u32], &[round], 1),
+                Combine::No,
+                |new| {
+                    sum += new.elements::<u64>().iter().sum::<u64>();
+                    Ok(())
+                },
+            )?;
+            if world.rank() == 0 {
+                std::fs::write("round", round.to_string())?;
+            }
+            if world.rank() == 0 || !is_lopsided {
+                world.safe_point(|save| _ = save.value("state", &(round, sum)))?;
+            }
+        }
+        if world.rank() == 0 {
+            println!("the sum is {sum}");
+        }
+        Ok(())
+    })
+}
