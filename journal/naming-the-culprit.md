@@ -61,7 +61,8 @@ program that embeds the agent.
 ## A hung disk, and a firewall
 
 Every call on a machine's folder is counted as it begins and returns. If calls are under way and none has returned for a
-timeout, the machine is named. Timing the disk thread's jobs was rejected: a survey of a large commit rightly takes
+timeout, the machine is named. Syncs are counted apart: at first they were not, and under `--commit-every` the writes that
+the page cache still took hid a hung sync until the ranks were 256 cuts ahead. Timing the disk thread's jobs was rejected: a survey of a large commit rightly takes
 minutes, and the threads that drain ranks can hang too. The attempt is not ended. One sync of gigabytes on a slow disk looks
 the same, and a restart would throw that commit away, queue behind the same call, and do so again each time.
 

@@ -132,7 +132,7 @@ pub struct Report {
     pub fatal: Option<Error>,
     /// Machines that it needs and cannot hear directly, with how long that has lasted.
     pub unreachable: Vec<(u16, Duration)>,
-    /// Its disk has answered no call for a timeout.
+    /// Its disk has left a call unanswered for a timeout.
     pub is_disk_hung: bool,
     pub work: Option<Work>,
 }

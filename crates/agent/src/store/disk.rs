@@ -191,7 +191,7 @@ impl Folder {
 
     /// A folder that does not exist is empty.
     pub fn list(&self) -> io::Result<Vec<String>> {
-        match self.pulse.call(&self.path, || self.disk.list(&self.path)) {
+        match self.pulse.others.call(&self.path, || self.disk.list(&self.path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
             names => names,
         }
@@ -199,13 +199,17 @@ impl Folder {
 
     pub fn create(&self, name: &str) -> io::Result<NamedFile> {
         let path = self.path.join(name);
-        Ok(NamedFile { file: self.pulse.call(&path, || self.disk.create(&path))?, path, pulse: self.pulse.clone() })
+        Ok(NamedFile {
+            file: self.pulse.others.call(&path, || self.disk.create(&path))?,
+            path,
+            pulse: self.pulse.clone(),
+        })
     }
 
     pub fn open(&self, name: &str, writable: bool) -> io::Result<NamedFile> {
         let path = self.path.join(name);
         Ok(NamedFile {
-            file: self.pulse.call(&path, || self.disk.open(&path, writable))?,
+            file: self.pulse.others.call(&path, || self.disk.open(&path, writable))?,
             path,
             pulse: self.pulse.clone(),
         })
@@ -217,14 +221,14 @@ impl Folder {
         fill(&draft)?;
         draft.sync()?;
         let path = self.path.join(name);
-        self.pulse.call(&path, || self.disk.rename(&draft.path, &path))?;
+        self.pulse.others.call(&path, || self.disk.rename(&draft.path, &path))?;
         self.sync()?;
         Ok(NamedFile { path, ..draft })
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
-        self.pulse.call(&path, || self.disk.remove(&path))
+        self.pulse.others.call(&path, || self.disk.remove(&path))
     }
 
     /// Removes files that hold about so many bytes together.
@@ -238,11 +242,11 @@ impl Folder {
 
     /// Makes this folder's own name durable.
     pub fn sync_name(&self) -> io::Result<()> {
-        self.pulse.call(&self.job_dir, || self.disk.sync_folder(&self.job_dir))
+        self.pulse.syncs.call(&self.job_dir, || self.disk.sync_folder(&self.job_dir))
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.pulse.call(&self.path, || self.disk.sync_folder(&self.path))
+        self.pulse.syncs.call(&self.path, || self.disk.sync_folder(&self.path))
     }
 }
 
@@ -255,23 +259,24 @@ pub struct NamedFile {
 
 impl NamedFile {
     pub fn bytes(&self) -> io::Result<u64> {
-        self.pulse.call(&self.path, || self.file.bytes())
+        self.pulse.others.call(&self.path, || self.file.bytes())
     }
 
     /// A file that ends too soon is damaged.
     pub fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
-        self.pulse.call(&self.path, || self.file.read_at(into, offset)).map_err(|error| match error.kind() {
+        self.pulse.others.call(&self.path, || self.file.read_at(into, offset)).map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => self.damage("it is cut short"),
             _ => error,
         })
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.pulse.call(&self.path, || self.file.write_at(bytes, offset))
+        self.pulse.others.call(&self.path, || self.file.write_at(bytes, offset))
     }
 
     pub fn sync(&self) -> io::Result<()> {
         self.pulse
+            .syncs
             .call(&self.path, || self.file.sync().map_err(|error| io::Error::other(format!("a sync failed: {error}"))))
     }
 

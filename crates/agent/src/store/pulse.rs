@@ -12,37 +12,49 @@ use super::disk::at;
 /// Counts the calls on one agent's folders, from all of its threads.
 #[derive(Default)]
 pub struct Pulse {
+    /// Apart, because the page cache goes on answering other calls while the disk behind it hangs.
+    pub(super) syncs: Calls,
+    pub(super) others: Calls,
+}
+
+#[derive(Default)]
+pub(super) struct Calls {
     begun: AtomicU64,
     returned: AtomicU64,
 }
 
-impl Pulse {
+impl Calls {
     /// Makes a call, and puts the path into its error.
-    pub(super) fn call<T>(&self, path: &Path, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    pub fn call<T>(&self, path: &Path, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         self.begun.fetch_add(1, Relaxed);
         let result = call();
         self.returned.fetch_add(1, Relaxed);
         result.map_err(at(path))
     }
+
+    /// `awaited` is the calls that had returned at the last look, and since when another has been awaited.
+    fn silence(&self, awaited: &mut Option<(u64, Duration)>, now: Duration) -> Duration {
+        let returned = self.returned.load(Relaxed);
+        let since = awaited.filter(|(before, _)| *before == returned).map_or(now, |(_, since)| since);
+        *awaited = (self.begun.load(Relaxed) > returned).then_some((returned, since));
+        now - since
+    }
 }
 
 pub struct PulseWatch {
     pulse: Arc<Pulse>,
-    /// The calls that had returned at the last look, and since when another has been awaited.
-    awaited: Option<(u64, Duration)>,
+    awaited: [Option<(u64, Duration)>; 2],
 }
 
 impl PulseWatch {
     pub fn new(pulse: Arc<Pulse>) -> Self {
-        Self { pulse, awaited: None }
+        Self { pulse, awaited: [None; 2] }
     }
 
-    /// For how long every look has found the same calls under way.
+    /// For how long every look has found the same syncs under way, or the same other calls.
     pub fn silence(&mut self, now: Duration) -> Duration {
-        let returned = self.pulse.returned.load(Relaxed);
-        let since = self.awaited.filter(|(before, _)| *before == returned).map_or(now, |(_, since)| since);
-        self.awaited = (self.pulse.begun.load(Relaxed) > returned).then_some((returned, since));
-        now - since
+        let [sync, other] = &mut self.awaited;
+        self.pulse.syncs.silence(sync, now).max(self.pulse.others.silence(other, now))
     }
 }
 
@@ -58,11 +70,23 @@ mod tests {
         assert_eq!([1, 50].map(&mut silence), [0, 0]);
         let long_call = || {
             assert_eq!([60, 70].map(&mut silence), [0, 10]);
-            pulse.call(path, || Ok(()))?;
+            pulse.others.call(path, || Ok(()))?;
             assert_eq!([80, 85].map(&mut silence), [0, 5]);
             Ok(())
         };
-        pulse.call(path, long_call).unwrap();
+        pulse.others.call(path, long_call).unwrap();
         assert_eq!([90, 99].map(&mut silence), [0, 0]);
+    }
+
+    #[test]
+    fn writes_that_return_do_not_hide_a_sync_that_hangs() {
+        let pulse = Arc::new(Pulse::default());
+        let (mut watch, path) = (PulseWatch::new(pulse.clone()), Path::new("file"));
+        let write_and_look = |seconds| {
+            pulse.others.call(path, || Ok(())).map(|()| watch.silence(Duration::from_secs(seconds)).as_secs())
+        };
+        let silences =
+            pulse.syncs.call(path, || [1, 2, 9].map(write_and_look).into_iter().collect::<Result<Vec<_>, _>>());
+        assert_eq!(silences.unwrap(), [0, 1, 8]);
     }
 }
