@@ -73,15 +73,24 @@ impl Config {
 
     /// A few of these machines by name.
     fn name_hosts(&self, machines: &[u16]) -> String {
-        let names: Vec<_> = machines.iter().take(8).map(|&machine| self.host(machine)).collect();
-        match machines.len() - names.len() {
-            0 => names.join(", "),
-            more => format!("{} and {more} more", names.join(", ")),
-        }
+        name_a_few(machines, |machine| self.host(machine).into())
+    }
+
+    /// Where a machine keeps its state.
+    fn name_folder(&self, machine: u16) -> String {
+        format!("{}/machine-{machine} on {}", self.folder, self.host(machine))
     }
 
     pub fn culprit(&self, rank: u32, machine: u16, round: u64, fault: Fault, detail: impl Into<String>) -> Culprit {
         Culprit { rank, machine, host: self.host(machine).into(), round, fault, detail: detail.into() }
+    }
+}
+
+fn name_a_few(machines: &[u16], name: impl Fn(u16) -> String) -> String {
+    let names: Vec<_> = machines.iter().copied().take(8).map(name).collect();
+    match machines.len() - names.len() {
+        0 => names.join(", "),
+        more => format!("{} and {more} more", names.join(", ")),
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::Config;
 use super::message::{Report, Work};
+use super::{Config, Layout, name_a_few};
 use crate::store::{Commit, Record};
 use crate::{Error, ErrorKind, Pace};
 
@@ -48,9 +48,23 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     if 2 * sound >= machines || config.accept_loss || config.pace == Pace::Never {
         return Ruling::Resume(record);
     }
+    Ruling::Lost(name_lost_folders(config, record, &blank))
+}
+
+fn name_lost_folders(config: &Config, record: Record, blank: &[u16]) -> String {
+    let what = format!("{} of the job's {} machines have lost their folders", blank.len(), record.machines);
     let here: Vec<_> = blank.iter().copied().filter(|machine| *machine < config.machines()).collect();
-    let names = if here.is_empty() { String::new() } else { format!(" ({})", config.name_hosts(&here)) };
-    Ruling::Lost(format!("{} of the job's {machines} machines have lost their folders{names}", blank.len()))
+    if here.is_empty() {
+        return what;
+    }
+    // The ranks lay as they did when the record was made, which may have been with another P or on fewer hosts.
+    let processes = record.commit.map_or(config.processes, |commit| commit.processes);
+    let placed = config.placed.clone().filter(|_| processes == config.processes);
+    let then = Config { processes, placed, hosts: vec![String::new(); record.machines.into()], ..config.clone() };
+    let homes = (0..).zip(Layout::home(&then).machine_of);
+    let ranks: Vec<_> = homes.filter(|(_, home)| blank.binary_search(home).is_ok()).map(|(rank, _)| rank).collect();
+    let (hosts, places) = (config.name_hosts(&here), name_a_few(&here, |machine| config.name_folder(machine)));
+    format!("{what} ({hosts}), which held {} (look in {places})", name_ranks(&ranks))
 }
 
 /// The error for a commit that is gone for good.

@@ -148,7 +148,8 @@ fn a_wiped_majority_is_not_taken_for_an_older_job() {
     let mut world = only_a_stale_disk_is_left();
     world.destroy(1);
     world.boot_all();
-    world.fail(ErrorKind::Failed, &["2 of the job's 3 machines", "host0, host1"]);
+    let places = "job/machine-0 on host0, job/machine-1 on host1";
+    world.fail(ErrorKind::Failed, &["2 of the job's 3 machines", "host0, host1", "rank 0 and 3 more", places]);
 }
 
 #[test]

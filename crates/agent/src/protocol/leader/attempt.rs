@@ -258,7 +258,7 @@ impl Attempt {
             ));
         }
         let home = self.layout.machine_of[(missing[0] % self.config.processes) as usize];
-        let place = |machine: u16| format!("{}/machine-{machine} on {}", self.config.folder, self.config.host(machine));
+        let place = |machine: u16| self.config.name_folder(machine);
         let places: Vec<_> = [home].into_iter().chain(self.layout.buddy(home)).map(place).collect();
         let places = places.join(" and ");
         let what = [format!("no machine has a whole copy of {ranks} at round {round} (look in {places})")];
