@@ -38,6 +38,3 @@ pub const DRIVER_CHECK: Duration = Duration::from_millis(500);
 /// The most memory that each host of a cluster spends on counting a job. One core fills it in a few seconds. A job that
 /// is too large for that, and does not fit by a wide margin, goes on trial, where all ranks reach one verdict.
 pub const CLUSTER_COUNT_BYTES: u64 = 256 << 20;
-
-/// The open files that the launcher makes room for at its start. It is below the usual soft limit.
-pub const EARLY_FILES: i32 = 1000;

@@ -37,8 +37,6 @@ fn main() -> ExitCode {
 #[cold]
 #[inline(never)]
 fn command_line() -> ExitCode {
-    // Once there are threads, each doubling of the table of open files waits for every core, for tens of milliseconds.
-    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), limits::EARLY_FILES));
     let done = match args::Arguments::parse().command {
         Command::Solve(arguments) => commands::solve(&arguments),
         Command::Run(arguments) => commands::run(&arguments),

@@ -15,7 +15,7 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 
 use super::hosts::{address_facing, resolve};
 use crate::agent::{Listeners, Site};
-use crate::bounds::LOCK_PATIENCE;
+use crate::bounds::{LOCK_PATIENCE, open_files_needed};
 use crate::ranks::Door;
 use crate::{Error, ErrorKind, Event, Launch, Pace, folder, mailbox, system};
 
@@ -41,7 +41,8 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, Doorstep)> {
     }
     let adoption: Adoption = wire::receive(socket)?;
     leave_the_ranks_core();
-    system::raise_file_limit();
+    let ranks = adoption.machine_of.iter().filter(|machine| **machine == adoption.machine).count();
+    system::make_room_for_files(open_files_needed(ranks as u32));
     let launch = launch(&adoption);
     let dir = launch.dir.as_deref().filter(|_| launch.pace != Pace::Never);
     dir.map(|dir| folder::check_job(dir, launch.identity)).transpose()?;

@@ -13,6 +13,7 @@ use hashferry_control::wire;
 
 use super::supervisor::{Message, watch_signals};
 use crate::agent::{self, Down, Listeners, Sink, Site, Up};
+use crate::bounds::open_files_needed;
 use crate::protocol::Ending;
 use crate::system::{self, Lifeline};
 use crate::{Error, ErrorKind, mailbox};
@@ -71,6 +72,7 @@ fn serve() -> io::Result<u8> {
     let Some(listener) = wire::receive_files(&socket)?.pop() else { return super::adopt::serve(socket) };
     let listeners = Listeners { agents: Some(OwnedFd::from(listener).into()), ranks: None };
     let site: Site = wire::receive(&socket)?;
+    system::make_room_for_files(open_files_needed(site.launch.processes.div_ceil(site.hosts.len() as u32)));
     let (orders, orders_read) = channel();
     let (signals, from_launcher, to_launcher) = (orders.clone(), socket.try_clone()?, Mutex::new(socket));
     watch_signals(move |signal| drop(signals.send(signal)))?;

@@ -17,6 +17,7 @@ use socket2::{Domain, Socket, Type};
 use supervisor::Supervisor;
 
 use crate::agent::{Listeners, Site};
+use crate::bounds::open_files_needed;
 use crate::{Error, ErrorKind, Event, Launch, Outcome, Pace, Placement, default_parent_dir, folder, system};
 
 /// Runs a job to its end, restarts included, and calls `events` on this thread meanwhile.
@@ -34,7 +35,12 @@ pub fn run(
             format!("a launch needs a program, a timeout, and 1 to {MAX_PROCESSES} processes"),
         ));
     }
-    system::raise_file_limit();
+    system::make_room_for_files(open_files_needed(match &launch.placement {
+        Placement::OneMachine => launch.processes,
+        // An agent takes its launcher no more files than two ranks would.
+        Placement::Machines { count, .. } => 2 * u32::from(*count),
+        Placement::Hosts(hosts) => launch.processes.div_ceil(hosts.names.len().max(1) as u32),
+    }));
     let mut site = Site::alone(launch);
     let dir = site.launch.dir.as_deref().filter(|_| site.launch.pace != Pace::Never);
     let is_resuming = dir.map(|dir| folder::check_job(dir, site.launch.identity)).transpose().map_err(usage)?;

@@ -90,6 +90,14 @@ pub fn raise_file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
+/// Raises the limit on open files, and grows their table to hold so many. Call it before starting threads: with them,
+/// each doubling of the table waits for every core, for tens of milliseconds.
+pub fn make_room_for_files(count: u64) {
+    let highest = count.min(raise_file_limit()).saturating_sub(1);
+    // If this fails, the table grows as it is used.
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest.try_into().unwrap_or(i32::MAX)));
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -105,6 +113,12 @@ mod tests {
             activity(pid, own_id())
         });
         assert!(worker.join().unwrap() == Activity::Working);
+    }
+
+    #[test]
+    fn room_for_files_is_made_at_once_and_within_the_limit() {
+        make_room_for_files(3000);
+        assert!(field("/proc/self/status", "FDSize:").unwrap() >= raise_file_limit().min(3000));
     }
 
     #[test]
