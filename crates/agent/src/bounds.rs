@@ -103,6 +103,10 @@ pub fn beat(timeout: Duration) -> Duration {
     (timeout / 8).clamp(Duration::from_millis(10), Duration::from_millis(400))
 }
 
+/// An agent that queues for a core can be silent for seconds. So a silence is mentioned only after this long, or after
+/// a third of the timeout if that is less.
+pub const NOTABLE_SILENCE: Duration = Duration::from_secs(5);
+
 /// How many motionless ranks are looked up in /proc at a beat, at some 10 µs each.
 pub const MAX_PROCESS_CHECKS: usize = 2048;
 

@@ -119,7 +119,8 @@ impl Inquest {
             if age >= scene.config.timeout {
                 return Some(Finding::Guilty(culprit, false));
             }
-            return self.has_settled(&culprit, scene).then_some(Finding::Suspect(culprit));
+            let is_notable = culprit.fault != Fault::CutOff || age > scene.config.notable_silence();
+            return (self.has_settled(&culprit, scene) && is_notable).then_some(Finding::Suspect(culprit));
         }
         self.cut_off = None;
         if let Some(culprit) = scene.works.iter().find_map(|(_, work)| work.crew.symptom.as_ref()) {

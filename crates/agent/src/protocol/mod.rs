@@ -58,9 +58,14 @@ impl Config {
         bounds::beat(self.timeout)
     }
 
-    /// A silence that is worth mentioning.
+    /// A silence that makes a machine a suspect.
     fn lull(&self) -> Duration {
         3 * self.beat()
+    }
+
+    /// One that is worth mentioning.
+    fn notable_silence(&self) -> Duration {
+        (self.timeout / 3).min(bounds::NOTABLE_SILENCE).max(self.lull())
     }
 
     fn is_majority(&self, count: usize) -> bool {

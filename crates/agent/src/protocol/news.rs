@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use super::Action;
 use super::message::{Directive, Phase};
+use super::{Action, Config};
 use crate::bounds::NOTABLE_HOLD;
 use crate::store::Epoch;
-use crate::{Event, Fault, Progress};
+use crate::{Culprit, Event, Fault, Progress};
 
 /// What the user has been told.
 #[derive(Default)]
 pub struct News {
+    /// When this agent started.
+    born: Duration,
     restarts: u32,
     waiting: Option<(u32, Fault)>,
     progress: Progress,
@@ -22,7 +24,11 @@ pub struct News {
 }
 
 impl News {
-    pub fn read(&mut self, directive: &Directive, max_restarts: u32, actions: &mut Vec<Action>) {
+    pub fn new(born: Duration) -> Self {
+        Self { born, ..Self::default() }
+    }
+
+    pub fn read(&mut self, directive: &Directive, config: &Config, now: Duration, actions: &mut Vec<Action>) {
         let mut tell = |event| actions.push(Action::Tell(event));
         if directive.epoch != self.epoch {
             (self.epoch, self.has_started, self.committed, self.notices) = (directive.epoch, false, 0, 0);
@@ -30,7 +36,7 @@ impl News {
         }
         if let Some(setback) = &directive.setback
             && setback.count > self.restarts
-            && setback.count <= max_restarts
+            && setback.count <= config.max_restarts
             && !matches!(directive.phase, Phase::End(_))
         {
             self.restarts = setback.count;
@@ -40,9 +46,15 @@ impl News {
             self.notices += 1;
             tell(Event::Notice(notice.clone()));
         }
-        let waiting = directive.waiting.as_ref().map(|culprit| (culprit.rank, culprit.fault));
+        // A host that comes late first hears whom the leader missed before it came: itself, or others as late as it.
+        let is_stale = |culprit: &Culprit| {
+            let is_own_absence = (culprit.machine, culprit.fault) == (config.machine, Fault::Absent);
+            directive.phase == Phase::Gather && (is_own_absence || now - self.born < config.lull())
+        };
+        let awaited = directive.waiting.as_ref().filter(|culprit| !is_stale(culprit));
+        let waiting = awaited.map(|culprit| (culprit.rank, culprit.fault));
         if std::mem::replace(&mut self.waiting, waiting) != waiting {
-            directive.waiting.clone().map(Event::Waiting).map(&mut tell);
+            awaited.cloned().map(Event::Waiting).map(&mut tell);
         }
         if matches!(directive.phase, Phase::Start(_)) && !std::mem::replace(&mut self.has_started, true) {
             tell(Event::Started { round: directive.progress.committed_round });

@@ -46,7 +46,7 @@ impl Node {
         let me = Ident { machine: config.machine, life };
         Self {
             member: Member::new(config.clone(), me, standing, setback),
-            news: News::default(),
+            news: News::new(now),
             leader: Some(Leader::new(config.clone(), me, now)),
             directive: Arc::default(),
             parent: (me.machine, now),
@@ -234,7 +234,7 @@ impl Node {
 
     fn follow(&mut self, directive: Arc<Directive>, from: Option<u16>) {
         self.flood(&Gossip::Directive(directive.clone()), from);
-        self.news.read(&directive, self.config.max_restarts, &mut self.actions);
+        self.news.read(&directive, &self.config, self.last_step, &mut self.actions);
         self.member.obey(&directive, &mut self.actions);
         self.directive = directive;
     }
@@ -269,7 +269,8 @@ impl Node {
     fn watch_leader(&mut self, now: Duration) {
         let (config, lull) = (&*self.config, self.config.lull());
         // A machine that is cut off misses its leader too. By a beat past the lull, it has missed the others as well.
-        let is_late = self.leader.is_none() && self.directive.has_quorum && now - self.parent.1 > lull + config.beat();
+        let is_notable = now - self.parent.1 > config.notable_silence() + config.beat();
+        let is_late = self.leader.is_none() && self.directive.has_quorum && is_notable;
         let hears_half = || {
             let heard = self.heard.values().filter(|heard| now - **heard <= lull).count();
             2 * (heard + 1) > neighbours(config.machine, config.machines()).len()

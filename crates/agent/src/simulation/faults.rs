@@ -1,5 +1,6 @@
 //! What can befall a world, and what can be asked of it afterwards.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::ranks::LAST_SAFE_POINT;
@@ -120,6 +121,13 @@ impl World {
             },
         )
         .collect()
+    }
+
+    /// The machines that one machine's user has been told that the job waits for.
+    pub fn awaited_machines(&self, listener: u16) -> BTreeSet<u16> {
+        let told = self.events.iter().filter(|(_, machine, _)| *machine == listener);
+        told.filter_map(|(.., event)| if let Event::Waiting(culprit) = event { Some(culprit.machine) } else { None })
+            .collect()
     }
 
     pub fn was_told(&self, words: &str) -> bool {

@@ -362,6 +362,29 @@ fn a_fault_shorter_than_the_timeout_is_waited_out_by_name() {
 }
 
 #[test]
+fn a_machine_that_only_queues_for_a_core_is_not_mentioned() {
+    for victim in [0, 2] {
+        for (silence, is_mentioned) in [(millis(4000), false), (millis(7000), true)] {
+            let mut world = running(4, |world| world.config.timeout = 30 * TIMEOUT);
+            world.pause(victim, silence);
+            world.wait(silence).unwrap();
+            assert_eq!(world.succeed(None).restarts, 0);
+            assert_eq!(world.awaited_machines(1), is_mentioned.then_some(victim).into_iter().collect(), "{silence:?}");
+        }
+    }
+}
+
+#[test]
+fn hosts_that_come_late_are_not_told_of_their_own_absence() {
+    let mut world = World::new(1, 5, 10, Pace::EveryRounds(1));
+    (0..3).for_each(|machine| world.boot(machine));
+    world.wait(3 * TIMEOUT).unwrap();
+    assert_eq!(world.succeed(None).restarts, 0);
+    assert!(world.awaited_machines(1).contains(&3));
+    assert!(world.awaited_machines(3).is_empty() && world.awaited_machines(4).is_empty());
+}
+
+#[test]
 fn the_true_culprit_is_named_once_whether_or_not_it_leads() {
     for (machines, victim) in [(3, 0), (3, 2), (4, 1), (20, 0), (20, 8)] {
         let (listener, late) = (1 + u16::from(victim == 1), TIMEOUT + millis(800));
