@@ -1,6 +1,8 @@
 //! What an agent holds for one attempt, and how it carries out the protocol's orders for its ranks.
 
+use std::cell::LazyCell;
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,6 +31,8 @@ pub struct Attempt {
     /// What other machines may fetch, until all have.
     pub shelf: Arc<Shelf>,
     pub store: Option<Arc<Store>>,
+    /// Each rank's, once they have started.
+    ports: Arc<Vec<u16>>,
 }
 
 impl Attempt {
@@ -68,7 +72,7 @@ impl Attempt {
             crew.raise(&site.launch, site.machine, last_crew, fixtures.sink.clone())?;
         }
         let copier = Copier::new(keeper.clone(), epoch, fixtures.inbox.clone(), config.beat());
-        Ok(Self { epoch, layout, crew, tally, copier, shelf: Arc::default(), store: None })
+        Ok(Self { epoch, layout, crew, tally, copier, shelf: Arc::default(), store: None, ports: Arc::default() })
     }
 
     pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, view: &mut CrewView) {
@@ -93,6 +97,7 @@ impl Attempt {
                     machine_of: self.layout.machine_of.clone(),
                     ports: ports.to_vec(),
                 }));
+                self.ports = ports;
             }
             CrewOrder::Hold(turn) => view.held = (turn, crew.hold()),
             CrewOrder::Release(order) => crew.release(order),
@@ -143,6 +148,18 @@ impl Attempt {
         if is_beat {
             self.tally.look(&self.crew, view, now);
         }
+    }
+
+    /// Those of these waits between ranks on whose link this machine keeps sending the same data.
+    pub fn resending(&self, waits: &[(u32, u32)], site: &Site) -> Vec<(u32, u32)> {
+        let (ends, machine) = (LazyCell::new(system::resending_ends), |rank| self.layout.machine_of[rank as usize]);
+        let is_resending = |&(rank, on): &(u32, u32)| {
+            // Of two ranks, the higher one was dialled.
+            let dialled = rank.max(on);
+            let end = self.ports.get(dialled as usize).map(|port| SocketAddr::new(site.ip(machine(dialled)), *port));
+            [machine(rank), machine(on)].contains(&site.machine) && end.is_some_and(|end| ends.contains(&end))
+        };
+        waits.iter().copied().filter(is_resending).collect()
     }
 
     pub fn end(self, reason: String) -> Wake {

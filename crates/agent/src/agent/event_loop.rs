@@ -108,6 +108,10 @@ impl<'a> Agent<'a> {
         if is_beat {
             let silence = self.clerk.pulse.silence(now);
             self.node.note_disk_silence(silence);
+            let directive = self.node.directive().clone();
+            if let Some((attempt, view, fixtures)) = self.current() {
+                view.resending = attempt.resending(&directive.doubted, &fixtures.site);
+            }
         }
         let mut has_more = true;
         while has_more && self.exit.is_none() {

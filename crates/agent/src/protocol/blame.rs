@@ -10,7 +10,7 @@ use super::Config;
 use super::layout::Layout;
 use super::message::{Ident, Report, Stuck, Work};
 use super::roll::Roll;
-use crate::bounds::SYMPTOM_GRACE;
+use crate::bounds::{MAX_DOUBTED_LINKS, SYMPTOM_GRACE};
 use crate::{Culprit, Fault};
 
 pub enum Finding {
@@ -18,6 +18,12 @@ pub enum Finding {
     Suspect(Culprit),
     /// The attempt has failed, and perhaps by the solver's own doing.
     Guilty(Culprit, bool),
+}
+
+/// Waits that cannot end, each a rank and the one that it waits for: a cycle, or one for a rank that has finished.
+struct Knot {
+    waits: Vec<(u32, u32)>,
+    is_cycle: bool,
 }
 
 /// An attempt, as its leader sees it now.
@@ -135,9 +141,18 @@ impl Inquest {
         if is_calm && let Some(culprit) = scene.blocked_dial() {
             return Some(Finding::Guilty(culprit, false));
         }
-        let deadlock = is_calm.then(|| scene.deadlock(&self.finished)).flatten();
+        if is_calm && let Some(knot) = scene.knot(&self.finished, scene.config.timeout) {
+            let lost_frame = scene.lost_frame(&knot).map(|culprit| Finding::Guilty(culprit, false));
+            return lost_frame.or_else(|| Some(Finding::Guilty(scene.deadlock(&knot), true)));
+        }
         // A long sync on a slow disk looks the same, and a restart would only queue behind it, so this ends no attempt.
-        deadlock.map(|culprit| Finding::Guilty(culprit, true)).or_else(|| scene.hung_disk().map(Finding::Suspect))
+        scene.hung_disk().map(Finding::Suspect)
+    }
+
+    /// The waits between machines that are halfway to a verdict of deadlock, which leaves time to look at their links.
+    pub fn doubted_waits(&self, scene: &Scene<'_>) -> Vec<(u32, u32)> {
+        let waits = scene.knot(&self.finished, scene.config.timeout / 2).into_iter().flat_map(|knot| knot.waits);
+        waits.filter(|(rank, on)| scene.machine(*rank) != scene.machine(*on)).take(MAX_DOUBTED_LINKS).collect()
     }
 
     /// A machine's links fall silent one by one, and until all have, the first of them points to its far end.
@@ -230,16 +245,20 @@ impl Scene<'_> {
         Some((Culprit { detail, ..self.lost(machine, Fault::CutOff) }, silence))
     }
 
-    fn long_stuck(&self) -> impl Iterator<Item = &Stuck> {
+    fn machine(&self, rank: u32) -> u16 {
+        self.layout.machine_of[rank as usize]
+    }
+
+    fn stuck_for(&self, least_age: Duration) -> impl Iterator<Item = &Stuck> {
         let stuck = self.works.iter().flat_map(|(_, work)| work.crew.stuck.iter());
-        stuck.filter(|stuck| stuck.age >= self.config.timeout)
+        stuck.filter(move |stuck| stuck.age >= least_age)
     }
 
     /// A rank answers calls whenever it waits. So if it waits and a call goes unanswered, the network has dropped it.
     fn blocked_dial(&self) -> Option<Culprit> {
-        let waiting: BTreeSet<_> = self.long_stuck().map(|stuck| stuck.rank).collect();
-        let machine = |rank: u32| self.layout.machine_of[rank as usize];
-        let &Stuck { rank, on, .. } = self.long_stuck().find(|stuck| {
+        let waiting: BTreeSet<_> = self.stuck_for(self.config.timeout).map(|stuck| stuck.rank).collect();
+        let machine = |rank: u32| self.machine(rank);
+        let &Stuck { rank, on, .. } = self.stuck_for(self.config.timeout).find(|stuck| {
             stuck.is_dialling && waiting.contains(&stuck.on) && machine(stuck.rank) != machine(stuck.on)
         })?;
         let detail = format!(
@@ -252,53 +271,64 @@ impl Scene<'_> {
 
     /// The ranks that are held back beyond the newest cut, each with a rank that has yet to make that cut. The second
     /// needs nothing from the first, unless they count their safe points differently.
-    fn waits_for_a_cut(&self) -> BTreeMap<u32, u32> {
+    fn waits_for_a_cut(&self, least_age: Duration) -> BTreeMap<u32, u32> {
         let crews = || self.works.iter().map(|(_, work)| &work.crew);
         let cut = crews().map(|crew| crew.last_cut).max().unwrap_or(0);
         let rearmost = crews().filter_map(|crew| crew.rearmost).min().filter(|(safe_point, _)| *safe_point < cut);
         let held_back = crews().flat_map(|crew| crew.held_back.iter());
-        let past_the_cut = held_back.filter(|held| held.safe_point > cut && held.age >= self.config.timeout);
+        let past_the_cut = held_back.filter(|held| held.safe_point > cut && held.age >= least_age);
         past_the_cut.filter_map(|held| Some((held.rank, rearmost?.1))).collect()
     }
 
     /// Reports are from different moments, and a frame takes time to arrive. So every fact in a verdict must have held
     /// for a whole timeout, which is longer than either: each wait, and also a rank's having finished.
-    fn deadlock(&self, finished: &BTreeMap<u32, Duration>) -> Option<Culprit> {
-        let (waits_for_a_cut, stuck) = (self.waits_for_a_cut(), self.long_stuck().map(|stuck| (stuck.rank, stuck.on)));
-        let waits: BTreeMap<_, _> = stuck.chain(waits_for_a_cut.clone()).collect();
-        let name = |ranks: &[u32], mut detail: String| {
-            if let Some((rank, on)) = ranks.iter().find_map(|rank| waits_for_a_cut.get_key_value(rank)) {
-                detail += &format!(
-                    "; rank {rank} has made a cut that rank {on} has not reached, and all ranks must pass the same \
-                     safe points"
-                );
-            }
-            let rank = ranks[0];
-            Some(self.config.culprit(
-                rank,
-                self.layout.machine_of[rank as usize],
-                self.round,
-                Fault::Deadlocked,
-                detail,
-            ))
-        };
+    fn knot(&self, finished: &BTreeMap<u32, Duration>, least_age: Duration) -> Option<Knot> {
+        let stuck = self.stuck_for(least_age).map(|stuck| (stuck.rank, stuck.on));
+        let waits: BTreeMap<_, _> = stuck.chain(self.waits_for_a_cut(least_age)).collect();
         let mut seen = BTreeSet::new();
         for &start in waits.keys() {
             let (mut chain, mut rank) = (Vec::new(), start);
             while let Some(&on) = waits.get(&rank).filter(|_| seen.insert(rank)) {
-                if finished.get(&on).is_some_and(|since| self.now - *since >= self.config.timeout) {
-                    return name(&[rank], format!("it waits for rank {on}, which has finished"));
+                if finished.get(&on).is_some_and(|since| self.now - *since >= least_age) {
+                    return Some(Knot { waits: vec![(rank, on)], is_cycle: false });
                 }
-                chain.push(rank);
+                chain.push((rank, on));
                 rank = on;
             }
-            if let Some(first) = chain.iter().position(|earlier| *earlier == rank) {
-                let links: Vec<_> =
-                    chain[first + 1..].iter().take(8).map(|rank| format!("rank {rank}, which waits for ")).collect();
-                let more = if chain.len() - first > 9 { "others that wait for " } else { "" };
-                return name(&chain[first..], format!("it waits for {}{more}it", links.concat()));
+            if let Some(first) = chain.iter().position(|(earlier, _)| *earlier == rank) {
+                return Some(Knot { waits: chain.split_off(first), is_cycle: true });
             }
         }
         None
+    }
+
+    /// A frame that the network keeps dropping leaves the same waits as one that was never sent.
+    fn lost_frame(&self, knot: &Knot) -> Option<Culprit> {
+        let mut resending = self.works.iter().flat_map(|(_, work)| &work.crew.resending);
+        let &(rank, on) = resending.find(|wait| knot.waits.contains(wait))?;
+        let detail = format!(
+            "the network drops what passes between it and rank {rank} on {}, though their agents reach each other",
+            self.config.host(self.machine(rank))
+        );
+        Some(self.config.culprit(on, self.machine(on), self.round, Fault::CutOff, detail))
+    }
+
+    fn deadlock(&self, Knot { waits, is_cycle }: &Knot) -> Culprit {
+        let (rank, on) = waits[0];
+        let mut detail = if *is_cycle {
+            let links: Vec<_> =
+                waits[1..].iter().take(8).map(|(rank, _)| format!("rank {rank}, which waits for ")).collect();
+            let more = if waits.len() > 9 { "others that wait for " } else { "" };
+            format!("it waits for {}{more}it", links.concat())
+        } else {
+            format!("it waits for rank {on}, which has finished")
+        };
+        let waits_for_a_cut = self.waits_for_a_cut(self.config.timeout);
+        if let Some((rank, on)) = waits.iter().find(|(rank, _)| waits_for_a_cut.contains_key(rank)) {
+            detail += &format!(
+                "; rank {rank} has made a cut that rank {on} has not reached, and all ranks must pass the same safe points"
+            );
+        }
+        self.config.culprit(rank, self.machine(rank), self.round, Fault::Deadlocked, detail)
     }
 }

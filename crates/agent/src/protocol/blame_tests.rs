@@ -16,12 +16,19 @@ struct Leader {
     roll: Roll,
     inquest: Inquest,
     now: Duration,
+    doubted: Vec<(u32, u32)>,
 }
 
 impl Leader {
     fn new() -> Self {
         let now = Duration::ZERO;
-        Self { config: config(2, 2, Pace::Timed), roll: Roll::new(now), inquest: Inquest::new(now), now }
+        Self {
+            config: config(2, 2, Pace::Timed),
+            roll: Roll::new(now),
+            inquest: Inquest::new(now),
+            now,
+            doubted: Vec::new(),
+        }
     }
 
     /// Hears both machines one beat later, and returns the verdict.
@@ -32,9 +39,10 @@ impl Leader {
             let work = Some(Work { crew, ..Work::default() });
             self.roll.hear(Arc::new(Report { from, work, ..Report::default() }), self.now);
         }
-        let Self { config, roll, inquest, now } = self;
+        let Self { config, roll, inquest, now, doubted } = self;
         let (works, layout): (Vec<_>, _) = (roll.works(&members, Epoch::default()).collect(), Layout::home(config));
         let scene = Scene { config, roll, members: &members, works: &works, layout: &layout, round: 0, now: *now };
+        *doubted = inquest.doubted_waits(&scene);
         inquest.look(&scene, true).map(|(Finding::Guilty(culprit, _) | Finding::Suspect(culprit))| culprit.detail)
     }
 
@@ -89,6 +97,20 @@ fn a_wait_for_a_rank_that_is_held_back_is_a_deadlock_only_from_short_of_the_cut(
     };
     assert_eq!([5, 8].map(verdict), [None, None]);
     assert!(verdict(4).unwrap().contains("rank 0 has made a cut that rank 1 has not reached"));
+}
+
+#[test]
+fn a_cycle_that_a_resent_frame_would_break_is_a_cut() {
+    let mut leader = Leader::after_a_long_wait();
+    let closed = leader.now;
+    let verdict = loop {
+        let resending = leader.doubted.iter().copied().filter(|wait| *wait == (1, 0)).collect();
+        let sender = CrewView { resending, ..waiting(0, 1, leader.now - closed) };
+        if let Some(verdict) = leader.beat([sender, waiting(1, 0, leader.now)]) {
+            break verdict;
+        }
+    };
+    assert!(verdict.starts_with("the network drops what passes between it and rank 1 on host1"), "{verdict}");
 }
 
 #[test]

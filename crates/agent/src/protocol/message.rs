@@ -70,6 +70,8 @@ pub struct Directive {
     pub notices: Vec<String>,
     pub progress: Progress,
     pub waits: Vec<(u32, u32)>,
+    /// Waits between machines, each a rank and the one that it waits for, which are about to be called a deadlock.
+    pub doubted: Vec<(u32, u32)>,
 }
 
 /// The steps of an attempt, in order. The leader moves on only when every member has finished a step.
@@ -219,6 +221,8 @@ pub struct CrewView {
     pub is_idle: bool,
     pub progress: Option<Progress>,
     pub stuck: Arc<Vec<Stuck>>,
+    /// Those of the directive's doubted waits on whose link this machine's data goes unacknowledged.
+    pub resending: Vec<(u32, u32)>,
     pub held_back: Arc<Vec<HeldBack>>,
     /// The earliest safe point that is a rank's last, and that rank.
     pub rearmost: Option<(u64, u32)>,

@@ -1,5 +1,6 @@
 //! What the agent asks of Linux about processes and memory.
 
+mod resends;
 mod spawn;
 
 use std::fs;
@@ -8,6 +9,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::ExitStatus;
 
+pub use resends::resending_ends;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use spawn::{Lifeline, kill_group, next_ended_child, reap};
 

@@ -4,6 +4,7 @@
 mod batch;
 mod cuts;
 mod disks;
+mod dropped_frames;
 mod log;
 mod machines;
 mod namespace;
