@@ -70,7 +70,7 @@ impl Block<'_> {
 
     /// This block's items of an array that has one for each slot.
     #[inline(always)]
-    pub fn of<'a, T: Copy>(&'a self, items: &'a [T]) -> impl Iterator<Item = T> {
+    pub fn of<'a, T: Copy>(&'a self, items: &'a [T]) -> impl ExactSizeIterator<Item = T> {
         self.slots.iter().map(|&slot| items[slot as usize])
     }
 }

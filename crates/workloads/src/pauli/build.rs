@@ -1,11 +1,11 @@
 //! The build: one shift round for each gate, retained with every pair that it makes.
 
-use hashferry::{Buffer, Ends, LinearHash, Records, Result, Route, Save, Table, World};
+use hashferry::{Buffer, Ends, LinearHash, Records, Result, Route, Save, Table, World, first_hash};
 use serde::{Deserialize, Serialize};
 
 use super::circuit::Circuit;
 use super::lanes::LinearMap;
-use super::limits::{BUILD_WORK, LANES, WINDOW_GATES};
+use super::limits::{BUILD_WORK, LANES, WINDOW_GATES, most_wide_tables};
 use super::operator::{Operator, Rules};
 use super::pace::Pace;
 
@@ -36,8 +36,8 @@ struct Build {
     operator: Operator,
     born: Buffer<u32>,
     hash: LinearHash,
-    /// The same hash, for many keys at once.
-    hash_map: LinearMap,
+    /// The same hash, for many keys at once. With a power of two of processes, a layer has one partner and needs none.
+    hash_map: Option<LinearMap>,
     records: Buffer<u64>,
     hashes: Buffer<u32>,
 }
@@ -51,6 +51,7 @@ pub fn build(world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Built>
         if layer.is_multiple_of(WINDOW_GATES) {
             build.born.push(build.operator.table.len() as u32)?;
             build.operator.enter(circuit.window(layer / WINDOW_GATES)?, &point)?;
+            build.operator.widen(most_wide_tables(world.size()));
             let mut live_gates = [build.operator.listed_gates()];
             world.all_reduce(&mut live_gates, |a, b| a | b)?;
             [build.position.live_gates] = live_gates;
@@ -103,7 +104,7 @@ impl Build {
             position,
             operator,
             born: world.restore("born")?,
-            hash_map: LinearMap::of_hash(&hash),
+            hash_map: (!world.size().is_power_of_two()).then(|| LinearMap::of_hash(&hash)),
             hash,
             records: Buffer::new(world.budget()),
             hashes: Buffer::new(world.budget()),
@@ -131,10 +132,16 @@ impl Build {
         self.position.live_gates |= operator.window().masks.of_key(generator.key());
         operator.ask(gate, &generator, records)?;
         hashes.set_len(records.len() / stride)?;
-        for (hashes, records) in hashes.chunks_mut(LANES).zip(records.chunks(LANES * stride)) {
-            hashes.iter_mut().zip(self.hash_map.of_records(records, stride)).for_each(|(to, hash)| *to = hash as u32);
+        let shift = self.hash.hash(generator.key());
+        match &self.hash_map {
+            None => hashes.fill(first_hash(world.rank(), world.size()) as u32 ^ shift),
+            Some(map) => {
+                for (hashes, records) in hashes.chunks_mut(LANES).zip(records.chunks(LANES * stride)) {
+                    hashes.iter_mut().zip(map.of_records(records, stride)).for_each(|(to, hash)| *to = hash as u32);
+                }
+            }
         }
-        let (shift, asks) = (self.hash.hash(generator.key()), Records::fixed(hashes, records, stride));
+        let asks = Records::fixed(hashes, records, stride);
         let route = world.shift_round(shift, asks, |asks| operator.answer(gate, &generator, asks.elements()))?;
         world.backward(&route, 1, &operator.answered.replies, &mut operator.asked.replies)?;
         operator.complete(gate);

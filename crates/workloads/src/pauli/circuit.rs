@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::limits::{
     BUILD_WORK, BYTES_PER_PARAMETER, FIXED_TABLE_BYTES, OBSERVABLE_BLOCK, PRUNE_WORK, TABLE_BYTES_PER_WORD,
-    WINDOW_GATES,
+    WINDOW_GATES, most_wide_tables,
 };
 use super::strings::{WORD_QUBITS, conjugate, key_with, x_bit};
 use super::window::{Gates, Window};
@@ -78,13 +78,14 @@ impl Header {
         self.work_before(self.points)
     }
 
-    /// What a rank holds whatever P is. Two records are decoded at a time, beside the bytes of one.
-    pub fn table_bytes(&self) -> u64 {
+    /// What a rank holds whatever its terms are. Two records are decoded at a time, beside the bytes of one.
+    pub fn table_bytes(&self, processes: u32) -> u64 {
         let records = 3 * self.record_bytes;
+        let wide_tables = 2 * most_wide_tables(processes) * size_of::<[f64; 256]>();
         FIXED_TABLE_BYTES
             + TABLE_BYTES_PER_WORD * self.words as u64
             + BYTES_PER_PARAMETER * self.parameters as u64
-            + records as u64
+            + (records + wide_tables) as u64
     }
 }
 

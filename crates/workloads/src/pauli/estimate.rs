@@ -198,7 +198,7 @@ impl Estimate {
             record_bytes: record_bytes as u64,
             value_bytes: 2 * 8,
             traffic: Traffic::Shifts { distinct: header.distinct_gates as u64 },
-            fixed_bytes: header.table_bytes() + PAGE_ENDS_BYTES,
+            fixed_bytes: header.table_bytes(processes) + PAGE_ENDS_BYTES,
             ..Sizes::default()
         };
         let phase = |sizes: Sizes, parts: &[(&str, f64)]| {

@@ -45,6 +45,12 @@ pub const PAGE_ENDS_BYTES: u64 = 32 * 4096;
 /// The lookup tables for one word of a key, in the owner hash and in two windows, and what it takes to make them.
 pub const TABLE_BYTES_PER_WORD: u64 = 10 << 10;
 
+/// The tables of 256 entries for a window's cosines, and as many for its slopes, which have two more for bytes that
+/// parameters share. Many processes spend their time on messages and are short of memory, so they get none.
+pub fn most_wide_tables(processes: u32) -> usize {
+    if processes <= 64 { 10 } else { 0 }
+}
+
 /// A point as it is read and as it is held, the gradient, and a partner's part of it.
 pub const BYTES_PER_PARAMETER: u64 = 40;
 

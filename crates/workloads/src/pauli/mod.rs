@@ -53,7 +53,7 @@ pub fn run(world: &mut World) -> Result<()> {
 }
 
 fn run_circuit<'c>(world: &mut World, circuit: &'c Circuit) -> Result<Session<'c>> {
-    let _tables = world.budget().reserve(circuit.header.table_bytes())?;
+    let _tables = world.budget().reserve(circuit.header.table_bytes(world.size()))?;
     let pace = Pace::restore(world, &circuit.header)?;
     let is_on_trial = pace.is_on_trial;
     let (mut session, mut replay) = prepare(world, circuit, pace).map_err(|error| match error {

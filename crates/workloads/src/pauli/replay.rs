@@ -6,7 +6,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::blocks::fetch;
 use super::circuit::{Circuit, Header};
-use super::limits::{SWEEP_TERMS, WINDOW_GATES};
+use super::limits::{SWEEP_TERMS, WINDOW_GATES, most_wide_tables};
 use super::network::Network;
 use super::slopes::{Slopes, Sums};
 use super::sweeps::{Adjoint, Turn, sweep_adjoints, sweep_values};
@@ -40,6 +40,7 @@ pub struct Replay {
     window: Window,
     rotations: Rotations,
     slopes: Slopes,
+    most_wide_tables: usize,
 }
 
 /// What an evaluation reads.
@@ -77,6 +78,7 @@ impl Replay {
             rotations: Rotations::new(&window, &[]),
             window,
             slopes: Slopes::default(),
+            most_wide_tables: most_wide_tables(world.size()),
         };
         if replay.position.steps > 0 {
             replay.words.truncate(world.saved_bytes("replay terms") as usize / 8);
@@ -121,7 +123,7 @@ impl Replay {
                 self.move_to(inputs, layer_at(last) / WINDOW_GATES)?;
                 if last >= layers {
                     let sums = std::mem::take(&mut self.slopes.sums);
-                    self.slopes = Slopes::new(&self.window, &self.rotations);
+                    self.slopes = Slopes::new(&self.window, &self.rotations, 0);
                     self.slopes.sums = sums;
                 }
             }
@@ -168,6 +170,8 @@ impl Replay {
     fn enter_forward(&mut self, inputs: Inputs<'_>, window: usize) -> Result<()> {
         let old = self.move_to(inputs, window)?;
         sweep_values(&inputs.network.alive(&inputs.circuit.header, window), view(&mut self.words), &old, &self.window);
+        drop(old);
+        self.rotations.widen(self.most_wide_tables);
         Ok(())
     }
 
@@ -211,7 +215,9 @@ impl Replay {
         let alive = inputs.network.alive(header, window.unwrap_or(0));
         sweep_adjoints(&alive, view(&mut self.words), &old, &self.window, &mut self.slopes);
         self.slopes.totals().for_each(|(parameter, slope)| self.sums[1 + parameter] += slope);
-        self.slopes = Slopes::new(&self.window, &self.rotations);
+        drop((old, std::mem::take(&mut self.slopes)));
+        self.rotations.widen(self.most_wide_tables);
+        self.slopes = Slopes::new(&self.window, &self.rotations, self.most_wide_tables);
         Ok(())
     }
 

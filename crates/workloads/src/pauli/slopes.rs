@@ -6,9 +6,9 @@
 
 use std::ops::Range;
 
-use super::lanes::{Lanes, Nibble, add_entries};
+use super::lanes::{Lanes, Masks, Sum, Tables};
 use super::limits::LANES;
-use super::window::{Rotations, Window, nibbles_of};
+use super::window::{Rotations, Window};
 use crate::job::Angle;
 
 /// Eight sums side by side, whatever the width of the processor's vectors.
@@ -28,13 +28,13 @@ struct Class {
 #[derive(Default)]
 pub struct Slopes {
     classes: Vec<Class>,
-    tables: Vec<Nibble<f64>>,
+    tables: Tables<Sum>,
     /// For each class.
     pub sums: Vec<Sums>,
 }
 
 impl Slopes {
-    pub fn new(window: &Window, rotations: &Rotations) -> Self {
+    pub fn new(window: &Window, rotations: &Rotations, most_wide_tables: usize) -> Self {
         let (mut slopes, mut factors) = (Self::default(), [[0.0; 2]; 64]);
         for (gate, angle) in window.gates.angles.iter().enumerate() {
             let &Angle::Parameter { index, scale } = angle else { continue };
@@ -57,33 +57,27 @@ impl Slopes {
                 continue;
             }
             let unit = members().fold(f64::MIN_POSITIVE, |largest, [_, scale]| largest.max(scale));
-            let weight =
-                |gate: usize| if gates >> gate & 1 != 0 { factors[gate][0] * (factors[gate][1] / unit) } else { 0.0 };
-            let shifts = nibbles_of(gates).map(|at| 4 * at as u32).filter(|shift| gates >> shift & 15 != 0);
-            let first = slopes.tables.len();
-            slopes.tables.extend(shifts.map(|shift| {
-                let weights: [f64; 4] = std::array::from_fn(|bit| weight(shift as usize + bit));
-                Nibble::new(shift, 0.0, |sum, gate| sum + weights[gate % 4])
-            }));
-            (class.factors, class.tables) = ([1.0, unit], first..slopes.tables.len());
+            let weight = |gate: usize| factors[gate][0] * (factors[gate][1] / unit);
+            (class.factors, class.tables) = ([1.0, unit], slopes.tables.add(gates, weight));
         }
+        slopes.tables.widen(most_wide_tables);
         slopes.sums = vec![Sums::default(); slopes.classes.len()];
         slopes
     }
 
-    /// Counts each flow toward every gate in its mask. The masks lie within `gates`.
+    /// Counts each flow toward every gate in its mask.
     #[inline(always)]
-    pub fn add(&mut self, gates: u64, masks: &Lanes<u64>, flows: &Lanes<f64>) {
-        for (class, sums) in self.classes.iter().zip(&mut self.sums).filter(|(class, _)| class.gates & gates != 0) {
+    pub fn add(&mut self, masks: &Masks, flows: &Lanes<f64>) {
+        for (class, sums) in self.classes.iter().zip(&mut self.sums).filter(|(class, _)| class.gates & masks.used != 0)
+        {
             let members = class.gates;
             if members.is_power_of_two() {
                 add_shares(sums, |lane| if masks[lane] & members != 0 { flows[lane] } else { 0.0 });
             } else if class.tables.is_empty() {
                 add_shares(sums, |lane| flows[lane] * f64::from((masks[lane] & members).count_ones() as i32));
             } else {
-                let (tables, mut weights) = (&self.tables[class.tables.clone()], [0.0; LANES]);
-                let unused = tables.iter().take_while(|table| !table.reads(gates)).count();
-                add_entries(&tables[unused..], masks, &mut weights);
+                let mut weights = [0.0; LANES];
+                self.tables.join(class.tables.clone(), masks, &mut weights);
                 add_shares(sums, |lane| flows[lane] * weights[lane]);
             }
         }

@@ -5,7 +5,7 @@ use multiversion::multiversion;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::blocks::{blocks, fetch, fetch_all};
-use super::lanes::{Lanes, lanes};
+use super::lanes::{Lanes, Masks, lanes};
 use super::limits::{BLOCKS_AHEAD, LANES, NEGLIGIBLE_IN_REPLAY};
 use super::slopes::Slopes;
 use super::strings::signed;
@@ -61,7 +61,7 @@ pub fn sweep_values(alive: &Alive, cells: &mut [Cell], old: &Rotations, new: &Wi
         new,
         #[inline(always)]
         |cells, masks| {
-            let values = old.settle(ALL, cells.iter().copied()).values;
+            let values = old.settle(ALL, cells.iter().copied());
             (0..LANES).for_each(|lane| cells[lane] = Cell { value: flushed(values[lane]), mask: masks[lane] });
         },
     );
@@ -75,10 +75,12 @@ pub fn sweep_adjoints(alive: &Alive, terms: &mut [Adjoint], old: &Rotations, new
         new,
         #[inline(always)]
         |terms, masks| {
-            let settled = old.settle(ALL, terms.iter().map(|term| term.cell));
-            slopes.add(ALL, &settled.masks, &lanes(terms.iter().map(|term| term.flow)));
-            (0..LANES)
-                .for_each(|lane| terms[lane].cell = Cell { value: flushed(settled.values[lane]), mask: masks[lane] });
+            let (mut values, due) =
+                (lanes(terms.iter().map(|term| term.cell.value)), lanes(terms.iter().map(|term| term.cell.mask)));
+            let due = Masks::new(&due, LANES);
+            old.scale(&due, &mut values);
+            slopes.add(&due, &lanes(terms.iter().map(|term| term.flow)));
+            (0..LANES).for_each(|lane| terms[lane].cell = Cell { value: flushed(values[lane]), mask: masks[lane] });
         },
     );
 }
@@ -140,8 +142,9 @@ fn gather_adjoints(
             (values[lane], masks[lane], flows[lane]) = (cell.value, cell.mask & after(gate), *flow);
             cell.mask &= before(gate);
         });
-        rotations.scale(after(gate), &masks, &mut values);
-        slopes.add(after(gate), &masks, &flows);
+        let masks = Masks::new(&masks, out.len());
+        rotations.scale(&masks, &mut values);
+        slopes.add(&masks, &flows);
         out.copy_from_slice(&values.map(flushed)[..out.len()]);
         block.slots.iter().zip(&*out).for_each(|(&slot, &value)| terms[slot as usize].cell.value = value);
     }
@@ -155,7 +158,7 @@ fn gather_values(rotations: &Rotations, gate: usize, cells: &mut [Cell], slots: 
             (values[lane], masks[lane]) = (cell.value, cell.mask & before(gate));
             cell.mask &= after(gate);
         });
-        rotations.scale(before(gate), &masks, &mut values);
+        rotations.scale(&Masks::new(&masks, out.len()), &mut values);
         out.copy_from_slice(&values.map(flushed)[..out.len()]);
     }
 }

@@ -2,15 +2,13 @@
 //!
 //! A term anticommutes with some forty gates for each one that pairs it, and those only scale it. So each term
 //! carries a *mask* with one bit for each gate of the current window that it anticommutes with and has not yet been
-//! scaled by. Tables indexed by the mask's nibbles give the product of those cosines when the term is next paired, or
+//! scaled by. Tables indexed by the mask's bytes give the product of those cosines when the term is next paired, or
 //! when the window ends. Nothing is ever divided by a cosine, so this is as accurate at Clifford angles as elsewhere.
-
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::lanes::{Lanes, LinearMap, Nibble, multiply_entries};
+use super::lanes::{Lanes, LinearMap, Masks, Product, Tables};
 use super::limits::{LANES, WINDOW_GATES};
 use super::strings::{Generator, conjugate};
 use crate::job::Angle;
@@ -26,12 +24,6 @@ pub const fn before(gate: usize) -> u64 {
 /// The gates of a window that come after this one.
 pub const fn after(gate: usize) -> u64 {
     ALL & !before(gate + 1)
-}
-
-/// The nibbles of a mask from the first to the last of some gates, of which there is at least one.
-#[inline(always)]
-pub fn nibbles_of(gates: u64) -> Range<usize> {
-    gates.trailing_zeros() as usize / 4..gates.ilog2() as usize / 4 + 1
 }
 
 /// A number that is still to be multiplied by the cosines in its mask.
@@ -76,7 +68,7 @@ impl Window {
 /// A window's angles at one point.
 pub struct Rotations {
     sin_cos: [(f64, f64); 64],
-    products: [Nibble<f64>; 16],
+    products: Tables<Product>,
 }
 
 impl Rotations {
@@ -90,9 +82,14 @@ impl Rotations {
             }
             *sin_cos = (angle.signum() * last.1.0, last.1.1);
         }
-        let products =
-            std::array::from_fn(|at| Nibble::new(4 * at as u32, 1.0, |product, gate| product * sin_cos[gate].1));
+        let mut products = Tables::default();
+        products.add(ALL, |gate| sin_cos[gate].1);
         Self { sin_cos, products }
+    }
+
+    /// See [`Tables::widen`].
+    pub fn widen(&mut self, most_tables: usize) {
+        self.products.widen(most_tables);
     }
 
     /// One gate's sine and cosine.
@@ -105,28 +102,20 @@ impl Rotations {
         self.sin_cos.iter().fold(0.0, |largest, (sin, _)| sin.abs().max(largest))
     }
 
-    /// Multiplies a block of cells by the cosines that they are due from a run of `gates`.
+    /// A block of values, each multiplied by the cosines that it is due from a run of `gates`.
     #[inline(always)]
-    pub fn settle(&self, gates: u64, cells: impl Iterator<Item = Cell>) -> Settled {
-        let (mut values, mut masks) = ([0.0; LANES], [0; LANES]);
+    pub fn settle(&self, gates: u64, cells: impl ExactSizeIterator<Item = Cell>) -> Lanes<f64> {
+        let (mut values, mut masks, count) = ([0.0; LANES], [0; LANES], cells.len());
         for ((value, mask), cell) in values.iter_mut().zip(&mut masks).zip(cells) {
             (*value, *mask) = (cell.value, cell.mask & gates);
         }
-        self.scale(gates, &masks, &mut values);
-        Settled { values, masks }
+        self.scale(&Masks::new(&masks, count), &mut values);
+        values
     }
 
-    /// Multiplies each value by the cosines in its mask, which lies within a run of `gates`.
+    /// Multiplies each value by the cosines in its mask.
     #[inline(always)]
-    pub fn scale(&self, gates: u64, masks: &Lanes<u64>, values: &mut Lanes<f64>) {
-        if gates != 0 {
-            multiply_entries(&self.products[nibbles_of(gates)], masks, values);
-        }
+    pub fn scale(&self, masks: &Masks, values: &mut Lanes<f64>) {
+        self.products.join(self.products.all(), masks, values);
     }
-}
-
-/// A block of values, and the gates whose cosines they were just multiplied by.
-pub struct Settled {
-    pub values: Lanes<f64>,
-    pub masks: Lanes<u64>,
 }

@@ -161,6 +161,11 @@ impl Operator {
         sweep::sweep(self, &old)
     }
 
+    /// See [`Rotations::widen`].
+    pub fn widen(&mut self, most_tables: usize) {
+        self.rotations.widen(most_tables);
+    }
+
     /// The gates of the current window at which some listed term may ask.
     pub fn listed_gates(&self) -> u64 {
         self.listed_masks.iter().fold(0, |gates, mask| gates | mask)
@@ -314,7 +319,7 @@ fn ask_among(
     for block in blocks(&slots[..places.len()]) {
         block.fetch_if_first(cells, 1);
         block.fetch_if_first(keys, words);
-        let values = rotations.settle(before(gate), block.of(cells)).values;
+        let values = rotations.settle(before(gate), block.of(cells));
         for (lane, ((&slot, &place), &value)) in block.slots.iter().zip(&places[block.first..]).zip(&values).enumerate()
         {
             block.fetch_ahead(lane, cells, 1);
@@ -350,7 +355,7 @@ fn answer(operator: &mut Operator, gate: usize, generator: &Generator, records: 
         block.fetch_if_first(cells, 1);
         block.slots.iter().for_each(|&slot| prefetch(awake, slot as usize / 64));
         let masks = window.masks.of_records(records, words + 1);
-        let olds = rotations.settle(before(gate), block.of(cells)).values;
+        let olds = rotations.settle(before(gate), block.of(cells));
         for (lane, (&slot, record)) in block.slots.iter().zip(records.chunks_exact(words + 1)).enumerate() {
             block.fetch_ahead(lane, cells, 1);
             let (entry, cell) = (first + block.first + lane, &mut cells[slot as usize]);

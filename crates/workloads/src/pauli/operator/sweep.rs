@@ -30,7 +30,7 @@ pub fn sweep(operator: &mut Operator, old: &Rotations) -> Result<()> {
                 let ahead = first + BLOCKS_AHEAD * LANES;
                 fetch(cells.get(ahead..ahead + LANES).unwrap_or_default());
                 fetch(keys.get(ahead * words..(ahead + LANES) * words).unwrap_or_default());
-                values = old.settle(ALL, cells[first..][..LANES].iter().copied()).values;
+                values = old.settle(ALL, cells[first..][..LANES].iter().copied());
                 masks = operator.window.masks.of_records(&keys[first * words..][..LANES * words], words);
             } else {
                 block.fetch_if_first(cells, 1);
@@ -40,7 +40,7 @@ pub fn sweep(operator: &mut Operator, old: &Rotations) -> Result<()> {
                     block.fetch_ahead(lane, keys, words);
                     cell
                 };
-                values = old.settle(ALL, block.of(cells).enumerate().map(cell)).values;
+                values = old.settle(ALL, block.of(cells).enumerate().map(cell));
                 let halves = |at| lanes(block.slots.iter().map(|&slot| half(keys, 2 * words * slot as usize + at)));
                 masks = operator.window.masks.of(halves);
             }
