@@ -10,7 +10,8 @@ pub struct Block<'a> {
     /// Where in the list it starts.
     pub first: usize,
     pub slots: &'a [u32],
-    ahead: &'a [u32],
+    /// The next block's.
+    pub ahead: &'a [u32],
 }
 
 /// Splits a list of slots into blocks that fill the lanes.

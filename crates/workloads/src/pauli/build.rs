@@ -81,10 +81,7 @@ pub fn build(world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Built>
 impl Build {
     fn restore(world: &mut World, circuit: &Circuit, point: &[f64]) -> Result<Self> {
         let header = &circuit.header;
-        let rules = Rules {
-            min_coefficient: header.min_coefficient.unwrap_or(-1.0),
-            max_weight: header.max_weight.unwrap_or(u32::MAX),
-        };
+        let rules = Rules { min_coefficient: header.min_coefficient.unwrap_or(-1.0), max_weight: header.max_weight };
         let mut operator = Operator::new(world.budget(), header.words, rules);
         let position: Position = world.restore_value("build position")?.unwrap_or_default();
         if let Some(last) = position.layers_done.checked_sub(1) {

@@ -10,7 +10,8 @@ use std::hint::select_unpredictable;
 use hashferry::{Budget, Buffer, Result, Table, prefetch};
 use multiversion::multiversion;
 
-use super::blocks::{bits_where, blocks, has_bit, push_set_bits, set_bit};
+use super::blocks::{bits_where, blocks, fetch_all, has_bit, push_set_bits, set_bit};
+use super::lanes::lanes;
 use super::limits::{ANSWER_WORDS, COMPACT_EVERY_GATES, LANES, SWEEP_TERMS, WINDOW_GATES};
 use super::strings::{Generator, is_diagonal, signed, weight};
 use super::window::{ALL, Cell, Rotations, Window, after, before};
@@ -39,7 +40,7 @@ macro_rules! with_width {
 pub struct Rules {
     /// Negative if every term asks.
     pub min_coefficient: f64,
-    pub max_weight: u32,
+    pub max_weight: Option<u32>,
 }
 
 /// One side of a layer's entries.
@@ -277,7 +278,7 @@ impl Joining {
     }
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn ask(operator: &mut Operator, gate: usize, generator: &Generator, records: &mut Buffer<u64>) -> Result<()> {
     let (mut places, mut place) = ([0; SWEEP_TERMS], 0);
     while place < operator.listed_masks.len() {
@@ -289,57 +290,79 @@ fn ask(operator: &mut Operator, gate: usize, generator: &Generator, records: &mu
             count = push_set_bits(&mut places, count, place, bits_where(masks, |mask| mask >> gate & 1 != 0));
             place += masks.len();
         }
-        with_width!(operator.table.words(), ask_among(operator, &places[..count], gate, generator, records))?;
+        let first = operator.askers.len();
+        add_large(operator, &places[..count], gate)?;
+        with_width!(operator.table.words(), keep_light(operator, first, generator, records))?;
     }
     Ok(())
 }
 
-/// Lets the terms at these places of the list ask, if they are large enough and their partners light enough.
+/// Adds to the askers those of the terms at these places of the list that are large enough. Many are not, and their
+/// keys are never read. `asked.replies` holds the askers' own values for now.
 #[inline(always)]
-fn ask_among(
-    operator: &mut Operator,
-    places: &[u32],
-    gate: usize,
-    generator: &Generator,
-    records: &mut Buffer<u64>,
-    words: usize,
-) -> Result<()> {
-    let Operator { table, cells, listed_slots, listed_masks, asked, askers, rotations, rules, .. } = operator;
-    let (keys, cells, listed_masks) = (table.keys(), &mut cells[..], &mut listed_masks[..]);
-    let (sine, stride, string) = (rotations.sin_cos(gate).0.abs(), words + 1, &generator.key()[..words]);
-    let mut slots = [0; SWEEP_TERMS];
-    slots.iter_mut().zip(places).for_each(|(slot, &place)| *slot = listed_slots[place as usize]);
-
+fn add_large(operator: &mut Operator, places: &[u32], gate: usize) -> Result<()> {
+    let Operator { cells, listed_slots, listed_masks, asked, askers, rotations, rules, largest_sine, .. } = operator;
+    let (cells, listed_masks, listed_slots) = (&mut cells[..], &mut listed_masks[..], &listed_slots[..]);
+    let (sine, largest_sine, least) = (rotations.sin_cos(gate).0.abs(), *largest_sine, rules.min_coefficient);
     let mut count = askers.len();
     askers.set_len(count + places.len())?;
     asked.resize(count + places.len())?;
-    records.set_len((count + places.len()) * stride)?;
-    let (askers_left, records_left) = (&mut askers[..], &mut records[..]);
-    let (asked_slots, tags, kept) = (&mut asked.slots[..], &mut asked.tags[..], &mut asked.kept[..]);
-    for block in blocks(&slots[..places.len()]) {
-        block.fetch_if_first(cells, 1);
-        block.fetch_if_first(keys, words);
-        let values = rotations.settle(before(gate), block.of(cells));
-        for (lane, ((&slot, &place), &value)) in block.slots.iter().zip(&places[block.first..]).zip(&values).enumerate()
-        {
-            block.fetch_ahead(lane, cells, 1);
-            block.fetch_ahead(lane, keys, words);
-            let key = &keys[slot as usize * words..][..words];
-            let record = &mut records_left[count * stride..][..stride];
-            (0..words).for_each(|word| record[word] = key[word] ^ string[word]);
-            record[words] = value.to_bits();
-            let partner = || key.iter().zip(string).map(|(key, string)| key ^ string);
-            let is_light = (weight(partner()) <= rules.max_weight) | is_diagonal(partner());
-            let asks = is_light & (value.abs() * sine > rules.min_coefficient);
-            let stays_listed = value.abs() * operator.largest_sine > rules.min_coefficient;
+    let (asker_places, asker_slots, asker_values) = (&mut askers[..], &mut asked.slots[..], &mut asked.replies[..]);
+    let slots_at = |places: &[u32]| lanes(places.iter().map(|&place| listed_slots[place as usize]));
+    let mut ahead = slots_at(&places[..places.len().min(LANES)]);
+    fetch_all(cells, &ahead[..places.len().min(LANES)], 1);
+    for block in blocks(places) {
+        let slots = &std::mem::replace(&mut ahead, slots_at(block.ahead))[..block.slots.len()];
+        let values = rotations.settle(before(gate), slots.iter().map(|&slot| cells[slot as usize]));
+        for (((&slot, &place), &value), &ahead) in slots.iter().zip(block.slots).zip(&values).zip(&ahead) {
+            prefetch(cells, ahead as usize);
+            let (asks, stays_listed) = (value.abs() * sine > least, value.abs() * largest_sine > least);
             let cell = &mut cells[slot as usize];
             let flags = only_if(asks, ASKING) | only_if(stays_listed, LISTED);
             *cell = Cell { value, mask: cell.mask & ALL & !before(gate) | flags };
             listed_masks[place as usize] &= only_if(stays_listed, ALL);
-            (asked_slots[count], tags[count], askers_left[count]) = (slot, generator.sign_tag(key), place);
-            kept[count] = u8::from(!generator.is_first_of_pair(key));
+            (asker_slots[count], asker_places[count], asker_values[count]) = (slot, place, value);
             count += usize::from(asks);
         }
+    }
+    askers.truncate(count);
+    asked.resize(count)
+}
+
+/// Keeps those of the askers from `first` on whose partners are light enough, and gives their records.
+#[inline(always)]
+fn keep_light(
+    operator: &mut Operator,
+    first: usize,
+    generator: &Generator,
+    records: &mut Buffer<u64>,
+    words: usize,
+) -> Result<()> {
+    let Operator { table, cells, asked, askers, rules, .. } = operator;
+    let (keys, stride, string, total) = (table.keys(), words + 1, &generator.key()[..words], askers.len());
+    records.set_len(total * stride)?;
+    let (places, records_left, slots) = (&mut askers[..], &mut records[..], &mut asked.slots[..total]);
+    let (tags, kept, values) = (&mut asked.tags[..total], &mut asked.kept[..total], &asked.replies[..total]);
+    fetch_all(keys, &slots[first..total.min(first + LANES)], words);
+    let mut count = first;
+    for entry in first..total {
+        fetch_all(keys, &[slots[(entry + LANES).min(total - 1)]], words);
+        let key = &keys[slots[entry] as usize * words..][..words];
+        let record = &mut records_left[count * stride..][..stride];
+        (0..words).for_each(|word| record[word] = key[word] ^ string[word]);
+        record[words] = values[entry].to_bits();
+        (tags[count], kept[count]) = (generator.sign_tag(key), u8::from(!generator.is_first_of_pair(key)));
+        let (slot, partner) = (slots[entry], || key.iter().zip(string).map(|(key, string)| key ^ string));
+        (slots[count], places[count]) = (slot, places[entry]);
+        let is_light = match rules.max_weight {
+            None => true,
+            Some(most) => {
+                let is_light = (weight(partner()) <= most) | is_diagonal(partner());
+                cells[slot as usize].mask &= !only_if(!is_light, ASKING);
+                is_light
+            }
+        };
+        count += usize::from(is_light);
     }
     askers.truncate(count);
     records.truncate(count * stride);
