@@ -274,6 +274,10 @@ impl Table {
             let matches = self.matches(line, probe);
             let slot = if matches == 0 { 0 } else { self.slot_at(line, matches) };
             prefetch(&self.keys, slot as usize * self.words);
+            // Unless keys divide a cache line evenly, a key may end in the next line.
+            if !matches!(self.words, 1 | 2 | 4 | 8) {
+                prefetch(&self.keys, (slot as usize + 1) * self.words - 1);
+            }
         }
     }
 

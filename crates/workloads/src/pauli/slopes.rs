@@ -4,9 +4,7 @@
 //! The derivative by the angle of any gate that scaled it there is `-tan θ` times that flow. The flow has that gate's
 //! cosine as a factor and is never a difference, so the product keeps its precision however large the tangent is.
 
-use std::ops::Range;
-
-use super::lanes::{Lanes, Masks, Sum, Tables};
+use super::lanes::{Lanes, Masks, Span, Sum, Tables};
 use super::limits::LANES;
 use super::window::{Rotations, Window};
 use crate::job::Angle;
@@ -21,7 +19,7 @@ struct Class {
     /// What its sum is to be multiplied by: first the one, and then the other, since their product may overflow.
     factors: [f64; 2],
     /// Its tables, which give the sum of the weights of the gates in a mask. None if all gates weigh the same.
-    tables: Range<usize>,
+    tables: Option<Span>,
 }
 
 /// A window's flows, each weighted by the derivative of the gates that it passed, and summed by parameter.
@@ -46,7 +44,7 @@ impl Slopes {
                     parameter: index,
                     gates: 1 << gate,
                     factors: factors[gate],
-                    tables: 0..0,
+                    tables: None,
                 }),
             }
         }
@@ -58,7 +56,7 @@ impl Slopes {
             }
             let unit = members().fold(f64::MIN_POSITIVE, |largest, [_, scale]| largest.max(scale));
             let weight = |gate: usize| factors[gate][0] * (factors[gate][1] / unit);
-            (class.factors, class.tables) = ([1.0, unit], slopes.tables.add(gates, weight));
+            (class.factors, class.tables) = ([1.0, unit], Some(slopes.tables.add(gates, weight)));
         }
         slopes.tables.widen(most_wide_tables);
         slopes.sums = vec![Sums::default(); slopes.classes.len()];
@@ -73,12 +71,12 @@ impl Slopes {
             let members = class.gates;
             if members.is_power_of_two() {
                 add_shares(sums, |lane| if masks[lane] & members != 0 { flows[lane] } else { 0.0 });
-            } else if class.tables.is_empty() {
-                add_shares(sums, |lane| flows[lane] * f64::from((masks[lane] & members).count_ones() as i32));
-            } else {
+            } else if let Some(span) = class.tables {
                 let mut weights = [0.0; LANES];
-                self.tables.join(class.tables.clone(), masks, &mut weights);
+                self.tables.join(span, masks, &mut weights);
                 add_shares(sums, |lane| flows[lane] * weights[lane]);
+            } else {
+                add_shares(sums, |lane| flows[lane] * f64::from((masks[lane] & members).count_ones() as i32));
             }
         }
     }

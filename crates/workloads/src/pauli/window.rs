@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::lanes::{Lanes, LinearMap, Masks, Product, Tables};
+use super::lanes::{Lanes, LinearMap, Masks, Product, Span, Tables};
 use super::limits::{LANES, WINDOW_GATES};
 use super::strings::{Generator, conjugate};
 use crate::job::Angle;
@@ -69,6 +69,7 @@ impl Window {
 pub struct Rotations {
     sin_cos: [(f64, f64); 64],
     products: Tables<Product>,
+    span: Span,
 }
 
 impl Rotations {
@@ -83,8 +84,8 @@ impl Rotations {
             *sin_cos = (angle.signum() * last.1.0, last.1.1);
         }
         let mut products = Tables::default();
-        products.add(ALL, |gate| sin_cos[gate].1);
-        Self { sin_cos, products }
+        let span = products.add(ALL, |gate| sin_cos[gate].1);
+        Self { sin_cos, products, span }
     }
 
     /// See [`Tables::widen`].
@@ -116,6 +117,6 @@ impl Rotations {
     /// Multiplies each value by the cosines in its mask.
     #[inline(always)]
     pub fn scale(&self, masks: &Masks, values: &mut Lanes<f64>) {
-        self.products.join(self.products.all(), masks, values);
+        self.products.join(self.span, masks, values);
     }
 }

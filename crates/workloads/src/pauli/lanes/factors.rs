@@ -4,9 +4,11 @@
 //! therefore gives the same bits as two of 16.
 
 use std::marker::PhantomData;
-use std::ops::Range;
+
+use multiversion::multiversion;
 
 use super::{LANES, Lanes};
+use crate::pauli::blocks::set_bits;
 
 /// How numbers are joined.
 pub trait Join {
@@ -29,22 +31,35 @@ impl Join for Sum {
     const MULTIPLIES: bool = false;
 }
 
-/// The tables for one byte of a mask.
-pub(super) struct Byte {
-    pub(super) at: u8,
-    pub(super) nibbles: [[f64; 16]; 2],
+/// The tables for the two nibbles of a byte.
+pub(super) type Nibbles = [[f64; 16]; 2];
+
+/// Some tables in a row, each for another byte of a mask.
+#[derive(Clone, Copy)]
+pub struct Span {
+    first: usize,
+    /// The lowest bit of each of those bytes.
+    bytes: u64,
 }
 
-impl Byte {
+impl Span {
+    /// For each byte in which a mask has a bit: which it is, and the place of its table.
     #[inline(always)]
-    pub(super) fn reads(&self, bits: u64) -> bool {
-        (bits >> (8 * self.at)) as u8 != 0
+    pub(super) fn used_by(self, masks: &Masks) -> impl Iterator<Item = (usize, usize)> {
+        let place = move |bit: usize| self.first + (self.bytes & !(u64::MAX << bit)).count_ones() as usize;
+        set_bits(self.bytes & bytes_with(masks.used)).map(move |bit| (bit / 8, place(bit)))
     }
+}
+
+/// The lowest bit of each byte that is not 0.
+#[inline(always)]
+fn bytes_with(bits: u64) -> u64 {
+    [4, 2, 1].into_iter().fold(bits, |bits, shift| bits | bits >> shift) & u64::from_le_bytes([1; 8])
 }
 
 /// Tables for some bytes of a mask.
 pub struct Tables<J> {
-    bytes: Vec<Byte>,
+    narrow: Vec<Nibbles>,
     /// The same with an entry for each value of a byte, or none.
     wide: Vec<[f64; 256]>,
     join: PhantomData<J>,
@@ -52,14 +67,14 @@ pub struct Tables<J> {
 
 impl<J> Default for Tables<J> {
     fn default() -> Self {
-        Self { bytes: Vec::new(), wide: Vec::new(), join: PhantomData }
+        Self { narrow: Vec::new(), wide: Vec::new(), join: PhantomData }
     }
 }
 
 impl<J: Join> Tables<J> {
-    /// Adds tables that join the numbers of those bits of a mask that are among `bits`, and returns their places.
-    pub fn add(&mut self, bits: u64, number: impl Fn(usize) -> f64) -> Range<usize> {
-        let (first, neutral) = (self.bytes.len(), f64::from(u8::from(J::MULTIPLIES)));
+    /// Adds tables that join the numbers of those bits of a mask that are among `bits`.
+    pub fn add(&mut self, bits: u64, number: impl Fn(usize) -> f64) -> Span {
+        let (first, neutral) = (self.narrow.len(), f64::from(u8::from(J::MULTIPLIES)));
         let nibble = |shift: usize| {
             let mut table = [neutral; 16];
             for bit in 0..4 {
@@ -68,57 +83,58 @@ impl<J: Join> Tables<J> {
             }
             table
         };
-        for at in (0..8).filter(|at| (bits >> (8 * at)) as u8 != 0) {
-            self.bytes.push(Byte { at: at as u8, nibbles: [nibble(8 * at), nibble(8 * at + 4)] });
-        }
-        first..self.bytes.len()
+        let bytes = bytes_with(bits);
+        self.narrow.reserve_exact(bytes.count_ones() as usize);
+        self.narrow.extend(set_bits(bytes).map(|shift| [nibble(shift), nibble(shift + 4)]));
+        Span { first, bytes }
     }
 
     /// Halves the lookups of a processor that must make them one at a time, if that takes no more than `most` tables.
     pub fn widen(&mut self, most: usize) {
-        if !has_avx512() && self.bytes.len() <= most {
+        if !has_avx512() && self.narrow.len() <= most {
             self.fill_wide();
         }
     }
 
     fn fill_wide(&mut self) {
-        self.wide = vec![[0.0; 256]; self.bytes.len()];
-        for (wide, Byte { nibbles: [low, high], .. }) in self.wide.iter_mut().zip(&self.bytes) {
+        self.wide = vec![[0.0; 256]; self.narrow.len()];
+        for (wide, [low, high]) in self.wide.iter_mut().zip(&self.narrow) {
             for (row, &high) in wide.as_chunks_mut().0.iter_mut().zip(high) {
                 *row = low.map(|low| J::join(low, high));
             }
         }
     }
 
-    /// The places of all tables.
-    pub fn all(&self) -> Range<usize> {
-        0..self.bytes.len()
-    }
-
     /// Joins each mask's entries in some tables to its lane.
     #[inline(always)]
-    pub fn join(&self, tables: Range<usize>, masks: &Masks, into: &mut Lanes<f64>) {
-        if masks.used == 0 {
-            return;
-        }
+    pub fn join(&self, span: Span, masks: &Masks, into: &mut Lanes<f64>) {
         #[cfg(target_arch = "x86_64")]
         if has_avx512() {
             // SAFETY: the processor has the feature.
-            return unsafe { super::avx512::join_entries::<J>(&self.bytes[tables], masks.used, masks.lanes, into) };
+            return unsafe { super::avx512::join_entries::<J>(&self.narrow, span, masks, into) };
         }
-        self.join_one_by_one(tables, masks, into);
+        join_one_by_one(self, span, masks, into);
     }
+}
 
-    #[inline(never)]
-    fn join_one_by_one(&self, tables: Range<usize>, masks: &Masks, into: &mut Lanes<f64>) {
-        let bytes = &self.bytes[tables.clone()];
-        match self.wide.get(tables) {
-            Some(wide) => join_in_groups::<J, _>(bytes.iter().zip(wide), masks, into, |wide, index| wide[index]),
-            None => {
-                let entry = |[low, high]: &[[f64; 16]; 2], index: usize| J::join(low[index % 16], high[index / 16]);
-                join_in_groups::<J, _>(bytes.iter().map(|byte| (byte, &byte.nibbles)), masks, into, entry);
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn join_one_by_one<J: Join>(tables: &Tables<J>, span: Span, masks: &Masks, into: &mut Lanes<f64>) {
+    for (byte, place) in span.used_by(masks) {
+        match (tables.wide.get(place), &tables.narrow[place]) {
+            (Some(wide), _) => join_byte::<J>(byte, masks, into, |index| wide[index]),
+            (None, [low, high]) => {
+                join_byte::<J>(byte, masks, into, |index| J::join(low[index % 16], high[index / 16]))
             }
         }
+    }
+}
+
+#[inline(always)]
+fn join_byte<J: Join>(byte: usize, masks: &Masks, into: &mut Lanes<f64>, entry: impl Fn(usize) -> f64) {
+    let at = if cfg!(target_endian = "big") { 7 - byte % 8 } else { byte % 8 };
+    let groups: &[[[u8; 8]; 16]; LANES / 16] = zerocopy::transmute_ref!(masks.lanes);
+    for (group, into) in groups.iter().zip(into.as_chunks_mut::<16>().0).take(masks.count.div_ceil(16)) {
+        into.iter_mut().zip(group).for_each(|(lane, mask)| *lane = J::join(*lane, entry(mask[at].into())));
     }
 }
 
@@ -156,29 +172,6 @@ fn has_avx512() -> bool {
     false
 }
 
-/// Eight lanes stay in registers while the tables pass by. There are at most eight tables.
-#[inline(always)]
-fn join_in_groups<'t, J: Join, T: 't>(
-    mut tables: impl Iterator<Item = (&'t Byte, &'t T)> + Clone,
-    masks: &Masks,
-    into: &mut Lanes<f64>,
-    entry: impl Fn(&T, usize) -> f64,
-) {
-    let all = tables.clone();
-    let Some((_, any)) = tables.next() else { return };
-    let (mut used, mut count) = ([(0, any); 8], 0);
-    for (byte, table) in all {
-        used[count % 8] = (usize::from(if cfg!(target_endian = "big") { 7 - byte.at } else { byte.at }), table);
-        count += usize::from(byte.reads(masks.used));
-    }
-    let groups: &[[[u8; 8]; 8]; LANES / 8] = zerocopy::transmute_ref!(masks.lanes);
-    for (group, into) in groups.iter().zip(into.as_chunks_mut::<8>().0).take(masks.count.div_ceil(8)) {
-        *into = used[..count].iter().fold(*into, |lanes, &(at, table)| {
-            std::array::from_fn(|lane| J::join(lanes[lane], entry(table, group[lane][at % 8].into())))
-        });
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -190,12 +183,12 @@ mod tests {
     fn check<J: Join>(bits: u64, numbers: &[f64], masks: &Masks) {
         let mut tables = Tables::<J>::default();
         tables.add(!bits, |_| 2.0);
-        let places = tables.add(bits, |bit| numbers[bit]);
+        let span = tables.add(bits, |bit| numbers[bit]);
         let [mut chosen, mut narrow, mut wide] = [[0.7; LANES]; 3];
-        tables.join(places.clone(), masks, &mut chosen);
-        tables.join_one_by_one(places.clone(), masks, &mut narrow);
+        tables.join(span, masks, &mut chosen);
+        join_one_by_one(&tables, span, masks, &mut narrow);
         tables.fill_wide();
-        tables.join_one_by_one(places, masks, &mut wide);
+        join_one_by_one(&tables, span, masks, &mut wide);
         assert_eq!(chosen.map(f64::to_bits), narrow.map(f64::to_bits));
         assert_eq!(chosen.map(f64::to_bits), wide.map(f64::to_bits));
         for (found, mask) in chosen.iter().zip(masks.iter()) {

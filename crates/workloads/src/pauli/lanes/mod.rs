@@ -10,7 +10,7 @@ mod avx512;
 mod factors;
 mod linear;
 
-pub use self::factors::{Masks, Product, Sum, Tables};
+pub use self::factors::{Masks, Product, Span, Sum, Tables};
 pub use self::linear::LinearMap;
 use super::limits::LANES;
 
