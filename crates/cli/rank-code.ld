@@ -35,6 +35,9 @@ SECTIONS {
   /* Only processors without AVX2 run these. */
   .text.pauli_without_avx2 : { *(.text.*hashferry_workloads5pauli*default_version*) }
 
+  /* Only those with AVX-512 run these. */
+  .text.pauli_with_avx512 : { *(.text.*hashferry_workloads5pauli*avx512*) }
+
   /* A rank runs one workload, so each lies apart. Only one of them uses waves. */
   .text.pauli : { *(.text.*hashferry_workloads*pauli*) *libm*.a:s_sincos-fma.o(.text*) }
   .text.synthetic : { *(.text.*hashferry_workloads*synthetic* .text.*hashferry4wave*) }
