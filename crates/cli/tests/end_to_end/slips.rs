@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 
 use crate::own_solvers::example;
-use crate::support::{Running, Scratch};
+use crate::support::{Running, Scratch, eventually};
 
 fn start(scratch: &Scratch, options: &str, slip: &str) -> Running {
     scratch.start(&format!("run {options} -- {} {slip}", example("slipping")))
@@ -22,8 +22,11 @@ fn cuts_from_different_rounds_are_never_committed() {
     for options in ["-n 2", "-n 4 --machines 4"] {
         let scratch = Scratch::new();
         let mut run = start(&scratch, options, "uneven-safe-points");
-        run.wait_for_log("under way");
-        run.launcher().signal(Signal::TERM);
+        // On a busy machine, the clock orders a cut before the signal can.
+        eventually("the job to be under way", || (run.has_ended() || run.stderr().contains("under way")).then_some(()));
+        if !run.has_ended() {
+            run.launcher().signal(Signal::TERM);
+        }
         let stderr = run.finish().expect(1, &["all ranks must pass the same safe points"]).stderr;
         assert!(!stderr.contains("committed round"), "{stderr}");
     }
