@@ -65,13 +65,13 @@ blamed on the right machine. What we had not expected:
 - **The switch costs a third of the host**, 10 to 12 cores at 4,096 processes. `zipf-90m` takes 147 s there, and 60 s
   under one agent.
 - **A starved agent looks cut off.** Agents tell the user of a machine that has been silent for a few heartbeats, long
-  before `--timeout`. In one sample the leader's thread had run for 0.7 s and queued for 8.8 s. The notice was left as it
-  is, since it ends no attempt and the machine was indeed silent.
+  before `--timeout`. In one sample the leader's thread had run for 0.7 s and queued for 8.8 s. Such a notice now waits
+  for [a longer silence](naming-the-culprit.md#a-starved-agent-and-a-dropped-frame).
 - **The pace of commits does not keep 10 s here.** The faults lost 8 s at most, which would have passed for success. Holding
   each commit's line in the log against the time of the round before showed up to 23 s at risk, and 57 s on 1,000 machines.
   One cut is under way at a time, so the risk is at least two commits long, and no pace helps once a commit takes 5 s.
   The first commit was late in every run, by 0.4 to 5.4 s in `growth`: the pacer guesses its cost from a fast disk of the
-  machine's own. This is not fixed.
+  machine's own. Ranks now [wait for a late commit](bounding-the-loss.md).
 - **The power cuts dropped almost nothing**, 94 kB and 0. They strike when the files start to grow, which on a starved
   machine may be well before the bulk of a cut is written, or, with a starved watcher, after its sync. We did not find out
   which.

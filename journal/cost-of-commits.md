@@ -55,6 +55,8 @@ and 7.1 s at every 100. Four stay.
 The figures of the product are in [the docs](../docs/recovery-figures.md#the-cost-of-commits). Other work moved equal runs
 by a fifth, so the choices rest on bytes and profiles more than on times.
 
+What happens when a commit is late all the same is in [bounding-the-loss.md](bounding-the-loss.md).
+
 ## Left open
 
 A job of 9 to 13 s with gigabytes of state pays for one whole image and has little time to spread it over, so it can miss

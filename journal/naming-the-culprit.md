@@ -68,3 +68,22 @@ the same, and a restart would throw that commit away, queue behind the same call
 
 Ranks behind a firewall showed as a cycle of waits. But a rank answers calls in every wait, so a call to a waiting rank on
 another machine can stay unanswered only if the network drops it. That is now looked for before cycles are.
+
+## A starved agent, and a dropped frame
+
+With 128 ranks to a core, agents were silent for seconds, and a run's log said 7 to 44 times that a machine was cut off.
+
+| option | verdict |
+| --- | --- |
+| Raise the priority of the agent's loop | Needs a privilege that most users lack. Not built. |
+| Lower that of the ranks | They would lose to other work on the host too. Not built. |
+| Mention a silence only after 5 s, or a third of the timeout | Chosen. `zipf-90m` on 256 machines and 16 shared cores had no such line. A true cut is mentioned 3 s later than before, and named as soon. |
+
+If the network drops the link between two ranks and not those of their agents, the ranks' waits form a true cycle.
+
+| option | verdict |
+| --- | --- |
+| `TCP_USER_TIMEOUT` on the ranks' links | It also ends a link whose reader merely computes for long. |
+| Ranks wake on a timer and ask their sockets | A cost in every wait, and a rank that has finished no longer looks. |
+| Agents read `/proc/net/tcp` whenever a rank has waited long | The kernel lists every socket, and a long wait is common. |
+| The same, only for the links of a cycle that is halfway to its verdict | Chosen. A deadlock is named as soon as before. |

@@ -65,8 +65,14 @@ pub const FAREWELL: Duration = Duration::from_secs(1);
 /// a second late.
 pub const LOSS_TARGET: Duration = Duration::from_secs(9);
 
-/// Ranks run for this many times as long as they were held up by a commit before the next, up to that target.
+/// Ranks run for this many times as long as they were held up by a commit before the next, which caps its cost.
 pub const RUN_PER_STALL: u32 = 10;
+
+/// What commits may cost an attempt beyond that share, since nothing says how long its first will take.
+pub const FIRST_WAIT: Duration = Duration::from_secs(3);
+
+/// So many prompt commits in a row bind the ranks again. One may only have been at a cheap safe point.
+pub const PROMPT_COMMITS: u32 = 2;
 
 /// A shorter wait for a commit is not worth a line in the log.
 pub const NOTABLE_HOLD: Duration = Duration::from_millis(100);

@@ -65,7 +65,7 @@ impl Launch {
 /// When to commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pace {
-    /// So that a crash loses at most 10 s of work. Ranks wait for a commit that would come too late for that.
+    /// So that a crash loses at most 10 s of work, unless that would cost over a tenth of the run.
     Timed,
     /// At the first safe point after every so many rounds.
     EveryRounds(u64),

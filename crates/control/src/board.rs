@@ -23,6 +23,7 @@ const CHEAP_FROM: usize = 16;
 const ANY_FROM: usize = 24;
 const COMMITTED: usize = 32;
 const IDLE_NANOS: usize = 40;
+const WAIVED: usize = 48;
 
 // A post has two cache lines to itself, since processors fetch them in pairs.
 const POST_BYTES: usize = 128;
@@ -165,6 +166,12 @@ impl Board {
         self.memory.word(IDLE_NANOS).store(time.as_nanos() as u64, Relaxed);
     }
 
+    /// Frees the ranks from the bound on their [`Exposure`](crate::Exposure), or binds them again.
+    pub fn show_waiver(&self, is_given: bool) {
+        self.memory.word(WAIVED).store(is_given.into(), SeqCst);
+        self.wake_ranks();
+    }
+
     fn wake_ranks(&self) {
         self.memory.half_word(CHANGES).fetch_add(1, SeqCst);
         // Waiters also wake on a timer, so a failed wake only delays them.
@@ -230,7 +237,12 @@ impl Post {
         Duration::from_nanos(self.orders.word(IDLE_NANOS).load(Relaxed))
     }
 
-    /// Counts the releases and the commits. Read it before looking for either.
+    /// Whether commits are so slow that the rank is not to wait for them.
+    pub fn has_waiver(&self) -> bool {
+        self.orders.word(WAIVED).load(SeqCst) != 0
+    }
+
+    /// Counts the releases, the commits and the waivers. Read it before looking for any.
     pub fn changes(&self) -> u32 {
         self.orders.half_word(CHANGES).load(SeqCst)
     }

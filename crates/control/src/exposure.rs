@@ -1,4 +1,4 @@
-//! Bounds the work that a crash can lose at the default pace, however late the agents and their disks are.
+//! Bounds the work that a crash can lose at the default pace, unless the agents waive that as too dear.
 //!
 //! Each rank counts how long it has run since the cut of the newest commit, and at the limit waits at its next safe
 //! point. That cannot hold up the commit. A rank that has made the cut has sent all that others need to make it, one

@@ -72,15 +72,15 @@ impl Agent {
         self.waiting(|agent| agent.socket.read_exact(into).map_err(gone))
     }
 
-    /// Waits at a safe point until no hold is on and `must_wait` lets the rank go, given the newest commit and the
+    /// Waits at a safe point until no hold is on and `must_wait` lets the rank go, given its post and the
     /// order in force. Returns that order.
     #[cold]
-    pub fn wait_at(&mut self, safe_point: u64, must_wait: &mut dyn FnMut(u64, Order) -> bool) -> Result<Order> {
+    pub fn wait_at(&mut self, safe_point: u64, must_wait: &mut dyn FnMut(&Post, Order) -> bool) -> Result<Order> {
         self.waiting(|agent| {
             loop {
                 let (seen, committed) = (agent.post.changes(), agent.post.committed());
                 match agent.post.reach(safe_point) {
-                    Some(order) if !must_wait(committed, order) => return Ok(order),
+                    Some(order) if !must_wait(&agent.post, order) => return Ok(order),
                     Some(_) => agent.post.show_wait(Wait::Commit, committed),
                     None => {}
                 }

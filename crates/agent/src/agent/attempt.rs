@@ -105,6 +105,7 @@ impl Attempt {
                 view.held_back = Arc::default();
                 crew.committed(safe_point);
             }
+            CrewOrder::Waive(is_given) => crew.show_waiver(is_given),
             CrewOrder::Idled(time) => crew.show_idle_time(time),
             CrewOrder::Finish => {
                 crew.say(&ToRank::Release);

@@ -41,6 +41,7 @@ struct Attempt {
     turn: u64,
     proposed: Option<Point>,
     committed: Option<Point>,
+    is_waived: bool,
     idle_time: Duration,
 }
 
@@ -106,6 +107,7 @@ impl Member {
             turn: 0,
             proposed: None,
             committed: None,
+            is_waived: false,
             idle_time: Duration::ZERO,
         });
     }
@@ -261,6 +263,9 @@ impl Attempt {
             if commits.turn % 2 == 1 {
                 actions.push(Action::Crew(CrewOrder::Hold(commits.turn)));
             }
+        }
+        if std::mem::replace(&mut self.is_waived, commits.is_waived) != commits.is_waived {
+            actions.push(Action::Crew(CrewOrder::Waive(commits.is_waived)));
         }
         if std::mem::replace(&mut self.idle_time, commits.idle_time) != commits.idle_time {
             actions.push(Action::Crew(CrewOrder::Idled(commits.idle_time)));

@@ -113,6 +113,8 @@ pub struct Commits {
     pub committed: Option<Point>,
     /// How long ranks have been held back in this attempt, as of that commit.
     pub held_time: Duration,
+    /// Holding them back has become too dear.
+    pub is_waived: bool,
     /// How long the attempt has waited for requests, as of the last beat.
     pub idle_time: Duration,
 }

@@ -19,6 +19,7 @@ mod recovery;
 mod roll;
 #[cfg(test)]
 mod tests;
+mod waiver;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -127,6 +128,8 @@ pub enum CrewOrder {
     Release(Order),
     /// The cuts up to this safe point are committed, and can be read.
     Committed(u64),
+    /// Whether the ranks are free not to wait for late commits.
+    Waive(bool),
     /// The attempt has waited for requests for so long.
     Idled(Duration),
     /// Every rank of the job is done.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hashferry_control::MAX_EXPOSURE;
 
 use super::message::{Commits, CrewView};
+use super::waiver::Waiver;
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, LOSS_TARGET, RUN_PER_STALL};
 use crate::{Pace, Progress};
 
@@ -33,6 +34,10 @@ pub struct Pacer {
     urgent_from: Option<u64>,
     held: Stopwatch,
     idle: Stopwatch,
+    /// The part of the ranks' waiting that was for a rank or a machine, and says nothing of what commits cost.
+    excused: Stopwatch,
+    began: Duration,
+    waiver: Waiver,
 }
 
 /// Adds up the time for which something has been so.
@@ -69,12 +74,26 @@ impl Pacer {
             urgent_from: None,
             held: Stopwatch::default(),
             idle: Stopwatch::default(),
+            excused: Stopwatch::default(),
+            began: now,
+            waiver: Waiver::default(),
         }
     }
 
     /// How long the job has waited for requests.
     pub fn idle_time(&self) -> Duration {
         self.idle.total
+    }
+
+    /// Tells it whether the job waits for a rank or a machine that is at fault.
+    pub fn note_fault(&mut self, is_at_fault: bool, now: Duration) {
+        self.excused.look(is_at_fault && self.held.since.is_some(), now);
+    }
+
+    /// What a crash may lose without the bound, going by the last commit and by the one that is under way.
+    pub fn unbounded_loss(&self, now: Duration) -> Duration {
+        let latency = self.latency.max(now - self.cutting_since.unwrap_or(now));
+        (latency + latency.max(RUN_PER_STALL * self.stall)).max(now - self.running_since).max(MAX_EXPOSURE)
     }
 
     /// Whether a cut is on its way to a commit.
@@ -105,9 +124,7 @@ impl Pacer {
         let guess = Duration::from_secs_f64(grown_bytes as f64 / ASSUMED_BYTES_PER_SECOND);
         let interval =
             LOSS_TARGET.saturating_sub(self.latency.max(self.forced_latency).max(guess)).max(LOSS_TARGET / 4);
-        // Only a cost that was measured may put a commit off. If the ranks will wait anyway, they first run all they may.
-        let least = if self.latency >= LOSS_TARGET { LOSS_TARGET } else { LOSS_TARGET.min(RUN_PER_STALL * self.stall) };
-        let least_if_cheap = if self.was_forced { least.min(LOSS_TARGET / 2) } else { least };
+        let (least, least_if_cheap) = self.least_runs();
         let is_timed = self.pace == Pace::Timed && !self.is_cutting() && !self.is_short_job(now);
         let is_due = |after, least| is_timed && now - self.safe_since >= after && now - self.running_since >= least;
         // When some ranks have cut without being forced to, the others cannot know that the cut is near.
@@ -134,15 +151,27 @@ impl Pacer {
         }
     }
 
+    /// How long the ranks run before any cut, and before a cheap one. Only a cost that was measured may put one off.
+    fn least_runs(&self) -> (Duration, Duration) {
+        let thrifty = RUN_PER_STALL * self.stall;
+        if self.waiver.is_given {
+            return (thrifty, thrifty);
+        }
+        // If the ranks will wait anyway, they first run all that they may.
+        let least = if self.latency >= LOSS_TARGET { LOSS_TARGET } else { thrifty.min(LOSS_TARGET) };
+        (least, if self.was_forced { least.min(LOSS_TARGET / 2) } else { least })
+    }
+
     fn measure(&mut self, commits: &mut Commits, crews: &[&CrewView], now: Duration) {
-        self.held.look(crews.iter().any(|crew| !crew.held_back.is_empty()), now);
+        let are_ranks_waiting = crews.iter().any(|crew| !crew.held_back.is_empty());
+        self.held.look(are_ranks_waiting, now);
         self.idle.look(crews.iter().any(|crew| crew.is_idle), now);
         let committed = commits.committed.map_or(0, |point| point.safe_point);
         if committed > std::mem::replace(&mut self.committed, committed) {
             commits.held_time = self.held.total;
             self.safe_since = self.cutting_since.take().unwrap_or(now);
             let ran_until = (self.running_since + MAX_EXPOSURE).clamp(self.safe_since, now);
-            self.running_since = self.safe_since + (now - ran_until);
+            self.running_since = self.safe_since + if self.waiver.is_given { Duration::ZERO } else { now - ran_until };
             (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));
             self.was_forced = committed >= commits.order.any_from;
             if self.was_forced {
@@ -150,7 +179,11 @@ impl Pacer {
             }
             let stall_so_far = crews.iter().map(|crew| crew.stall).max().unwrap_or_default();
             self.stall = stall_so_far.saturating_sub(std::mem::replace(&mut self.stall_so_far, stall_so_far));
+            self.waiver.note_commit(self.latency, self.stall);
         }
+        let cost = self.stall_so_far + self.held.total.saturating_sub(self.excused.total);
+        self.waiver.weigh(cost, now - self.began, self.stall, are_ranks_waiting && self.excused.since.is_none());
+        commits.is_waived = self.waiver.is_given;
         if let Some(new) = crews.iter().filter_map(|crew| crew.progress).reduce(Progress::merge) {
             self.progress = match self.progress.filter(|[first, _]| first.0.work_total == new.work_total) {
                 Some([first, last]) => Some([first, if new.work_done > last.0.work_done { (new, now) } else { last }]),

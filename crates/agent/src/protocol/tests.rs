@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hashferry_control::Exposure;
+
 use super::message::Commits;
 use super::pace::Pacer;
 use super::*;
@@ -57,13 +59,13 @@ fn commit_seconds(private_bytes: u64, stall: Duration) -> Vec<u64> {
 }
 
 #[test]
-fn commits_come_within_ten_seconds_and_dear_ones_no_sooner_than_they_must() {
+fn commits_come_within_ten_seconds_unless_they_would_cost_a_tenth() {
     let gaps =
         |seconds: Vec<u64>| [&[0], &seconds[..]].concat().windows(2).map(|pair| pair[1] - pair[0]).collect::<Vec<_>>();
     let cheap = gaps(commit_seconds(100 << 20, Duration::from_millis(50)));
     assert!(cheap.len() >= 20 && cheap.iter().all(|gap| (8..=10).contains(gap)), "{cheap:?}");
     let dear = gaps(commit_seconds(4_000_000_000, Duration::from_secs(4)));
-    assert!(dear.len() >= 20 && dear[1..].iter().all(|gap| (9..=10).contains(gap)), "{dear:?}");
+    assert!(dear.len() >= 4 && dear[1..].iter().all(|gap| (40..=41).contains(gap)), "{dear:?}");
 }
 
 #[test]
@@ -123,6 +125,73 @@ fn a_rank_that_is_held_back_short_of_a_cheap_cut_is_sent_on() {
         pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
     }
     assert!(commits.order.number == 1 && commits.order.any_from < u64::MAX && commits.turn.is_multiple_of(2));
+}
+
+/// One rank that keeps its side of the bound, for 2,000 s. Returns, for each tenth of a second, whether the bound was
+/// waived and whether the rank waited.
+fn bounded_run(latency_tenths: impl Fn(u64) -> u64, is_at_fault: bool) -> Vec<(bool, bool)> {
+    let (mut pacer, mut commits, mut crew) =
+        (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default(), CrewView::default());
+    let (mut exposure, mut obeyed, mut due) = (Exposure::default(), 0, 0);
+    let tenth = |tenths| {
+        let (now, order) = (Duration::from_millis(100 * tenths), commits.order);
+        if tenths == due {
+            commits.committed = Some(Point { safe_point: crew.last_cut, round: 0, obeyed });
+        }
+        exposure.run_until(now);
+        let committed = commits.committed.map_or(0, |point| point.safe_point);
+        let waits = exposure.must_wait(committed, order, obeyed) && !commits.is_waived;
+        if order.number > obeyed && tenths >= order.any_from {
+            (obeyed, crew.last_cut, due) = (order.number, tenths, tenths + latency_tenths(tenths));
+            exposure.note_cut(tenths);
+        }
+        crew.held = (commits.turn, tenths);
+        crew.held_back = Arc::new(Vec::from_iter(waits.then_some(HeldBack { rank: 0, safe_point: tenths, age: now })));
+        pacer.note_fault(is_at_fault, now);
+        pacer.step(&mut commits, &[&crew], false, now);
+        (commits.is_waived, waits)
+    };
+    (1..20_000).map(tenth).collect()
+}
+
+fn tenths_waited(run: &[(bool, bool)]) -> usize {
+    run.iter().filter(|(_, waits)| *waits).count()
+}
+
+#[test]
+fn a_disk_that_stays_slow_is_waited_for_only_once() {
+    for latency_tenths in [70, 300] {
+        let run = bounded_run(|_| latency_tenths, false);
+        assert!(run[400..].iter().all(|(is_waived, _)| *is_waived), "{latency_tenths}");
+        assert!((30..=70).contains(&tenths_waited(&run)), "{}", tenths_waited(&run));
+    }
+}
+
+#[test]
+fn prompt_commits_end_a_waiver_and_a_long_run_can_afford_a_very_late_one() {
+    let run = bounded_run(|tenths| if tenths < 1000 || (15_000..15_100).contains(&tenths) { 300 } else { 10 }, false);
+    assert!(run[1000].0 && run[1600..].iter().all(|(is_waived, _)| !is_waived));
+    assert!(tenths_waited(&run[1600..15_000]) == 0 && tenths_waited(&run[15_000..]) > 250);
+}
+
+#[test]
+fn commits_that_are_slow_by_turns_cost_no_more_than_a_tenth() {
+    let run = bounded_run(|tenths| if tenths % 700 < 400 { 10 } else { 200 }, false);
+    assert!(tenths_waited(&run) <= 30 + run.len() / 10, "{}", tenths_waited(&run));
+}
+
+#[test]
+fn waiting_for_a_culprit_brings_no_waiver() {
+    assert!(bounded_run(|_| 300, true).iter().all(|(is_waived, _)| !is_waived));
+}
+
+#[test]
+fn only_waiting_for_a_request_is_idle_time() {
+    let (mut pacer, mut commits) = (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default());
+    for (seconds, is_idle) in [(1, false), (2, true), (30, true), (42, false), (50, false)] {
+        pacer.step(&mut commits, &[&CrewView { is_idle, ..CrewView::default() }], false, Duration::from_secs(seconds));
+    }
+    assert_eq!(pacer.idle_time(), Duration::from_secs(40));
 }
 
 /// The tenth of a second at which a job is first told to cut, if that is within 12 s.

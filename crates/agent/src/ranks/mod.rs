@@ -181,6 +181,10 @@ impl Crew {
         self.call(Call::Committed(safe_point));
     }
 
+    pub fn show_waiver(&self, is_given: bool) {
+        self.hub.board.show_waiver(is_given);
+    }
+
     pub fn show_idle_time(&self, time: Duration) {
         self.hub.board.show_idle_time(time);
     }

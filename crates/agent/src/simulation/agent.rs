@@ -73,7 +73,7 @@ impl World {
             return Ok(());
         }
         let order = (!crew.is_held).then_some(crew.order);
-        let order = if every.is_some() { order } else { rank.look(order, crew.committed, now) };
+        let order = if every.is_some() { order } else { rank.look(order, crew.committed, crew.is_waived, now) };
         let held = HeldBack { rank: rank.rank, safe_point: rank.passed + 1, age: Duration::ZERO };
         let others = view.held_back.iter().copied().filter(|other| other.rank != held.rank);
         view.held_back = Arc::new(others.chain(rank.is_held_back.then_some(held)).collect());
@@ -176,6 +176,7 @@ impl World {
                     order: Default::default(),
                     is_held: false,
                     committed: 0,
+                    is_waived: false,
                 });
                 self.oracle.attempt_begins(epoch);
                 self.began.entry(epoch).or_insert(self.now);
@@ -200,6 +201,7 @@ impl World {
             CrewOrder::Release(order) => (crew.is_held, crew.order) = (false, order),
             CrewOrder::Committed(LAST_SAFE_POINT) => view.stage = CrewStage::Done,
             CrewOrder::Committed(safe_point) => (crew.committed, view.held_back) = (safe_point, Arc::default()),
+            CrewOrder::Waive(is_given) => crew.is_waived = is_given,
             CrewOrder::Finish => self.soon(machine, Due::Crew(epoch, CrewStage::Exited)),
             _ => {}
         }

@@ -36,17 +36,18 @@ pub struct Crew {
     pub order: Order,
     pub is_held: bool,
     pub committed: u64,
+    pub is_waived: bool,
 }
 
 impl Rank {
     /// Returns the order in force at its next safe point, or `None` if it has to wait there.
-    pub fn look(&mut self, order: Option<Order>, committed: u64, now: Duration) -> Option<Order> {
+    pub fn look(&mut self, order: Option<Order>, committed: u64, is_waived: bool, now: Duration) -> Option<Order> {
         if self.shown > self.passed {
             self.exposure.rest_until(now)
         } else {
             self.exposure.run_until(now)
         }
-        let is_bounded = self.passed + 1 < LAST_SAFE_POINT;
+        let is_bounded = !is_waived && self.passed + 1 < LAST_SAFE_POINT;
         self.is_held_back =
             order.is_some_and(|order| is_bounded && self.exposure.must_wait(committed, order, self.obeyed));
         order.filter(|_| !self.is_held_back)

@@ -298,28 +298,46 @@ fn a_hung_disk_is_named_and_waited_for() {
     }
 }
 
+/// A job at the default pace, one of whose disks hangs from its first second on.
+fn with_a_hung_disk(seed: u64, time: Duration) -> World {
+    let mut world = World::new(seed, 3, 6, Pace::Timed);
+    world.boot_all();
+    world.wait(millis(1000)).unwrap();
+    world.hang_disk(seed as u16 % 3, time);
+    world
+}
+
+fn safe_points_passed(world: &World) -> Vec<u64> {
+    let crews = world.agents.iter().flatten().flat_map(|agent| &agent.crew);
+    crews.flat_map(|crew| &crew.ranks).map(|rank| rank.passed).collect()
+}
+
 #[test]
 fn ranks_wait_for_a_late_commit_and_nobody_is_blamed() {
     for seed in 0..40 {
-        let mut world = World::new(seed, 3, 6, Pace::Timed);
-        let passed = |world: &World| -> Vec<u64> {
-            let crews = world.agents.iter().flatten().flat_map(|agent| &agent.crew);
-            crews.flat_map(|crew| &crew.ranks).map(|rank| rank.passed).collect()
-        };
-        world.boot_all();
-        world.wait(millis(1000)).unwrap();
-        world.hang_disk(seed as u16 % 3, millis(60_000));
+        let mut world = with_a_hung_disk(seed, millis(12_000));
         world.wait(MAX_EXPOSURE).unwrap();
         // From here on, a rank goes on only as far as the cut that is ordered.
         let cut = world.agent(0).unwrap().node.directive().commits.order.any_from;
-        let most: Vec<_> = passed(&world).into_iter().map(|passed| passed.max(cut)).collect();
-        world.wait(millis(45_000)).unwrap();
-        let passed = passed(&world);
+        let most: Vec<_> = safe_points_passed(&world).into_iter().map(|passed| passed.max(cut)).collect();
+        world.wait(millis(2500)).unwrap();
+        let passed = safe_points_passed(&world);
         assert!(passed.iter().zip(&most).all(|(passed, most)| passed <= most), "{seed}: {passed:?}, {most:?}");
-        assert!(most.iter().any(|most| *most < LAST_SAFE_POINT - 1), "{seed}: the job is too short to be held");
+        assert!(!world.was_told("commits are slow"), "{seed}");
         assert_eq!(world.succeed(None).restarts, 0);
-        let is_long_hold = |event: &Event| matches!(event, Event::HeldBack(time) if *time > millis(45_000));
-        assert!(world.events.iter().any(|(.., event)| is_long_hold(event)) && world.was_told("commits are slow"));
+        assert!(world.events.iter().any(|(.., event)| matches!(event, Event::HeldBack(_))), "{seed}");
+    }
+}
+
+#[test]
+fn ranks_do_not_wait_for_a_disk_that_would_cost_a_tenth_of_the_run() {
+    for seed in 0..40 {
+        let mut world = with_a_hung_disk(seed, millis(60_000));
+        world.wait(millis(45_000)).unwrap();
+        assert_eq!((safe_points_passed(&world), world.reported_safe_point()), (vec![LAST_SAFE_POINT; 6], 0));
+        assert_eq!(world.succeed(None).restarts, 0);
+        let is_notice = |(_, listener, event): &&(_, u16, Event)| *listener == 1 && matches!(event, Event::Notice(_));
+        assert!(world.events.iter().filter(is_notice).count() == 1 && world.was_told("a crash may lose"), "{seed}");
     }
 }
 

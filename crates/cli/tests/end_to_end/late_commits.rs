@@ -30,8 +30,9 @@ fn ranks_stop_by_themselves_when_their_agent_gets_no_time() {
 }
 
 #[test]
-fn a_wait_for_a_commit_that_can_never_come_is_named() {
+fn a_commit_that_never_comes_is_waited_for_only_while_that_is_cheap() {
     let scratch = Scratch::new();
-    let run = scratch.run(&format!("run -n 2 --timeout 2s --max-restarts 0 -- {} lopsided", example("plodding")));
-    run.expect(1, &["is deadlocked", "rank 0 has made a cut that rank 1 has not reached"]);
+    let run = scratch.run(&format!("run -n 2 --timeout 10m -- {} lopsided", example("plodding")));
+    let finished = run.expect(0, &["commits are slow", "a crash may lose"]);
+    assert!(finished.stdout.contains(&format!("the sum is {}", 2 * (1..=1100).sum::<u64>())), "{finished:?}");
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use hashferry_control::{Cut, Edit, Order, ToAgent, ToRank};
+use hashferry_control::{Cut, Edit, Order, Post, ToAgent, ToRank};
 
 use super::by_stream::ByStream;
 use super::region::{Remembered, sample};
@@ -29,7 +29,7 @@ impl World {
     /// Marks a place from which the solver can resume. All ranks must pass the same safe points.
     ///
     /// `save` runs only if a commit cuts here, and names all that the solver needs to go on. Otherwise this costs a
-    /// few nanoseconds. The rank does not wait for the commit, unless it has run for 9.5 s past the last one.
+    /// few nanoseconds. The rank waits for a commit only if it has run for 9.5 s past the last one.
     pub fn safe_point<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
         if self.image_is_due(Occasion::Ordinary)? { self.cut_image(collect(save), Occasion::Ordinary) } else { Ok(()) }
     }
@@ -175,10 +175,11 @@ impl Commits {
         self.safe_point += 1;
         self.exposure.run_until(self.clock(agent, now));
         let is_bounded = self.every_rounds.is_none() && occasion != Occasion::Awaited;
-        let mut must_wait =
-            |committed, order| is_bounded && self.exposure.must_wait(committed, order, self.obeyed_order);
+        let mut must_wait = |post: &Post, order| {
+            is_bounded && self.exposure.must_wait(post.committed(), order, self.obeyed_order) && !post.has_waiver()
+        };
         match agent.post.reach(self.safe_point) {
-            Some(order) if !must_wait(agent.post.committed(), order) => Ok(order),
+            Some(order) if !must_wait(&agent.post, order) => Ok(order),
             _ => agent.wait_at(self.safe_point, &mut must_wait).inspect(|_| self.rest(agent)),
         }
     }

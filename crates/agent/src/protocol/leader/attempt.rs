@@ -290,17 +290,20 @@ impl Attempt {
         let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
         let is_urgent = wants_stop || self.has_help_returned(roll, now);
         const HANDING_BACK: &str = "a machine has returned; committing, to give it its ranks again";
-        const SLOW_COMMITS: &str = "commits are slow, so the ranks have spent over a tenth of their time waiting, to keep \
-            what a crash would lose within 10 s; --commit-every sets a pace without that bound";
+        if is_urgent && !wants_stop && directive.notices.iter().all(|notice| notice != HANDING_BACK) {
+            directive.notices.push(HANDING_BACK.to_owned());
+        }
+        self.pacer.note_fault(directive.waiting.as_ref().is_some_and(|culprit| culprit.fault != Fault::Stalled), now);
         self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
         if is_beat {
             directive.commits.idle_time = self.pacer.idle_time();
         }
-        let is_slowed = directive.commits.held_time > LOSS_TARGET.max((now - self.began) / 10);
-        for (notice, is_true) in [(HANDING_BACK, is_urgent && !wants_stop), (SLOW_COMMITS, is_slowed)] {
-            if is_true && directive.notices.iter().all(|told| told != notice) {
-                directive.notices.push(notice.to_owned());
-            }
+        const WAIVING: &str = "commits are slow, and keeping up with them would cost over a tenth of the run";
+        if directive.commits.is_waived && !directive.notices.iter().any(|notice| notice.starts_with(WAIVING)) {
+            let seconds = self.pacer.unbounded_loss(now).as_secs_f64().ceil();
+            directive
+                .notices
+                .push(format!("{WAIVING}; while that lasts, a crash may lose {seconds} s of work or more"));
         }
         if crews.iter().all(|crew| crew.stage >= CrewStage::Done) {
             return Ok(Phase::Finish);
