@@ -54,7 +54,7 @@ impl Alive<'_> {
 }
 
 /// Applies what is left of the old window's cosines, and sets the masks for the new window.
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512vpopcntdq", "x86_64+avx2+popcnt"))]
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512vpopcntdq+bmi1+bmi2", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 pub fn sweep_values(alive: &Alive, cells: &mut [Cell], old: &Rotations, new: &Window) {
     alive.visit(
         cells,
@@ -68,7 +68,7 @@ pub fn sweep_values(alive: &Alive, cells: &mut [Cell], old: &Rotations, new: &Wi
 }
 
 /// Like [`sweep_values`], and counts the flows toward the old window's gates.
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512vpopcntdq", "x86_64+avx2+popcnt"))]
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512vpopcntdq+bmi1+bmi2", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 pub fn sweep_adjoints(alive: &Alive, terms: &mut [Adjoint], old: &Rotations, new: &Window, slopes: &mut Slopes) {
     alive.visit(
         terms,
@@ -127,7 +127,7 @@ impl Turn<'_> {
     }
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512vpopcntdq", "x86_64+avx2+popcnt"))]
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512vpopcntdq+bmi1+bmi2", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn gather_adjoints(
     rotations: &Rotations,
     gate: usize,
@@ -150,7 +150,7 @@ fn gather_adjoints(
     }
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512vpopcntdq", "x86_64+avx2+popcnt"))]
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+avx512vpopcntdq+bmi1+bmi2", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn gather_values(rotations: &Rotations, gate: usize, cells: &mut [Cell], slots: &[u32], out: &mut [f64]) {
     for (block, out) in blocks(slots).zip(out.chunks_mut(LANES)) {
         let (mut values, mut masks) = ([0.0; LANES], [0; LANES]);

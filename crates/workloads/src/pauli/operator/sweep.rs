@@ -29,9 +29,12 @@ pub fn sweep(operator: &mut Operator, old: &Rotations) -> Result<()> {
             if block.slots.get(LANES - 1) == Some(&((first + LANES - 1) as u32)) {
                 let ahead = first + BLOCKS_AHEAD * LANES;
                 fetch(cells.get(ahead..ahead + LANES).unwrap_or_default());
-                fetch(keys.get(ahead * words..(ahead + LANES) * words).unwrap_or_default());
                 values = old.settle(ALL, cells[first..][..LANES].iter().copied());
+                // One burst for both would be more than the processor can have in flight.
+                fetch(keys.get(ahead * words..(ahead + LANES) * words).unwrap_or_default());
                 masks = operator.window.masks.of_records(&keys[first * words..][..LANES * words], words);
+                let cells = &mut cells[first..][..LANES];
+                (0..LANES).for_each(|lane| cells[lane] = Cell { value: values[lane], mask: masks[lane] });
             } else {
                 block.fetch_if_first(cells, 1);
                 block.fetch_if_first(keys, words);
@@ -43,13 +46,13 @@ pub fn sweep(operator: &mut Operator, old: &Rotations) -> Result<()> {
                 values = old.settle(ALL, block.of(cells).enumerate().map(cell));
                 let halves = |at| lanes(block.slots.iter().map(|&slot| half(keys, 2 * words * slot as usize + at)));
                 masks = operator.window.masks.of(halves);
+                for ((&slot, &value), &mask) in block.slots.iter().zip(&values).zip(&masks) {
+                    cells[slot as usize] = Cell { value, mask };
+                }
             }
             let used = u64::MAX >> (LANES - block.slots.len());
             let joins = bits_where(&values, |value| value.abs() * largest_sine > least) & used;
             let sleeps = bits_where(&values, |value| value.abs() <= least * NEGLIGIBLE_IN_BUILD) & used;
-            for ((&slot, &value), &mask) in block.slots.iter().zip(&values).zip(&masks) {
-                cells[slot as usize] = Cell { value, mask };
-            }
             for lane in set_bits(sleeps) {
                 let slot = block.slots[lane] as usize;
                 awake[slot / 64] &= !(1 << (slot % 64));
