@@ -87,4 +87,3 @@ These were weighed and not built:
 - An evaluation of `lattice-large` has the least margin. Its profile is 40% waiting and copying in exchanges, 29%
   random access to paired terms, 19% sweeps and 5% unpacking.
 - The first evaluation still pays for fresh pages, at times as much as for the work.
-- The time left still takes all layers of a build to be alike.

@@ -13,7 +13,7 @@ use hashferry::{Error, Prediction, World};
 
 pub use answer::Answer;
 pub use job::Job;
-pub use pauli::{Mode, Question, Spare};
+pub use pauli::{Effort, Mode, Question, Spare};
 
 /// A payload opens with its kind. The workload's own bytes follow.
 pub const PAYLOAD_HEADER_BYTES: u64 = 1;
@@ -33,13 +33,17 @@ pub fn payload(job: &Job, mode: Mode) -> Vec<u8> {
     payload
 }
 
-/// A job's need at any P. What is costly to find out is found once, as far as the question needs.
-pub fn predictor<'a>(job: &'a Job, question: Question<'_>) -> hashferry::Result<Box<dyn Fn(u32) -> Prediction + 'a>> {
+/// A job's need at any P.
+pub type Predictor<'a> = Box<dyn Fn(u32) -> Prediction + 'a>;
+
+/// What is costly to find out is found once, as far as the question needs. The [`Effort`] is for the job's [`Mode`].
+pub fn predictor<'a>(job: &'a Job, question: Question<'_>) -> hashferry::Result<(Predictor<'a>, Effort)> {
     Ok(match job {
-        Job::Synthetic(job) => Box::new(synthetic::plan(job)),
+        Job::Synthetic(job) => (Box::new(synthetic::plan(job)), Effort::default()),
         Job::Pauli(job) => {
             let estimate = pauli::estimate(job, question)?;
-            Box::new(move |processes| estimate.predict(processes))
+            let effort = estimate.effort(question.processes);
+            (Box::new(move |processes| estimate.predict(processes)), effort)
         }
     })
 }

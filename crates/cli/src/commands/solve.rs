@@ -38,11 +38,11 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let cluster = Cluster::new(options)?;
     let mut launcher = Launcher::new(options, &cluster, launch::own_command(RANK_ROLE)?, job.fingerprint())?;
     let (server, requests) = Server::start(arguments, &job, launcher.machine)?.unzip();
-    let mut mode = Mode { serve: arguments.points.is_some(), is_on_trial: false };
+    let mut mode = Mode { serve: arguments.points.is_some(), ..Mode::default() };
     if !is_finished(options) {
         let fit = Fit::apart(&job, &Setting::new(options, &cluster, false))?;
         fit.verdict()?;
-        mode.is_on_trial = fit.prediction.is_lower_bound;
+        (mode.is_on_trial, mode.effort) = (fit.prediction.is_lower_bound, fit.effort);
     }
     launcher.launch.payload = hashferry_workloads::payload(&job, mode);
     drop(job);

@@ -10,7 +10,7 @@ pub use apart::serve_launcher;
 use bytesize::ByteSize;
 use hashferry::Prediction;
 use hashferry_control::MAX_PROCESSES;
-use hashferry_workloads::{Job, Question, Spare};
+use hashferry_workloads::{Effort, Job, Question, Spare};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +72,7 @@ pub struct Fit {
     pub agent_files: u64,
     /// What the state folder may grow to, on each host's disk or on the shared one.
     pub disk_bytes: u64,
+    pub effort: Effort,
     /// A paragraph for each thing of which there is too little.
     shortages: Vec<String>,
 }
@@ -108,7 +109,7 @@ impl Fit {
             Spare { bytes: free_bytes / 4 * 3, cores }
         };
         let question = Question { processes: setting.processes, accepts, spare, is_for_plan: setting.is_for_plan };
-        let predict = hashferry_workloads::predictor(job, question)
+        let (predict, effort) = hashferry_workloads::predictor(job, question)
             .map_err(|error| failed(format!("cannot find the job's size: {error}")))?;
         let predict = |processes| as_launched(predict(processes), processes);
         let prediction = predict(setting.processes);
@@ -118,6 +119,7 @@ impl Fit {
             disk_bytes: disk_bytes(&prediction, setting),
             agent_files: hashferry_agent::open_files_needed(setting.processes.div_ceil(setting.machines)),
             prediction,
+            effort,
             shortages: Vec::new(),
         };
         if fit.prediction.peak_bytes() > budget_bytes {

@@ -4,8 +4,9 @@ use hashferry::{Buffer, Ends, LinearHash, Records, Result, Route, Save, Table, W
 use serde::{Deserialize, Serialize};
 
 use super::circuit::Circuit;
+use super::effort::Effort;
 use super::lanes::LinearMap;
-use super::limits::{BUILD_WORK, LANES, WINDOW_GATES, most_wide_tables};
+use super::limits::{LANES, PAIRS_PER_SWEPT_TERM, WINDOW_GATES, most_wide_tables};
 use super::operator::{Operator, Rules};
 use super::pace::Pace;
 
@@ -21,6 +22,8 @@ pub struct Built {
     pub most_asks: usize,
     /// The most terms that it listed at one time.
     pub most_listed: usize,
+    /// Of this attempt, in pairs.
+    pub effort: Effort,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -46,10 +49,12 @@ struct Build {
 pub fn build(world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Built> {
     let point = circuit.point(0)?;
     let mut build = Build::restore(world, circuit, &point)?;
-    let (mut most_asks, mut most_listed) = (0, 0);
+    let (mut most_asks, mut most_listed, mut effort) = (0, 0, Effort::default());
     for layer in build.position.layers_done..circuit.header.layers {
         if layer.is_multiple_of(WINDOW_GATES) {
             build.born.push(build.operator.table.len() as u32)?;
+            let awake: u32 = build.operator.awake.iter().map(|bits| bits.count_ones()).sum();
+            effort.add(layer, circuit.header.layers, PAIRS_PER_SWEPT_TERM * f64::from(awake));
             build.operator.enter(circuit.window(layer / WINDOW_GATES)?, &point)?;
             build.operator.widen(most_wide_tables(world.size()));
             let mut live_gates = [build.operator.listed_gates()];
@@ -58,13 +63,16 @@ pub fn build(world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Built>
         }
         match layer % WINDOW_GATES {
             gate if build.position.live_gates >> gate & 1 == 0 => _ = world.retain_nothing()?,
-            gate => build.layer(world, gate)?,
+            gate => {
+                build.layer(world, gate)?;
+                effort.add(layer, circuit.header.layers, build.hashes.len() as f64);
+            }
         }
         build.position.layers_done += 1;
         most_asks = most_asks.max(build.hashes.len());
         most_listed = most_listed.max(build.operator.listed_slots.len());
         let terms = build.operator.table.len();
-        world.show_progress(terms as u64, BUILD_WORK * (layer as u64 + 1), circuit.header.work());
+        world.show_progress(terms as u64, circuit.header.work_built(layer + 1), circuit.header.work());
         pace.safe_point(world, |save| build.save(save))?;
         build.operator.unpack_cells()?;
     }
@@ -75,6 +83,7 @@ pub fn build(world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Built>
         pairs: build.position.pairs,
         most_asks,
         most_listed,
+        effort,
     })
 }
 

@@ -5,6 +5,7 @@ use hashferry::{Buffer, Error, Result, World};
 
 use super::build::build;
 use super::circuit::{Circuit, Header};
+use super::effort::Effort;
 use super::lanes::{Lanes, LinearMap};
 use super::limits::{CENSUS_BUCKET_BITS, CENSUS_THREADS, LANES, LONE_CENSUS_BYTES};
 use super::pace::Pace;
@@ -43,6 +44,7 @@ pub struct Census {
     pub most_asks: f64,
     /// The most terms that were listed as able to ask at one time.
     pub most_listed: f64,
+    pub effort: Effort,
 }
 
 /// What this process may use for counting.
@@ -78,7 +80,12 @@ pub fn census(payload: &[u8], header: &Header, by_bucket: bool, spare: Spare) ->
 fn merge(mut sum: Census, share: Census) -> Census {
     sum.total = sum.total.zip(share.total, |a, b| a + b);
     sum.buckets.iter_mut().zip(share.buckets).for_each(|(sum, share)| *sum = sum.zip(share, |a, b| a + b));
-    Census { most_asks: sum.most_asks + share.most_asks, most_listed: sum.most_listed + share.most_listed, ..sum }
+    Census {
+        most_asks: sum.most_asks + share.most_asks,
+        most_listed: sum.most_listed + share.most_listed,
+        effort: sum.effort.zip(share.effort, |a, b| a + b),
+        ..sum
+    }
 }
 
 fn count(world: &mut World, header: &Header, by_bucket: bool) -> Result<Census> {
@@ -90,7 +97,7 @@ fn count(world: &mut World, header: &Header, by_bucket: bool) -> Result<Census> 
 
     let built = build(world, &circuit, &pace)?;
     let (terms, ends) = (built.keys.len() / words, 2 * built.pairs);
-    let (most_asks, most_listed) = (built.most_asks as f64, built.most_listed as f64);
+    let (most_asks, most_listed, effort) = (built.most_asks as f64, built.most_listed as f64, built.effort);
     if by_bucket {
         let hashes = built.keys.chunks(LANES * words).map(|keys| hash.of_records(keys, words));
         tally(world, hashes, terms, &mut buckets, |counts| [&mut counts.terms, &mut counts.ends])?;
@@ -104,7 +111,7 @@ fn count(world: &mut World, header: &Header, by_bucket: bool) -> Result<Census> 
     }
     let kept_ends = network.summary.ends as f64;
     let total = Counts { terms: terms as f64, ends: ends as f64, kept_terms: kept_terms as f64, kept_ends };
-    Ok(Census { total, buckets, most_asks, most_listed })
+    Ok(Census { total, buckets, most_asks, most_listed, effort })
 }
 
 /// Adds the terms, whose hashes come in blocks, and their ends in the retained layers, to two fields of their buckets.

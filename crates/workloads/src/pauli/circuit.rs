@@ -12,6 +12,7 @@ use hashferry::LinearHash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::effort::Effort;
 use super::limits::{
     BUILD_WORK, BYTES_PER_PARAMETER, FIXED_TABLE_BYTES, OBSERVABLE_BLOCK, PRUNE_WORK, TABLE_BYTES_PER_WORD,
     WINDOW_GATES, most_wide_tables,
@@ -55,6 +56,8 @@ pub struct Mode {
     pub serve: bool,
     /// Nobody knows yet whether the job fits, so the ranks commit nothing until they have found out.
     pub is_on_trial: bool,
+    /// For the progress bar.
+    pub effort: Effort,
 }
 
 impl Header {
@@ -66,6 +69,16 @@ impl Header {
     /// The numbers in the result of one point: seconds, value and gradient.
     pub fn result_row(&self) -> usize {
         2 + self.parameters
+    }
+
+    /// The work up to the end of so many layers of the build.
+    pub fn work_built(&self, layers: usize) -> u64 {
+        ((BUILD_WORK * self.layers as u64) as f64 * self.mode.effort.share(layers, self.layers)) as u64
+    }
+
+    /// The work up to where so many layers are left to prune.
+    pub fn work_pruned(&self, layers_left: usize) -> u64 {
+        self.work_before(0) - self.work_built(layers_left) * PRUNE_WORK / BUILD_WORK
     }
 
     /// The work up to a point's evaluation, in units of one layer replayed one way.

@@ -8,11 +8,12 @@ use hashferry::{Prediction, Result, Sizes, Table, Traffic, first_hash};
 
 use super::census::{Census, Counts, Spare, census};
 use super::circuit::{Header, Mode, pack};
+use super::effort::Effort;
 use super::found::cohorts;
 use super::limits::{
-    ANSWER_COPIES, CENSUS_BUCKET_BITS, LANES, LARGEST_PILOT_SHARE, LARGEST_PILOT_TERMS, LASTING_GROWTH, MARGIN,
-    MARGIN_PER_STEP, PAGE_ENDS_BYTES, SHORTEST_GENERATION_STEPS, SMALLEST_PILOT_TERMS, STEADY_PILOT_TERMS,
-    WINDOW_GATES,
+    ANSWER_COPIES, CENSUS_BUCKET_BITS, EFFORT_TRUST, LANES, LARGEST_PILOT_SHARE, LARGEST_PILOT_TERMS, LASTING_GROWTH,
+    MARGIN, MARGIN_PER_STEP, PAGE_ENDS_BYTES, PAIRS_PER_LAYER, SHORTEST_GENERATION_STEPS, SMALLEST_PILOT_TERMS,
+    STEADY_PILOT_TERMS, WINDOW_GATES,
 };
 use super::sweeps::Adjoint;
 use super::window::Cell;
@@ -116,7 +117,7 @@ pub fn upper_bound(job: &PauliJob, header: &Header) -> Census {
     let (terms, ends) = (strings.min(entries + pairs), (strings * layers).min(2.0 * pairs));
     let total = Counts { terms, ends, kept_terms: terms, kept_ends: ends };
     let most_listed = terms.min(most_asks * (1 + WINDOW_GATES) as f64);
-    Census { total, buckets: Vec::new(), most_asks: most_asks.min(terms), most_listed }
+    Census { total, most_asks: most_asks.min(terms), most_listed, ..Census::default() }
 }
 
 fn has_threshold(header: &Header) -> bool {
@@ -161,7 +162,7 @@ fn with_children(parents: &Census, header: &Header, steps: f64) -> Census {
     let terms = parents.total.terms * growth;
     let ends = parents.total.ends.max(2.0 * parents.total.terms) * growth;
     let total = Counts { terms, ends, kept_terms: terms, kept_ends: ends };
-    Census { total, buckets: Vec::new(), most_asks: parents.most_asks * growth, most_listed: terms }
+    Census { total, most_asks: parents.most_asks * growth, most_listed: terms, ..Census::default() }
 }
 
 /// Carries the growth from an earlier pilot to this one on over the steps that are left.
@@ -179,6 +180,10 @@ fn extrapolate(earlier: &(u32, Census), steps: u32, pilot: &Census, most_growth:
         buckets: Vec::new(),
         most_asks: pilot.most_asks * terms,
         most_listed: pilot.most_listed * terms,
+        // The first layers soon make all the terms that they can, so a finer cut-off moves the work to later ones.
+        effort: pilot.effort.zip(earlier.1.effort, |now, then| {
+            now * ((now / then.max(1.0)).powf(power).clamp(1.0, LASTING_GROWTH) / LASTING_GROWTH).powi(steps as i32)
+        }),
     }
 }
 
@@ -250,6 +255,13 @@ impl Estimate {
             is_lower_bound: self.is_lower_bound,
             ..worst
         }
+    }
+
+    /// How the build's time at P processes is spread over its layers, as far as a pilot or a count has shown.
+    pub fn effort(&self, processes: u32) -> Effort {
+        let pairs = self.census.total.ends / 2.0 / self.margin / f64::from(processes);
+        let busy = pairs / (pairs + PAIRS_PER_LAYER * (1 + self.header.layers) as f64);
+        self.census.effort.blended(EFFORT_TRUST * busy)
     }
 
     /// The most that any rank has of each thing.

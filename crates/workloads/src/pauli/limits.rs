@@ -94,5 +94,15 @@ pub const SHORTEST_GENERATION_STEPS: f64 = 2.0;
 
 /// What a layer of the build and of the pruning weigh in the progress bar, against one replayed one way. These are
 /// the ratios of their times on the named Ising jobs.
-pub const BUILD_WORK: u64 = 12;
-pub const PRUNE_WORK: u64 = 3;
+pub const BUILD_WORK: u64 = 10;
+pub const PRUNE_WORK: u64 = 2;
+
+/// The parts of the layers that a pilot measures the work of.
+pub const EFFORT_PARTS: usize = 16;
+
+/// How far that measure is believed. A pilot's work comes earlier than the job's.
+pub const EFFORT_TRUST: f64 = 0.75;
+
+/// What the build takes for a term that it sweeps, and for a layer's messages on one machine, against a pair.
+pub const PAIRS_PER_SWEPT_TERM: f64 = 0.04;
+pub const PAIRS_PER_LAYER: f64 = 100.0;

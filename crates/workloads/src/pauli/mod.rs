@@ -2,7 +2,7 @@
 //!
 //! | step | modules |
 //! | --- | --- |
-//! | before any rank starts, find the job's size and pack its gates | `estimate`, `census`, `circuit` |
+//! | before any rank starts, find the job's size and pack its gates | `estimate`, `census`, `effort`, `circuit` |
 //! | build one layer for each gate | `build`, `operator` |
 //! | drop what cannot reach the value | `prune`, `found`, `network` |
 //! | replay forward and backward at each point | `session`, `replay`, `sweeps`, `slopes` |
@@ -13,6 +13,7 @@ mod blocks;
 mod build;
 mod census;
 mod circuit;
+mod effort;
 mod estimate;
 mod found;
 mod lanes;
@@ -35,6 +36,7 @@ use hashferry::{Error, Result, World};
 pub use self::census::Spare;
 use self::circuit::Circuit;
 pub use self::circuit::{Mode, payload};
+pub use self::effort::Effort;
 pub use self::estimate::{Estimate, Question, estimate};
 use self::network::Network;
 use self::pace::Pace;

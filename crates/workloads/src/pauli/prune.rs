@@ -11,7 +11,7 @@ use super::build::{Built, Chosen, retain_chosen};
 use super::circuit::Circuit;
 use super::found::{Found, VACANT};
 use super::lanes::{half, lanes};
-use super::limits::{LANES, PRUNE_WORK, WINDOW_GATES};
+use super::limits::{LANES, WINDOW_GATES};
 use super::network::{Needs, Network, Seed, Summary};
 use super::pace::Pace;
 
@@ -100,7 +100,7 @@ impl Prune {
                 let gates = std::mem::take(&mut self.position.kept_gates);
                 self.needed.push(Needs { slots: self.found.old_slots.len() as u64, gates })?;
             }
-            world.show_progress(terms, header.work_before(0) - PRUNE_WORK * layer as u64, header.work());
+            world.show_progress(terms, header.work_pruned(layer), header.work());
             pace.safe_point(world, |save| self.save(save))?;
         }
         drop((flags, open));
