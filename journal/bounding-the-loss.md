@@ -42,4 +42,9 @@ a load average of 200 to 500. Those runs had no waiver yet.
 | `zipf-90m` | 512 | 12.5 s | 9.9 s | 0.5 s | 54 s |
 | `zipf-90m` | 4,096 | 19.9 s | 10.3 s | 26 s | 253 s |
 
+With the waiver, `zipf-90m` at 512 had 9.9 s at risk and waited 1.1 s. At 4,096, with a load average of up to 2,100, the
+waiver came after 25 s and 37 s were then at risk, though its notice had said "11 s or more". That job was short of CPU
+more than of disk, and waiting frees the cores for the commit, so the waiver may have saved it little. The leader cannot
+yet tell the two apart.
+
 The benchmark takes the logged waits out of the clock, but only as far as the job's status stood still.

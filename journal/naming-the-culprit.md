@@ -77,7 +77,7 @@ With 128 ranks to a core, agents were silent for seconds, and a run's log said 7
 | --- | --- |
 | Raise the priority of the agent's loop | Needs a privilege that most users lack. Not built. |
 | Lower that of the ranks | They would lose to other work on the host too. Not built. |
-| Mention a silence only after 5 s, or a third of the timeout | Chosen. `zipf-90m` on 256 machines and 16 shared cores had no such line. A true cut is mentioned 3 s later than before, and named as soon. |
+| Mention a silence only after 5 s, or a third of the timeout | Chosen. `zipf-90m` on 256 machines and 16 shared cores had no such line at a load average of 500, and three at 2,100. A true cut is mentioned 3 s later than before, and named as soon. |
 
 If the network drops the link between two ranks and not those of their agents, the ranks' waits form a true cycle.
 
