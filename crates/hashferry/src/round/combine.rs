@@ -1,9 +1,9 @@
 //! Finding the equal records of one hop.
 //!
-//! Whether a record is a repeat cannot be predicted, so no loop branches on it. The table is sparse enough that a
-//! record mostly finds its twin, or an empty bucket, at the first try.
+//! Whether a record is a repeat, or meets another in the table, cannot be predicted, so no loop branches on either.
+//! One sweep leaves the earliest record of each bucket in the table, and a second compares every record with that one.
+//! Those that differ try again among themselves, in other buckets.
 
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use super::Records;
@@ -11,11 +11,11 @@ use crate::Result;
 use crate::limits::{BLOCK, MAX_LANES, SPARSE_COMBINING_BUCKETS};
 use crate::memory::{Budget, Buffer};
 
-const EMPTY: u32 = u32::MAX;
-
 pub(super) struct Combiner {
-    /// Open addressing: the index of the first record of each kind.
+    /// The index of the first record in each bucket.
     firsts: Buffer<u32>,
+    /// The records that have met no equal yet.
+    pending: Buffer<u32>,
     /// For each record, the index of the first one that equals it. Later, a first one's place within its lane.
     twins: Buffer<u32>,
     /// Where each ragged record starts.
@@ -26,7 +26,7 @@ impl Combiner {
     pub fn new(budget: &Budget) -> Self {
         const PURPOSE: &str = "combining a round's records";
         let list = || Buffer::named(budget, PURPOSE);
-        Self { firsts: list(), twins: list(), starts: Buffer::named(budget, PURPOSE) }
+        Self { firsts: list(), pending: list(), twins: list(), starts: Buffer::named(budget, PURPOSE) }
     }
 
     /// Moves each record that equals an earlier one to the lane after the last, and appends its twin's place.
@@ -76,20 +76,17 @@ impl Combiner {
         let (bytes, starts, mut start) = (records.bytes, &self.starts[..], 0);
         while start < records.len() {
             let end = groups.map_or(records.len(), |marks| marks.partition_point(|&mark| mark <= marks[start]));
-            self.firsts.clear();
-            self.firsts
-                .resize((3 * (end - start) / 2 + 1).max(SPARSE_COMBINING_BUCKETS.min(4 * (end - start))), EMPTY)?;
-            let mut search = Search { hashes: records.hashes, firsts: &mut self.firsts, twins: &mut self.twins };
+            self.firsts.set_len((3 * (end - start) / 2 + 1).max(SPARSE_COMBINING_BUCKETS.min(4 * (end - start))))?;
+            let Self { firsts, twins, pending, .. } = self;
+            let mut search = Search { hashes: records.hashes, firsts, twins, pending };
             let mark = |index: usize| records.marks.map_or(0, |marks| marks[index]);
-            let word = |index: usize| u64::from_ne_bytes(bytes.as_chunks().0[index]);
             match records.width {
                 Some(8) if groups.is_some() || records.marks.is_none() => {
-                    search.run(start..end, |index| (0, word(index)))
+                    search.run(start..end, |index| (0, u64::from_ne_bytes(bytes.as_chunks().0[index])))
                 }
-                Some(8) => search.run(start..end, |index| (mark(index), word(index))),
                 Some(width) => search.run(start..end, |index| (mark(index), &bytes[index * width..][..width])),
                 None => search.run(start..end, |index| (0, &bytes[starts[index] as usize..starts[index + 1] as usize])),
-            }
+            }?;
             start = end;
         }
         Ok(())
@@ -100,25 +97,49 @@ struct Search<'a> {
     hashes: &'a [u32],
     firsts: &'a mut [u32],
     twins: &'a mut [u32],
+    pending: &'a mut Buffer<u32>,
 }
 
 impl Search<'_> {
     /// `record` gives a record's mark and bytes.
     #[inline]
-    fn run<R: PartialEq>(&mut self, indices: Range<usize>, record: impl Fn(usize) -> (u32, R)) {
-        for index in indices {
-            let (hash, (mark, bytes)) = (self.hashes[index], record(index));
-            let mixed = (hash ^ mark.wrapping_mul(0x85EB_CA6B)).wrapping_mul(0x9E37_79B1);
-            let mut at = ((u64::from(mixed) * self.firsts.len() as u64) >> 32) as usize;
-            self.twins[index] = loop {
-                let first = select_unpredictable(self.firsts[at] == EMPTY, index as u32, self.firsts[at]);
-                let (first_mark, first_bytes) = record(first as usize);
-                if (self.hashes[first as usize] == hash) & (first_mark == mark) & (first_bytes == bytes) {
-                    self.firsts[at] = first;
-                    break first;
-                }
-                at = if at + 1 == self.firsts.len() { 0 } else { at + 1 };
-            };
+    fn run<R: PartialEq>(&mut self, indices: Range<usize>, record: impl Fn(usize) -> (u32, R)) -> Result<()> {
+        const MULTIPLIER: u32 = 0x9E37_79B1;
+        let (hashes, buckets) = (self.hashes, self.firsts.len() as u64);
+        let bucket = |index: usize, multiplier: u32| {
+            let mixed = (hashes[index] ^ record(index).0.wrapping_mul(0x85EB_CA6B)).wrapping_mul(multiplier);
+            ((u64::from(mixed) * buckets) >> 32) as usize
+        };
+        let differ = |a: usize, b: usize| usize::from((hashes[a] != hashes[b]) | (record(a) != record(b)));
+
+        // Until a record is settled, its twin's place holds its bucket.
+        let (firsts, twins) = (&mut *self.firsts, &mut *self.twins);
+        indices.clone().for_each(|index| twins[index] = bucket(index, MULTIPLIER) as u32);
+        indices.clone().rev().for_each(|index| firsts[twins[index] as usize] = index as u32);
+        self.pending.clear();
+        for first in indices.clone().step_by(BLOCK) {
+            let (mut unsettled, mut count) = ([0; BLOCK], 0);
+            for index in first..indices.end.min(first + BLOCK) {
+                twins[index] = firsts[twins[index] as usize];
+                unsettled[count % BLOCK] = index as u32;
+                count += differ(twins[index] as usize, index);
+            }
+            self.pending.extend_from_slice(&unsettled[..count])?;
         }
+
+        let (mut pending, mut multiplier) = (&mut self.pending[..], MULTIPLIER);
+        while !pending.is_empty() {
+            multiplier = multiplier.wrapping_mul(MULTIPLIER);
+            pending.iter().rev().for_each(|&index| firsts[bucket(index as usize, multiplier)] = index);
+            let mut count = 0;
+            for at in 0..pending.len() {
+                let index = pending[at] as usize;
+                twins[index] = firsts[bucket(index, multiplier)];
+                pending[count] = index as u32;
+                count += differ(twins[index] as usize, index);
+            }
+            pending = &mut pending[..count];
+        }
+        Ok(())
     }
 }

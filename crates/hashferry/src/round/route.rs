@@ -227,7 +227,7 @@ impl Route {
         if self.hops_of(pass).all(|hop| hop.merges.is_empty()) {
             return unmerged;
         }
-        let stays = self.hops_of(pass).zip(own).rfold(vec![true; unmerged], |after, (hop, before)| {
+        let mut stays = self.hops_of(pass).zip(own).skip(1).rfold(vec![true; unmerged], |after, (hop, before)| {
             let (mut staying, mut merges) = (after.iter().copied(), hop.merges.iter());
             let stays = |entry: usize| match hop.digit(entry) {
                 0 => staying.next().unwrap_or(false),
@@ -236,6 +236,10 @@ impl Route {
             };
             (0..before).map(stays).collect()
         });
-        stays.into_iter().filter(|&stays| stays).count()
+        // The first hop has the most of the rank's own entries, and needs only a count.
+        let (kept, merges) = (stays.len(), self.hop(pass.hops.start).merges);
+        stays.push(false);
+        let merged = merges.iter().map(|&place| stays[kept.min(place as usize)]);
+        stays.iter().copied().chain(merged).map(usize::from).sum()
     }
 }
