@@ -44,6 +44,9 @@ pub const BLOCK: usize = 256;
 /// An array up to this size stays in the second-level cache, so fetching ahead would only cost time.
 pub const CACHED_BYTES: usize = 256 << 10;
 
+/// How far ahead of its cursor a lane is fetched. A hop has more lanes than the hardware follows.
+pub const LANE_AHEAD_BYTES: usize = 192;
+
 /// One stored layer in this many is indexed, so the index costs a byte a layer.
 pub const INDEX_STRIDE: usize = 16;
 

@@ -65,7 +65,7 @@ impl Columns {
     }
 }
 
-/// Lays out a frame for each lane, back to back, and returns where each ends.
+/// Lays out a frame for each lane, back to back, and returns where each ends. The last is that of merged records.
 pub(super) fn write_frames(
     records: &Records<'_>,
     digits: &[u8],
@@ -93,9 +93,10 @@ pub(super) fn write_frames(
         let head = FrameHead { count: count as u32, more: more.into() };
         frames[cursor - mem::size_of_val(&head)..cursor].copy_from_slice(head.as_bytes());
     }
+    let merged = counts.last().filter(|&&count| count > 0).map(|_| counts.len() as u8 - 1);
     // Each column starts where the one before it ended.
     for column in columns.into_iter().flatten() {
-        sort::deal(column.as_bytes(), 4, digits, &mut cursors, frames);
+        sort::deal(column.as_bytes(), 4, digits, merged, &mut cursors, frames);
     }
     match (records.lengths(), counts.iter().position(|&count| count == digits.len())) {
         (_, Some(only)) => {
@@ -103,7 +104,7 @@ pub(super) fn write_frames(
             cursors[only] += records.bytes.len();
         }
         (Some(lengths), _) => sort::deal_ragged(records.bytes, lengths, digits, &mut cursors, frames),
-        (None, _) => sort::deal(records.bytes, records.width.unwrap_or(0), digits, &mut cursors, frames),
+        (None, _) => sort::deal(records.bytes, records.width.unwrap_or(0), digits, merged, &mut cursors, frames),
     }
     Ok(cursors)
 }

@@ -7,7 +7,7 @@ use std::mem;
 use zerocopy::IntoBytes;
 
 use super::route::{Hop, Lane, Pass};
-use super::sort::{self, Lanes};
+use super::sort::Lanes;
 use super::{Route, Value, ValueKind};
 use crate::error::require;
 use crate::link::{Label, Links, Purpose};
@@ -212,9 +212,7 @@ impl Mover {
             mem::swap(&mut self.behind, &mut self.outgoing);
         }
         if direction.is_backward() {
-            let lanes = &mut self.incoming[forward_bytes..];
-            let (kept, merged) = lanes.split_at_mut(lanes.len() - hop.merges.len() * bytes);
-            sort::pick(merged, bytes, hop.merges, kept);
+            let lanes = &self.incoming[forward_bytes..];
             if !in_lanes && !hop.digits.is_empty() {
                 self.behind.set_len(lanes.len())?;
                 Lanes::new(hop, bytes).collect(&mut self.behind, lanes);

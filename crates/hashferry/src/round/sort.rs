@@ -1,21 +1,22 @@
 //! Dealing entries into lanes by their digits, and collecting them again. Order within a lane is kept.
 
+use wide::u8x16;
+
 use super::route::Hop;
-use crate::limits::MAX_LANES;
+use crate::limits::{LANE_AHEAD_BYTES, MAX_LANES};
+use crate::prefetch;
 
 /// A byte offset, or a count, for each lane.
 pub(super) type Cursors = [usize; MAX_LANES];
 
-/// Calls a kernel with the entry size as a constant where that is a common one, so that a copy is one move.
-macro_rules! with_size {
-    ($bytes:expr, $kernel:expr) => {
+/// Picks the kernel in which the entry size is a constant, so that a copy is one move. Size 0 stands for any other.
+macro_rules! for_size {
+    ($bytes:expr, $kernel:ident) => {
         match $bytes {
-            0 => {}
-            1 => $kernel(1),
-            4 => $kernel(4),
-            8 => $kernel(8),
-            16 => $kernel(16),
-            other => $kernel(other),
+            4 => $kernel::<4>,
+            8 => $kernel::<8>,
+            16 => $kernel::<16>,
+            _ => $kernel::<0>,
         }
     };
 }
@@ -35,6 +36,9 @@ pub(crate) fn count(digits: &[u8], lanes: usize) -> Cursors {
 /// A walk through a hop's entries, which moves their values into its lanes or out of them, a run at a time.
 pub(crate) struct Lanes<'a> {
     digits: &'a [u8],
+    merges: &'a [u32],
+    /// The digit of the merged entries, if there are any.
+    merged: Option<u8>,
     bytes: usize,
     cursors: Cursors,
 }
@@ -48,15 +52,18 @@ impl<'a> Lanes<'a> {
             .iter()
             .enumerate()
             .for_each(|(digit, lane)| cursors[digit + 1] = cursors[digit] + lane.count * bytes);
-        Self { digits: hop.digits, bytes, cursors }
+        let merged = (!hop.merges.is_empty()).then_some(hop.outbound.len() as u8);
+        Self { digits: hop.digits, merges: hop.merges, merged, bytes, cursors }
     }
 
     pub fn deal(&mut self, values: &[u8], lanes: &mut [u8]) {
-        deal(values, self.bytes, self.next_digits(values), &mut self.cursors, lanes);
+        deal(values, self.bytes, self.next_digits(values), self.merged, &mut self.cursors, lanes);
     }
 
+    /// Undoes [`deal`](Self::deal). A merged entry gets its twin's value, so their own lane is not read.
     pub fn collect(&mut self, values: &mut [u8], lanes: &[u8]) {
-        collect(values, self.bytes, self.next_digits(values), &mut self.cursors, lanes);
+        let (digits, collect) = (self.next_digits(values), for_size!(self.bytes, collect_sized));
+        self.merges = collect(values, self.bytes, digits, self.merged, self.merges, &mut self.cursors, lanes);
     }
 
     fn next_digits(&mut self, values: &[u8]) -> &'a [u8] {
@@ -64,37 +71,120 @@ impl<'a> Lanes<'a> {
     }
 }
 
-/// So many entries in a row that share a lane, as those of one shift do, are moved with one copy.
+/// Digits are compared this many at a time.
 const RUN: usize = 64;
 
+/// A bit for each digit that equals `lane`.
 #[inline(always)]
-fn is_one_lane(digits: &[u8]) -> bool {
-    <&[u8; RUN]>::try_from(digits).is_ok_and(|run| run.iter().fold(0, |all, digit| all | digit ^ run[0]) == 0)
+fn in_lane(digits: &[u8; RUN], lane: u8) -> u64 {
+    let quarters = digits.as_chunks().0.iter().map(|&quarter| u8x16::new(quarter).simd_eq(u8x16::splat(lane)));
+    quarters.rfold(0, |bits, equal| bits << 16 | u64::from(equal.to_bitmask()))
 }
 
-/// Moves a lane's cursor on, and returns the bytes that it passed.
 #[inline(always)]
-fn advance(cursors: &mut Cursors, digit: u8, bytes: usize) -> std::ops::Range<usize> {
-    let cursor = &mut cursors[usize::from(digit) % MAX_LANES];
-    let at = std::mem::replace(cursor, *cursor + bytes);
-    at..at + bytes
+fn each_bit(mut bits: u64, mut visit: impl FnMut(usize)) {
+    while bits != 0 {
+        visit(bits.trailing_zeros() as usize);
+        bits &= bits - 1;
+    }
 }
 
-/// Copies each entry to its lane's cursor, and moves the cursor on.
-pub(super) fn deal(entries: &[u8], bytes: usize, digits: &[u8], cursors: &mut Cursors, lanes: &mut [u8]) {
-    #[inline(always)]
-    fn kernel(entries: &[u8], bytes: usize, digits: &[u8], cursors: &mut Cursors, lanes: &mut [u8]) {
-        for (entries, digits) in entries.chunks(RUN * bytes).zip(digits.chunks(RUN)) {
-            if is_one_lane(digits) {
-                lanes[advance(cursors, digits[0], entries.len())].copy_from_slice(entries);
-                continue;
-            }
-            for (entry, &digit) in entries.chunks_exact(bytes).zip(digits) {
-                lanes[advance(cursors, digit, bytes)].copy_from_slice(entry);
+/// Calls `copy` with each entry's offset in a run, its place in the lanes and its size, and moves the cursors on.
+///
+/// A cursor in memory is slow when many entries share it. So a run that has one lane, as those of a shift do, is one
+/// copy, and merged entries take their places from `place_merged`.
+#[inline(always)]
+fn walk(
+    digits: &[u8],
+    bytes: usize,
+    merged: Option<u8>,
+    cursors: &mut Cursors,
+    mut place_merged: impl FnMut() -> usize,
+    mut copy: impl FnMut(usize, usize, usize),
+) {
+    let mut advance = |digit: u8, bytes: usize| {
+        let cursor = &mut cursors[usize::from(digit) % MAX_LANES];
+        std::mem::replace(cursor, *cursor + bytes)
+    };
+    match (<&[u8; RUN]>::try_from(digits), merged) {
+        (Ok(run), Some(merged)) => {
+            let are_merged = in_lane(run, merged);
+            each_bit(!are_merged, |at| copy(at * bytes, advance(run[at], bytes), bytes));
+            each_bit(are_merged, |at| copy(at * bytes, place_merged(), bytes));
+        }
+        (Ok(run), None) if in_lane(run, run[0]) == u64::MAX => copy(0, advance(run[0], RUN * bytes), RUN * bytes),
+        (Ok(run), None) => (0..RUN).for_each(|at| copy(at * bytes, advance(run[at], bytes), bytes)),
+        (Err(_), _) => {
+            for (at, &digit) in digits.iter().enumerate() {
+                copy(at * bytes, if merged == Some(digit) { place_merged() } else { advance(digit, bytes) }, bytes);
             }
         }
     }
-    with_size!(bytes, |bytes| kernel(entries, bytes, digits, cursors, lanes))
+}
+
+/// Copies each entry to its lane's cursor, and moves the cursor on.
+pub(super) fn deal(
+    entries: &[u8],
+    bytes: usize,
+    digits: &[u8],
+    merged: Option<u8>,
+    cursors: &mut Cursors,
+    lanes: &mut [u8],
+) {
+    if bytes > 0 {
+        for_size!(bytes, deal_sized)(entries, bytes, digits, merged, cursors, lanes);
+    }
+}
+
+#[inline(never)]
+fn deal_sized<const BYTES: usize>(
+    entries: &[u8],
+    bytes: usize,
+    digits: &[u8],
+    merged: Option<u8>,
+    cursors: &mut Cursors,
+    lanes: &mut [u8],
+) {
+    let bytes = if BYTES > 0 { BYTES } else { bytes };
+    let mut end = merged.map_or(0, |merged| cursors[usize::from(merged)]);
+    for (first, digits) in (0..).step_by(RUN * bytes).zip(digits.chunks(RUN)) {
+        let entries = &entries[first..][..digits.len() * bytes];
+        let at_end = || {
+            end += bytes;
+            end - bytes
+        };
+        walk(digits, bytes, merged, cursors, at_end, |entry, place, len| {
+            lanes[place..place + len].copy_from_slice(&entries[entry..entry + len]);
+            prefetch(lanes, place + LANE_AHEAD_BYTES);
+        });
+    }
+    if let Some(merged) = merged {
+        cursors[usize::from(merged)] = end;
+    }
+}
+
+/// Returns the twins that remain.
+#[inline(never)]
+fn collect_sized<'a, const BYTES: usize>(
+    entries: &mut [u8],
+    bytes: usize,
+    digits: &[u8],
+    merged: Option<u8>,
+    twins: &'a [u32],
+    cursors: &mut Cursors,
+    lanes: &[u8],
+) -> &'a [u32] {
+    let bytes = if BYTES > 0 { BYTES } else { bytes };
+    let mut twins = twins.iter();
+    for (first, digits) in (0..).step_by(RUN * bytes).zip(digits.chunks(RUN)) {
+        let entries = &mut entries[first..][..digits.len() * bytes];
+        let of_twin = || *twins.next().expect("a twin for each merged entry") as usize * bytes;
+        walk(digits, bytes, merged, cursors, of_twin, |entry, place, len| {
+            entries[entry..entry + len].copy_from_slice(&lanes[place..place + len]);
+            prefetch(lanes, place + LANE_AHEAD_BYTES);
+        });
+    }
+    twins.as_slice()
 }
 
 /// Like [`deal`], for entries of the given lengths.
@@ -105,32 +195,4 @@ pub(super) fn deal_ragged(mut entries: &[u8], lengths: &[u32], digits: &[u8], cu
         lanes[*cursor..][..entry.len()].copy_from_slice(entry);
         (*cursor, entries) = (*cursor + entry.len(), rest);
     }
-}
-
-/// Undoes [`deal`].
-fn collect(entries: &mut [u8], bytes: usize, digits: &[u8], cursors: &mut Cursors, lanes: &[u8]) {
-    #[inline(always)]
-    fn kernel(entries: &mut [u8], bytes: usize, digits: &[u8], cursors: &mut Cursors, lanes: &[u8]) {
-        for (entries, digits) in entries.chunks_mut(RUN * bytes).zip(digits.chunks(RUN)) {
-            if is_one_lane(digits) {
-                entries.copy_from_slice(&lanes[advance(cursors, digits[0], entries.len())]);
-                continue;
-            }
-            for (entry, &digit) in entries.chunks_exact_mut(bytes).zip(digits) {
-                entry.copy_from_slice(&lanes[advance(cursors, digit, bytes)]);
-            }
-        }
-    }
-    with_size!(bytes, |bytes| kernel(entries, bytes, digits, cursors, lanes))
-}
-
-/// Fills `copies` with the entries at `places`.
-pub(super) fn pick(copies: &mut [u8], bytes: usize, places: &[u32], entries: &[u8]) {
-    #[inline(always)]
-    fn kernel(copies: &mut [u8], bytes: usize, places: &[u32], entries: &[u8]) {
-        for (copy, &place) in copies.chunks_exact_mut(bytes).zip(places) {
-            copy.copy_from_slice(&entries[place as usize * bytes..][..bytes]);
-        }
-    }
-    with_size!(bytes, |bytes| kernel(copies, bytes, places, entries))
 }
