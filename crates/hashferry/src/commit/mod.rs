@@ -30,7 +30,7 @@ const JOURNAL_STREAM: &str = "journal";
 const REGION_PREFIX: &str = "region ";
 
 /// The version of [`WorldImage`], of layer records and of the journal.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// The world's own part of an image.
 #[derive(Serialize, Deserialize)]

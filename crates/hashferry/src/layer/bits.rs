@@ -1,7 +1,7 @@
 //! Streams of bits, least significant first.
 
-use crate::Result;
 use crate::memory::Buffer;
+use crate::{Result, prefetch};
 
 /// The bits that `value` needs.
 pub(super) fn width_of(value: u64) -> u32 {
@@ -88,6 +88,13 @@ impl<'a> BitReader<'a> {
 
     pub fn is_overrun(&self) -> bool {
         self.position > 8 * self.bytes.len()
+    }
+
+    /// Starts to fetch as much as `count` numbers may take, some way ahead. The solver's own random accesses keep the
+    /// hardware from noticing that a record is read in order.
+    #[inline]
+    pub fn prefetch(&self, count: usize) {
+        (0..count / 20).for_each(|line| prefetch(self.bytes, self.position / 8 + 1024 + 64 * line));
     }
 
     #[inline]

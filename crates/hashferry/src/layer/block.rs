@@ -142,12 +142,24 @@ fn read_runs(from: &mut BitReader<'_>, shape: Shape, values: &mut [u32]) {
         let shape = Shape::read_plain(from);
         read_plain(from, shape, &mut list[..count]);
     }
-    let mut start = 0;
-    for (&end, &base) in lists[0][..count].iter().zip(&lists[1]) {
-        let end = (end as usize).clamp(start, values.len());
-        fill_origins(Shape { base, ..shape }, &mut values[start..end]);
+    fill_runs(&lists[0][..count], &lists[1], shape.step, values);
+}
+
+/// Each run is written in whole strides, and the next overwrites the excess. Most then take one, whatever their length.
+#[multiversion(targets("x86_64+avx2"))]
+fn fill_runs(ends: &[u32], bases: &[u32], step: u32, values: &mut [u32]) {
+    const STRIDE: usize = 32;
+    let offsets: [u32; STRIDE] = std::array::from_fn(|at| step * at as u32);
+    let (mut room, mut start) = ([0; BLOCK + STRIDE], 0);
+    for (&end, &base) in ends.iter().zip(bases) {
+        let (end, mut base) = (BLOCK.min(end as usize), base);
+        while start < end {
+            room[start..][..STRIDE].iter_mut().zip(offsets).for_each(|(value, at)| *value = base.wrapping_add(at));
+            (start, base) = (start + STRIDE, base.wrapping_add(step * STRIDE as u32));
+        }
         start = end;
     }
+    values.copy_from_slice(&room[..values.len()]);
 }
 
 fn run_count(shape: Shape) -> usize {

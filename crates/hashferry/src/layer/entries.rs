@@ -1,6 +1,6 @@
 //! What a solver sees of a layer during a replay.
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use crate::limits::{BLOCK, CACHED_BYTES};
 use crate::round::Value;
@@ -15,15 +15,17 @@ pub struct Entries<'a> {
     pub tags: &'a [u32],
     /// The first one's position. With [`Direction::Both`](crate::Direction::Both), the targets are counted after the sources.
     pub first: usize,
+    /// The slots of a later run, which has no more entries than this one.
+    pub(crate) next: &'a [u32],
     /// Slots that a later run will need, as a start and a count.
     pub(crate) upcoming: (usize, usize),
-    /// Earlier runs had this one's slots as their `upcoming`.
-    pub(crate) is_fetched: bool,
+    /// Earlier runs had this one's slots as their `next`.
+    pub(crate) was_announced: bool,
 }
 
 impl<'a> Entries<'a> {
     pub(crate) fn new(slots: &'a [u32], tags: &'a [u32], first: usize) -> Self {
-        Self { slots, tags, first, upcoming: (0, 0), is_fetched: false }
+        Self { slots, tags, first, next: &[], upcoming: (0, 0), was_announced: false }
     }
 
     /// No run is longer.
@@ -35,10 +37,10 @@ impl<'a> Entries<'a> {
     /// If a slot is out of range.
     #[inline]
     pub fn read<V: Value>(&self, width: usize, values: &[V], sent: &mut [V]) {
-        self.prefetch(width, values);
         if width == 1 {
-            sent.iter_mut().zip(self.slots).for_each(|(sent, &slot)| *sent = values[slot as usize]);
+            self.each_fetching(values, sent.iter_mut(), |values, slot, sent| *sent = values[slot]);
         } else {
+            self.prefetch(width, values);
             for (sent, &slot) in sent.chunks_exact_mut(width).zip(self.slots) {
                 sent.copy_from_slice(&values[slot as usize * width..][..width]);
             }
@@ -51,10 +53,10 @@ impl<'a> Entries<'a> {
     /// If a slot is out of range.
     #[inline]
     pub fn add<V: Value>(&self, width: usize, arrived: &[V], values: &mut [V]) {
-        self.prefetch(width, values);
         if width == 1 {
-            self.slots.iter().zip(arrived).for_each(|(&slot, &value)| values[slot as usize].combine(value));
+            self.each_fetching(values, arrived.iter(), |values, slot, &value| values[slot].combine(value));
         } else {
+            self.prefetch(width, values);
             for (&slot, arrived) in self.slots.iter().zip(arrived.chunks_exact(width)) {
                 values[slot as usize * width..][..width]
                     .iter_mut()
@@ -64,20 +66,66 @@ impl<'a> Entries<'a> {
         }
     }
 
-    /// Asking for a whole run at once keeps more cache misses in flight than a loop that uses the values would.
+    /// Starts to fetch what this run and later ones need of an array that has `width` values for each slot.
+    ///
+    /// Call it on every run, for each large array that is indexed by hand. [`read`](Self::read) and
+    /// [`add`](Self::add) fetch for themselves.
     #[inline]
-    fn prefetch<V>(&self, width: usize, values: &[V]) {
+    pub fn prefetch<T>(&self, width: usize, values: &[T]) {
+        if size_of_val(values) > CACHED_BYTES {
+            self.catch_up(width, values);
+            prefetch_slots(self.next, width, values);
+        }
+    }
+
+    #[inline]
+    fn catch_up<T>(&self, width: usize, values: &[T]) {
         let (start, count) = self.upcoming;
         prefetch_stretch(values, start * width..(start + count) * width);
-        if !self.is_fetched && size_of_val(values) > CACHED_BYTES {
-            self.slots.iter().for_each(|&slot| prefetch(values, slot as usize * width));
+        if !self.was_announced {
+            prefetch_slots(self.slots, width, values);
         }
+    }
+
+    /// Asks for one later value with each that it uses, so that the memory is never idle.
+    #[inline(always)]
+    fn each_fetching<T, A: Deref<Target = [T]>, I>(
+        &self,
+        mut values: A,
+        mut items: impl Iterator<Item = I>,
+        mut visit: impl FnMut(&mut A, usize, I),
+    ) {
+        let mut slots = self.slots;
+        if size_of_val(&*values) > CACHED_BYTES {
+            self.catch_up(1, &values);
+            for ((&next, &slot), item) in self.next.iter().zip(slots).zip(&mut items) {
+                prefetch(&values, next as usize);
+                visit(&mut values, slot as usize, item);
+            }
+            slots = &slots[self.next.len()..];
+        }
+        slots.iter().zip(items).for_each(|(&slot, item)| visit(&mut values, slot as usize, item));
     }
 
     /// The slots as a range, if they are consecutive. A loop over slices then vectorises.
     #[inline]
     pub fn consecutive(&self) -> Option<Range<usize>> {
         consecutive(self.slots)
+    }
+}
+
+/// A group whose ends are close most likely ascends, and is asked for by the cache line.
+#[inline]
+fn prefetch_slots<T>(slots: &[u32], width: usize, values: &[T]) {
+    const GROUP: usize = 32;
+    let per_line = 64usize.div_ceil(size_of::<T>().max(1));
+    for group in slots.chunks(GROUP) {
+        let [first, last] = [group[0], group[group.len() - 1]].map(|slot| slot as usize * width);
+        if last.wrapping_sub(first) < GROUP / 2 * per_line {
+            (first..last + per_line).step_by(per_line).for_each(|at| prefetch(values, at));
+        } else {
+            group.iter().for_each(|&slot| prefetch(values, slot as usize * width));
+        }
     }
 }
 

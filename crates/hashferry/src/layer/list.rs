@@ -67,8 +67,7 @@ impl EndList {
     pub fn unpack_block(&mut self, record: &[u8], slots: &mut [u32], tags: &mut [u32]) -> usize {
         let count = self.remaining.min(BLOCK);
         let mut from = BitReader::new(record, self.position);
-        // The solver's own random accesses keep the hardware from noticing that the record is read in order.
-        (0..count / 16).for_each(|line| prefetch(record, self.position / 8 + 1024 + 64 * line));
+        from.prefetch(count);
         read_block(&mut from, &mut slots[..count]);
         if self.has_tags {
             read_block(&mut from, &mut tags[..count]);

@@ -4,6 +4,8 @@
 //! digit for each entry if it has several lanes, and the lengths of the lanes that come in. The lengths of those that
 //! go out, and all offsets, are derived. The same record serves both directions.
 
+use zerocopy::IntoBytes;
+
 use super::bits::{BitReader, BitWriter, width_of};
 use super::block::{Block, read_block, write_block};
 use super::list::{EndList, write_list};
@@ -50,6 +52,40 @@ fn rank_bits(size: u32) -> u32 {
     width_of(u64::from(size) - 1)
 }
 
+fn digit_bits(ways: usize, merged: usize) -> u32 {
+    width_of((ways + usize::from(merged > 0)).saturating_sub(1) as u64)
+}
+
+/// Digits are stored four to a number, which leaves a quarter as many to unpack.
+fn write_digits(to: &mut BitWriter<'_>, digits: &[u8], bits: u32) -> Result<()> {
+    digits.chunks(4 * BLOCK).try_for_each(|digits| {
+        let mut room: Block = [0; BLOCK];
+        room.as_mut_bytes()[..digits.len()].copy_from_slice(digits);
+        let block = &mut room[..digits.len().div_ceil(4)];
+        for four in &mut *block {
+            *four = (0..4).fold(0, |packed, at| packed | (u32::from_le(*four) >> (8 * at) & 0xFF) << (bits * at));
+        }
+        write_block(to, block)
+    })
+}
+
+fn read_digits(from: &mut BitReader<'_>, count: usize, bits: u32, digits: &mut Vec<u8>) -> Result<()> {
+    let end = digits.len() + count;
+    read_blocks(from, count.div_ceil(4), |block| {
+        spread(block, bits);
+        let bytes = block.as_bytes();
+        digits.extend(&bytes[..bytes.len().min(end - digits.len())]);
+    })
+}
+
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn spread(fours: &mut [u32], bits: u32) {
+    let mask = (1 << bits) - 1;
+    for four in fours {
+        *four = (0..4).fold(0, |bytes: u32, at| bytes | (*four << ((8 - bits) * at)) & mask << (8 * at)).to_le();
+    }
+}
+
 fn write_hop(to: &mut BitWriter<'_>, hop: Hop<'_>, rank: u32, size: u32) -> Result<()> {
     let stays = hop.staying(rank) > 0;
     let leaving = &hop.outbound[usize::from(stays)..];
@@ -63,11 +99,7 @@ fn write_hop(to: &mut BitWriter<'_>, hop: Hop<'_>, rank: u32, size: u32) -> Resu
     }
     to.put_count(hop.merges.len())?;
     write_list(to, hop.merges)?;
-    let mut block: Block = [0; BLOCK];
-    hop.digits.chunks(BLOCK).try_for_each(|digits| {
-        block.iter_mut().zip(digits).for_each(|(wide, &digit)| *wide = digit.into());
-        write_block(to, &block[..digits.len()])
-    })
+    write_digits(to, hop.digits, digit_bits(hop.outbound.len(), hop.merges.len()))
 }
 
 /// Unpacks the route and the notes, and finds the source, target and extra lists. An empty record is an empty layer.
@@ -116,7 +148,7 @@ fn read_hop(from: &mut BitReader<'_>, entries: usize, size: u32, route: &mut Rou
     read_list(from, &mut route.merges)?;
     let merged = route.merges.len() - merges_from;
     if ways > 1 || merged > 0 {
-        read_blocks(from, entries, |digits| route.digits.extend(digits.iter().map(|&digit| digit as u8)))?;
+        read_digits(from, entries, digit_bits(ways, merged), &mut route.digits)?;
         let counts = route.count_digits(ways + 1);
         route.lanes[lanes_from..][..ways].iter_mut().zip(counts).for_each(|(lane, count)| lane.count = count);
         check(counts[ways] == merged)?;
@@ -130,16 +162,17 @@ fn read_hop(from: &mut BitReader<'_>, entries: usize, size: u32, route: &mut Rou
 
 fn read_list(from: &mut BitReader<'_>, values: &mut Vec<u32>) -> Result<()> {
     let count = from.get_count();
-    read_blocks(from, count, |block| values.extend(block))
+    read_blocks(from, count, |block| values.extend(&*block))
 }
 
-fn read_blocks(from: &mut BitReader<'_>, count: usize, mut take: impl FnMut(&[u32])) -> Result<()> {
+fn read_blocks(from: &mut BitReader<'_>, count: usize, mut take: impl FnMut(&mut [u32])) -> Result<()> {
     if count == 0 {
         return check(!from.is_overrun());
     }
     let mut room = [0; BLOCK];
     for first in (0..count).step_by(BLOCK) {
         let block = &mut room[..BLOCK.min(count - first)];
+        from.prefetch(block.len());
         read_block(from, block);
         check(!from.is_overrun())?;
         take(block);

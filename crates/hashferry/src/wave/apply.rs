@@ -65,7 +65,8 @@ impl Lookahead {
     fn attach<'a>(&mut self, run: Entries<'a>) -> Entries<'a> {
         let count = self.slots.len().min((run.slots.len() as f32 * self.per_entry) as usize + 1);
         self.slots.start += count;
-        Entries { upcoming: (self.slots.start - count, count), is_fetched: self.is_on, ..run }
+        let run = if self.is_on { Entries { next: &[], was_announced: true, ..run } } else { run };
+        Entries { upcoming: (self.slots.start - count, count), ..run }
     }
 }
 

@@ -42,7 +42,8 @@ impl Deferral {
         }
         // Each log ends in a chunk that is partly filled, and has another in reserve.
         let entries = u64::from(self.most_logged) + 2 * arrivals + 2 * LOG_CHUNK as u64 * u64::from(self.buckets);
-        entries * entry_bytes + HUGE_FROM_START_BYTES as u64
+        let links = entries.div_ceil(LOG_CHUNK as u64 / 2) * entry_bytes.max(4);
+        entries * entry_bytes + links + HUGE_FROM_START_BYTES as u64
     }
 }
 

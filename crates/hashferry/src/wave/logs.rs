@@ -2,36 +2,36 @@
 //!
 //! The chunk that was freed last is used first, since it is still in the cache.
 
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::IntoBytes;
 
 use crate::limits::{HUGE_FROM_START_BYTES, LOG_CHUNK};
 use crate::memory::{Buffer, Plain};
 use crate::{Result, Save, World, prefetch};
 
-/// What lies under a chunk in its log.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-struct Below {
-    top: u32,
-    len: u32,
-}
-
 pub(super) struct Logs<T> {
     name: &'static str,
+    /// Each chunk starts with the top of the one under it in its log, which so costs no cache miss of its own.
     pool: Buffer<T>,
     /// For each bucket, the place in the pool after its last value, or 0 if it has none.
     tops: Buffer<u32>,
-    below: Buffer<Below>,
+    /// The number of chunks in each log.
+    depths: Buffer<u32>,
     free: Buffer<u32>,
 }
 
 impl<T: Plain> Logs<T> {
+    /// The places that a chunk's link takes, and those that are left for values.
+    const LINK: usize = size_of::<u32>().div_ceil(size_of::<T>());
+    const ROOM: usize = LOG_CHUNK - Self::LINK;
+    /// The values in a cache line.
+    const LINE: usize = 64usize.div_ceil(size_of::<T>());
+
     pub fn restore(world: &mut World, name: &'static str) -> Result<Self> {
         let mut logs = Self {
             name,
             pool: world.restore(&format!("{name} pool"))?,
             tops: world.restore(&format!("{name} tops"))?,
-            below: world.restore(&format!("{name} links"))?,
+            depths: world.restore(&format!("{name} depths"))?,
             free: world.restore(&format!("{name} free"))?,
         };
         logs.reserve_free_list()?;
@@ -42,12 +42,16 @@ impl<T: Plain> Logs<T> {
         if !self.is_empty() {
             let name = self.name;
             save.rewrite(&format!("{name} pool"), &self.pool).rewrite(&format!("{name} tops"), &self.tops);
-            save.rewrite(&format!("{name} links"), &self.below).rewrite(&format!("{name} free"), &self.free);
+            save.rewrite(&format!("{name} depths"), &self.depths).rewrite(&format!("{name} free"), &self.free);
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.free.len() == self.below.len()
+        self.free.len() == self.chunks()
+    }
+
+    fn chunks(&self) -> usize {
+        self.pool.len() / LOG_CHUNK
     }
 
     pub fn buckets(&self) -> usize {
@@ -56,20 +60,20 @@ impl<T: Plain> Logs<T> {
 
     pub fn len(&self, bucket: usize) -> usize {
         let last = self.tops.get(bucket).and_then(|&top| (top as usize).checked_sub(1));
-        last.map_or(0, |last| self.below[last / LOG_CHUNK].len as usize + last % LOG_CHUNK + 1)
+        last.map_or(0, |last| self.depths[bucket] as usize * Self::ROOM - (LOG_CHUNK - 1 - last % LOG_CHUNK))
     }
 
     /// Makes room for `more` values, however they fall among the first `buckets` logs.
     pub fn reserve(&mut self, buckets: usize, more: usize) -> Result<()> {
         self.tops.resize(buckets.max(self.tops.len()), 0)?;
-        let lacking = (more / LOG_CHUNK + buckets).saturating_sub(self.free.len());
-        let chunks = self.below.len() + lacking;
+        self.depths.resize(self.tops.len(), 0)?;
+        let lacking = (more / Self::ROOM + buckets).saturating_sub(self.free.len());
+        let chunks = self.chunks() + lacking;
         if self.pool.is_empty() {
             // The logs' tops lie all over the pool, so it needs huge pages from the start.
             self.pool.set_len(HUGE_FROM_START_BYTES / size_of::<T>())?;
         }
         self.pool.set_len(chunks * LOG_CHUNK)?;
-        self.below.set_len(chunks)?;
         self.free.extend_by(lacking)?.iter_mut().zip((0..chunks as u32).rev()).for_each(|(free, chunk)| *free = chunk);
         self.reserve_free_list()
     }
@@ -77,7 +81,7 @@ impl<T: Plain> Logs<T> {
     /// After this, freeing a chunk cannot fail.
     fn reserve_free_list(&mut self) -> Result<()> {
         let free = self.free.len();
-        self.free.set_len(self.below.len())?;
+        self.free.set_len(self.chunks())?;
         self.free.truncate(free);
         Ok(())
     }
@@ -85,15 +89,16 @@ impl<T: Plain> Logs<T> {
     /// Pushes each value onto its bucket's log, in room that was reserved.
     #[inline]
     pub fn push(&mut self, buckets: &[u32], values: &[T]) {
-        let (pool, tops, below) = (&mut self.pool[..], &mut self.tops[..], &mut self.below[..]);
+        let (pool, tops) = (&mut self.pool[..], &mut self.tops[..]);
         for (&bucket, &value) in buckets.iter().zip(values) {
             let top = &mut tops[bucket as usize];
             let mut at = *top as usize;
             if at.is_multiple_of(LOG_CHUNK) {
-                let len = at.checked_sub(1).map_or(0, |last| below[last / LOG_CHUNK].len + LOG_CHUNK as u32);
-                let chunk = take_chunk(&mut self.free);
-                below[chunk] = Below { top: *top, len };
-                at = chunk * LOG_CHUNK;
+                let start = take_chunk(&mut self.free) * LOG_CHUNK;
+                set_link(&mut pool[start..], *top);
+                self.depths[bucket as usize] += 1;
+                at = start + Self::LINK;
+                prefetch(pool, self.free.last().map_or(0, |&next| next as usize * LOG_CHUNK));
             }
             *top = at as u32 + 1;
             pool[at] = value;
@@ -105,14 +110,15 @@ impl<T: Plain> Logs<T> {
     /// Undoes a [`push`](Self::push).
     #[inline]
     pub fn pop(&mut self, buckets: &[u32], values: &mut [T]) {
-        let (pool, tops, below) = (&self.pool[..], &mut self.tops[..], &self.below[..]);
+        let (pool, tops) = (&self.pool[..], &mut self.tops[..]);
         for (&bucket, value) in buckets.iter().zip(values).rev() {
             let top = &mut tops[bucket as usize];
             *top = top.wrapping_sub(1);
             let at = *top as usize;
             *value = pool[at];
-            if at.is_multiple_of(LOG_CHUNK) {
-                *top = below[at / LOG_CHUNK].top;
+            if at % LOG_CHUNK == Self::LINK {
+                *top = link(&pool[at - Self::LINK..]);
+                self.depths[bucket as usize] -= 1;
                 return_chunk(&mut self.free, at / LOG_CHUNK);
             }
             prefetch(pool, (*top as usize).wrapping_sub(1));
@@ -123,11 +129,12 @@ impl<T: Plain> Logs<T> {
     #[inline]
     pub fn drain(&mut self, bucket: usize, mut visit: impl FnMut(&[T])) {
         let mut top = std::mem::take(&mut self.tops[bucket]) as usize;
+        self.depths[bucket] = 0;
         while top > 0 {
             let chunk = (top - 1) / LOG_CHUNK;
-            let next = self.below[chunk].top as usize;
+            let next = link(&self.pool[chunk * LOG_CHUNK..]) as usize;
             (next.saturating_sub(LOG_CHUNK)..next).step_by(Self::LINE).for_each(|at| prefetch(&self.pool, at));
-            visit(&self.pool[chunk * LOG_CHUNK..top]);
+            visit(&self.pool[chunk * LOG_CHUNK + Self::LINK..top]);
             return_chunk(&mut self.free, chunk);
             top = next;
         }
@@ -136,20 +143,30 @@ impl<T: Plain> Logs<T> {
     /// Undoes a [`drain`](Self::drain) of `len` values, in room that was reserved.
     #[inline]
     pub fn refill(&mut self, bucket: usize, mut len: usize, mut fill: impl FnMut(&mut [T])) {
+        self.depths[bucket] = len.div_ceil(Self::ROOM) as u32;
         let mut above: Option<usize> = None;
         while len > 0 {
-            let (chunk, count) = (take_chunk(&mut self.free), (len - 1) % LOG_CHUNK + 1);
-            let (start, top) = (chunk * LOG_CHUNK, chunk * LOG_CHUNK + count);
-            *above.map_or(&mut self.tops[bucket], |above| &mut self.below[above].top) = top as u32;
+            let (start, count) = (take_chunk(&mut self.free) * LOG_CHUNK, (len - 1) % Self::ROOM + 1);
+            let top = start + Self::LINK + count;
+            match above.replace(start) {
+                Some(above) => set_link(&mut self.pool[above..], top as u32),
+                None => self.tops[bucket] = top as u32,
+            }
             len -= count;
-            self.below[chunk] = Below { top: 0, len: len as u32 };
-            fill(&mut self.pool[start..top]);
-            above = Some(chunk);
+            set_link(&mut self.pool[start..], 0);
+            fill(&mut self.pool[start + Self::LINK..top]);
         }
     }
+}
 
-    /// The values in a cache line.
-    const LINE: usize = 64usize.div_ceil(size_of::<T>());
+#[inline]
+fn link<T: Plain>(chunk: &[T]) -> u32 {
+    u32::from_ne_bytes(*chunk.as_bytes().first_chunk().expect("a chunk has a link"))
+}
+
+#[inline]
+fn set_link<T: Plain>(chunk: &mut [T], top: u32) {
+    chunk.as_mut_bytes()[..size_of::<u32>()].copy_from_slice(top.as_bytes());
 }
 
 #[inline]
