@@ -1,10 +1,12 @@
 //! One evaluation: the layers forward, then backward.
 
-use hashferry::{Direction, Entries, Layer, Result, World, prefetch};
+use std::ops::Range;
+
+use hashferry::{Direction, Entries, Layer, Result, World};
 use multiversion::multiversion;
 
 use super::number::Number;
-use super::rules::{Draw, Tag};
+use super::rules::{CACHED_KEYS, Draw, Tag};
 use super::{Solver, Stage};
 
 impl<N: Number> Solver<N> {
@@ -76,16 +78,22 @@ impl<N: Number> Solver<N> {
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn fill<N: Number>(keys: &[u64], draw: Draw, evaluation: u64, values: &mut [N]) {
-    values.iter_mut().zip(keys).for_each(|(value, &key)| *value = N::drawn(draw.at(key, evaluation)));
+    let mut draws = [0; CACHED_KEYS];
+    for (keys, values) in keys.chunks(CACHED_KEYS).zip(values.chunks_mut(CACHED_KEYS)) {
+        draw.at_each(keys, evaluation, &mut draws);
+        values.iter_mut().zip(&draws).for_each(|(value, &bits)| *value = N::drawn(bits));
+    }
 }
 
 /// Sums in interleaved columns, which vectorises without changing the order, and keeps rounding errors small.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn weighted_sum<N: Number>(keys: &[u64], draw: Draw, evaluation: u64, values: &[N]) -> N {
-    let mut sums = [N::default(); 512];
-    for (keys, values) in keys.chunks(sums.len()).zip(values.chunks(sums.len())) {
-        for ((sum, &key), &value) in sums.iter_mut().zip(keys).zip(values) {
-            sum.combine(N::drawn(draw.at(key, evaluation)).times(value));
+    const COLUMNS: usize = 512;
+    let (mut sums, mut draws) = ([N::default(); COLUMNS], [0; COLUMNS]);
+    for (keys, values) in keys.chunks(COLUMNS).zip(values.chunks(COLUMNS)) {
+        draw.at_each(keys, evaluation, &mut draws);
+        for ((sum, &bits), &value) in sums.iter_mut().zip(&draws).zip(values) {
+            sum.combine(N::drawn(bits).times(value));
         }
     }
     sums.into_iter().fold(N::default(), N::plus)
@@ -98,57 +106,55 @@ struct Weights<'a> {
     first_layer: u64,
 }
 
+type Draws = [u64; Entries::MAX_LEN];
+
 impl Weights<'_> {
-    /// Multiplies each factor by the weight of the sender with that key and tag.
+    /// Draws for each sender's weight. Returns the senders' slots if they are consecutive.
     #[inline(always)]
-    fn apply<N: Number>(self, keys: &[u64], tags: &[u32], factors: &mut [N]) {
-        for ((factor, &key), &tag) in factors.iter_mut().zip(keys).zip(tags) {
-            *factor = N::weight(self.draw.at(key, self.first_layer + u64::from(tag))).times(*factor);
-        }
+    fn draw_for<N>(self, senders: Entries<'_>, values: &[N], draws: &mut Draws) -> Option<Range<usize>> {
+        senders.prefetch(1, self.keys);
+        senders.prefetch(1, values);
+        let run = senders.consecutive();
+        let mut scattered;
+        let keys = match &run {
+            Some(run) => &self.keys[run.clone()],
+            None => {
+                scattered = [0; Entries::MAX_LEN];
+                scattered.iter_mut().zip(senders.slots).for_each(|(key, &slot)| *key = self.keys[slot as usize]);
+                &scattered[..senders.slots.len()]
+            }
+        };
+        self.draw.at_each_tagged(keys, self.first_layer, senders.tags, draws);
+        run
     }
+}
 
-    /// The keys are copied out first, so that the loop that mixes them has no indexing and vectorises.
-    #[inline(always)]
-    fn apply_scattered<N: Number>(self, senders: Entries<'_>, factors: &mut [N]) {
-        let mut keys = [0; Entries::MAX_LEN];
-        keys.iter_mut().zip(senders.slots).for_each(|(key, &slot)| *key = self.keys[slot as usize]);
-        self.apply(&keys, senders.tags, factors);
-    }
-
-    /// The next senders most likely follow these in memory.
-    #[inline(always)]
-    fn prefetch_after<N>(self, senders: Entries<'_>, values: &[N]) {
-        let (Some(&first), Some(&last)) = (senders.slots.first(), senders.slots.last()) else { return };
-        let (last, span) = (last as usize, (last.wrapping_sub(first) as usize).min(2 * senders.slots.len()));
-        for slot in (last..last + span).step_by(8) {
-            prefetch(self.keys, slot);
-            prefetch(values, slot);
-        }
-    }
+#[inline(always)]
+fn weigh<N: Number>((&bits, &value): (&u64, &N)) -> N {
+    N::weight(bits).times(value)
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn send_weighted<N: Number>(senders: Entries<'_>, weights: Weights<'_>, values: &[N], sent: &mut [N]) {
-    weights.prefetch_after(senders, values);
-    if let Some(run) = senders.consecutive() {
-        sent.copy_from_slice(&values[run.clone()]);
-        weights.apply(&weights.keys[run], senders.tags, sent);
-    } else {
-        sent.iter_mut().zip(senders.slots).for_each(|(sent, &slot)| *sent = values[slot as usize]);
-        weights.apply_scattered(senders, sent);
+    let mut draws = [0; Entries::MAX_LEN];
+    match weights.draw_for(senders, values, &mut draws) {
+        Some(run) => sent.iter_mut().zip(draws.iter().zip(&values[run])).for_each(|(sent, pair)| *sent = weigh(pair)),
+        None => {
+            let values = senders.slots.iter().map(|&slot| &values[slot as usize]);
+            sent.iter_mut().zip(draws.iter().zip(values)).for_each(|(sent, pair)| *sent = weigh(pair));
+        }
     }
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn add_weighted<N: Number>(senders: Entries<'_>, weights: Weights<'_>, arrived: &[N], values: &mut [N]) {
-    weights.prefetch_after(senders, values);
-    let weighted = &mut [N::default(); Entries::MAX_LEN][..arrived.len()];
-    weighted.copy_from_slice(arrived);
-    if let Some(run) = senders.consecutive() {
-        weights.apply(&weights.keys[run.clone()], senders.tags, weighted);
-        values[run].iter_mut().zip(weighted).for_each(|(value, weighted)| value.combine(*weighted));
-    } else {
-        weights.apply_scattered(senders, weighted);
-        senders.slots.iter().zip(weighted).for_each(|(&slot, weighted)| values[slot as usize].combine(*weighted));
+    let mut draws = [0; Entries::MAX_LEN];
+    let run = weights.draw_for(senders, values, &mut draws);
+    let weighted = draws.iter().zip(arrived).map(weigh);
+    match run {
+        Some(run) => values[run].iter_mut().zip(weighted).for_each(|(value, weighted)| value.combine(weighted)),
+        None => {
+            senders.slots.iter().zip(weighted).for_each(|(&slot, weighted)| values[slot as usize].combine(weighted))
+        }
     }
 }

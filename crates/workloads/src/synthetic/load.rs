@@ -1,9 +1,8 @@
 //! Getting each term to its owner, and putting a rank's terms in order of phase.
 
 use hashferry::{Budget, Buffer, Combine, Records, Result, World};
-use multiversion::multiversion;
 
-use super::rules::{Draw, Rules, Tag};
+use super::rules::{CACHED_KEYS, Draw, Rules, Tag};
 
 /// The keys in a bucket of the first sorting pass, at most on average. The second pass then stays in the cache.
 pub(super) const BUCKET_KEYS: usize = 1 << 14;
@@ -92,14 +91,9 @@ fn count_and_deal(
 
 #[inline]
 fn each_phase(keys: &[u64], draw: Draw, mut visit: impl FnMut(u64, u32)) {
-    let mut phases = [0; 256];
-    for block in keys.chunks(phases.len()) {
-        fill_phases(block, draw, &mut phases);
-        block.iter().zip(&phases).for_each(|(&key, &phase)| visit(key, phase));
+    let mut draws = [0; CACHED_KEYS];
+    for block in keys.chunks(CACHED_KEYS) {
+        draw.at_each(block, 0, &mut draws);
+        block.iter().zip(&draws).for_each(|(&key, &phase)| visit(key, phase as u32));
     }
-}
-
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn fill_phases(keys: &[u64], draw: Draw, phases: &mut [u32]) {
-    phases.iter_mut().zip(keys).for_each(|(phase, &key)| *phase = draw.phase(key));
 }

@@ -11,7 +11,7 @@ use crate::job::{Pattern, SyntheticJob};
 pub(super) const TURN: u64 = 1 << 32;
 
 /// The keys that go through several loops together, and stay in the first-level cache meanwhile.
-const CACHED_KEYS: usize = 512;
+pub(super) const CACHED_KEYS: usize = 512;
 
 /// What each draw is for.
 #[derive(Clone, Copy)]
@@ -46,9 +46,31 @@ impl Draw {
         mix(mix(self.0.wrapping_add(a)).wrapping_add(b))
     }
 
+    /// Draws for many keys. One long chain of multiplications would leave the processor idle, so each mix has a loop.
+    pub fn at_each(self, keys: &[u64], b: u64, draws: &mut [u64]) {
+        self.at_each_tagged(keys, b, &[], draws);
+    }
+
+    /// Like [`at_each`](Self::at_each), with each key's tag added to `b`, if there are tags.
+    #[inline]
+    pub fn at_each_tagged(self, keys: &[u64], b: u64, tags: &[u32], draws: &mut [u64]) {
+        mix_twice(self.0, keys, b, tags, draws);
+    }
+
     #[inline(always)]
     pub fn phase(self, key: u64) -> u32 {
         self.at(key, 0) as u32
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn mix_twice(seed: u64, keys: &[u64], b: u64, tags: &[u32], draws: &mut [u64]) {
+    let draws = &mut draws[..keys.len()];
+    draws.iter_mut().zip(keys).for_each(|(draw, &key)| *draw = mix(seed.wrapping_add(key)).wrapping_add(b));
+    if tags.is_empty() {
+        draws.iter_mut().for_each(|draw| *draw = mix(*draw));
+    } else {
+        draws.iter_mut().zip(tags).for_each(|(draw, &tag)| *draw = mix(draw.wrapping_add(tag.into())));
     }
 }
 
@@ -128,6 +150,7 @@ impl Rules {
         let (draw, terms, shift) = (self.draw(Tag::Destination), self.job.terms, self.shift(layer));
         let divisor =
             Divisor::new(if self.job.pattern == Pattern::Zipf { u64::from(self.key_bits) + 1 } else { terms });
+        let reaches = &mut [0; CACHED_KEYS];
         for (keys, destinations) in keys.chunks(CACHED_KEYS).zip(destinations.chunks_mut(CACHED_KEYS)) {
             match self.job.pattern {
                 Pattern::Xor => {
@@ -135,8 +158,9 @@ impl Rules {
                 }
                 Pattern::Uniform => draw_below(keys, layer, draw, divisor, destinations),
                 Pattern::Zipf => {
-                    draw_below(keys, layer, self.draw(Tag::Reach), divisor, destinations);
-                    draw_within_reach(keys, layer, draw, terms, destinations);
+                    draw_below(keys, layer, self.draw(Tag::Reach), divisor, reaches);
+                    draw.at_each(keys, layer, destinations);
+                    keep_within(reaches, terms, destinations);
                 }
             }
         }
@@ -174,25 +198,19 @@ fn mixing_hashes(keys: &[u64], hashes: &mut [u32]) {
     hashes.iter_mut().zip(keys).for_each(|(hash, &key)| *hash = (mix(key) >> 32) as u32);
 }
 
-/// Sets each number to a key's draw modulo `divisor`. Only the draws vectorise, so they have a loop of their own.
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+/// Sets each number to a key's draw modulo `divisor`.
 fn draw_below(keys: &[u64], layer: u64, draw: Draw, divisor: Divisor, numbers: &mut [u64]) {
-    numbers.iter_mut().zip(keys).for_each(|(number, &key)| *number = draw.at(key, layer));
-    reduce(divisor, numbers);
+    draw.at_each(keys, layer, numbers);
+    numbers[..keys.len()].iter_mut().for_each(|number| *number = divisor.remainder(*number));
 }
 
-#[inline(never)]
-fn reduce(divisor: Divisor, numbers: &mut [u64]) {
-    numbers.iter_mut().for_each(|number| *number = divisor.remainder(*number));
-}
-
-/// Replaces each reach with a destination of that many bits.
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn draw_within_reach(keys: &[u64], layer: u64, draw: Draw, terms: u64, numbers: &mut [u64]) {
-    for (number, &key) in numbers.iter_mut().zip(keys) {
+/// Turns each draw into a destination with as many bits as its reach.
+#[multiversion(targets("x86_64+avx2"))]
+fn keep_within(reaches: &[u64], terms: u64, draws: &mut [u64]) {
+    for (draw, &reach) in draws.iter_mut().zip(reaches) {
         // This is below twice `terms`.
-        let drawn = draw.at(key, layer) & low_bits(*number);
-        *number = if drawn < terms { drawn } else { drawn - terms };
+        let drawn = *draw & low_bits(reach);
+        *draw = if drawn < terms { drawn } else { drawn - terms };
     }
 }
 
