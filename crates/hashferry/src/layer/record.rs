@@ -71,6 +71,7 @@ fn write_digits(to: &mut BitWriter<'_>, digits: &[u8], bits: u32) -> Result<()> 
 
 fn read_digits(from: &mut BitReader<'_>, count: usize, bits: u32, digits: &mut Vec<u8>) -> Result<()> {
     let end = digits.len() + count;
+    reserve(digits, count)?;
     read_blocks(from, count.div_ceil(4), |block| {
         spread(block, bits);
         let bytes = block.as_bytes();
@@ -162,7 +163,13 @@ fn read_hop(from: &mut BitReader<'_>, entries: usize, size: u32, route: &mut Rou
 
 fn read_list(from: &mut BitReader<'_>, values: &mut Vec<u32>) -> Result<()> {
     let count = from.get_count();
+    reserve(values, count)?;
     read_blocks(from, count, |block| values.extend(&*block))
+}
+
+/// A damaged count must not end the process.
+fn reserve<T>(values: &mut Vec<T>, count: usize) -> Result<()> {
+    values.try_reserve_exact(count).map_err(|_| malformed())
 }
 
 fn read_blocks(from: &mut BitReader<'_>, count: usize, mut take: impl FnMut(&mut [u32])) -> Result<()> {

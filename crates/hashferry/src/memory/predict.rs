@@ -252,8 +252,8 @@ impl Sizes {
         let huge_end = |bytes: f64| if bytes >= HUGE_FROM_START_BYTES as f64 { HUGE_PAGE_BYTES as f64 } else { 0.0 };
         let buffers = |count: f64, bytes: f64| count * (bytes + huge_end(bytes));
 
-        // A digit for each hop, and the places of merged entries, in vectors that grow by doubling.
-        let route = 2.0 * (sent + arrived * (hops - 1.0) + 4.0 * is_combined * sent);
+        // A digit for each hop, and the places of merged entries.
+        let route = sent + arrived * (hops - 1.0) + 4.0 * is_combined * sent;
         let (mut total, mut frame) = (0.0, 0.0);
         if record > 0.0 {
             // Relays need the hashes too.

@@ -227,6 +227,7 @@ impl World {
         let records = own.copied().unwrap_or_else(|| held.as_records(form));
         let lanes = step.targets.len();
         let digits_from = route.digits.len();
+        route.digits.reserve_exact(records.len());
         assign_digits(step, plan.single_file, links.size, records.hashes, &mut route.digits);
         if plan.combine == Combine::Equal {
             combiner.combine(&records, &mut route.digits[digits_from..], lanes, &mut route.merges)?;

@@ -39,6 +39,7 @@ impl Combiner {
     ) -> Result<()> {
         self.find_twins(records)?;
         let (twins, merges_from, mut counts) = (&mut self.twins[..], merges.len(), [0u32; MAX_LANES]);
+        merges.reserve_exact(twins.iter().zip(0..).filter(|&(&twin, index)| twin != index).count());
         for ((twins, digits), first) in twins.chunks_mut(BLOCK).zip(digits.chunks_mut(BLOCK)).zip((0..).step_by(BLOCK))
         {
             let (mut repeats, mut count) = ([0; BLOCK], 0);

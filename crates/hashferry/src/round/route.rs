@@ -75,7 +75,8 @@ pub struct Route {
     pub(crate) rank: u32,
     pub(crate) passes: Vec<Pass>,
     hops: Vec<HopPlace>,
-    /// A hop's lanes, digits and merges are appended here, and then claimed by [`Self::claim_hop`].
+    /// A hop's lanes, digits and merges are appended here, and then claimed by [`Self::claim_hop`]. The last two
+    /// grow by just a hop at a time, since the budget pays for their capacity.
     pub(crate) lanes: Vec<Lane>,
     pub(crate) digits: Vec<u8>,
     pub(crate) merges: Vec<u32>,
@@ -102,6 +103,8 @@ impl Route {
     pub fn append(&mut self, other: &Self) -> Result<()> {
         for pass in &other.passes {
             for hop in other.hops_of(pass) {
+                self.digits.reserve_exact(hop.digits.len());
+                self.merges.reserve_exact(hop.merges.len());
                 self.digits.extend(hop.digits);
                 self.merges.extend(hop.merges);
                 self.push_hop(hop.outbound, hop.inbound);
