@@ -133,10 +133,7 @@ pub const LOGGED_ONE_IN: usize = 4;
 /// A wave defers its contributions only if it reads no more than one bucket in so many.
 pub const DEFER_READING_ONE_IN: usize = 3;
 
-/// A log with an entry for one slot in so many has its whole bucket fetched in order.
-pub const STREAM_FROM_ONE_IN: usize = 8;
-
-/// The values in one chunk of a log.
+/// The places in one chunk of a log, of which its link takes the first.
 pub const LOG_CHUNK: usize = 128;
 
 /// A list of this many entries stores its length in bits, so that a reader can skip it without walking it.

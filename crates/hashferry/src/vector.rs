@@ -18,21 +18,6 @@ pub fn prefetch_address<T>(address: *const T) {
     let _ = address;
 }
 
-/// Starts to fetch a stretch of `values` into the second-level cache, which leaves the first to the work at hand.
-#[inline(always)]
-pub fn prefetch_stretch<T>(values: &[T], stretch: std::ops::Range<usize>) {
-    let start = values.as_ptr().wrapping_add(stretch.start).cast::<i8>();
-    for address in (0..stretch.len() * size_of::<T>()).step_by(64).map(|offset| start.wrapping_add(offset)) {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: as in `prefetch_address`.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address);
-        }
-        #[cfg(not(target_arch = "x86_64"))]
-        let _ = address;
-    }
-}
-
 /// A bit for each word that equals `wanted` under `mask`.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]

@@ -4,7 +4,7 @@ use std::ops::{Deref, Range};
 
 use crate::limits::{BLOCK, CACHED_BYTES};
 use crate::round::Value;
-use crate::vector::{prefetch, prefetch_stretch};
+use crate::vector::prefetch;
 
 /// A run of a layer's entries, at one of their ends.
 #[derive(Clone, Copy, Debug)]
@@ -17,15 +17,13 @@ pub struct Entries<'a> {
     pub first: usize,
     /// The slots of a later run, which has no more entries than this one.
     pub(crate) next: &'a [u32],
-    /// Slots that a later run will need, as a start and a count.
-    pub(crate) upcoming: (usize, usize),
     /// Earlier runs had this one's slots as their `next`.
     pub(crate) was_announced: bool,
 }
 
 impl<'a> Entries<'a> {
     pub(crate) fn new(slots: &'a [u32], tags: &'a [u32], first: usize) -> Self {
-        Self { slots, tags, first, next: &[], upcoming: (0, 0), was_announced: false }
+        Self { slots, tags, first, next: &[], was_announced: false }
     }
 
     /// No run is longer.
@@ -80,8 +78,6 @@ impl<'a> Entries<'a> {
 
     #[inline]
     fn catch_up<T>(&self, width: usize, values: &[T]) {
-        let (start, count) = self.upcoming;
-        prefetch_stretch(values, start * width..(start + count) * width);
         if !self.was_announced {
             prefetch_slots(self.slots, width, values);
         }

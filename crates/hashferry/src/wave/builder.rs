@@ -90,7 +90,7 @@ impl WaveBuilder {
 
         let logs = self.deferrer.plan(&self.slots, &self.written_slots[were_held..])?;
 
-        let Deferrer { deferral, needed, crowded, applied_slots, buckets, .. } = &self.deferrer;
+        let Deferrer { needed, crowded, applied_slots, buckets, .. } = &self.deferrer;
         let Conflicts { blocked, held, .. } = &self.conflicts;
         let (still_held, newly_held) = held.split_at(held.partition_point(|&write| (write as usize) < were_held));
         let mut staying = still_held.iter().peekable();
@@ -103,7 +103,6 @@ impl WaveBuilder {
             needed,
             crowded,
             logs: logs.as_slice(),
-            bucket_bits: if applied_slots.is_empty() { &[] } else { std::slice::from_ref(&deferral.bucket_bits) },
         };
         let sources = Ends { slots: &self.slots, tags: &self.steps };
         let targets = Ends::new(if logs.is_some() { buckets } else { &self.written_slots[were_held..] });

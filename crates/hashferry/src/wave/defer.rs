@@ -49,7 +49,7 @@ impl Deferral {
 
 /// The build's copy of the logs, which holds each contribution's slot where a replay holds its value.
 pub(super) struct Deferrer {
-    pub deferral: Deferral,
+    deferral: Deferral,
     logs: Logs<u32>,
     /// The solver has asked whether it may stop, so the next wave leaves nothing behind.
     pub is_draining: bool,

@@ -44,28 +44,17 @@ struct Exceptions<'a> {
     crowded: &'a [u32],
     /// The number of logs, if the targets' slots stand for buckets. Otherwise empty.
     logs: &'a [u32],
-    /// [`Deferral::bucket_bits`], if any log is applied.
-    bucket_bits: &'a [u32],
 }
 
 impl<'a> Exceptions<'a> {
-    fn to_notes(self) -> [&'a [u32]; 8] {
-        [
-            self.blocked,
-            self.held,
-            self.released,
-            self.released_slots,
-            self.needed,
-            self.crowded,
-            self.logs,
-            self.bucket_bits,
-        ]
+    fn to_notes(self) -> [&'a [u32]; 7] {
+        [self.blocked, self.held, self.released, self.released_slots, self.needed, self.crowded, self.logs]
     }
 
     #[inline]
     fn from_notes(notes: &'a [Vec<u32>]) -> Self {
-        let [blocked, held, released, released_slots, needed, crowded, logs, bucket_bits] =
+        let [blocked, held, released, released_slots, needed, crowded, logs] =
             std::array::from_fn(|index| notes.get(index).map_or(&[][..], Vec::as_slice));
-        Self { blocked, held, released, released_slots, needed, crowded, logs, bucket_bits }
+        Self { blocked, held, released, released_slots, needed, crowded, logs }
     }
 }
