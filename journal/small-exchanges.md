@@ -46,3 +46,28 @@ and most of the gap in the first survey had been ranks that shared a core.
 On a second machine, small builds took 53 to 67 ms at P = 16 and 17 ms at P = 12. The suspect was the launcher's table of
 open files, which passes 64 entries between the two: with threads, each doubling waits for a grace period of RCU. Growing
 it once, before any thread starts, took `huge-layers-small` from 52.5 to 18.4 ms there.
+
+## Cores that other programs want
+
+A rank polls if its own job leaves it a core, and yields between looks. Beside tasks that compute, each yield waits for
+a whole turn of every one of them. With 32 tests and a compiler on 6 cores, jobs fell to between 2 and 10 rounds a second,
+and three tests ran into their limit of 180 s.
+
+A rank now times its yields. After one of 1 ms or more it sleeps instead of polling for as long again, and each further
+one in a row doubles that break, up to 64 times the yield. A fixed break of 20 times the yield was the first idea, and was
+not built: on a machine of the job's own, each visit of the agent's threads would have paid for it in full.
+
+Seconds for a job, as medians of runs in turn, in the tests' build profile and with other work on the other 24 cores. The
+job is `xor` with 4,000 terms, 20 layers and `one_in` 10, without commits: 50 evaluations beside busy loops, else 1,000.
+
+| ranks and cores | busy loops on each core | runs | always polling | with breaks (chosen) |
+| --- | --: | --: | --: | --: |
+| 2 | 2 | 3 | 3.55 | 0.16 |
+| 8 | 1 | 3 | 3.45 | 0.80 |
+| 2 | 0 | 4 sets of 15 | 0.177 to 0.185 | 0.178 to 0.187 |
+| 8 | 0 | 15 | 0.166 | 0.168 |
+| 8, `--tcp` | 0 | 5 | 1.19 | 1.11 |
+| 8, `--commit-every 100` | 0 | 21 | 0.77 | 0.78 |
+| 8, `xor-9m` with commits | 0 | 5 | 1.60 | 1.47 |
+
+Without busy loops, every difference is within the spread of the runs.

@@ -82,6 +82,16 @@ pub const REDIAL_PAUSE: Duration = Duration::from_millis(20);
 /// How long a rank with its own core polls before it sleeps. Waking an idle core takes about 0.2 ms.
 pub const POLL_TIME: Duration = Duration::from_millis(2);
 
+/// A yield that takes this long has given the core to a task that computes. Sleeping would have cost less.
+pub const LONG_YIELD: Duration = Duration::from_millis(1);
+
+/// A break from polling lasts at most so many times the yield before it. Finding that the core is still crowded then
+/// costs under 2% of the time.
+pub const MOST_YIELDS_IN_A_BREAK: u32 = 64;
+
+/// A rank that was suspended during a yield polls again after this.
+pub const LONGEST_BREAK: Duration = Duration::from_secs(5);
+
 /// How often a rank that is held at a safe point checks that its agent is still there.
 pub const HOLD_CHECK: Duration = Duration::from_millis(500);
 

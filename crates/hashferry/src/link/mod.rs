@@ -1,6 +1,7 @@
 //! Links between ranks, and the one operation on them: an exchange of one frame with each of a few partners.
 
 mod core;
+mod crowding;
 mod exchange;
 mod frame;
 mod handshake;
@@ -13,6 +14,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use hashferry_control::Addresses;
 
+use self::crowding::Crowding;
 pub(crate) use self::frame::{Label, Purpose};
 pub(crate) use self::handshake::Doorway;
 pub(crate) use self::ring::ring_total_bytes;
@@ -36,6 +38,7 @@ pub(crate) struct Links {
     /// Sorted by partner.
     open: Vec<(u32, Link)>,
     own_core: bool,
+    crowding: Crowding,
     label: Label,
     sends: Vec<frame::Transfer>,
     receives: Vec<frame::Transfer>,
@@ -49,6 +52,7 @@ impl Links {
             rank: doorway.rank,
             size: doorway.size,
             own_core: doorway.own_core,
+            crowding: Crowding::default(),
             agent,
             journal,
             messages: 0,

@@ -53,11 +53,21 @@ impl Links {
         patience.looks += 1;
         if only_rings && !patience.looks.is_multiple_of(LOOKS_PER_CALL) {
             std::hint::spin_loop();
-        } else if patience.idle_since.get_or_insert_with(Instant::now).elapsed() > POLL_TIME {
+            return Ok(());
+        }
+        self.poll_or_give_up(patience)
+    }
+
+    /// Looks at the sockets once, unless it is time to sleep.
+    #[inline(never)]
+    fn poll_or_give_up(&mut self, patience: &mut Patience) -> Result<()> {
+        let now = Instant::now();
+        if now - *patience.idle_since.get_or_insert(now) > POLL_TIME || self.crowding.forbids_polling(now) {
             self.announce_sleep(patience, true);
         } else if !self.poll(Some(Duration::ZERO))? {
             // The core is ours only as far as this job knows.
             std::thread::yield_now();
+            self.crowding.note_yield(now, Instant::now());
         }
         Ok(())
     }
