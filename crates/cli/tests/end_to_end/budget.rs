@@ -66,7 +66,7 @@ fn a_count_ends_with_its_launcher() {
     scratch.write("job.json", scratch.run("example ising-10m").stdout);
     let mut run = scratch.start("solve job.json -n 2 --memory 8MiB");
     let launcher = run.launcher();
-    let counter = run.wait_for("the count", |run| run.processes().into_iter().find(|other| *other != launcher));
+    let counter = run.wait_for("the count", |run| run.family().into_iter().find(|other| *other != launcher));
     // It has its job once it watches the launcher, in a second thread.
     let proc = format!("/proc/{}", counter.pid);
     eventually("the count to begin", || std::fs::read_dir(format!("{proc}/task")).unwrap().flatten().nth(1));

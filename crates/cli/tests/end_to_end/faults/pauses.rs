@@ -92,7 +92,7 @@ fn a_follower_that_wakes_in_a_later_epoch_does_no_harm() {
 fn a_second_launch_on_the_folder_of_a_paused_job_does_no_harm() {
     let scratch = scratch();
     let run = start_load(&scratch, "--machines 2 --dir state");
-    let everything = run.processes();
+    let everything = run.family();
     signal_all(&everything, Signal::STOP);
     scratch.run(&format!("{LOAD} --machines 2 --dir state")).expect(2, &["in use by another launch"]);
     signal_all(&everything, Signal::CONT);
