@@ -251,12 +251,13 @@ impl Mesh {
     pub fn say_farewell(&mut self, now: Duration) -> bool {
         let lull = 3 * self.config.beat();
         self.links.retain(|_, link| {
-            if link.peer().is_none() || now - link.heard > lull {
+            if link.peer().is_none() {
                 return false;
             }
             let sent =
                 link.flush().and_then(|is_all| if is_all { link.stream.shutdown(Shutdown::Write) } else { Ok(()) });
-            sent.and_then(|()| link.receive(now, drop)).is_ok()
+            // Silence is judged after reading, or this agent's own stall would look like that of every other.
+            sent.and_then(|()| link.receive(now, drop)).is_ok() && now - link.heard <= lull
         });
         !self.links.is_empty()
     }
