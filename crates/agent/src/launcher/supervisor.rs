@@ -44,6 +44,22 @@ struct Ward {
     deaths: u32,
 }
 
+/// Whom the job waits for, if that was its last news. Each follower tells of a silent leader, and one is enough.
+#[derive(Default)]
+struct Awaited(Option<(u32, Fault)>);
+
+impl Awaited {
+    fn is_repeat(&mut self, event: &Event) -> bool {
+        let awaited = match event {
+            Event::Waiting(culprit) => Some((culprit.rank, culprit.fault)),
+            // Ranks go on without a leader, so what they say does not show that the wait is over.
+            Event::Output { .. } | Event::Published(_) => return false,
+            _ => None,
+        };
+        std::mem::replace(&mut self.0, awaited) == awaited && awaited.is_some()
+    }
+}
+
 pub struct Supervisor<'a> {
     site: Site,
     events: &'a mut dyn FnMut(Event),
@@ -56,8 +72,7 @@ pub struct Supervisor<'a> {
     asking: Option<usize>,
     restarts: u32,
     round: u64,
-    /// Whom the last event waited for.
-    awaited: Option<(u32, Fault)>,
+    awaited: Awaited,
     is_stopping: bool,
     ending: Option<Ending>,
     /// When the agents that have not ended by themselves are killed.
@@ -90,7 +105,7 @@ impl<'a> Supervisor<'a> {
             asking: None,
             restarts: 0,
             round: 0,
-            awaited: None,
+            awaited: Awaited::default(),
             is_stopping: false,
             ending: None,
             deadline: None,
@@ -203,9 +218,7 @@ impl<'a> Supervisor<'a> {
     }
 
     fn pass_on(&mut self, event: Event) {
-        // Each follower tells of a silent leader.
-        let awaited = if let Event::Waiting(culprit) = &event { Some((culprit.rank, culprit.fault)) } else { None };
-        if std::mem::replace(&mut self.awaited, awaited) == awaited && awaited.is_some() {
+        if self.awaited.is_repeat(&event) {
             return;
         }
         match event {
@@ -251,5 +264,23 @@ impl<'a> Supervisor<'a> {
         let kind = if was_killed { ErrorKind::Resumable } else { ErrorKind::Failed };
         self.conclude(Ending { verdict: Err(Error::new(kind, culprit.to_string())), has_quorum: true });
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Pace;
+    use crate::simulation::config;
+
+    #[test]
+    fn a_late_leader_is_announced_once_whatever_the_ranks_say_meanwhile() {
+        let late = Event::Waiting(config(4, 4, Pace::Timed).culprit(0, 0, 7, Fault::CutOff, ""));
+        let output = Event::Output { rank: 1, is_stderr: false, line: Vec::new() };
+        let (published, committed) = (Event::Published(Vec::new()), Event::Committed { round: 8 });
+        let mut awaited = Awaited::default();
+        let repeats =
+            [&late, &output, &late, &published, &late, &committed, &late].map(|event| awaited.is_repeat(event));
+        assert_eq!(repeats, [false, false, true, false, true, false, false]);
     }
 }
