@@ -269,3 +269,62 @@ impl Drop for Mesh {
         let _ = self.registry.deregister(&mut self.listener);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use hashferry_control::Secret;
+
+    use super::*;
+    use crate::Pace;
+    use crate::simulation::config;
+
+    const PEER: Ident = Ident { machine: 1, life: 1 };
+    const AFTER_A_STALL: Duration = Duration::from_secs(60);
+
+    /// A mesh with last words in its queue, and the far end of its one link. That end sent `unread` after time 0.
+    fn parting(unread: &[u8]) -> (Mesh, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (near, _) = listener.accept().unwrap();
+        far.write_all(unread).unwrap();
+        while !unread.is_empty() && near.peek(&mut vec![0; unread.len()]).unwrap() < unread.len() {}
+        far.set_read_timeout(Some(AFTER_A_STALL)).unwrap();
+        near.set_nonblocking(true).unwrap();
+
+        let (me, terms) = (Ident { machine: 0, life: 1 }, [0; 32]);
+        let keeper = Arc::new(Doorkeeper { me, terms, secret: Secret::from_text(b"secret"), addresses: Vec::new() });
+        let registry = mio::Poll::new().unwrap().registry().try_clone().unwrap();
+        let mut mesh = Mesh::new(Arc::new(config(2, 2, Pace::Timed)), keeper, listener, registry, 0).unwrap();
+        let handshake = Handshake::dial(PEER.machine, Purpose::Gossip);
+        mesh.add(Link::new(mio::net::TcpStream::from_std(near), handshake, None, Duration::ZERO)).unwrap();
+        mesh.admit(mesh.last_token, Card { from: PEER, terms, purpose: Purpose::Gossip }, Duration::ZERO).unwrap();
+        mesh.send(PEER.machine, Gossip::Gone(PEER));
+        (mesh, far)
+    }
+
+    #[track_caller]
+    fn assert_gets_the_last_words(far: &mut TcpStream) {
+        let mut bytes = Vec::new();
+        far.read_to_end(&mut bytes).unwrap();
+        assert_eq!(bytes, wire::encode(&Gossip::Gone(PEER)));
+    }
+
+    #[test]
+    fn an_agent_that_has_stalled_still_waits_for_its_last_words_to_be_read() {
+        let (mut mesh, mut far) = parting(&wire::encode(&Gossip::Beat));
+        let lull = 3 * mesh.config.beat();
+        assert!(mesh.say_farewell(AFTER_A_STALL));
+        assert_gets_the_last_words(&mut far);
+        assert!(mesh.say_farewell(AFTER_A_STALL + lull));
+        assert!(!mesh.say_farewell(AFTER_A_STALL + 2 * lull));
+    }
+
+    #[test]
+    fn a_silent_machine_is_sent_the_last_words_and_not_waited_for() {
+        let (mut mesh, mut far) = parting(&[]);
+        assert!(!mesh.say_farewell(AFTER_A_STALL));
+        assert_gets_the_last_words(&mut far);
+    }
+}
