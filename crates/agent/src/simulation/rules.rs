@@ -325,7 +325,12 @@ fn ranks_wait_for_a_late_commit_and_nobody_is_blamed() {
         assert!(passed.iter().zip(&most).all(|(passed, most)| passed <= most), "{seed}: {passed:?}, {most:?}");
         assert!(!world.was_told("commits are slow"), "{seed}");
         assert_eq!(world.succeed(None).restarts, 0);
-        assert!(world.events.iter().any(|(.., event)| matches!(event, Event::HeldBack(_))), "{seed}");
+        // The time that is told began when the first rank ran out of its own, within a step of 1.5 s.
+        let began = world.events.iter().find_map(|(now, _, event)| match event {
+            Event::HeldBack(time) => Some(*now - *time),
+            _ => None,
+        });
+        assert!((MAX_EXPOSURE..MAX_EXPOSURE + millis(1600)).contains(&began.unwrap()), "{seed}: {began:?}");
     }
 }
 

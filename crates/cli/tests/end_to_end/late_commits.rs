@@ -36,3 +36,11 @@ fn a_commit_that_never_comes_is_waited_for_only_while_that_is_cheap() {
     let finished = run.expect(0, &["commits are slow", "a crash may lose"]);
     assert!(finished.stdout.contains(&format!("the sum is {}", 2 * (1..=1100).sum::<u64>())), "{finished:?}");
 }
+
+#[test]
+fn a_wait_for_a_commit_that_can_never_come_is_named() {
+    // The timeout ends before the wait has become dear.
+    let scratch = Scratch::new();
+    let run = scratch.run(&format!("run -n 2 --timeout 2s --max-restarts 0 -- {} lopsided", example("plodding")));
+    run.expect(1, &["is deadlocked", "rank 0 has made a cut that rank 1 has not reached"]);
+}

@@ -25,11 +25,12 @@ impl<'a> Log<'a> {
         self.lines().filter_map(|line| line.strip_prefix("waiting: ")).collect()
     }
 
-    /// What follows a new job's start. Until then, it may have waited only for those that had yet to arrive.
+    /// What follows a new job's start. Until then, it may have waited only for those that were a second late.
     #[track_caller]
     pub fn once_started(self) -> Self {
         let (starting, running) = self.0.split_once("] started\n").unwrap_or_else(|| panic!("no start:\n{}", self.0));
         assert!(Self(starting).waits().iter().all(|wait| wait.contains(" is absent in round 0: ")), "{}", self.0);
+        assert!(!starting.lines().any(|line| line.contains(" [0.") && line.contains("s] waiting: ")), "{}", self.0);
         Self(running)
     }
 
