@@ -100,6 +100,14 @@ fn a_wait_for_a_rank_that_is_held_back_is_a_deadlock_only_from_short_of_the_cut(
 }
 
 #[test]
+fn a_rank_that_joins_within_a_lull_of_the_others_is_not_mentioned() {
+    let (mut leader, crew) = (Leader::new(), CrewView::default);
+    let verdicts =
+        [(); 5].map(|()| leader.beat([CrewView { joined: 1, ..crew() }, CrewView { missing: Some(1), ..crew() }]));
+    assert_eq!(verdicts.map(|verdict| verdict.is_some()), [false, false, false, false, true]);
+}
+
+#[test]
 fn a_cycle_that_a_resent_frame_would_break_is_a_cut() {
     let mut leader = Leader::after_a_long_wait();
     let closed = leader.now;

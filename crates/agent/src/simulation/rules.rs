@@ -398,6 +398,15 @@ fn a_machine_that_only_queues_for_a_core_is_not_mentioned() {
 }
 
 #[test]
+fn hosts_that_come_a_moment_late_are_not_mentioned() {
+    let mut world = World::new(1, 5, 10, Pace::EveryRounds(1));
+    (0..3).for_each(|machine| world.boot(machine));
+    world.wait(TIMEOUT / 4).unwrap();
+    assert_eq!(world.succeed(None).restarts, 0);
+    assert!((0..5).all(|listener| world.awaited_machines(listener).is_empty()));
+}
+
+#[test]
 fn hosts_that_come_late_are_not_told_of_their_own_absence() {
     let mut world = World::new(1, 5, 10, Pace::EveryRounds(1));
     (0..3).for_each(|machine| world.boot(machine));
