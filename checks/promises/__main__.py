@@ -17,22 +17,25 @@ import builds
 import doctor
 import faults
 import judge
+import loss
 import pauses
 import relaunch
 import scripts
 import sizes
-from record import COMMIT, RESUME, logged, of_kind
+from record import COMMIT, RESTART, RESUME, logged, of_kind, periods
 from trial import PointsTrial, Trial
 
 ROOT = Path(__file__).resolve().parents[2]
 # Long enough for several faults to build on each other, and short enough to try many shapes of job.
 TRIAL_S = 20.0
 RUNNERS = {
-    **dict.fromkeys(relaunch.SCENARIOS, relaunch.run),
     **dict.fromkeys(scripts.SCRIPTS, scripts.run),
+    **dict.fromkeys(relaunch.SCENARIOS, relaunch.run),
     "pauses": pauses.run,
     "builds": builds.run,
 }
+# These judge how soon a fault is named, so they run with no other trial beside them.
+ALONE = ("frames", "timed")
 
 
 def perform(name: str, folder: Path, binaries: Path) -> None:
@@ -64,10 +67,14 @@ def summary(record: judge.Record) -> str:
         text = f"{len(cases)} jobs, {len(of_kind(events, 'fault'))} faults, {len(logged(events, RESUME))} resumptions, "
         text += f"{sum(case['reference'].get('contributions') or case['reference'].get('pairs', 0) for case in cases)}"
         images = Counter(event["of"] for event in of_kind(events, "image"))
-        return text + " contributions a pass" + f"; images by pass: {dict(images)}" * bool(images)
+        text += " contributions a pass" + f"; images by pass: {dict(images)}" * bool(images)
+        cuts = [period for period in periods(events, "fault") if "ends" in period[0]]
+        named = [f"{lines[0][0] - period[0]['time']:.2f}" for period in cuts if (lines := logged(period, RESTART))]
+        return text + f"; named in {' '.join(named)} s" * bool(named)
     is_paced = trial["workload"] == "builds" or of_kind(events, "paced")
     if is_paced:
-        return "seconds of work at risk: " + " ".join(f"{loss:.2f}" for loss in judge.losses(record))
+        risks = " ".join(f"{each:.2f}" for each in loss.losses(events, record.attempts))
+        return f"{len(of_kind(events, 'fault'))} faults, seconds of work at risk: {risks}"
     logs = [log for ranks in record.attempts.values() for log in ranks.values()]
     applied = sum(row[3] for log in logs for step in log.applied.values() for row in step.rows)
     text = f"P={trial['processes']} on {trial['machines']} machines, pace {trial['pace'] or 'default'}: "
@@ -99,7 +106,7 @@ def check(name: str, options: argparse.Namespace, is_doctored: bool = True) -> b
     folder = options.out / name
     folder.mkdir()
     command = [sys.executable, str(Path(__file__).parent), "--binaries", str(options.binaries)]
-    with open(options.quiet_lock if name.startswith("timed") else os.devnull, "a") as lock:
+    with open(options.quiet_lock if name.startswith(ALONE) else os.devnull, "a") as lock:
         if lock.name != os.devnull:
             fcntl.flock(lock, fcntl.LOCK_EX)
         made = subprocess.run(["unshare", "-rnm", *command, "--perform", str(folder)], check=False)
@@ -148,9 +155,9 @@ def main() -> bool:
             kinds = ["points" if number % 3 == 1 else "witness" for number in range(options.lanes)]
             lanes = [pool.submit(lane, kind, number, options) for number, kind in enumerate(kinds)]
             results = [memory.result(), *(result for each in lanes for result in each.result())]
-            names = [f"{kind}-{options.seed}-0" for kind in RUNNERS]
+            names = [f"{kind}-{options.seed}-0" for kind in RUNNERS if kind not in ALONE]
             results += pool.map(lambda name: check(name, options), names)
-            results.append(check(f"timed-{options.seed}-0", options))
+            results += [check(f"{kind}-{options.seed}-0", options) for kind in ALONE]
     print(f"{sum(results)} of {len(results)} trials passed in {time.time() - start:.0f} s")
     if any(options.out.iterdir()):
         print(f"records: {options.out}")

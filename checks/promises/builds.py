@@ -10,16 +10,21 @@ from pathlib import Path
 
 import shapes
 from faults import wait_for_death
-from launch import Launch
+from launch import Launch, proc_text
 from record import Recorder
 
 WATCH_S = 22.0
 
 
-def watch(machine: Path, recorder: Recorder) -> None:
-    """Notes each new data file, which tells a late cut from a slow commit."""
-    deadline, known = time.time() + WATCH_S, set[str]()
+def watch(launch: Launch, machine: Path, recorder: Recorder) -> None:
+    """Notes each new data file, which tells a late cut from a slow commit, and each spell in which all ranks sleep."""
+    deadline, known, looked, was_asleep = time.time() + WATCH_S, set[str](), time.time(), False
     while time.time() < deadline:
+        states = [proc_text(rank.pid, "status") for rank in launch.ranks()]
+        is_asleep = bool(states) and all("(sleeping)" in state for state in states)
+        if is_asleep and was_asleep:
+            recorder.add("asleep", since=looked)
+        looked, was_asleep = time.time(), is_asleep
         if new := {path.name for path in machine.glob("data-*")} - known:
             recorder.add("written", files=sorted(new))
             known |= new
@@ -41,7 +46,7 @@ def run(binaries: Path, folder: Path, seed: str, seconds: float) -> None:
         deadline, seen = time.time() + 4 * WATCH_S, len(recorder.events)
         while len(recorder.events) == seen and time.time() < deadline:
             time.sleep(0.05)
-        watch(folder / "state/machine-0", recorder)
+        watch(launch, folder / "state/machine-0", recorder)
         recorder.add("watched", name=job["kind"], has_ended=launch.has_ended())
         wait_for_death(launch.kill())
         shutil.rmtree(folder / "state")

@@ -22,6 +22,7 @@ class Case:
     def __init__(self, binaries: Path, folder: Path, recorder: Recorder, draw: random.Random, shape: Shape) -> None:
         self.binary, self.folder, self.recorder, self.random = str(binaries / "hashferry"), folder, recorder, draw
         self.launches: list[Launch] = []
+        self.wrapper: list[str] = []  # a command that starts the launcher
         self.job, self.processes, self.pace, self.timeout_s = shape.job, shape.processes, shape.pace, shape.timeout_s
         folder.mkdir()
         (folder / "job.json").write_text(json.dumps(self.job))
@@ -49,7 +50,7 @@ class Case:
         usual["--max-restarts"] = 100
         words = options.split()
         words += [str(word) for option in usual.items() if option[1] and option[0] not in words for word in option]
-        command = [self.binary, "solve", job, "--json", *words]
+        command = [*self.wrapper, self.binary, "solve", job, "--json", *words]
         self.launches.append(Launch(command, self.folder, self.recorder))
         return self.launches[-1]
 

@@ -8,8 +8,9 @@ import time
 from collections.abc import Callable
 
 import judge
+import loss
 from judge import Record
-from record import COMMIT, CULPRIT, RESTART, Event, logged, of_kind
+from record import COMMIT, CULPRIT, RESTART, WAITED, WAIVER, Event, logged, of_kind, periods
 from witness_log import Applied, RankLog
 
 Forgery = Callable[[Record], object]
@@ -39,8 +40,8 @@ def line(text: str, time: float) -> Event:
 
 def first_restart(record: Record) -> Event:
     """The line that names the victim of a fault on one rank or machine."""
-    periods = judge.periods(record.events, "fault")
-    single = next(period for period in periods if period[0]["name"].startswith("kill rank"))
+    faults = periods(record.events, "fault")
+    single = next(period for period in faults if period[0]["name"].startswith("kill rank"))
     return next(event for event in of_kind(single, "stderr") if RESTART.search(event["line"]))
 
 
@@ -208,6 +209,67 @@ def silence(record: Record) -> None:
 
 for number, kind in [(10, "firewall"), (20, "settings"), (21, "outage"), (22, "disks"), (23, "early")]:
     forges(number, kind)(silence)
+forges(22, "syncs")(silence)
+forges(30, "absent")(silence)
+
+
+def reword(record: Record, pattern: str, replacement: str) -> None:
+    for event in of_kind(record.events, "stderr"):
+        event["line"] = re.sub(pattern, replacement, event["line"])
+
+
+@forges(29, "folders")
+def lost_paths_left_out(record: Record) -> None:
+    reword(record, r"machine-\d", "")
+
+
+@forges(29, "folders")
+def lost_ranks_left_out(record: Record) -> None:
+    reword(record, r"ranks? \d", "")
+
+
+@forges(28, "frames")
+def lost_frames_called_a_deadlock(record: Record) -> None:
+    reword(record, "is cut off", "is deadlocked")
+
+
+@forges(28, "frames")
+def lost_frames_named_late(record: Record) -> None:
+    for fault in of_kind(record.events, "fault"):
+        fault["time"] -= 3
+
+
+@forges(24, "late", "waiver")
+def ranks_ran_on(record: Record) -> None:
+    """Fills the last wait with steps. In `waiver`, that is a bound that never came back."""
+    log = min((ranks[0] for ranks in record.attempts.values()), key=lambda log: log.time)
+    start, stop = loss.standstills(log, of_kind(record.events, "paced")[0]["time"])[-1]
+    before = [each for each in log.applied.values() if each.time <= start]
+    # Every other one of the steps before the wait moves into it, which leaves no gap behind.
+    for each, tenths in zip(before[::-2], range(int(10 * start), int(10 * stop) + 1), strict=False):
+        each.time = tenths / 10
+
+
+@forges(24, "waiver")
+def waiver_without_notice(record: Record) -> None:
+    reword(record, WAIVER.pattern, "")
+
+
+@forges(26, "late")
+def wait_played_down(record: Record) -> None:
+    reword(record, WAITED.pattern, "] the ranks waited 0.1 s for a commit")
+
+
+@forges(27, "late", "waiver", "named")
+def waiver_too_soon(record: Record) -> None:
+    first = of_kind(record.events, "fault")[0]
+    record.events.append(line("commits are slow; a crash may lose 15 s", first["time"] + 10.5))
+
+
+@forges(27, "nap")
+def waiver_for_a_suspended_rank(record: Record) -> None:
+    at = record.events.index(of_kind(record.events, "expected")[0])
+    record.events.insert(at, line("commits are slow; a crash may lose 15 s", 0))
 
 
 @forges(4, "disks")

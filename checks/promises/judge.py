@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import loss
 import models
 from record import (
     COMMIT,
@@ -20,12 +21,12 @@ from record import (
     Event,
     logged,
     of_kind,
+    periods,
     printed,
     read_events,
 )
 from witness_log import Attempts, RankLog, read_attempts
 
-LOSS_S, SHORT_JOB_S = 10.0, 9.0
 Violations = Iterator[tuple[int, str]]
 
 
@@ -45,12 +46,6 @@ class Record:
     @property
     def trial(self) -> Event:
         return self.events[0]
-
-
-def periods(events: list[Event], kind: str) -> list[list[Event]]:
-    """The events from each one of this kind up to the next."""
-    starts = [index for index, event in enumerate(events) if event["kind"] == kind]
-    return [events[start:end] for start, end in itertools.pairwise([*starts, len(events)])]
 
 
 def endings(record: Record) -> Violations:
@@ -329,37 +324,25 @@ def expectations(record: Record) -> Violations:
                     yield expect["statement"], f"{expect['name']} led to: {line}"
 
 
-def losses(record: Record) -> list[float]:
-    """The work that a crash would have lost just before each commit was reported, and when the watch ended."""
-    if record.trial["workload"] == "builds":
-        # These jobs do not show when they were cut, so each loss counts only from the report before it.
-        found = []
-        for launch in periods(record.events, "launch"):
-            times = [time for time, _ in logged(launch, re.compile(r"\] (started|committed round)"))]
-            times += [event["time"] for event in of_kind(launch, "watched") if not event["has_ended"]]
-            found += [later - earlier for earlier, later in itertools.pairwise(sorted(times))]
-        return found
-    end = of_kind(record.events, "paced")[0]["time"]
-    log = min((ranks[0] for ranks in record.attempts.values()), key=lambda log: log.time)
-    commits = [(time, int(round_)) for time, round_ in logged(record.events, COMMIT) if time < end]
-    cuts = [max(each.time for each in log.applied.values() if each.round <= round_) for _, round_ in commits]
-    return [report - cut for cut, report in zip([log.time, *cuts], [*(time for time, _ in commits), end], strict=True)]
-
-
 def pace(record: Record) -> Violations:
-    watches = of_kind(record.events, "paced") + of_kind(record.events, "watched")
-    for loss in losses(record) if watches else []:
-        if loss > LOSS_S:
-            yield 24, f"a crash would have lost {loss:.2f} s"
-    if any(watch.get("is_hasty") for watch in watches):
-        first = min(time for time, _ in logged(record.events, COMMIT)) - of_kind(record.events, "launch")[0]["time"]
-        if first < SHORT_JOB_S:
-            yield 25, f"a job that said it was about to end committed after {first:.2f} s"
+    yield from loss.violations(record.events, record.attempts)
+
+
+def large_frames(record: Record) -> Violations:
+    cuts = [(fault, logged(rest, RESTART)) for fault, *rest in periods(record.events, "fault") if "ends" in fault]
+    if cuts and not any(restarts for _, restarts in cuts):
+        yield 28, "no loss of large frames was ever named"
+    for fault, restarts in cuts:
+        for _, line in restarts:
+            if not ((found := CULPRIT.match(line)) and int(found[2]) in fault["ends"] and found[3] == "cut off"):
+                yield 28, f"{fault['name']} was blamed on: {line}"
+        if restarts and (delay := restarts[0][0] - fault["time"]) > fault["limit"]:
+            yield 28, f"{fault['name']} was named after {delay:.2f} s, and the limit is {fault['limit']} s"
 
 
 JUDGES = {
     "builds": [pace],
-    "relaunch": [endings, relaunches, expectations],
+    "relaunch": [endings, relaunches, expectations, large_frames],
     "pauses": [pauses],
     "witness": [endings, reported_commits, culprits, contributions, lineage, surviving_history, expectations, pace],
     "points": [endings, reported_commits, culprits, points],

@@ -1,6 +1,7 @@
 """A trial's record: what was done to a job and what came back, with times, kept outside its state folder."""
 
 import contextlib
+import itertools
 import json
 import re
 import threading
@@ -15,6 +16,8 @@ COMMIT = re.compile(r"\] committed round (\d+)")
 RESUME = re.compile(r"\] resumed from round (\d+)")
 RESTART = re.compile(r"\] restart \d+: (.*)")
 WAITING = re.compile(r"\] waiting: (rank .*)")
+WAITED = re.compile(r"\] the ranks waited ([\d.]+) s for a commit")
+WAIVER = re.compile(r"\] commits are slow.* a crash may lose (\d+) s")
 DEADLOCK = re.compile(r"(rank \d+ on \S+ is deadlocked.*)")
 FULL_DISK = re.compile(r"error: .*(machine-\d).*disk/state/.*No space left")
 CULPRIT = re.compile(r"rank (\d+) on machine-(\d+) is (dead|stopped|cut off|absent|deadlocked|stalled) in round (\d+)")
@@ -50,6 +53,12 @@ def read_events(folder: Path) -> list[Event]:
 
 def of_kind(events: list[Event], kind: str) -> list[Event]:
     return [event for event in events if event["kind"] == kind]
+
+
+def periods(events: list[Event], kind: str) -> list[list[Event]]:
+    """The events from each one of this kind up to the next."""
+    starts = [index for index, event in enumerate(events) if event["kind"] == kind]
+    return [events[start:end] for start, end in itertools.pairwise([*starts, len(events)])]
 
 
 def logged(events: list[Event], pattern: re.Pattern[str]) -> list[tuple[float, str]]:

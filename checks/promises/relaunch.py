@@ -2,9 +2,11 @@
 
 import contextlib
 import json
+import os
 import random
 import re
 import shutil
+import subprocess
 import time
 from pathlib import Path
 from signal import SIGKILL
@@ -13,10 +15,20 @@ import shapes
 from case import Case
 from faults import filtering, suspended
 from launch import Launch, send
-from record import COMMIT, RESTART, Recorder
+from record import COMMIT, RESTART, Recorder, logged
 from trial import TIMEOUT_S, Stuck
 
 FAULTS_A_JOB = 5
+
+
+def strike(case: Case, launch: Launch, options: str, rank_share: float) -> Launch:
+    """Kills one rank, or else everything, and returns the launch that carries on."""
+    if (ranks := launch.ranks()) and case.random.random() < rank_share:
+        case.recorder.add("fault", name="kill a rank")
+        send([case.random.choice(ranks).pid], SIGKILL)
+        return launch
+    case.kill("kill everything", [launch])
+    return case.start(options)
 
 
 def kills(case: Case) -> None:
@@ -27,12 +39,7 @@ def kills(case: Case) -> None:
             case.wait_for_commit(launch)
         if not case.outlasts_a_delay(launch):
             break
-        if (ranks := launch.ranks()) and case.random.random() < 0.5:
-            case.recorder.add("fault", name="kill a rank")
-            send([case.random.choice(ranks).pid], SIGKILL)
-        else:
-            case.kill("kill everything", [launch])
-            launch = case.start(options)
+        launch = strike(case, launch, options, 0.5)
     case.finish([launch])
 
 
@@ -83,12 +90,7 @@ def resize(case: Case) -> None:
     for _ in range(FAULTS_A_JOB):
         if not case.outlasts_a_delay(launch, 0.3):
             break
-        if (ranks := launch.ranks()) and case.random.random() < 0.4:
-            case.recorder.add("fault", name="kill a rank in the resize")
-            send([case.random.choice(ranks).pid], SIGKILL)
-        else:
-            case.kill("kill everything in the resize", [launch])
-            launch = case.start(options)
+        launch = strike(case, launch, options, 0.4)
     case.finish([launch])
 
 
@@ -128,6 +130,31 @@ def rings(case: Case) -> None:
         case.finish([launch])
 
 
+def crowded(case: Case) -> None:
+    """Each rank has a core, so it polls, until other programs come to compete for that core. They come and go."""
+    cores = case.random.sample(sorted(os.sched_getaffinity(0)), min(case.processes, len(os.sched_getaffinity(0))))
+    case.wrapper = ["taskset", "-c", ",".join(map(str, cores))]
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(case.recorder.expecting(12, "programs that compete for cores", never=[RESTART.pattern]))
+        rivals = []
+        for core in cores * 2:
+            rival = stack.enter_context(
+                subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
+            )
+            stack.callback(rival.kill)
+            rivals.append(rival.pid)
+        launch, deadline, spells = case.start("--dir state"), time.time() + 8, 0
+        while not launch.has_ended() and time.time() < deadline:
+            share = case.random.choice([0, 0.5, 1, 1])
+            with suspended([pid for pid in rivals if case.random.random() < share]):
+                time.sleep(case.random.choice([0.002, 0.02, 0.1, 0.4]))
+            spells += 1
+            if case.random.random() < 0.15 and not launch.has_ended():
+                launch = strike(case, launch, "--dir state", 0)
+        case.recorder.add("fault", name=f"{spells} spells of competition")
+        case.finish([launch])
+
+
 def lossy(case: Case) -> None:
     """Lost handshakes make a rank dial again, and a late answer can then leave two connections for one link."""
     flags, percent = case.random.choice([("syn", 30), ("syn,ack", 30), ("ack", 2)])
@@ -148,6 +175,28 @@ def firewall(case: Case) -> None:
     ):
         case.finish([case.start_host(names, k, f"--dir host-{k} --max-restarts 1") for k in range(len(names))], 75)
     case.finish([case.start_host(names, k, f"--dir host-{k}") for k in range(len(names))])
+
+
+def agent_ports(launch: Launch) -> str:
+    agents = {process.pid for process in launch.processes() if process.rank is None}
+    sockets = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True, check=True).stdout
+    return ",".join(port for port, pid in re.findall(r":(\d+) .*pid=(\d+)", sockets) if int(pid) in agents)
+
+
+def frames(case: Case) -> None:
+    """One machine's large packets to another are lost, as with a wrong MTU. Handshakes and heartbeats still pass."""
+    machines = case.random.randint(2, 4)
+    (a, b), spares_agents = case.random.sample(range(machines), 2), case.random.random() < 0.7
+    rule = f"ip saddr 127.0.0.{a + 1} ip daddr 127.0.0.{b + 1} meta length > {case.random.choice([600, 1500])}"
+    launch = case.start(f"--dir state --machines {machines}")
+    case.wait_for_commit(launch)
+    if spares_agents and (ports := agent_ports(launch)):
+        rule += f" tcp sport != {{ {ports} }} tcp dport != {{ {ports} }}"
+    with filtering(f"{rule} drop\n"):
+        seen = len(case.recorder.events)
+        case.recorder.add("fault", name=f"drop {rule}", ends=[a, b], limit=case.timeout_s + 2)
+        case.wait("a culprit", lambda: launch.has_ended() or logged(case.recorder.events[seen:], RESTART))
+    case.finish([launch])
 
 
 def settings(case: Case) -> None:
@@ -181,6 +230,30 @@ def outage(case: Case) -> None:
     case.finish([case.start_host(names, k, f"--dir host-{k} --accept-loss") for k in range(3)])
 
 
+def folders(case: Case) -> None:
+    """Most hosts lose their folders. Of five, that may leave a copy of every rank, but never a majority."""
+    names = [f"127.0.0.{k + 1}" for k in range(case.random.randint(3, min(5, case.processes)))]
+
+    def start(options: str = "") -> list[Launch]:
+        return [case.start_host(names, k, f"--dir state {options}") for k in range(len(names))]
+
+    launches = start()
+    case.wait_for_commit(launches[0])
+    ranks = {rank.rank: rank.machine for launch in launches for rank in launch.ranks()}
+    case.kill("kill every host", launches)
+    lost = sorted(case.random.sample(range(len(names)), case.random.randint(len(names) // 2 + 1, len(names) - 1)))
+    for k in lost:
+        shutil.rmtree(case.folder / f"state/machine-{k}")
+    name = f"wipe hosts {lost} of {len(names)}"
+    case.recorder.add("fault", name=name)
+    kept = "|".join(str(rank) for rank, machine in ranks.items() if machine not in lost)
+    says = [rf"error: .*ranks? (?!({kept}) )\d", *(rf"error: .*state/machine-{k} on {names[k]}\b" for k in lost)]
+    with case.recorder.expecting(29, name, says=says, never=[COMMIT.pattern]):
+        case.finish(start(), 1)
+    case.recorder.add("loss")
+    case.finish(start("--accept-loss"))
+
+
 SCENARIOS = {
     "waves": (shapes.waves, kills),
     "logs": (shapes.logs, kills),
@@ -198,6 +271,12 @@ SCENARIOS = {
     "firewall": (shapes.mixed, firewall),
     "settings": (shapes.mixed, settings),
     "outage": (shapes.mixed, outage),
+    "folders": (shapes.mixed, folders),
+    "frames": (shapes.bulky, frames),
+    "hot": (shapes.hot, kills),
+    "deep": (shapes.deep, kills),
+    "lattice": (shapes.lattice, kills),
+    "crowded": (shapes.chatty, crowded),
 }
 
 

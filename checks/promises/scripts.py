@@ -1,18 +1,23 @@
-"""Trials of the witness that follow a script: failing disks, ranks that finish early, and the default pace."""
+"""Trials of the witness that follow a script: failing or slow disks, ranks that are early or absent, and the pace."""
 
 import contextlib
 import subprocess
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from signal import SIGKILL
 
-from faults import SHORT_S, announce, any_machine, suspended
+from faults import SHORT_S, announce, any_machine, suspended, wait_for_death
 from launch import Process
-from record import COMMIT, WAITING, logged
+from record import COMMIT, WAITED, WAITING, WAIVER, logged
+from shapes import LONG_TIMEOUT_S
 from trial import TIMEOUT_S, Stuck, Trial
 
 SYNCS, WRITES = "fsync,fdatasync", "pwrite64"
+HANG = "delay_enter=600s"
 PACE_S = 32.0
+# At a pace of 100 rounds the witness cuts every second, and `strace` takes a moment to attach.
+NEXT_CUT_S = 1.5
 
 
 @contextlib.contextmanager
@@ -38,7 +43,7 @@ def hang_disk(trial: Trial, calls: str) -> None:
     bystander = rf"on machine-(?!{machine})\d+ is stalled"
     with (
         trial.recorder.expecting(22, name, says=[f"on machine-{machine} is stalled"], never=[bystander]),
-        tampering(victims, calls, "delay_enter=600s"),
+        tampering(victims, calls, HANG),
     ):
         trial.wait("a stalled disk's name", is_named)
         with trial.recorder.expecting(4, name, never=[COMMIT.pattern]):
@@ -109,16 +114,132 @@ def hasty(trial: Trial) -> None:
     pace(trial)
 
 
-SCRIPTS: dict[str, Callable[[Trial], None]] = {"disks": disks, "early": early, "pace": pace, "hasty": hasty}
+def syncs(trial: Trial) -> None:
+    """Cuts are so far apart that writes go on for minutes after a sync has hung."""
+    trial.start()
+    for _ in range(3):
+        trial.settle()
+        machine, victims = any_machine(trial)
+        name = f"hang syncs on machine {machine}, while writes return"
+        announce(trial, name, victims, [])
+        says, bystander = [f"on machine-{machine} is stalled"], rf"on machine-(?!{machine})\d+ is stalled"
+        with tampering(victims, SYNCS, HANG), trial.recorder.expecting(22, name, says, never=[bystander]):
+            time.sleep(NEXT_CUT_S + TIMEOUT_S + 2)
+    trial.release()
+    trial.finish(0)
+
+
+def start_running(trial: Trial) -> None:
+    seen = set(trial.folder.glob("*.witness"))
+    trial.start()
+    trial.wait("the first step", lambda: len(set(trial.folder.glob("*.witness")) - seen) == trial.processes)
+
+
+def slowing_syncs(trial: Trial, how: str) -> contextlib.AbstractContextManager[None]:
+    machine, victims = any_machine(trial)
+    announce(trial, f"syncs on machine {machine}: {how}", victims, [])
+    return tampering(victims, SYNCS, how)
+
+
+def await_standstill(trial: Trial, seconds: float) -> None:
+    """Returns once no rank has made a step for this long, or when the ranks have plainly run on past the bound."""
+    deadline, size, since = time.time() + 14, 0, time.time()
+    while time.time() < min(since + seconds, deadline):
+        if size != (size := sum(path.stat().st_size for path in trial.folder.glob("*.witness"))):
+            since = time.time()
+        time.sleep(0.02)
+
+
+def late(trial: Trial) -> None:
+    """A commit is late, but not by enough for the waiver. Then another is, and everything is killed meanwhile."""
+    start_running(trial)
+    with trial.recorder.expecting(26, "a late commit", says=[WAITED.pattern]):
+        with slowing_syncs(trial, HANG):
+            await_standstill(trial, trial.random.uniform(1, 2.5))
+        trial.wait_for_progress()
+        trial.wait_for_progress()
+    with slowing_syncs(trial, HANG):
+        await_standstill(trial, 1)
+        trial.recorder.add("paced", is_slowed=True)
+        announce(trial, "kill everything", trial.launch.processes(), ["dead"])
+        pids = trial.launch.kill()
+    wait_for_death(pids)
+    trial.finish(-SIGKILL)
+    trial.release()
+    trial.start()
+    trial.finish(0)
+
+
+def waiver(trial: Trial) -> None:
+    """A disk that is too slow for the bound, then quick for long enough to bring it back, and then late once more."""
+    start_running(trial)
+    delay = f"delay_enter={trial.random.randint(2000, 3500)}ms"
+    with trial.recorder.expecting(27, "a slow disk", says=[WAIVER.pattern]), slowing_syncs(trial, delay):
+        time.sleep(24)
+    # The first of these may still be a slow one.
+    for _ in range(4):
+        trial.wait_for_progress()
+    with slowing_syncs(trial, HANG):
+        await_standstill(trial, 1)
+        trial.recorder.add("paced", is_slowed=True)
+    trial.release()
+    trial.finish(0)
+
+
+def named(trial: Trial) -> None:
+    """The ranks wait for a disk that is named as stalled, for far longer than would otherwise bring the waiver."""
+    start_running(trial)
+    with trial.recorder.expecting(22, "a hung disk", says=["is stalled"]), slowing_syncs(trial, HANG):
+        time.sleep(20)
+        trial.recorder.add("paced", is_slowed=True)
+    trial.wait_for_progress()
+    trial.release()
+    trial.finish(0)
+
+
+def nap(trial: Trial) -> None:
+    """A rank is suspended across the time of a commit, for less than the timeout."""
+    start_running(trial)
+    time.sleep(trial.random.uniform(2, 9))
+    victim = trial.random.choice(trial.launch.ranks())
+    announce(trial, f"pause rank {victim.rank} across a commit", [victim], [])
+    with trial.recorder.expecting(27, "a suspended rank", says=[f"rank {victim.rank} on"], never=[WAIVER.pattern]):
+        with suspended([victim.pid]):
+            time.sleep(16)
+        trial.wait_for_progress()
+    trial.release()
+    trial.finish(0)
+
+
+def absent(trial: Trial) -> None:
+    rank = trial.random.randrange(trial.processes)
+    (flag := trial.folder / f"absent-{rank}").touch()
+    announce(trial, flag.name, [], [])
+    says, bystander = [rf"error: .*rank {rank} on \S+ is absent"], rf"rank (?!{rank})\d+ on \S+ is "
+    with trial.recorder.expecting(30, flag.name, says, never=[bystander, COMMIT.pattern]):
+        trial.start(max_restarts=0)
+        trial.finish(75)
+    flag.unlink()
+    trial.release()
+    trial.start()
+    trial.finish(0)
+
+
+SCRIPTS: dict[str, Callable[[Trial], None]] = {
+    script.__name__: script for script in (waiver, disks, late, syncs, named, nap, pace, hasty, early, absent)
+}
 
 
 def run(binaries: Path, folder: Path, seed: str, seconds: float) -> None:
     kind = seed.split("-")[0]
-    trial = Trial(binaries, folder, seed, 4 * seconds if kind == "disks" else seconds)
+    trial = Trial(binaries, folder, seed, 4 * seconds if kind in ("disks", "waiver") else seconds)
     trial.has_small_disk = False
-    # A hung sync is named only once writes stop too, which takes 256 cuts under `--commit-every`.
     trial.pace = trial.random.choice([1, 7, None]) if kind == "disks" else None
-    if kind == "early":
+    if kind == "syncs":
+        trial.pace = trial.random.choice([40, 100])
+    if kind in ("late", "waiver", "nap"):
+        trial.timeout_s = LONG_TIMEOUT_S
+    if kind in ("early", "absent"):
         trial.processes, trial.steps = 8, 60
     trial.recorder.add("trial", is_timed=False, **trial.describe())
     try:

@@ -48,6 +48,29 @@ def logs(draw: Random) -> Shape:
     return Shape(shape.job | {"layers": draw.randint(100, 200)}, processes, shape.pace)
 
 
+def deep(draw: Random) -> Shape:
+    """Logs at their edges: ranks on both sides of 2^20 terms or past 2^21, and the densest layers that use them."""
+    processes, each = draw.randint(1, 5), draw.choice([2**20, 2**20 + 300, 1_400_000, 2**21 + 5000])
+    sizes = {"terms": processes * each, "layers": draw.randint(40, 160), "evaluations": 3}
+    kinds = {"pattern": draw.choice(["uniform", "uniform", "xor"]), "values": draw.choice(["u64", "f64"])}
+    job = synthetic(draw, draw.choice([32, 33, 100, 500, 3000]), **sizes, **kinds)
+    return Shape(job, processes, draw.choice([1, 5, 20]), LONG_TIMEOUT_S)
+
+
+def hot(draw: Random) -> Shape:
+    """Equal records to combine: from a handful to several passes of them a rank, over one hop or two."""
+    sizes = {"terms": int(2 ** draw.uniform(6, 20.5)), "layers": draw.randint(8, 40), "evaluations": 8}
+    kinds = {"pattern": "zipf", "values": draw.choice(["u64", "f64"])}
+    job = synthetic(draw, draw.choice([1, 1, 2, 5, 16]), **sizes, **kinds)
+    return Shape(job, draw.choice([1, 2, 3, 5, 8, 16, 17, 33]), draw.choice([1, 5, 20]), LONG_TIMEOUT_S)
+
+
+def bulky(draw: Random) -> Shape:
+    """Large frames between every two ranks, in every round."""
+    job = synthetic(draw, draw.choice([2, 8]), pattern=draw.choice(["uniform", "zipf"]), spread=0, evaluations=10)
+    return Shape(job, draw.randint(4, 8), draw.choice([20, 300]))
+
+
 def runs(draw: Random) -> Shape:
     """Where every term sends, slots are consecutive. Small jobs put the ends of runs at every place in a block."""
     sizes = {"terms": int(2 ** draw.uniform(8, 17)), "layers": draw.randint(30, 80), "evaluations": 30}
@@ -127,3 +150,29 @@ def large_circuit(draw: Random) -> Shape:
     cut_offs = {"max_weight": draw.choice([None, 5]), "min_coefficient": draw.choice([1.1e-3, 3e-3])}
     job = circuit(draw, draw.randint(7, 10), draw.randint(300, 900), **cut_offs)
     return Shape(job, draw.randint(1, 6), draw.choice([1, 7, 40, 150]))
+
+
+def kicked_ring(draw: Random) -> Job:
+    """A ring of qubits spread over a register of one to seven words, with kicks about any axis."""
+    width = draw.choice([24, 32, 33, 64, 65, 127, 200])
+    ring = draw.sample(range(width), draw.randint(20, min(width, 40)))
+    gates: list[Job] = []
+    for _ in range(draw.randint(5, 7)):
+        gates += [{"pauli": f"{draw.choice('XXY')}{qubit}", "parameter": draw.randrange(2)} for qubit in ring]
+        for step in (1, 5):
+            pairs = zip(ring, ring[step:] + ring[:step], strict=True)
+            gates += [{"pauli": f"Z{a} Z{b}", "parameter": draw.randrange(2, 4)} for a, b in pairs]
+    return {
+        "kind": "pauli",
+        "qubits": width,
+        "observable": [{"pauli": f"Z{qubit}", "coefficient": draw.uniform(0.2, 0.4)} for qubit in draw.sample(ring, 3)],
+        "gates": gates,
+        "parameters": [draw.uniform(0.4, 0.9) for _ in range(4)],
+        "evaluate_at": [[any_angle(draw, share) for _ in range(4)] for share in (0, 0.5, 1)],
+        "min_coefficient": draw.choice([6e-4, 1.1e-3]),
+    }
+
+
+def lattice(draw: Random) -> Shape:
+    """Enough terms to fill the vector kernels' blocks, on either side of the 64 processes where their tables change."""
+    return Shape(kicked_ring(draw), draw.choice([1, 2, 3, 4, 7, 8, 16, 65]), draw.choice([100, 500]), LONG_TIMEOUT_S)

@@ -34,13 +34,14 @@ class Trial:
         self.machines = self.random.choice([1, 2, 3, 3, 4, 5])
         self.processes = self.random.randint(max(self.machines, 2), 9)
         self.pace = self.random.choice([1, 1, 7, 7, 40, 40, None])
+        self.timeout_s = TIMEOUT_S
         self.has_small_disk = self.random.random() < 0.3
         # While it is held, the witness takes 15 ms a step or more, so it outlasts the faults.
         self.steps = int((seconds + 20) / 0.015)
 
     def describe(self) -> dict[str, Any]:
         sizes = {"processes": self.processes, "machines": self.machines, "pace": self.pace, "steps": self.steps}
-        return {"workload": self.workload, "timeout": TIMEOUT_S, **sizes}
+        return {"workload": self.workload, "timeout": self.timeout_s, **sizes}
 
     def command(self, options: str, logs: str) -> list[str]:
         arguments = f"run -n {self.processes} --json {options} --".split()
@@ -62,7 +63,8 @@ class Trial:
         pass
 
     def start(self, max_restarts: int = 1000) -> None:
-        options = f"--dir disk/state --machines {self.machines} --timeout {TIMEOUT_S}s --max-restarts {max_restarts}"
+        options = f"--dir disk/state --machines {self.machines} --timeout {self.timeout_s}s"
+        options += f" --max-restarts {max_restarts}"
         options += f" --commit-every {self.pace}" if self.pace else ""
         self.launch = Launch(self.command(options, "."), self.folder, self.recorder)
 

@@ -211,5 +211,10 @@ fn solve(world: &mut World, folder: &Path, steps: u64) -> Result<()> {
 fn main() -> std::process::ExitCode {
     let arguments: Vec<String> = std::env::args().collect();
     let steps = arguments.get(2).and_then(|steps| steps.parse().ok()).expect("usage: witness FOLDER STEPS");
+    // `absent-R` keeps rank R from joining.
+    let rank = std::env::var("HASHFERRY_RANK").unwrap_or_default();
+    while Path::new(&arguments[1]).join(format!("absent-{rank}")).exists() {
+        std::thread::sleep(Duration::from_millis(15));
+    }
     hashferry::run("witness", |world| solve(world, Path::new(&arguments[1]), steps))
 }
