@@ -80,10 +80,19 @@ fn expand(entry: &str, names: &mut Vec<String>) -> Result<(), String> {
 
 fn checked(name: &str) -> Result<String, String> {
     let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
-    if name.parse::<IpAddr>().is_ok() || name.len() <= limits::HOST_NAME_BYTES && name.bytes().all(allowed) {
+    // The resolver would take a column of counts for addresses, and a number with a leading zero for octal.
+    let is_numeric = name.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
+    let is_name = !is_numeric && name.len() <= limits::HOST_NAME_BYTES && name.bytes().all(allowed);
+    if is_name || name.parse::<IpAddr>().is_ok() {
         return Ok(name.to_ascii_lowercase());
     }
-    let hint = if name.contains(':') { "; leave out what follows the colon, and give a port with --port" } else { "" };
+    let hint = if is_numeric {
+        "; an address has four numbers up to 255, without leading zeros"
+    } else if name.contains(':') {
+        "; leave out what follows the colon, and give a port with --port"
+    } else {
+        ""
+    };
     Err(format!("{name:?} is not a host name or an IP address{hint}"))
 }
 
@@ -109,6 +118,9 @@ mod tests {
             ("n[3-1]", "not a range"),
             ("n[1-3", "not a range"),
             ("a:22", "--port"),
+            ("127.0.0.[008-010]", "without leading zeros"),
+            ("127.0.0.256", "up to 255"),
+            ("a,16", "\"16\" is not a host name"),
             ("n[0-99999999999]", "more hosts than the limit"),
         ] {
             assert!(from_list(list).unwrap_err().contains(cause), "{list}");
