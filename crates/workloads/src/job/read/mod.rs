@@ -13,6 +13,7 @@ use node::Node;
 use super::{Job, PauliJob, limits};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
+const LINE_ENDS: [char; 2] = ['\n', '\r'];
 
 /// What is wrong with a job, and where.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -40,14 +41,18 @@ impl fmt::Display for JobError {
 impl JobError {
     /// An error at the first character after `before`.
     fn after(before: &str, path: String, cause: String) -> Self {
-        let last_line = before.rsplit('\n').next().unwrap_or_default();
-        Self { line: before.matches('\n').count() + 1, column: last_line.chars().count() + 1, path, cause }
+        let last_line = before.rsplit(LINE_ENDS).next().unwrap_or_default();
+        let line = before.matches(LINE_ENDS).count() - before.matches("\r\n").count() + 1;
+        Self { line, column: last_line.chars().count() + 1, path, cause }
     }
 
     fn syntax(document: &str, error: &serde_json::Error) -> Self {
-        let line = document.split('\n').nth(error.line().saturating_sub(1)).unwrap_or_default();
-        let column = line.char_indices().take_while(|&(offset, _)| offset < error.column()).count().max(1);
-        let rest: String = line.chars().skip(column - 1).collect();
+        // The parser counts only line feeds, and columns in bytes.
+        let line_start: usize = document.split_inclusive('\n').take(error.line().saturating_sub(1)).map(str::len).sum();
+        let offset = (line_start + error.column().saturating_sub(1)).min(document.len());
+        let start = (0..=offset).rfind(|&start| document.is_char_boundary(start)).unwrap_or(0);
+        let (before, rest) = document.split_at(start);
+        let rest = rest.split(LINE_ENDS).next().unwrap_or_default();
         let message = error.to_string();
         let message = message.split(" at line ").next().unwrap_or_default();
         let cause = if document.trim().is_empty() {
@@ -55,9 +60,9 @@ impl JobError {
         } else if error.is_eof() {
             format!("the JSON stops short ({message})")
         } else {
-            format!("not valid JSON: {message}, found {:?}{}", node::shorten(rest.trim_end()), syntax_hint(&rest))
+            format!("not valid JSON: {message}, found {:?}{}", node::shorten(rest.trim_end()), syntax_hint(rest))
         };
-        Self { line: error.line().max(1), column, path: String::new(), cause }
+        Self::after(before, String::new(), cause)
     }
 }
 

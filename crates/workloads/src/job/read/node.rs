@@ -82,7 +82,12 @@ impl<'a> Node<'a> {
             (number.fract() == 0.0 && (0.0..EXACT_IN_F64).contains(&number)).then_some(number as u64)
         };
         let whole = self.text.parse().ok().or_else(from_float).filter(|whole| range.contains(whole));
-        whole.ok_or_else(|| self.expected(&format!("a whole number from {} to {}", range.start(), range.end())))
+        whole.ok_or_else(|| {
+            let (least, most) = range.into_inner();
+            let is_inexact = self.text.parse().is_ok_and(|number| (EXACT_IN_F64..most as f64).contains(&number));
+            let form = if is_inexact { ", in digits alone from 2^53 on" } else { "" };
+            self.expected(&format!("a whole number from {least} to {most}{form}"))
+        })
     }
 
     pub fn choice<T: Copy>(&self, choices: &[(&str, T)]) -> Result<T, JobError> {

@@ -85,7 +85,7 @@ fn an_error_gives_the_place_and_the_cause() {
         (SYNTHETIC, r#""terms": 9000,"#, "", "line 1, column 1: the field \"terms\" is missing"),
         (SYNTHETIC, "9000", "0", "at terms: expected a whole number from 1 to 1099511627776, found 0"),
         (SYNTHETIC, "9000", "90.5", "found 90.5"),
-        (SYNTHETIC, "}", r#", "seed": 1e19}"#, "at seed: expected a whole number"),
+        (SYNTHETIC, "}", r#", "seed": 1e19}"#, "in digits alone from 2^53 on, found 1e19"),
         (SYNTHETIC, "}", r#", "spread": 33}"#, "from 0 to 32"),
         (SYNTHETIC, r#""xor""#, r#""zipf", "shifts": 3"#, "at shifts: only the pattern \"xor\""),
         (SYNTHETIC, "}", ",}", "comma"),
@@ -97,6 +97,17 @@ fn an_error_gives_the_place_and_the_cause() {
     }
     assert!(Job::parse(b"\xff\xfe{\0").unwrap_err().cause.contains("not UTF-8"));
     assert!(Job::parse(&[b'['; 100_000]).is_err());
+}
+
+#[test]
+fn an_error_has_the_same_place_with_any_line_ends() {
+    for (from, to, line) in
+        [("Z0 Z1", "Z0 Z3", 4), ("0.3", "\u{2212}0.3", 5), ("\"Y2\",", "\"Y2\"", 5), ("]]}", "]]", 7)]
+    {
+        let error = |line_end| Job::parse(edit(PAULI, from, to).replace('\n', line_end).as_bytes()).unwrap_err();
+        assert_eq!(error("\n").line, line, "{to}");
+        assert_eq!([error("\r\n"), error("\r")], [error("\n"), error("\n")]);
+    }
 }
 
 proptest! {
