@@ -523,8 +523,8 @@ hf_status hf_broadcast(struct hf_world *world, uint32_t root, void *data, size_t
 // Returns once every rank has called it.
 hf_status hf_barrier(struct hf_world *world);
 
-// Marks a place from which the solver can resume, given these regions and its layers. Collective, but it waits for
-// no commit, and mostly stores nothing. `prepare` may be NULL.
+// Marks a place from which the solver can resume, given these regions and its layers. Collective, but it mostly
+// stores nothing, and waits for a commit only after running for 9.5 s past the last one. `prepare` may be NULL.
 hf_status hf_safe_point(struct hf_world *world,
                         const struct hf_region *regions,
                         size_t count,

@@ -74,8 +74,8 @@ unsafe fn reach(
     })
 }
 
-/// Marks a place from which the solver can resume, given these regions and its layers. Collective, but it waits for
-/// no commit, and mostly stores nothing. `prepare` may be NULL.
+/// Marks a place from which the solver can resume, given these regions and its layers. Collective, but it mostly
+/// stores nothing, and waits for a commit only after running for 9.5 s past the last one. `prepare` may be NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_safe_point(
     world: *mut hf_world,
