@@ -15,7 +15,7 @@ import shapes
 from case import Case
 from faults import filtering, suspended
 from launch import Launch, send
-from record import COMMIT, RESTART, Recorder, logged
+from record import COMMIT, RESTART, RESUME, Recorder, logged
 from trial import TIMEOUT_S, Stuck
 
 FAULTS_A_JOB = 5
@@ -49,12 +49,18 @@ def hosts(case: Case) -> None:
     victim = case.random.randrange(len(names))
     case.wait_for_commit(launches[victim])
     if case.outlasts_a_delay(launches[victim]):
+        seen = len(case.recorder.events)
         case.kill(f"kill and wipe host {victim} of {len(names)}", [launches.pop(victim)])
         shutil.rmtree(case.folder / f"host-{victim}")
         # Of three or more, the rest can take over, and then they finish without it.
         if len(names) == 2 or case.random.random() < 0.6:
             time.sleep(case.random.uniform(0, TIMEOUT_S / 3))
-            launches.append(case.start_host(names, victim, f"--dir host-{victim}"))
+            returned = case.start_host(names, victim, f"--dir host-{victim}")
+            case.finish(launches)
+            launches = [returned]
+            # If the kill came too late to stop the others, they finished without it. It waits until they are back.
+            if not logged(case.recorder.events[seen:], RESUME):
+                launches += [case.start_host(names, k, f"--dir host-{k}") for k in range(len(names)) if k != victim]
     case.finish(launches)
 
 
