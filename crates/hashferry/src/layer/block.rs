@@ -62,7 +62,7 @@ impl Shape {
     #[inline(always)]
     fn rows(self) -> impl Iterator<Item = (usize, u32, u32x8)> {
         let (first, stride) =
-            (u32x8::new(std::array::from_fn(|lane| self.origin(lane))), u32x8::splat(self.step * LANES as u32));
+            (u32x8::from(std::array::from_fn(|lane| self.origin(lane))), u32x8::splat(self.step * LANES as u32));
         (0..).scan(first - stride, move |origins, row: u32| {
             *origins += stride;
             Some(((row * self.width / 32) as usize, row * self.width % 32, *origins))
@@ -227,7 +227,10 @@ fn separate(bytes: &[u8], shape: Shape, block: &mut Block) {
 
 fn separate_portably(words: &[[u8; size_of::<Row>()]], shape: Shape, block: &mut Block) {
     let Some(last) = words.len().checked_sub(1) else { return };
-    let load = |word: usize| u32x8::new(zerocopy::transmute!(words[word.min(last)]));
+    let load = |word: usize| {
+        let row: Row = zerocopy::transmute!(words[word.min(last)]);
+        u32x8::from(row)
+    };
     let mask = u32x8::splat(u32::MAX >> (32 - shape.width));
     for (values, (word, shift, origins)) in block.as_chunks_mut::<LANES>().0.iter_mut().zip(shape.rows()) {
         *values = (origins + ((load(word) >> shift | load(word + 1) << 1u32 << (31 - shift)) & mask)).into();

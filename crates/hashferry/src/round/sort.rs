@@ -77,7 +77,7 @@ const RUN: usize = 64;
 /// A bit for each digit that equals `lane`.
 #[inline(always)]
 fn in_lane(digits: &[u8; RUN], lane: u8) -> u64 {
-    let quarters = digits.as_chunks().0.iter().map(|&quarter| u8x16::new(quarter).simd_eq(u8x16::splat(lane)));
+    let quarters = digits.as_chunks().0.iter().map(|&quarter| u8x16::from(quarter).simd_eq(u8x16::splat(lane)));
     quarters.rfold(0, |bits, equal| bits << 16 | u64::from(equal.to_bitmask()))
 }
 
