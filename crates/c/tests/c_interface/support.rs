@@ -20,6 +20,10 @@ pub static PREFIX: LazyLock<PathBuf> = LazyLock::new(|| {
         );
     }
     let prefix = Path::new(env!("CARGO_TARGET_TMPDIR")).join("c prefix");
+    // Another run of these tests would remove the programs that this one uses, so it waits until this process ends.
+    let lock = fs::File::create(prefix.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    std::mem::forget(lock);
     let _ = fs::remove_dir_all(&prefix);
     let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
     succeed(Command::new(format!("{CRATE}/install.sh")).arg(&prefix).arg(profile));
