@@ -63,11 +63,38 @@ A second model, which had not written the change, checked it and upheld it.
   at 1.2 s. The old test would have counted that line against the pause.
 - **The new one is as strict about the pause.** The job, fault, limits and the checks of bits and restarts are unchanged. The one
   wait after `started` must be rank 5's, since the test has waited for that line and no such line may come earlier.
-- **It no longer notices a needless "absent" at the start.** `a_rank_that_computes_for_long_is_no_fault` still does, as it
-  allows no wait at all. For the same reason, that test would fail if its machines started over a second apart.
+- **It no longer noticed a needless "absent" at the start.** Other tests now do, as the next section tells.
 
 The only other change to the fault tests in that period was a new one, for a firewall.
 
 The fault that made added machines pass for lost ones depended on timing. The simulation now grows a job from 1 machine to 3
 and from 2 to 5, and cuts all power at every millisecond until the first new commit. Without the fix it fails with the
 message that the independent check saw.
+
+## A second check of changed tests
+
+A model that had written none of them checked eight more commits that change tests, mostly by planting a fault in the product.
+
+| commit | change | verdict | planted fault that a test now catches |
+| --- | --- | --- | --- |
+| 5ccd788 | Clusters claim a port below the kernel's range. | Upheld. No assertion changed. | |
+| 2025b97 | Four tests allow "absent in round 0" before the start. | Right, but weaker: it allowed that line at any time. It is now refused in the first second, and two tests without a clock cover a rank and a host. | An absence is told at once. |
+| 410e9e9 | A second kill waits for the first restart. | Upheld. No assertion changed. | |
+| 60f5975 | The clock's cut may come before the signal's. | Upheld. | Votes from different rounds are accepted. |
+| 54fcdd9 | Two tests find processes by descent. | Upheld. | The count outlives its launcher. The folder's lock is ignored. |
+| 65377bf | Dear commits come every 10 s. | A change of design. ce387bf put the old test back. | |
+| ce387bf | Two tests of late commits expect the waiver. | Weaker. One accepted any time held back. The other dropped a deadlock that a short timeout still names. Both checks are back. | The time is halved. Agents do not report their rearmost rank. |
+| bbca94b | The harness of the blame tests keeps the doubted waits. | Upheld. No assertion changed. | |
+
+## Looking for flaky tests
+
+The suite ran with 32 threads on 10 cores, at times twice at once, and the tests of pauses, cuts and slow solvers also with
+48 threads beside it. No fault test failed. Two other things turned up.
+
+| seen | cause | fix |
+| --- | --- | --- |
+| A paused leader was announced twice, in one of three runs whose ranks printed every millisecond. | Each follower tells of it, and the launcher dropped a repeat only if no event came between. A line of output is an event. | What ranks print or publish no longer ends a wait. |
+| The C tests lost their programs. | Two runs in one checkout shared an installation, which each removes at its start. | The second waits for a lock. |
+
+A leader that stalls, reports progress and stalls again is still announced twice, and rightly so. With `--timeout 3s`, an agent
+that gets no core for about 1.5 s is mentioned, which would fail the tests that allow no wait. These loads did not cause that.
