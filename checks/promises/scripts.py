@@ -30,6 +30,10 @@ def tampering(machine: list[Process], calls: str, how: str) -> Iterator[None]:
             yield
         finally:
             tracer.terminate()
+            # If the agent was killed within a delayed call, `strace` can wait for it for ever.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                tracer.wait(5)
+            tracer.kill()
 
 
 def hang_disk(trial: Trial, calls: str) -> None:
