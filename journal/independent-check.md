@@ -58,3 +58,38 @@ The `pauli` job of `builds` was made longer after those two runs, since in one o
 | 60f532c, `--seed 8200 --lanes 8` | little but its own | 40 | none | 472 | 65 | 3 |
 
 A storm of pauses or a spell of lost packets counts as one fault. In the second run, the most work at risk was 9.05 s.
+
+## The third check
+
+The promises were listed afresh once more. Statements 26 to 30 and twelve kinds of trial are new.
+
+**Running time from outside.** The manual now bounds a loss in running time, so statement 24 could no longer go by the
+clock. Subtracting the waits in the log would check the launcher against itself. The check subtracts only what it sees:
+gaps of over 0.25 s in a witness's log, or spells in which all ranks of a build sleep. On a healthy disk it takes the
+lesser of that and the logged wait, so where no wait is logged the measure is the old one. The limit is still 10 s.
+
+**What it found.** No wrong answer, no lost commit and no false verdict. The three shortfalls of the second check did not
+recur, though the load was far lower than in its first. Two things were amiss:
+
+- The manual said that waits for a named machine do not count toward the waiver. In `named-1-0` and `named-9101-0`, one
+  was named as stalled after 2.1 s of waiting, and the waiver came all the same. The code means to do that, so the manual
+  was changed, and statement 27 with it. A disk that hangs therefore puts any amount of work at risk, after one notice.
+- If hosts are given different `--dir` paths, the error for lost folders puts the leader's before every host's
+  `machine-K`. The manual asks for the same command on each host, so `folders` gives that.
+
+**Wrong trials.** In `hosts-9101-0` the kill came after the last commit, and the other host finished. The returned one
+waited for it, rightly, until the trial gave up. The trial now starts the finished hosts again. No later run is known to
+have taken that branch, but the kept folders, started so, gave the result on both hosts. `late-9105-0` and `late-9105-1`
+hung because `strace` did not end after its agent was killed. They passed once it was killed, which the trial now does.
+
+**Wrong guesses.** Valgrind was to hide AVX-512, so that a job could move between kernels. It does not support the
+`clone` that starts a rank. The first `lattice` jobs were too large: one took the reference 155 s.
+
+| commit | run, with `--lanes` 6 to 10 on 20 cores | trials | failed | faults | forgeries caught |
+| --- | --- | --: | --- | --: | --: |
+| 3ab8711 | seed 9101 | 48 | the `named` and `hosts` above | 683 | 134 of 134 |
+| d3a4505 | seeds 9102 to 9104 | 144 | none | 1,980 | 414 of 414 |
+| d3a4505 | ten new kinds, three times each, as `KIND-9105-0` to `-2` | 30 | the two `late` above hung | 342 | 93 of 93 |
+
+The load average was 90 to 230 on 32 cores. The most work at risk outside a waiver was 9.52 s. With `--timeout 3s`, a link
+that lost large packets was named 16 times, in 3.8 to 4.1 s, and once the job ended first.
