@@ -28,6 +28,17 @@ commit would take, with 1 s to spare. Short of CPU or disk, jobs had 12 to 57 s 
 - **A waiver that ends when time has been saved up** would cost a slow disk a tenth for ever, and never keep the bound.
   Only prompt commits end it.
 
+## A stalled disk
+
+Waits for a disk that was named as stalled first counted toward the waiver, as for the slowest of slow disks. The
+independent check found that the manual said otherwise. Running on gains time if the disk comes back, but a job that says
+that it is waiting should not be piling up work that nothing can store. So those waits are now excused like any other for a
+named fault. A disk that is only slow still earns the waiver, from the part of each wait before it is named.
+
+The simulation's test of the waiver had relied on the old rule, with a hang of 60 s and a timeout of 1 s. It now has the
+default timeout, and a second test holds the ranks to waiting with the short one. Its first draft wanted that of every
+seed, but in one a slow rank reached the cut after 13.6 s, and the waiver was earned before the disk had been tried.
+
 ## Figures
 
 `ising-91m` on 16 idle cores with `--dir`, four runs of each in turn: 30.3 s before (29.1 to 37.0) and 29.3 s after (28.9

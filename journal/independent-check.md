@@ -72,8 +72,9 @@ lesser of that and the logged wait, so where no wait is logged the measure is th
 recur, though the load was far lower than in its first. Two things were amiss:
 
 - The manual said that waits for a named machine do not count toward the waiver. In `named-1-0` and `named-9101-0`, one
-  was named as stalled after 2.1 s of waiting, and the waiver came all the same. The code means to do that, so the manual
-  was changed, and statement 27 with it. A disk that hangs therefore puts any amount of work at risk, after one notice.
+  was named as stalled after 2.1 s of waiting, and the waiver came all the same. The code meant to do that, so at first
+  the manual was changed, and statement 27 with it. That let a hung disk put any amount of work at risk, and was undone:
+  the statement is back as it was written, and [the leader was fixed](bounding-the-loss.md#a-stalled-disk).
 - If hosts are given different `--dir` paths, the error for lost folders puts the leader's before every host's
   `machine-K`. The manual asks for the same command on each host, so `folders` gives that.
 

@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from record import COMMIT, WAITED, WAIVER, Event, logged, of_kind, periods
+from record import COMMIT, WAITED, WAITING, WAIVER, Event, logged, of_kind, periods
 from witness_log import Attempts, RankLog
 
 LOSS_S, SHORT_JOB_S = 10.0, 9.0
@@ -85,18 +85,24 @@ class Watch:
     def allowance(self, time: float) -> float:
         return (time - self.log.time) / 10 + 3
 
-    def waited(self, end: float) -> float:
-        return overlap(self.still, self.log.time, end)
+    def unnamed_waits(self, end: float) -> float:
+        """A machine stays named until the next commit."""
+        names = [time for time, _ in logged(self.events, WAITING)]
+        reports = [report for _, report in self.commits] + [self.end]
+        first_names = {min(each for each in reports if each >= time): time for time in names[::-1] if time < self.end}
+        named = [(time, report) for report, time in first_names.items()]
+        spans = [(start, min(stop, end)) for start, stop in self.still if start < end]
+        return sum(stop - start - overlap(named, start, stop) for start, stop in spans)
 
     def waits(self) -> Iterator[tuple[int, str]]:
         for notice in self.notices:
-            if (waited := self.waited(notice)) < self.allowance(notice) - SLACK_S:
+            if (waited := self.unnamed_waits(notice)) < self.allowance(notice) - SLACK_S:
                 yield 27, f"the waiver came after {waited:.1f} s of waiting, not {self.allowance(notice):.1f} s"
         for earlier, later in itertools.pairwise(self.notices):
             if sum(earlier < report < later for _, report in self.commits) < 2:
                 yield 27, "one waiver had two notices"
         for start, stop in self.still:
-            if (waited := self.waited(stop)) > self.allowance(stop) + 2 * SLACK_S:
+            if (waited := self.unnamed_waits(stop)) > self.allowance(stop) + 2 * SLACK_S:
                 yield (
                     27,
                     f"the ranks waited {waited:.1f} s in all, and the waiver was due at {self.allowance(stop):.1f} s",

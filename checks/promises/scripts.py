@@ -191,7 +191,7 @@ def waiver(trial: Trial) -> None:
 
 
 def named(trial: Trial) -> None:
-    """The ranks wait for a disk that is named as stalled. Unlike a wait for a named rank, that brings the waiver."""
+    """The ranks wait for a disk that is named as stalled, for far longer than would otherwise bring the waiver."""
     start_running(trial)
     with trial.recorder.expecting(22, "a hung disk", says=["is stalled"]), slowing_syncs(trial, HANG):
         time.sleep(20)

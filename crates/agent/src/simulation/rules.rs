@@ -299,8 +299,9 @@ fn a_hung_disk_is_named_and_waited_for() {
 }
 
 /// A job at the default pace, one of whose disks hangs from its first second on.
-fn with_a_hung_disk(seed: u64, time: Duration) -> World {
+fn with_a_hung_disk(seed: u64, time: Duration, timeout: Duration) -> World {
     let mut world = World::new(seed, 3, 6, Pace::Timed);
+    world.config.timeout = timeout;
     world.boot_all();
     world.wait(millis(1000)).unwrap();
     world.hang_disk(seed as u16 % 3, time);
@@ -315,7 +316,7 @@ fn safe_points_passed(world: &World) -> Vec<u64> {
 #[test]
 fn ranks_wait_for_a_late_commit_and_nobody_is_blamed() {
     for seed in 0..40 {
-        let mut world = with_a_hung_disk(seed, millis(12_000));
+        let mut world = with_a_hung_disk(seed, millis(12_000), TIMEOUT);
         world.wait(MAX_EXPOSURE).unwrap();
         // From here on, a rank goes on only as far as the cut that is ordered.
         let cut = world.agent(0).unwrap().node.directive().commits.order.any_from;
@@ -337,13 +338,34 @@ fn ranks_wait_for_a_late_commit_and_nobody_is_blamed() {
 #[test]
 fn ranks_do_not_wait_for_a_disk_that_would_cost_a_tenth_of_the_run() {
     for seed in 0..40 {
-        let mut world = with_a_hung_disk(seed, millis(60_000));
+        // The wait becomes dear before the disk is named.
+        let mut world = with_a_hung_disk(seed, millis(60_000), millis(30_000));
         world.wait(millis(45_000)).unwrap();
         assert_eq!((safe_points_passed(&world), world.reported_safe_point()), (vec![LAST_SAFE_POINT; 6], 0));
         assert_eq!(world.succeed(None).restarts, 0);
         let is_notice = |(_, listener, event): &&(_, u16, Event)| *listener == 1 && matches!(event, Event::Notice(_));
         assert!(world.events.iter().filter(is_notice).count() == 1 && world.was_told("a crash may lose"), "{seed}");
     }
+}
+
+#[test]
+fn a_disk_that_is_named_as_stalled_brings_no_waiver() {
+    let mut bounded = 0;
+    for seed in 0..40 {
+        let mut world = with_a_hung_disk(seed, millis(60_000), TIMEOUT);
+        while !world.events.iter().any(|(.., event)| matches!(event, Event::Waiting(_))) {
+            assert!(world.now < millis(30_000), "{seed}: the disk was not named");
+            world.wait(millis(100)).unwrap();
+        }
+        // A slow rank may be so late with its cut that the wait was dear before the disk was asked for anything.
+        let was_waived = world.was_told("commits are slow");
+        world.wait(millis(59_000) - world.now).unwrap();
+        assert_eq!(safe_points_passed(&world) == [LAST_SAFE_POINT; 6], was_waived, "{seed}");
+        assert_eq!(world.succeed(None).restarts, 0);
+        assert_eq!(world.was_told("commits are slow"), was_waived, "{seed}");
+        bounded += usize::from(!was_waived);
+    }
+    assert!(bounded > 20, "{bounded}");
 }
 
 #[test]

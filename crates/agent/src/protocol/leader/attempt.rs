@@ -293,7 +293,7 @@ impl Attempt {
         if is_urgent && !wants_stop && directive.notices.iter().all(|notice| notice != HANDING_BACK) {
             directive.notices.push(HANDING_BACK.to_owned());
         }
-        self.pacer.note_fault(directive.waiting.as_ref().is_some_and(|culprit| culprit.fault != Fault::Stalled), now);
+        self.pacer.note_fault(directive.waiting.is_some(), now);
         self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
         if is_beat {
             directive.commits.idle_time = self.pacer.idle_time();
