@@ -178,11 +178,15 @@ def rows(args: argparse.Namespace) -> Iterator[tuple[str, Row]]:
     # The baseline's time is linear in the layers, so a twentieth of them keeps the row to minutes.
     job = named_job(program, "uniform-90m") | {"layers": 250, "evaluations": 1}
     yield "baseline/uniform-90m/4096", Race(job, 4096, hashferry(program, "--no-commit"), first, (0, 5))
+    bare = hashferry(program, "--no-commit")
     for group in ("commits", "commits-kept"):
         for name in ("ising-10m", "ising-91m", "uniform-9m", "uniform-90m", "zipf-90m", "xor-90m"):
             committing = hashferry(program, keeps_folder=group == "commits-kept")
-            bare = hashferry(program, "--no-commit")
             yield f"{group}/{name}", CommitCost(named_job(program, name), processes, committing, bare)
+    # As they stand, these may end before their first image is due. A job that just outlasts that pays the most.
+    for name in ("uniform-90m", "zipf-90m", "xor-90m"):
+        job = named_job(program, name) | {"evaluations": 5}
+        yield f"commits-longer/{name}", CommitCost(job, processes, hashferry(program), bare)
     for count in TINY_SECONDS:
         for name, job in TINY_JOBS.items():
             yield f"tiny/{name}/{count}", Tiny(job, count, program)
@@ -193,7 +197,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--hashferry", default=contenders.RELEASE_BUILD, metavar="PROGRAM")
     parser.add_argument("--mpi", metavar="PROGRAM", help="the MPI baseline, built with Open MPI")
     parser.add_argument("--monoprop", metavar="COMMAND", help="an interpreter and the script that drives monoprop")
-    parser.add_argument("--baseline", metavar="PROGRAM", help="hashferry, built from the commit tagged `baseline`")
+    parser.add_argument("--baseline", metavar="PROGRAM", help="hashferry, built from commit b18c54b")
     parser.add_argument("--only", nargs="+", default=["*"], metavar="ROW", help="such as 'tcp/*-9m' 'shape/*small*'")
     parser.add_argument("--list", action="store_true", help="name the rows, and run nothing")
     parser.add_argument("-n", "--processes", type=int, default=min(16, len(contenders.CORES)))
