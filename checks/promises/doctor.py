@@ -284,6 +284,11 @@ def commits_left_out(record: Record) -> None:
     record.events = [event for event in record.events if event["time"] >= end or not logged([event], COMMIT)]
 
 
+@forges(27, "pace", "hasty", "builds")
+def long_wait_with_no_waiver(record: Record) -> None:
+    record.events.append(line("the ranks waited 60.0 s for a commit", record.events[-1]["time"]))
+
+
 @forges(25, "hasty")
 def short_job_cut_early(record: Record) -> None:
     next(event for event in record.events if logged([event], COMMIT))["time"] -= 4

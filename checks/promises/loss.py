@@ -33,6 +33,19 @@ def standstills(log: RankLog, end: float) -> list[Span]:
     return [(before, after) for before, after in itertools.pairwise(times) if after - before > STILL_S]
 
 
+def allowance(age: float) -> float:
+    return age / 10 + 3
+
+
+def dear_waits(events: list[Event]) -> Iterator[tuple[int, str]]:
+    """On a healthy disk a logged wait excuses a loss, so it must itself be one that the manual allows."""
+    for launch in periods(events, "launch"):
+        for time, _ in logged(launch, WAITED):
+            waited, allowed = admitted(launch, -math.inf, time), allowance(time - launch[0]["time"])
+            if waited > allowed + 2 * SLACK_S:
+                yield 27, f"the log tells of {waited:.1f} s of waiting, and the waiver was due at {allowed:.1f} s"
+
+
 def build_losses(events: list[Event]) -> list[float]:
     """These jobs do not show when they were cut, so each loss counts only from the report before it."""
     found = []
@@ -83,7 +96,7 @@ class Watch:
         return found
 
     def allowance(self, time: float) -> float:
-        return (time - self.log.time) / 10 + 3
+        return allowance(time - self.log.time)
 
     def unnamed_waits(self, end: float) -> float:
         """A machine stays named until the next commit."""
@@ -142,6 +155,8 @@ def violations(events: list[Event], attempts: Attempts) -> Iterator[tuple[int, s
         yield from watches(events, attempts)[0].waits()
         if (seconds := max(repeated_work(attempts), default=0)) > LOSS_S:
             yield 24, f"a crash lost {seconds:.2f} s"
+    elif marks:
+        yield from dear_waits(events)
     if any(mark.get("is_hasty") for mark in marks):
         first = min(time for time, _ in logged(events, COMMIT)) - of_kind(events, "launch")[0]["time"]
         if first < SHORT_JOB_S:

@@ -313,14 +313,18 @@ fn safe_points_passed(world: &World) -> Vec<u64> {
     crews.flat_map(|crew| &crew.ranks).map(|rank| rank.passed).collect()
 }
 
+/// Once its time is up, a rank goes on only as far as the cut that is ordered.
+fn furthest_while_waiting(world: &mut World) -> Vec<u64> {
+    let cut = world.agent(0).unwrap().node.directive().commits.order.any_from;
+    safe_points_passed(world).into_iter().map(|passed| passed.max(cut)).collect()
+}
+
 #[test]
 fn ranks_wait_for_a_late_commit_and_nobody_is_blamed() {
     for seed in 0..40 {
         let mut world = with_a_hung_disk(seed, millis(12_000), TIMEOUT);
         world.wait(MAX_EXPOSURE).unwrap();
-        // From here on, a rank goes on only as far as the cut that is ordered.
-        let cut = world.agent(0).unwrap().node.directive().commits.order.any_from;
-        let most: Vec<_> = safe_points_passed(&world).into_iter().map(|passed| passed.max(cut)).collect();
+        let most = furthest_while_waiting(&mut world);
         world.wait(millis(2500)).unwrap();
         let passed = safe_points_passed(&world);
         assert!(passed.iter().zip(&most).all(|(passed, most)| passed <= most), "{seed}: {passed:?}, {most:?}");
@@ -359,13 +363,17 @@ fn a_disk_that_is_named_as_stalled_brings_no_waiver() {
         }
         // A slow rank may be so late with its cut that the wait was dear before the disk was asked for anything.
         let was_waived = world.was_told("commits are slow");
+        world.wait((MAX_EXPOSURE + millis(1000)).saturating_sub(world.now)).unwrap();
+        let most = if was_waived { vec![LAST_SAFE_POINT; 6] } else { furthest_while_waiting(&mut world) };
         world.wait(millis(59_000) - world.now).unwrap();
-        assert_eq!(safe_points_passed(&world) == [LAST_SAFE_POINT; 6], was_waived, "{seed}");
+        let passed = safe_points_passed(&world);
+        assert!(passed.iter().zip(&most).all(|(passed, most)| passed <= most), "{seed}: {passed:?}, {most:?}");
+        assert_eq!(passed == [LAST_SAFE_POINT; 6], was_waived, "{seed}");
         assert_eq!(world.succeed(None).restarts, 0);
         assert_eq!(world.was_told("commits are slow"), was_waived, "{seed}");
         bounded += usize::from(!was_waived);
     }
-    assert!(bounded > 20, "{bounded}");
+    assert!(bounded >= 39, "{bounded}");
 }
 
 #[test]
