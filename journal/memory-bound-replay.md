@@ -98,7 +98,7 @@ memory bus. So most changes were judged by their share of a profile.
 
 | change | effect | kept |
 | --- | --- | --- |
-| fetch the next log's bucket in order | as above in isolation; lost in the noise of a whole run | yes |
+| fetch the next log's bucket in order | as above in isolation; lost in the noise of a whole run | until the third attempt |
 | fill runs of slots with vector code, and leave absent tags alone | unpacking of runs from 3.3% of an evaluation to 1.5% | yes |
 | deal each block into lanes as it is gathered, and collect likewise | one pass over a wave's values less; dealing stays near 2 ns an entry, since a lane's cursor is a chain through memory | yes |
 | mark a wave's sources 64 at a time when looking for conflicts | from 4.8% of a build to 2.1% | yes |
@@ -115,9 +115,58 @@ memory bus. So most changes were judged by their share of a profile.
 The slow dealing looked like a processor with speculative store bypass turned off. It was not: a plain scatter takes
 0.3 ns, dealing to 16 even lanes 0.65 ns, and 1.1 ns when half of the entries share a lane.
 
+## A third attempt
+
+This one went after the processor's share, since the memory's would not move. A C loop on family 26, held to AVX2, gave
+the bounds in ns an entry:
+
+| loop | ns |
+| --- | --: |
+| a weight's two mixes, scalar | 2.23 |
+| the same in one vector loop | 1.92 |
+| the same with a loop for each mix | 1.32 |
+| dealing to even lanes | 0.72 |
+| dealing when half of the entries share a lane | 1.47 |
+| writing to stored places | 0.30 |
+
+These were kept:
+
+- Equal records are found in two sweeps that neither probe nor branch: 12.9 ns a record became about 9.5.
+- Counting the entries that stay in the process took 6 ns a record, and was rewritten.
+- Merged entries are dealt apart from the rest, lanes and the next block's values are fetched ahead, and digits are stored four to a number.
+- Each mix of a draw has a loop of its own.
+
+Old against new on one idle machine of family 25, as medians of three for the build and the last evaluation. The old
+program's runs of a group of jobs came just before the new one's, so drift is in the differences too.
+
+| job | `75beef9` | `287bd74` | against MPI, now |
+| --- | --- | --- | --- |
+| `uniform-90m`, TCP | 4.96 / 3.26 | 4.15 / 2.88 | 1.84 / 1.72 |
+| `zipf-90m`, TCP | 4.25 / 2.72 | 3.61 / 2.23 | 1.80 / 1.67 |
+| `zipf-90m`, shared memory | 3.06 / 2.00 | 3.38 / 1.83 | 1.71 / 1.23 |
+| `xor-9m`, shared memory | 0.281 / 0.156 | 0.253 / 0.127 | 1.30 / 1.04 |
+| `hot-keys-large`, 16 processes | 1.08 / 0.714 | 0.865 / 0.455 | 1.79 / 1.10 |
+| `huge-layers-large`, 12 processes | 1.06 / 0.930 | 1.07 / 0.985 | 2.00 / 1.55 |
+| `almost-idle-large`, 12 processes | 0.184 / 0.0165 | 0.223 / 0.0165 | 4.48 / 5.99 |
+
+The settings were swept again on that kind of machine, with 1,600 layers, and none gained:
+
+| option | evaluation, seconds |
+| --- | --- |
+| 256 or 512 logs | 1.15 and 1.06, against 1.04 |
+| not fetching the next log's bucket in order | 1.02 against 1.04, so that code was removed |
+| waves of 2, 3 or 6 layers | 1.20, 1.10 and 1.21 |
+| logs for `zipf`, a third time | 0.81 against 0.85, within the noise |
+| deeper logs, `zipf`'s waves of 3 to 14, passes of 16,000 to 256,000, rings four times as large, logs for `xor-9m` | flat |
+| prefetching a ring's lines for writing | 13.9 ms against 15.1 on a small job, within the noise |
+
+A lookup in the index still takes 17 to 21 ns, and 57% of that is the stall at its prefetch. Logs on the sender's side,
+combining across steps, stored permutations, keys stored already mixed and run-length tags were reckoned on paper and not
+built. The last would have saved about 4%.
+
 ## What remains
 
-Shares of `uniform`, 90m, over TCP, on an idle EPYC of family 25, with waves of 11 layers:
+Shares of `uniform`, 90m, over TCP, on an idle EPYC of family 25, with waves of 11 layers, before the third attempt:
 
 | evaluation | % | build | % |
 | --- | --: | --- | --: |

@@ -74,6 +74,22 @@ These were weighed and not built:
 | Waves within a window | It suits chains of light layers, which dropping dead ends had already cut to a third. |
 | Fitting only the hash's first four bits, so that large P stays even | A circuit with few X patterns would still put everything on a few ranks, and no cheap test tells. |
 
+## The comparison's machine
+
+It lacks AVX-512, and there the table lookups were scalar until they were given AVX2's byte shuffles. These are medians
+of three on it, for the build and the last evaluation, with the library's own gains included:
+
+| job, 16 processes | before, `75beef9` | after |
+| --- | --- | --- |
+| `ising-10m` | 1.78 / 0.514 | 1.38 / 0.256 |
+| `ising-91m` | 16.6 / 5.67 | 13.9 / 4.43 |
+| `lattice-large` | 2.71 / 0.747 | 1.79 / 0.405 |
+| `chemistry-large` | 0.659 / 0.0242 | 0.428 / 0.0196 |
+
+Spreading the prefetches of rotations and sweeps was tried next, in five runs each in turn. Evaluations of `ising-10m` took
+0.305 s (0.270 to 0.403) against 0.333 (0.317 to 0.406), and of `lattice-large` 0.497 (0.456 to 0.586) against 0.552 (0.482
+to 0.593). That is within the spread, so it was left out.
+
 ## Wrong guesses
 
 - That the 62 sums were most of the backward sweep. Its share of the profile hardly moved: it was waiting for memory.
