@@ -42,7 +42,29 @@ matters, since budgets are held against the resident size.
   with every build. A stale pattern costs 64 KiB, and the end-to-end tests hold the floor under 3 MiB.
 - A second binary for ranks was not tried. It would be a second file to install and to keep at the same version.
 
+## Strays
+
+After work on speed, `xor-90m` peaked at 3.98 MiB among 2,048 and 3.26 among 4,096. That is a fall of 1.22, where 1.25 is
+wanted. Its private memory had hardly changed. `/proc/PID/pagemap` showed which windows of the binary were mapped, and the
+trace showed why:
+
+| stray | cause |
+| --- | --- |
+| the code that applies logs | It had been set apart for very large ranks, but every wave runs it. |
+| dropping a buffer | Equal functions are merged, and the copy that survived had `pauli` in its name. |
+| `sscanf`, and a `BTreeMap` | The standard library's guard against stack overflow uses both. |
+| `.init`, an `ifunc` resolver, BLAKE3's assembly and three small functions | No pattern matched them. |
+| 128 KiB of constants | Tables for printing and parsing floats, and the index of `.eh_frame`, lay among those that ranks read. |
+
+A small `xor` rank's mapped file went from 2,056 KiB to about 1,580, and the fall to 1.30. As before, this lowers the size
+that budgets are held against, and not the machine's total. The first script named `.iplt` as a place to insert at, which
+LLD accepts and GNU ld does not; the one that was kept links and unwinds with both.
+
+The prediction's allowance for code was left alone, since other linkers and profiles map more. So it is looser on jobs
+that are nearly all floor: 1.9 times the peak at worst, from 1.7.
+
 ## What is left
 
-About 1.7 MiB of the binary is resident in a `pauli` rank. Generic code such as `BTreeMap` and sorting has the same
-name for the agent's types as for a rank's, so patterns cannot part the two. The v0 symbol mangling would allow it.
+Over half of the code that a rank maps is never run. Generic code such as `BTreeMap` and sorting has the same
+name for the agent's types as for a rank's, so patterns cannot part the two. The v0 symbol mangling would allow it. The
+tests hold the floor only to 3 MiB, so strays show first in `benchmarks/memory.py`.
