@@ -59,7 +59,7 @@ named as deadlocked. A dial that a waiting rank leaves unanswered is now [blamed
 
 ## At full size
 
-[The figures](../docs/scale.md) come from the first run of each kind. Every answer was right, and all eight faults were
+These findings come from the first run of each kind; [the manual](../docs/scale.md) has later runs. Every answer was right, and all eight faults were
 blamed on the right machine. What we had not expected:
 
 - **The switch costs a third of the host**, 10 to 12 cores at 4,096 processes. `zipf-90m` takes 147 s there, and 60 s
@@ -75,3 +75,9 @@ blamed on the right machine. What we had not expected:
 - **The power cuts dropped almost nothing**, 94 kB and 0. They strike when the files start to grow, which on a starved
   machine may be well before the bulk of a cut is written, or, with a starved watcher, after its sync. We did not find out
   which.
+
+## The host's own speed
+
+`growth` ran twice within 80 minutes, on binaries that differ only in their link layout. `ising-91m` at 4,096 took 199 s and
+then 339 s, with nothing else running. The layout was the suspect, but the two binaries in turn on a smaller job took 3.65
+and 3.64 s. So the host is taken to be the cause, and a fault or a slow network is held against the `growth` run before it.

@@ -83,9 +83,14 @@ def sizes(record: Record, records: list[Record]) -> Iterator[Cells]:
     }
 
 
-def faults(record: Record, records: list[Record]) -> Iterator[Cells]:
+def undisturbed_before(record: Record, records: list[Record]) -> Record | None:
+    """A later run may be of other code, or on a busier host."""
     plan = record["plan"]
-    reference = verdict.undisturbed(records, plan["job"], plan["processes"], plan["machines"])
+    return verdict.undisturbed(records[: records.index(record)], plan["job"], plan["processes"], plan["machines"])
+
+
+def faults(record: Record, records: list[Record]) -> Iterator[Cells]:
+    reference = undisturbed_before(record, records)
     assert reference
     for found in record["faults"]:
         dropped = f", {found['dropped_bytes'] / 1e6:.3g} MB dropped" if "dropped_bytes" in found else ""
@@ -108,8 +113,7 @@ def width(record: Record, records: list[Record]) -> Iterator[Cells]:
 
 
 def slow(record: Record, records: list[Record]) -> Iterator[Cells]:
-    plan = record["plan"]
-    for run in filter(None, (verdict.undisturbed(records, plan["job"], plan["processes"], plan["machines"]), record)):
+    for run in filter(None, (undisturbed_before(record, records), record)):
         cells = next(times(run, records))
         yield {
             "round trip when idle, ms": run["idle_round_trip_ms"],
