@@ -93,6 +93,7 @@ hung because `strace` did not end after its agent was killed. They passed once i
 | d3a4505 | ten new kinds, three times each, as `KIND-9105-0` to `-2` | 30 | the two `late` above hung | 342 | 93 of 93 |
 | 175d711 | `named-9101-0`, `named-1-0` and `hosts-9101-0` again, at a lower load than is given below | 3 | none | 13 | 6 of 6 |
 | 175d711 | seed 9201, at a lower load too | 48 | none | 667 | 138 of 138 |
+| ab1b79f | seed 9301, at a load that fell from 380 during the build to 8 | 48 | none | 607 | 141 of 141 |
 
 The load average was 90 to 230 on 32 cores. The most work at risk outside a waiver was 9.52 s. With `--timeout 3s`, a link
 that lost large packets was named 16 times, in 3.8 to 4.1 s, and once the job ended first.
