@@ -96,4 +96,4 @@ hung because `strace` did not end after its agent was killed. They passed once i
 | ab1b79f | seed 9301, at a load that fell from 380 during the build to 8 | 48 | none | 607 | 141 of 141 |
 
 The load average was 90 to 230 on 32 cores. The most work at risk outside a waiver was 9.52 s. With `--timeout 3s`, a link
-that lost large packets was named 16 times, in 3.8 to 4.1 s, and once the job ended first.
+that lost large packets was named 16 times in seeds 9101 to 9105, in 3.8 to 4.1 s, and once the job ended first.

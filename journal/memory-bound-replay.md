@@ -181,3 +181,15 @@ Shares of `uniform`, 90m, over TCP, on an idle EPYC of family 25, with waves of 
 No part is a quarter, and the largest are the memory's own time. The one design left on paper is to defer a build's
 lookups as its contributions are deferred, which would stream the index. It needs slots that can be told from keys, which
 `synthetic` has and few solvers do.
+
+After the third attempt, one whole run of that job (the build and two evaluations, on an idle EPYC of family 26) had no
+larger part either. The rest is in functions of about 3% or less each.
+
+| part | % |
+| --- | --: |
+| polling and yielding, in wait for the slowest rank | 16 |
+| clearing fresh pages, in the kernel | 12 |
+| looking keys up | 9 |
+| the waves' own loops, forward and backward | 7 |
+| dealing and collecting | 5 |
+| the kernel's copies for TCP | 4 |
