@@ -97,6 +97,7 @@ impl World {
     /// commit keeps it.
     pub fn set_radix(&mut self, radix: u32) -> Result<()> {
         require!((2..=MAX_RADIX).contains(&radix), "the radix is {radix}, but must be from 2 to {MAX_RADIX}");
+        self.links.note_choice(radix.into());
         self.grid = Grid::new(self.rank(), self.size(), radix);
         Ok(())
     }

@@ -134,6 +134,7 @@ impl World {
         targets.check(route.arrived(), "targets")?;
         let is_empty = route.passes.is_empty() && notes.lists.iter().all(|note| note.is_empty());
         let size = self.size();
+        self.links.note_choice(route.origin);
         self.arena
             .append(|bytes| if is_empty { Ok(()) } else { record::write(bytes, size, route, notes, sources, targets) })
     }
@@ -162,6 +163,8 @@ impl World {
 
     /// Like [`open_layer`](Self::open_layer), reusing the memory of one that was opened before.
     pub fn open_layer_into(&self, layer: Layer, open: &mut OpenLayer) -> Result<()> {
+        // Rounds count up from 0, so layers count down.
+        open.route.origin = !layer.0;
         open.unpack(self.arena.record(layer)?, self.size(), &mut Vec::new())
     }
 

@@ -89,7 +89,8 @@ impl Links {
         for transfer in self.sends.iter_mut().filter(|transfer| !transfer.is_done()) {
             let Some(link) = find(&mut self.open, transfer.partner) else { continue };
             if transfer.ready || link.ring.is_some() {
-                transfer.header = Header { label: self.label, payload_bytes: transfer.payload_bytes() as u64 };
+                let payload_bytes = transfer.payload_bytes() as u64;
+                transfer.header = Header { label: self.label, history: self.history, payload_bytes };
                 let [header, first, second] = transfer.remaining();
                 let pieces = [&transfer.header.as_bytes()[header], &outgoing[first], &outgoing[second]];
                 match link.write(&pieces.map(IoSlice::new)) {
@@ -149,10 +150,17 @@ impl Links {
             if !lacked_header || transfer.moved < HEADER_BYTES {
                 continue;
             }
-            let Header { label, payload_bytes } = transfer.header;
+            let Header { label, history, payload_bytes } = transfer.header;
             if label != self.label || (transfer.sized && payload_bytes != transfer.payload_bytes() as u64) {
                 let expected_bytes = transfer.payload_bytes();
                 return Err(self.out_of_step(partner, label, payload_bytes, expected_bytes));
+            }
+            if history != self.history {
+                let (rank, mine) = (self.rank, self.label);
+                return Err(self.fail(Error::Usage(format!(
+                    "rank {rank} and rank {partner} are both {mine}, but have not retained, joined or followed the \
+                     same routes in the same order, or set the same radix"
+                ))));
             }
             if !transfer.sized {
                 place(transfer, payload_bytes, incoming)?;

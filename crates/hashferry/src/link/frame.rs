@@ -15,6 +15,8 @@ pub(crate) enum Purpose {
     Both,
     Reduce,
     Broadcast,
+    /// Flags that come back only to be compared.
+    Check,
 }
 
 /// What both ends of a frame must agree on. A difference is a bug in the solver, and would be a wrong answer.
@@ -34,7 +36,7 @@ impl Label {
         Self { round, subject, width: width as u32, purpose: purpose as u32 }
     }
 
-    /// Reductions and broadcasts carry no contributions, so a journal leaves them out.
+    /// Reductions, broadcasts and checks carry no contributions, so a journal leaves them out.
     pub fn is_collective(&self) -> bool {
         self.purpose >= Purpose::Reduce as u32
     }
@@ -42,8 +44,16 @@ impl Label {
 
 impl fmt::Display for Label {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const NAMES: [&str; 7] =
-            ["an open round", "a shift round", "forward", "backward", "both ways", "a reduction", "a broadcast"];
+        const NAMES: [&str; 8] = [
+            "an open round",
+            "a shift round",
+            "forward",
+            "backward",
+            "both ways",
+            "a reduction",
+            "a broadcast",
+            "a check",
+        ];
         let Self { round, subject, width, purpose } = *self;
         let name = NAMES.get((purpose as usize).wrapping_sub(1)).unwrap_or(&"something unknown");
         write!(f, "in round {round}, ")?;
@@ -59,6 +69,8 @@ impl fmt::Display for Label {
 #[repr(C)]
 pub(super) struct Header {
     pub label: Label,
+    /// A digest of the routes that the sender has retained and followed.
+    pub history: u64,
     pub payload_bytes: u64,
 }
 

@@ -13,6 +13,7 @@ mod wait;
 use std::net::{IpAddr, SocketAddr};
 
 use hashferry_control::Addresses;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::crowding::Crowding;
 pub(crate) use self::frame::{Label, Purpose};
@@ -40,6 +41,8 @@ pub(crate) struct Links {
     own_core: bool,
     crowding: Crowding,
     label: Label,
+    /// Sizes alone cannot tell two routes apart, so every frame carries a digest of those that were used.
+    history: u64,
     sends: Vec<frame::Transfer>,
     receives: Vec<frame::Transfer>,
     /// Counts progress, so that the agent can tell a slow wait from a stuck one.
@@ -61,10 +64,16 @@ impl Links {
             doorway,
             open: Vec::new(),
             label: Label::default(),
+            history: 0,
             sends: Vec::new(),
             receives: Vec::new(),
             steps: 0,
         }
+    }
+
+    /// Notes a choice that all ranks must make alike. A rank that differs is refused by its next partner.
+    pub fn note_choice(&mut self, choice: u64) {
+        self.history = xxh3_64_with_seed(&choice.to_le_bytes(), self.history);
     }
 
     pub fn enter_round(&mut self, round: u64) -> Result<()> {

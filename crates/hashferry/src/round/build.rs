@@ -150,6 +150,7 @@ impl World {
     fn run_round(&mut self, plan: &Plan, mut rest: Records<'_>, receive: Receiver<'_>) -> Result<Route> {
         self.links.enter_round(plan.label.round)?;
         let mut route = Route::new(self.rank(), &self.budget);
+        route.origin = plan.label.round;
         // A lone process has no hop, but still combines, and hands over records that are aligned.
         let alone = [Step::direct(self.rank(), Vec::new())];
         let steps = if plan.steps.is_empty() { &alone } else { &plan.steps[..] };

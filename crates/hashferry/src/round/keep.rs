@@ -10,7 +10,7 @@ impl World {
     /// The route of the entries whose flags are not zero. All ranks must call it.
     ///
     /// Both ends of an entry must give it the same flag; [`backward`](Self::backward) or [`forward`](Self::forward)
-    /// carries flags from one end to the other. Relays are told, so a route without relays takes no message.
+    /// carries flags from one end to the other. The owners' flags travel back, and any difference is an error.
     pub fn keep(&mut self, route: &Route, sent_flags: &[u8], arrived_flags: &[u8]) -> Result<Route> {
         let (sent, arrived) = (route.sent(), route.arrived());
         require!(
@@ -22,6 +22,8 @@ impl World {
         let round = self.next_round();
         self.links.enter_round(round)?;
         let mut kept = Route::new(self.rank(), &self.budget);
+        kept.origin = round;
+        self.links.note_choice(route.origin);
         self.mover.prepare(&kept, Direction::Backward, ValueKind::of::<u8>(1), round, 0)?;
         let (mut sent_flags, mut arrived_flags) = (sent_flags, arrived_flags);
         for pass in &route.passes {
@@ -29,18 +31,18 @@ impl World {
             let last = arrived_flags.split_off(..pass.arrived).expect("counted above");
             // The flags after each hop, last hop first.
             let mut after = Vec::new();
-            if !pass.direct {
-                self.mover.behind.clear();
-                self.mover.behind.extend_from_slice(last)?;
-                for hop in route.hops_of(pass).rev() {
+            self.mover.is_check = pass.direct;
+            self.mover.behind.clear();
+            self.mover.behind.extend_from_slice(last)?;
+            for hop in route.hops_of(pass).rev() {
+                if !pass.direct {
                     after.push(self.mover.behind.to_vec());
-                    self.mover.depart(&mut self.links, hop, Direction::Backward, false)?;
-                    self.mover.arrive(&mut self.links, hop, Direction::Backward, false)?;
                 }
+                self.mover.depart(&mut self.links, hop, Direction::Backward, false)?;
+                self.mover.arrive(&mut self.links, hop, Direction::Backward, false)?;
             }
-            let returned =
-                if pass.direct { if pass.hops.is_empty() { last } else { first } } else { &self.mover.behind };
-            let agree = returned.iter().zip(first).all(|(&theirs, &mine)| (theirs == 0) == (mine == 0));
+            let pairs = self.mover.behind.iter().zip(first);
+            let agree = pairs.fold(true, |all, (&theirs, &mine)| all & ((theirs == 0) == (mine == 0)));
             require!(agree, "rank {} keeps other entries than their owners do", self.rank());
 
             let mut before = first;

@@ -58,6 +58,8 @@ pub(crate) struct Mover {
     direction: Direction,
     round: u64,
     layer: u64,
+    /// The values are flags that come back only to be compared.
+    pub(super) is_check: bool,
 }
 
 type Deliver<'a> = &'a mut dyn FnMut(&mut Mover, &Pass) -> Result<()>;
@@ -75,6 +77,7 @@ impl Mover {
             direction: Direction::Forward,
             round: 0,
             layer: 0,
+            is_check: false,
         }
     }
 
@@ -88,6 +91,7 @@ impl Mover {
         layer: u64,
     ) -> Result<()> {
         (self.kind, self.direction, self.round, self.layer) = (kind, direction, round, layer);
+        self.is_check = false;
         if route.passes.len() > 1 {
             // Only these two buffers ever hold a whole large layer, or all six would grow as large in turn.
             self.swap_waiting();
@@ -162,7 +166,8 @@ impl Mover {
         let (rank, bytes) = (links.rank, self.kind.bytes);
         let (dealt_bytes, gathered_bytes) = (hop.entries_before() * bytes, hop.entries_after(rank) * bytes);
         let staying_bytes = hop.staying(rank) * bytes;
-        links.begin(Label::new(self.round, self.direction.purpose(), self.layer, bytes));
+        let purpose = if self.is_check { Purpose::Check } else { self.direction.purpose() };
+        links.begin(Label::new(self.round, purpose, self.layer, bytes));
         let (mut outgoing_end, mut incoming_end) = (0, 0);
         if direction.is_forward() {
             if in_lanes || hop.digits.is_empty() {
@@ -308,6 +313,7 @@ impl World {
         let (entries, given) = (if direction.is_forward() { route.sent() } else { route.arrived() }, from.len());
         require!(entries * bytes == given, "{entries} entries take {bytes} bytes each, not {given} in all");
         let round = self.next_round();
+        self.links.note_choice(route.origin);
         self.mover.prepare(route, direction, kind, round, 0)?;
         if direction.is_forward() {
             let mut room = &mut self.mover.ahead[..];

@@ -7,6 +7,8 @@
 
 use std::ops::Range;
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use super::sort;
 use crate::Result;
 use crate::memory::{Budget, Reservation};
@@ -73,6 +75,8 @@ struct HopPlace {
 #[derive(Debug)]
 pub struct Route {
     pub(crate) rank: u32,
+    /// Stands for the rounds or the layer that it came from, and is the same on all ranks.
+    pub(crate) origin: u64,
     pub(crate) passes: Vec<Pass>,
     hops: Vec<HopPlace>,
     /// A hop's lanes, digits and merges are appended here, and then claimed by [`Self::claim_hop`]. The last two
@@ -86,7 +90,7 @@ pub struct Route {
 impl Route {
     pub(crate) fn new(rank: u32, budget: &Budget) -> Self {
         let (passes, hops, lanes, digits, merges) = Default::default();
-        Self { rank, passes, hops, lanes, digits, merges, charge: budget.empty("a round's route") }
+        Self { rank, origin: 0, passes, hops, lanes, digits, merges, charge: budget.empty("a round's route") }
     }
 
     /// The records that this rank sent.
@@ -101,6 +105,7 @@ impl Route {
 
     /// Adds another round's entries after this one's, so that one layer can hold both. All ranks must do the same.
     pub fn append(&mut self, other: &Self) -> Result<()> {
+        self.origin = xxh3_64_with_seed(&other.origin.to_le_bytes(), self.origin);
         for pass in &other.passes {
             for hop in other.hops_of(pass) {
                 self.digits.reserve_exact(hop.digits.len());
