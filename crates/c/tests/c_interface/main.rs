@@ -6,4 +6,5 @@ mod example;
 mod header;
 mod inside_mpi;
 mod interface;
+mod stored_folders;
 mod support;

@@ -16,4 +16,5 @@ mod points;
 mod safe_defaults;
 mod seeing;
 mod slips;
+mod stored_folders;
 mod support;
