@@ -12,6 +12,9 @@ from numpy.typing import ArrayLike, NDArray
 from hashferry._launcher import Launcher
 from hashferry._native import InputError, UsageError
 
+# Libraries keep coefficients as complex numbers, and their arithmetic leaves imaginary parts up to about this size.
+ROUNDING = 1e-14
+
 
 class PauliJob:
     """A `pauli` job that is built once, on native ranks, which then stay alive to evaluate it at any point.
@@ -92,7 +95,7 @@ def launch(job: str | os.PathLike[str] | Mapping[str, Any], arguments: Sequence[
         return Launcher([*arguments, "--", os.fspath(job)], [])
     # A file with no name leaves nothing behind, however this process ends.
     with open(os.memfd_create("job.json"), "w", encoding="utf-8") as file:
-        json.dump(dict(job), file, default=from_numpy)
+        json.dump(dict(job), file, default=plain)
         file.flush()
         path = f"/dev/fd/{file.fileno()}"
         try:
@@ -101,7 +104,12 @@ def launch(job: str | os.PathLike[str] | Mapping[str, Any], arguments: Sequence[
             raise InputError(str(error).replace(path, "the job")) from None
 
 
-def from_numpy(value: object) -> object:
+def plain(value: object) -> object:
+    """What stands in a job file for a value that JSON has no type for."""
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
+    if isinstance(value, complex):
+        if not abs(value.imag) <= ROUNDING * max(1.0, abs(value.real)):
+            raise InputError(f"the job holds {value}, but its numbers must be real, as a Hermitian observable's are")
+        return value.real
     raise TypeError(f"a job cannot hold a {type(value).__name__}")

@@ -45,6 +45,17 @@ def test_answers_match_the_reference_and_come_from_native_ranks() -> None:
         assert [Path(f"/proc/{pid}/exe").resolve() for pid in ranks(job.pid).values()] == [hashferry.executable()] * 3
 
 
+def test_a_complex_coefficient_is_taken_if_it_is_real() -> None:
+    def job_with(coefficient: complex) -> PauliJob:
+        return PauliJob({**COSINE_JOB, "observable": [{"pauli": "Z0", "coefficient": coefficient}]}, 1)
+
+    for coefficient in [2 + 0j, np.complex128(2 + 1e-17j)]:
+        with job_with(coefficient) as job:
+            assert job([0.0])[0] == 2
+    with pytest.raises(hashferry.InputError, match=r"holds \(2\+1j\), but its numbers must be real"):
+        job_with(2 + 1j)
+
+
 def test_killed_ranks_change_no_iterate() -> None:
     def optimise(victims: dict[int, int]) -> tuple[list[bytes], int]:
         trace: list[bytes] = []

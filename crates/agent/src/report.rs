@@ -134,6 +134,8 @@ impl fmt::Display for Culprit {
 pub struct Outcome {
     /// What rank 0 published last.
     pub result: Option<Vec<u8>>,
+    /// The lowest machine that took part to the end. Where hosts share a log, it prints the result.
+    pub first_machine: u16,
     /// Each field's largest value over the ranks.
     pub max: Stats,
     /// Each field's median.

@@ -85,7 +85,7 @@ impl Launcher {
             monitor.aside(|| observe(&event));
         });
         match ended {
-            Ok(outcome) => Ok((place_in_log == 0).then_some(outcome)),
+            Ok(outcome) => Ok((!self.shares_log || self.machine == outcome.first_machine).then_some(outcome)),
             Err(mut error) => {
                 // Every host has the same to say. Two say it, since one of them may be the culprit.
                 if place_in_log > 1 && error.kind == ErrorKind::Resumable {

@@ -131,7 +131,7 @@ impl Attempt {
             News::Published(result) => Up::Event(Event::Published(fixtures.result.insert(Arc::new(result)).to_vec())),
             News::Answered(id, bytes) => Up::Answer(*fixtures.last_answered.insert(id), bytes),
             News::WantsRequest => {
-                view.is_idle = true;
+                (view.is_idle, view.lacks_requests) = (true, fixtures.site.lacks_requests());
                 Up::WantsRequest
             }
             other => return Some(other),

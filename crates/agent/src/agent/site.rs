@@ -31,6 +31,8 @@ pub struct Site {
     pub setback: Option<Setback>,
     /// This launch has seen a commit, so an empty folder is a loss and not a new job.
     pub has_committed: bool,
+    /// Machine 0's launcher has requests for rank 0.
+    pub takes_requests: bool,
 }
 
 impl Site {
@@ -48,6 +50,7 @@ impl Site {
             placed: None,
             setback: None,
             has_committed: false,
+            takes_requests: false,
         }
     }
 
@@ -75,6 +78,11 @@ impl Site {
         matches!(self.launch.placement, Placement::Machines { .. })
     }
 
+    /// Whether the job takes requests, and this machine's launcher is not the one that reads them.
+    pub fn lacks_requests(&self) -> bool {
+        self.takes_requests && self.machine > 0 && !self.shares_launcher()
+    }
+
     /// The most threads that may drain this machine's ranks.
     pub fn most_porters(&self) -> usize {
         let own_cores = self.host_cores.div_ceil(if self.shares_launcher() { self.hosts.len() } else { 1 });
@@ -94,6 +102,7 @@ impl Site {
             pace,
             shared_storage,
             tcp_only,
+            self.takes_requests,
         )))
         .into()
     }

@@ -22,7 +22,8 @@ use crate::{Error, ErrorKind, Event, Launch, Outcome, Pace, Placement, default_p
 
 /// Runs a job to its end, restarts included, and calls `events` on this thread meanwhile.
 ///
-/// `requests` feeds rank 0 until its sender is dropped; with several hosts, only machine 0's are read.
+/// `requests` feeds rank 0 until its sender is dropped. Of several hosts, all or none must give one. Only machine 0's
+/// is read, so the job waits for that machine whenever rank 0 needs a request.
 /// This handles the process's SIGINT (stop now), SIGTERM and SIGUSR1 (commit, then stop).
 pub fn run(
     launch: Launch,
@@ -41,7 +42,7 @@ pub fn run(
         Placement::Machines { count, .. } => 2 * u32::from(*count),
         Placement::Hosts(hosts) => launch.processes.div_ceil(hosts.names.len().max(1) as u32),
     }));
-    let mut site = Site::alone(launch);
+    let mut site = Site { takes_requests: requests.is_some(), ..Site::alone(launch) };
     let dir = site.launch.dir.as_deref().filter(|_| site.launch.pace != Pace::Never);
     let is_resuming = dir.map(|dir| folder::check_job(dir, site.launch.identity)).transpose().map_err(usage)?;
     let listeners = match site.launch.placement.clone() {

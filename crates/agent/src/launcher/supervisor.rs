@@ -135,7 +135,7 @@ impl<'a> Supervisor<'a> {
             self.requests.push_back(None);
             return Ok(());
         };
-        if self.site.machine > 0 {
+        if self.site.lacks_requests() {
             return Ok(());
         }
         let messages = self.messages.clone();

@@ -221,6 +221,8 @@ pub struct CrewView {
     pub private_bytes: u64,
     /// Rank 0 waits for a request, and there is none.
     pub is_idle: bool,
+    /// None can come, since rank 0 runs away from the host that reads them.
+    pub lacks_requests: bool,
     pub progress: Option<Progress>,
     pub stuck: Arc<Vec<Stuck>>,
     /// Those of the directive's doubted waits on whose link this machine's data goes unacknowledged.

@@ -16,8 +16,8 @@ use serde::Serialize;
 
 use super::solve::decode;
 use crate::args::Solve;
-use crate::display::{is_unread, json, print};
-use crate::error::{Error, Result, failed, usage};
+use crate::display::{is_unread, json, print, say};
+use crate::error::{Error, ErrorKind, Result, failed, usage};
 use crate::{input, limits};
 
 #[derive(Serialize)]
@@ -37,6 +37,12 @@ struct Replies {
     queue: VecDeque<Option<Reply>>,
     /// Why no more points are taken, if that is not the end of the input.
     broken: Option<Error>,
+    /// The input may hold more points.
+    is_reading: bool,
+    /// The lines read, but for blank ones, and those of them that were no points.
+    lines: u64,
+    bad_lines: u64,
+    first_mistake: Option<String>,
 }
 
 impl Replies {
@@ -50,13 +56,40 @@ impl Replies {
             self.queue.pop_front();
         }
     }
+
+    fn refuse(&mut self, error: String) {
+        // Its reply waits for the build, which may be long.
+        if self.first_mistake.is_none() {
+            say(format_args!("a point is refused: {}", self.first_mistake.insert(error.clone())));
+        }
+        self.bad_lines += 1;
+        self.queue.push_back(Some(Reply::Refusal { error }));
+        self.print_settled();
+    }
+
+    /// Whether a job whose ranks have finished has done what was asked.
+    fn verdict(&mut self) -> Result<()> {
+        if let Some(error) = self.broken.take() {
+            return Err(error);
+        }
+        if self.is_reading || self.unannounced.is_some() || !self.queue.is_empty() {
+            let message = "the ranks finished before this host had an answer to every point".into();
+            return Err(Error { kind: ErrorKind::Resumable, message, dir: None });
+        }
+        let Some(mistake) = &self.first_mistake else { return Ok(()) };
+        if self.bad_lines == self.lines {
+            return Err(usage(format!("no line of the points could be used: {mistake}")));
+        }
+        say(format_args!("{} of {} points were refused, the first at {mistake}", self.bad_lines, self.lines));
+        Ok(())
+    }
 }
 
 #[derive(Clone)]
 pub struct Server(Arc<Mutex<Replies>>);
 
 impl Server {
-    /// Starts to read points, if there are any for this host to read. The receiver feeds them to rank 0.
+    /// Starts to read the job's points, if it has any and this is machine 0. The receiver feeds them to rank 0.
     pub fn start(arguments: &Solve, job: &Job, machine: u16) -> Result<Option<(Self, Receiver<Vec<u8>>)>> {
         let Some(path) = arguments.points.clone() else { return Ok(None) };
         let Job::Pauli(job) = job else {
@@ -65,13 +98,13 @@ impl Server {
         if path == Path::new("-") && arguments.job == path {
             return Err(usage("the job and the points cannot both come from standard input"));
         }
+        let (sender, receiver) = mpsc::sync_channel(limits::POINTS_AHEAD);
         if machine > 0 {
-            return Ok(None);
+            return Ok(Some((Self(Arc::default()), receiver)));
         }
         let points = BufReader::new(input::open(&path)?);
-        let server =
-            Self(Arc::new(Mutex::new(Replies { unannounced: Some(job.parameters.clone()), ..Replies::default() })));
-        let (sender, receiver) = mpsc::sync_channel(limits::POINTS_AHEAD);
+        let replies = Replies { unannounced: Some(job.parameters.clone()), is_reading: true, ..Replies::default() };
+        let server = Self(Arc::new(Mutex::new(replies)));
         let (reader, job) = (server.clone(), job.clone());
         if path == Path::new("-") {
             thread::spawn(stop_when_driver_dies);
@@ -80,6 +113,7 @@ impl Server {
             if let Err(error) = reader.read_points(points, &job, &sender) {
                 reader.replies().broken.get_or_insert(input::unreadable(&path, &error));
             }
+            reader.replies().is_reading = false;
         });
         Ok(Some((server, receiver)))
     }
@@ -106,6 +140,7 @@ impl Server {
             if line.trim_ascii().is_empty() {
                 continue;
             }
+            self.replies().lines += 1;
             match job.parse_point(line.trim_ascii_end()) {
                 Ok(point) => {
                     self.replies().queue.push_back(None);
@@ -113,12 +148,7 @@ impl Server {
                         break;
                     }
                 }
-                Err(error) => {
-                    let error = job::JobError { line: number as usize, ..error }.to_string();
-                    let mut replies = self.replies();
-                    replies.queue.push_back(Some(Reply::Refusal { error }));
-                    replies.print_settled();
-                }
+                Err(error) => self.replies().refuse(job::JobError { line: number as usize, ..error }.to_string()),
             }
         }
         Ok(())
@@ -146,7 +176,7 @@ impl Server {
 
     /// Call when the job has ended.
     pub fn finish(self) -> Result<()> {
-        self.replies().broken.take().map_or(Ok(()), Err)
+        self.replies().verdict()
     }
 }
 

@@ -6,6 +6,7 @@ mod budget;
 mod cluster;
 mod determinism;
 mod faults;
+mod first_host;
 mod growing;
 mod late_commits;
 mod memory;

@@ -54,3 +54,15 @@ fn a_finished_folder_answers_new_points_without_building_again() {
     }
     assert_eq!(scratch.json("solve ising-ring.json -n 4 --dir state")["evaluations"], built["evaluations"]);
 }
+
+#[test]
+fn refused_points_are_counted_and_a_file_of_nothing_else_is_an_error() {
+    let scratch = Scratch::new();
+    let solve = |points: &str| {
+        scratch.write("points", points);
+        scratch.run("solve ising-ring.json -n 2 --points points")
+    };
+    solve("0.1 0.2\n0.3 0.4\n").expect(2, &["no line of the points could be used: line 1, column "]);
+    solve("[0.1, 0.2]\n\n[0.3]\n").expect(0, &["1 of 2 points were refused, the first at line 3, column 1"]);
+    assert!(!solve("\n").expect(0, &[]).stderr.contains("refused"));
+}

@@ -131,6 +131,12 @@ impl Attempt {
                 _ => Turn::End(Err(error)),
             });
         }
+        if works.iter().any(|(_, work)| work.crew.lacks_requests) {
+            return Some(Turn::TooFew(
+                self.layout.members.clone(),
+                format!("only {} reads the points", config.host(0)),
+            ));
+        }
         let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;
         let round = directive.progress.round;
         let scene = Scene { config, roll, members: &self.members, works, layout: &self.layout, round, now };

@@ -1,0 +1,84 @@
+//! What only the first of several hosts does: it reads the points, and prints the result in a shared log.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::{Port, Running, Scratch, result_bits};
+
+const SECRET: &str = "export HASHFERRY_SECRET='a secret of the tests'";
+const POINT: &str = "[0.1, 0.2]";
+
+/// Three hosts that take their points from the first one's standard input.
+fn serving_hosts(scratch: &Scratch, port: &Port, options: &str) -> [Running; 3] {
+    [0, 1, 2].map(|machine| {
+        let place = format!("--hosts 127.0.0.[21-23] --port {port} --machine {machine}");
+        let arguments = format!("solve ising-ring.json -n 3 --points - --timeout 1s {place} {options}");
+        Running::start(&mut scratch.command_after(SECRET, &arguments))
+    })
+}
+
+fn first_answer(reader: &mut Running) -> Value {
+    reader.send_line(POINT);
+    assert_eq!(reader.next_json()["ready"], true);
+    reader.next_json()
+}
+
+#[test]
+fn points_outlast_a_pause_of_the_host_that_reads_them() {
+    for options in ["", "--no-commit"] {
+        let (scratch, port) = (Scratch::new(), Port::claim());
+        let [mut reader, mut second, third] = serving_hosts(&scratch, &port, &format!("--max-restarts 100 {options}"));
+        let answer = first_answer(&mut reader);
+        reader.launcher().signal(Signal::STOP);
+        (0..3).for_each(|_| reader.send_line(POINT));
+        second.wait_for_log("only 127.0.0.21 reads the points");
+        reader.launcher().signal(Signal::CONT);
+        (0..3).for_each(|_| assert_eq!(reader.next_json(), answer));
+        assert_eq!(reader.finish().expect(0, &[]).stdout.lines().count(), 5);
+        second.finish().expect(0, &[]);
+        third.finish().expect(0, &[]);
+    }
+}
+
+#[test]
+fn the_job_stops_if_the_host_that_reads_the_points_stays_away() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    let [mut reader, second, third] = serving_hosts(&scratch, &port, "--max-restarts 2");
+    first_answer(&mut reader);
+    reader.kill_all();
+    for other in [second, third] {
+        other.finish().expect(75, &["giving up waiting: rank 0 on 127.0.0.21", "reads the points"]);
+    }
+}
+
+#[test]
+fn hosts_that_disagree_on_taking_points_are_refused() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    let hosts = [(0, "--points -"), (1, "")].map(|(machine, points)| {
+        let place = format!("--hosts 127.0.0.[21-22] --port {port} --machine {machine}");
+        Running::start(&mut scratch.command_after(SECRET, &format!("solve ising-ring.json -n 2 {place} {points}")))
+    });
+    for host in hosts {
+        host.finish().expect(2, &["give every host the same command"]);
+    }
+}
+
+#[test]
+fn another_host_prints_the_result_in_a_shared_log_when_the_first_is_gone() {
+    let scratch = Scratch::new();
+    let bits = result_bits(&scratch.json("solve shifts.json -n 3"));
+    let port = Port::claim();
+    let task = |number| {
+        let shell = format!("{SECRET} OMPI_COMM_WORLD_SIZE=3 OMPI_COMM_WORLD_RANK={number}");
+        let place = format!("--hosts 127.0.0.[21-23] --port {port} --dir disk-{number}");
+        Running::start(
+            &mut scratch.command_after(&shell, &format!("solve shifts.json -n 3 --json --timeout 2s {place}")),
+        )
+    };
+    for whole in [0, 1, 2].map(task) {
+        whole.finish().expect(0, &[]);
+    }
+    let [second, third] = [1, 2].map(task);
+    assert_eq!(result_bits(&second.finish().json()), bits);
+    assert_eq!(third.finish().expect(0, &[]).stdout, "");
+}
