@@ -137,7 +137,7 @@ pub fn pack(job: &PauliJob, mode: Mode) -> (Header, Vec<u8>) {
         points: job.points().count(),
         observable_blocks: observable.len().div_ceil(OBSERVABLE_BLOCK),
         largest_coefficient: observable.iter().fold(0.0, |largest, entry| entry.1.abs().max(largest)),
-        squared_sines: gates.iter().map(|gate| libm::sin(gate.angle.at(&job.parameters)).powi(2)).sum(),
+        squared_sines: gates.iter().map(|gate| libm::sin(gate.angle.built_at(&job.parameters)).powi(2)).sum(),
         max_weight: job.max_weight,
         min_coefficient: job.min_coefficient,
         mode,

@@ -295,3 +295,17 @@ fn a_job_too_large_to_count_has_a_lower_bound_and_is_refused_on_trial() {
     let refusal = try_solve(&job, 2, Mode { is_on_trial: true, ..Mode::default() }, Some(8 << 20)).err();
     assert!(matches!(&refusal, Some(Error::Budget(why)) if why.contains("nothing was committed")), "{refusal:?}");
 }
+
+#[test]
+fn parameters_that_start_at_zero_have_their_true_slopes() {
+    // The two gates undo each other wherever their parameters are equal.
+    let turn = |index, scale| Gate { pauli: string([(0, Axis::Y)]), angle: Angle::Parameter { index, scale } };
+    let job = PauliJob {
+        observable: vec![Term { pauli: string([(0, Axis::X)]), coefficient: 1.0 }],
+        gates: vec![turn(0, 1.0), turn(1, -1.0)],
+        parameters: vec![0.0, 0.0],
+        min_coefficient: Some(1e-12),
+        ..doubling_job(1)
+    };
+    assert_eq!(results(&solve(&job, 2).answer).2, [Expectation { value: 0.0, gradient: vec![1.0, -1.0] }]);
+}

@@ -74,9 +74,13 @@ pub struct Rotations {
 
 impl Rotations {
     pub fn new(window: &Window, point: &[f64]) -> Self {
+        Self::by(window, |angle| angle.at(point))
+    }
+
+    pub fn by(window: &Window, radians: impl Fn(Angle) -> f64) -> Self {
         let (mut sin_cos, mut last) = ([(0.0, 1.0); 64], (0.0, (0.0, 1.0)));
         for (sin_cos, angle) in sin_cos.iter_mut().zip(&window.gates.angles) {
-            let angle = angle.at(point);
+            let angle = radians(*angle);
             if angle.abs() != last.0 {
                 // The C library picks its code by the processor, and the last bit may differ from one to another.
                 last = (angle.abs(), libm::sincos(angle.abs()));

@@ -137,7 +137,7 @@ impl<'a> Circuit<'a> {
         }
         let (mut values, mut layer_bytes) = (circuit.observable(), 0);
         for (number, gate) in job.gates.iter().rev().enumerate() {
-            let angle = gate.angle.at(&job.parameters);
+            let angle = gate.angle.built_at(&job.parameters);
             let anticommuting = circuit.strings.anticommuting(gate, values.len());
             let pairs = circuit.find_pairs(gate, angle, &anticommuting, &values);
             values.resize(circuit.strings.by_number.len(), 0.0);

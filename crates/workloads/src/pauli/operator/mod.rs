@@ -149,7 +149,7 @@ impl Operator {
 
     /// Moves to a window with the cells and the list as they are, and returns the last window's rotations.
     pub fn move_to(&mut self, window: Window, point: &[f64]) -> Rotations {
-        let old = std::mem::replace(&mut self.rotations, Rotations::new(&window, point));
+        let old = std::mem::replace(&mut self.rotations, Rotations::by(&window, |angle| angle.built_at(point)));
         (self.window, self.largest_sine) = (window, self.rotations.largest_sine());
         old
     }
