@@ -40,6 +40,9 @@ pub const BUSY_TURNS: u32 = 12;
 /// Threads that verify a commit. They outrun any disk.
 pub const MAX_VERIFIERS: usize = 4;
 
+/// How many attempts back a returning machine's last commit can be placed. They must fit in a copy of the ledger.
+pub const MAX_LINEAGE: usize = 32;
+
 /// Up to this many machines all link to each other. More use about 2 log2(M) links each.
 pub const FULL_MESH_MACHINES: u16 = 16;
 

@@ -26,15 +26,24 @@ const STATUS: &str = "status.json";
 /// `InvalidInput` if another launch holds it.
 pub fn lock(folder: &Path) -> io::Result<Lock> {
     RealDisk::make_folder(folder).map_err(at(folder))?;
+    // A launch on several hosts holds only its machines' parts, and perhaps not the first.
+    let parts = Folder::machines_in(&RealDisk, folder)?;
+    parts.into_iter().try_for_each(|machine| take_lock(&Folder::path_of(folder, machine)).map(drop))?;
     take_lock(folder)
 }
 
-/// The same for a machine's part of a job's folder. The caller must sync the job's before it relies on that part.
-pub fn lock_part(dir: &Path, machine: u16) -> io::Result<Lock> {
+/// The same for a machine's part of a job's folder, and for the parts that it inherits from a launch on more machines.
+/// The caller must sync the job's before it relies on that part.
+pub fn lock_parts(dir: &Path, machine: u16, machines: u16) -> io::Result<Vec<Lock>> {
     RealDisk::make_folder(dir).map_err(at(dir))?;
+    let mut inherited = Folder::machines_in(&RealDisk, dir)?;
+    inherited.retain(|other| Folder::inherits(machine, machines, *other));
+    let locks = inherited.into_iter().map(|other| take_lock(&Folder::path_of(dir, other)));
+    let mut locks = locks.collect::<io::Result<Vec<_>>>()?;
     let part = Folder::path_of(dir, machine);
     DirBuilder::new().mode(0o700).recursive(true).create(&part).map_err(at(&part))?;
-    take_lock(&part)
+    locks.push(take_lock(&part)?);
+    Ok(locks)
 }
 
 fn take_lock(folder: &Path) -> io::Result<Lock> {

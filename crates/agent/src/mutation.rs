@@ -11,6 +11,8 @@ pub enum Mutation {
     SkipEpochCheck,
     /// Count a machine with an empty disk toward a majority.
     TrustBlank,
+    /// Count a folder that was put back from a backup toward a majority.
+    TrustCopy,
 }
 
 #[cfg(test)]

@@ -32,7 +32,8 @@ impl Clerk {
     /// Locks and reads this machine's folder.
     pub fn start(fixtures: &Fixtures, life: u64) -> io::Result<(Self, Standing)> {
         let site = &fixtures.site;
-        let lock = site.dir.as_deref().map(|dir| folder::lock_part(dir, site.machine)).transpose()?;
+        let lock = site.dir.as_deref().map(|dir| folder::lock_parts(dir, site.machine, site.hosts.len() as u16));
+        let lock = lock.transpose()?;
         let disk: Arc<dyn Disk> = if site.launch.pace == Pace::Never { Arc::new(NoDisk) } else { Arc::new(RealDisk) };
         let folder =
             Folder::new(disk, site.dir.as_deref().unwrap_or(Path::new("")), site.machine, site.launch.identity);

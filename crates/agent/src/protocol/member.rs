@@ -218,7 +218,9 @@ impl Attempt {
                 let is_ours = |machine: &u16| members[usize::from(*machine) % members.len()] == config.machine;
                 Job::Survey { commit: *commit, absent: absent.iter().copied().filter(is_ours).collect() }
             }
-            (Phase::Adopt(record), Stage::Promised) => Job::Adopt(*self.adopted.insert(*record)),
+            (Phase::Adopt(record, lineage), Stage::Promised) => {
+                Job::Adopt(*self.adopted.insert(*record), lineage.clone())
+            }
             (Phase::Prepare(sources), Stage::Adopted) => {
                 // After a change of P, an old rank goes to the new one of the same remainder.
                 for (rank, &source) in (0..).zip(sources.iter()) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hashferry_control::{Order, Stats};
 use serde::{Deserialize, Serialize};
 
-use crate::store::{Commit, Epoch, Point, Record, Standing};
+use crate::store::{Commit, Epoch, Lineage, Point, Record, Standing};
 use crate::{Culprit, Error, Outcome, Progress};
 
 /// One life of one machine's agent.
@@ -90,7 +90,7 @@ pub enum Phase {
         /// Machines whose folders the members read for them, on shared storage.
         absent: Vec<u16>,
     },
-    Adopt(Record),
+    Adopt(Record, Lineage),
     /// Fetch what is missing. This gives a machine that has it for each rank of the commit.
     Prepare(Arc<Vec<u16>>),
     Welcome,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::message::{Report, Work};
 use super::{Config, Layout, name_a_few};
-use crate::store::{Commit, Record};
+use crate::store::{Commit, Lineage, Record};
 use crate::{Error, ErrorKind, Pace};
 
 /// What the disks of some machines allow.
@@ -36,10 +36,8 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
             _ => Ruling::Found,
         };
     };
-    // A machine that has lost its disk has forgotten its promises and records, so its word does not count.
-    let vouched: BTreeSet<_> = reports.iter().flat_map(|report| &report.standing.vouches_for).collect();
-    let blank: Vec<_> = (0..record.machines).filter(|machine| !vouched.contains(machine)).collect();
-    let (machines, sound) = (usize::from(record.machines), usize::from(record.machines) - blank.len());
+    let Census { sound, copies, blank } = Census::take(record, reports);
+    let machines = usize::from(record.machines);
     if !are_all_here {
         let has_majority = record.machines == config.machines() && 2 * sound > machines;
         return if has_majority && config.placed.is_none() { Ruling::Resume(record) } else { Ruling::Wait };
@@ -48,7 +46,75 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     if 2 * sound >= machines || config.accept_loss || config.pace == Pace::Never {
         return Ruling::Resume(record);
     }
-    Ruling::Lost(name_lost_folders(config, record, &blank))
+    // Nobody is left to ask, and folders may have been moved in good faith. The user is told of the doubt.
+    if blank.is_empty() || (sound == 0 && 2 * copies.len() >= machines) {
+        return Ruling::Resume(record);
+    }
+    let mut what = name_lost_folders(config, record, &blank);
+    if !copies.is_empty() {
+        what += &format!(", and {}", name_copies(config, &copies));
+    }
+    Ruling::Lost(what)
+}
+
+/// The state of the folders of a record's machines. Only the word of a sound one counts: a blank folder has forgotten
+/// its promises and records, and a copy may have.
+struct Census {
+    sound: usize,
+    copies: Vec<u16>,
+    blank: Vec<u16>,
+}
+
+impl Census {
+    fn take(record: Record, reports: &[&Report]) -> Self {
+        let vouched: BTreeSet<_> = reports.iter().flat_map(|report| &report.standing.vouches_for).collect();
+        let copied: BTreeSet<_> = reports.iter().flat_map(|report| &report.standing.copies).collect();
+        let unsound = (0..record.machines).filter(|machine| !vouched.contains(machine));
+        let (copies, blank): (Vec<_>, Vec<_>) = unsound.partition(|machine| copied.contains(machine));
+        Self { sound: usize::from(record.machines) - copies.len() - blank.len(), copies, blank }
+    }
+}
+
+fn name_copies(config: &Config, copies: &[u16]) -> String {
+    // The folder of a machine that this launch does not have is read by its heir.
+    let place =
+        |machine| format!("{}/machine-{machine} on {}", config.folder, config.host(machine % config.machines()));
+    let verb = if copies.len() == 1 { "was" } else { "were" };
+    format!("{} {verb} copied or put back from a backup", name_a_few(copies, place))
+}
+
+/// Why machines that would be a majority are none, if that is for copies among their folders.
+pub fn uncounted_copies(config: &Config, reports: &[&Report]) -> Option<String> {
+    let copies = Census::take(newest_record(reports)?, reports).copies;
+    (!copies.is_empty())
+        .then(|| format!("{}, so the machines away may hold a newer commit", name_copies(config, &copies)))
+}
+
+/// What to tell the user if the newest record rests on the word of copies.
+pub fn doubt(config: &Config, reports: &[&Report]) -> Option<String> {
+    let record = newest_record(reports)?;
+    let (Census { sound, copies, .. }, round) =
+        (Census::take(record, reports), record.commit.map_or(0, |commit| commit.round));
+    (!copies.is_empty() && 2 * sound < usize::from(record.machines)).then(|| {
+        format!("{}; if the job had committed beyond round {round}, that is undone", name_copies(config, &copies))
+    })
+}
+
+pub fn newest_lineage(reports: &[&Report]) -> Lineage {
+    let newest = reports.iter().map(|report| &report.standing).max_by_key(|standing| standing.record);
+    newest.map(|standing| standing.lineage.clone()).unwrap_or_default()
+}
+
+/// What to tell the user if one of these machines knows of a reported commit that the line has left out.
+pub fn undone<'a>(config: &Config, lineage: &Lineage, reports: impl Iterator<Item = &'a Report>) -> Option<String> {
+    let known = reports.filter_map(|report| Some((report.standing.reported?, report.from.machine)));
+    let (commit, machine) = known.filter(|(commit, _)| lineage.bypasses(*commit)).max()?;
+    Some(format!(
+        "the commit of round {}, which {} knows to have been reported, is undone: the job has carried on from an \
+         earlier one, as when other machines' disks are put back from a snapshot",
+        commit.round,
+        config.host(machine)
+    ))
 }
 
 fn name_lost_folders(config: &Config, record: Record, blank: &[u16]) -> String {

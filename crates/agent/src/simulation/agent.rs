@@ -148,9 +148,11 @@ impl World {
             Action::Fetch { epoch, from, ranks } => self.soon(machine, Due::Fetch(epoch, from, ranks)),
             Action::Crew(order) => self.order(machine, order)?,
             Action::Tell(event) => {
-                if let Event::Committed { round } = event {
-                    let epoch = agent.node.directive().epoch.or(agent.crew.as_ref().map(|crew| crew.epoch));
-                    epoch.map(|epoch| self.oracle.report(Some((epoch, round)))).transpose()?;
+                let epoch = agent.node.directive().epoch.or(agent.crew.as_ref().map(|crew| crew.epoch));
+                match (&event, epoch) {
+                    (Event::Committed { round }, Some(epoch)) => self.oracle.report(Some((epoch, *round)))?,
+                    (Event::Notice(notice), _) if notice.contains("is undone") => self.oracle.warn(notice, epoch)?,
+                    _ => {}
                 }
                 self.events.push((self.now, machine, event));
             }

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::store::{Disk, DiskFile};
+use crate::store::{Disk, DiskFile, FileTimes};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Inode {
+    times: FileTimes,
     cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<(usize, Vec<u8>)>,
@@ -27,9 +29,56 @@ pub struct Files {
     inodes: Vec<Inode>,
     names: BTreeMap<PathBuf, usize>,
     durable_names: BTreeMap<PathBuf, usize>,
+    /// Moves on with every change.
+    clock: Duration,
+}
+
+/// A folder's files as they were at one moment.
+pub struct Backup(BTreeMap<PathBuf, Inode>);
+
+/// The ways to put a backup back.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Restore {
+    /// Every file is written anew, as by `cp`.
+    CopyAll,
+    /// Files that differ are written and given their old times, as by `rsync -a`.
+    CopyChanged,
+    /// The disk itself goes back, which leaves no trace.
+    Snapshot,
 }
 
 impl Files {
+    fn tick(&mut self) -> FileTimes {
+        self.clock += Duration::from_nanos(1);
+        FileTimes { modified: self.clock, changed: self.clock }
+    }
+
+    pub fn back_up(&self, folder: &Path) -> Backup {
+        let files = self.names.iter().filter(|(path, _)| path.starts_with(folder));
+        Backup(files.map(|(path, &number)| (path.clone(), self.inodes[number].clone())).collect())
+    }
+
+    pub fn put_back(&mut self, folder: &Path, backup: &Backup, how: Restore) {
+        let present = self.back_up(folder).0;
+        self.wipe(folder);
+        for (path, old) in &backup.0 {
+            let (now, same) = (self.tick(), present.get(path).filter(|new| new.times.modified == old.times.modified));
+            let times = match how {
+                Restore::CopyAll => now,
+                Restore::CopyChanged => same.map_or(FileTimes { changed: now.changed, ..old.times }, |new| new.times),
+                Restore::Snapshot => old.times,
+            };
+            self.names.insert(path.clone(), self.inodes.len());
+            self.inodes.push(Inode {
+                times,
+                cached: old.cached.clone(),
+                durable: old.cached.clone(),
+                unsynced: Vec::new(),
+            });
+            self.make_name_durable(path.clone());
+        }
+    }
+
     fn names_in(&self, folder: &Path) -> BTreeSet<PathBuf> {
         self.names.keys().chain(self.durable_names.keys()).filter(|path| path.starts_with(folder)).cloned().collect()
     }
@@ -122,8 +171,8 @@ impl Disk for MemoryDisk {
 
     fn create(&self, path: &Path) -> io::Result<Box<dyn DiskFile>> {
         let mut files = self.change()?;
-        let inode = files.inodes.len();
-        files.inodes.push(Inode::default());
+        let (inode, times) = (files.inodes.len(), files.tick());
+        files.inodes.push(Inode { times, ..Inode::default() });
         files.names.insert(path.into(), inode);
         Ok(Box::new(MemoryFile(self.clone(), inode)))
     }
@@ -137,6 +186,7 @@ impl Disk for MemoryDisk {
         let mut files = self.change()?;
         let inode = files.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
         files.names.insert(to.into(), inode);
+        files.inodes[inode].times.changed = files.tick().changed;
         Ok(())
     }
 
@@ -158,6 +208,10 @@ impl DiskFile for MemoryFile {
         Ok(self.0.files().inodes[self.1].cached.len() as u64)
     }
 
+    fn times(&self) -> io::Result<FileTimes> {
+        Ok(self.0.files().inodes[self.1].times)
+    }
+
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
         let files = self.0.files();
         let bytes = files.inodes[self.1].cached.get(offset as usize..offset as usize + into.len());
@@ -166,7 +220,9 @@ impl DiskFile for MemoryFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let inode = &mut self.0.change()?.inodes[self.1];
+        let mut files = self.0.change()?;
+        let (times, inode) = (files.tick(), &mut files.inodes[self.1]);
+        inode.times = times;
         put(&mut inode.cached, offset as usize, bytes);
         inode.unsynced.push((offset as usize, bytes.into()));
         Ok(())

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::disk::{Backup, Restore};
 use super::ranks::LAST_SAFE_POINT;
 use super::world::{Checked, Due, World, folder_of, millis};
 use crate::protocol::Verdict;
@@ -39,6 +40,16 @@ impl World {
     pub fn destroy(&mut self, machine: u16) {
         self.lose_power(machine);
         self.files.lock().unwrap().wipe(&folder_of(machine));
+    }
+
+    pub fn back_up(&self, machine: u16) -> Backup {
+        self.files.lock().unwrap().back_up(&folder_of(machine))
+    }
+
+    pub fn put_back(&mut self, machine: u16, backup: &Backup, how: Restore) {
+        self.kill(machine);
+        self.files.lock().unwrap().put_back(&folder_of(machine), backup, how);
+        self.oracle.folder_is_put_back(how == Restore::Snapshot);
     }
 
     /// After so many more changes to its disk, the machine loses power, or else the disk is full.

@@ -3,6 +3,7 @@
 //! A seed fixes everything. `HASHFERRY_SEEDS=0..10000` picks the seeds of the random schedules.
 
 mod agent;
+mod backups;
 mod disk;
 mod faults;
 mod oracle;

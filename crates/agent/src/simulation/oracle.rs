@@ -1,6 +1,6 @@
 //! Knows all that the ranks ever cut and the user was ever told, and holds each attempt against that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::store::Epoch;
 
@@ -16,8 +16,15 @@ pub struct Oracle {
     started_from: BTreeMap<Epoch, Place>,
     /// What had been reported when each attempt began.
     owed: BTreeMap<Epoch, Place>,
+    /// The attempts that have said that they may go back.
+    warned: BTreeSet<Epoch>,
     /// The furthest commit that has been reported, or resumed from.
     pub reported: Place,
+    has_put_back: bool,
+    /// A disk has gone back without a trace, so the machines may learn of a loss only after it.
+    has_snapshot: bool,
+    /// A reported commit that has been undone so, of which the user has yet to be told.
+    pub untold_loss: Option<String>,
 }
 
 impl Oracle {
@@ -43,14 +50,36 @@ impl Oracle {
         self.reported = None;
     }
 
+    pub fn folder_is_put_back(&mut self, is_snapshot: bool) {
+        (self.has_put_back, self.has_snapshot) = (true, self.has_snapshot || is_snapshot);
+    }
+
+    /// The user is told that a reported commit is undone, or may be.
+    pub fn warn(&mut self, notice: &str, epoch: Option<Epoch>) -> Result<(), String> {
+        if !self.has_put_back {
+            return Err(format!("a false alarm: {notice}"));
+        }
+        self.untold_loss = None;
+        self.warned.extend(epoch);
+        Ok(())
+    }
+
     pub fn machine_resumes(&mut self, epoch: Epoch, from: Place) -> Result<(), String> {
         if *self.started_from.entry(epoch).or_insert(from) != from {
             return Err(format!("the machines of {epoch:?} resume from different commits"));
         }
-        match self.owed[&epoch] {
-            owed if self.descends(from, owed) => self.report(from),
-            owed => Err(format!("{epoch:?} resumes from {from:?}, though {owed:?} was reported")),
+        let owed = self.owed[&epoch];
+        if !self.descends(from, owed) {
+            let loss = format!("{epoch:?} resumes from {from:?}, though {owed:?} was reported");
+            match (self.warned.contains(&epoch), self.has_snapshot) {
+                (true, _) => {}
+                (false, true) => self.untold_loss = Some(loss),
+                (false, false) => return Err(loss),
+            }
+            self.owed.insert(epoch, from);
+            self.forget();
         }
+        self.report(from)
     }
 
     pub fn rank_reads(&self, from: Place, rank: u32, content: &Content) -> Result<(), String> {

@@ -10,7 +10,7 @@ use crate::mutation::{ACTIVE, Mutation};
 use crate::{Error, ErrorKind, Event, Fault, Outcome, Pace};
 
 /// A job that has committed a third of its rounds.
-fn running(machines: u16, adjust: impl FnOnce(&mut World)) -> World {
+pub fn running(machines: u16, adjust: impl FnOnce(&mut World)) -> World {
     let mut world = World::new(1, machines, 2 * u32::from(machines), Pace::EveryRounds(1));
     adjust(&mut world);
     world.boot_all();
@@ -18,23 +18,23 @@ fn running(machines: u16, adjust: impl FnOnce(&mut World)) -> World {
     world
 }
 
-fn stopped(machines: u16, adjust: impl FnOnce(&mut World)) -> World {
+pub fn stopped(machines: u16, adjust: impl FnOnce(&mut World)) -> World {
     let mut world = running(machines, adjust);
     world.black_out();
     world
 }
 
 impl World {
-    fn commit_more(&mut self, safe_points: u64) {
+    pub fn commit_more(&mut self, safe_points: u64) {
         let goal = self.reported_safe_point() + safe_points;
         assert!(self.run_until(millis(20_000), |world| world.reported_safe_point() >= goal).unwrap());
     }
 
-    fn succeed(&mut self, lost: Option<u16>) -> Box<Outcome> {
+    pub fn succeed(&mut self, lost: Option<u16>) -> Box<Outcome> {
         self.finish(lost).unwrap().unwrap()
     }
 
-    fn fail(&mut self, kind: ErrorKind, words: &[&str]) -> Error {
+    pub fn fail(&mut self, kind: ErrorKind, words: &[&str]) -> Error {
         let error = self.verdict().unwrap().unwrap_err();
         assert!(error.kind == kind && words.iter().all(|word| error.message.contains(word)), "{error:?}");
         error

@@ -5,6 +5,7 @@ use std::panic::catch_unwind;
 
 use fastrand::Rng;
 
+use super::disk::Restore;
 use super::world::{Checked, World, folder_of, millis};
 use crate::Pace;
 use crate::mutation::{ACTIVE, Mutation};
@@ -22,6 +23,7 @@ fn run_schedule(seed: u64) -> Checked {
     let is_reckless = has_copies && rng.u8(..5) == 0;
     // The machine that stays away for good, the one whose disk is always spared, and when a disk was last harmed.
     let (mut lost, spared, mut harmed) = (None, rng.u16(..machines), None);
+    let mut backups = Vec::new();
     world.boot_all();
     for _ in 0..rng.u32(1..30) {
         let most_millis = [30, 300, 2500][rng.usize(..3)];
@@ -30,6 +32,7 @@ fn run_schedule(seed: u64) -> Checked {
         let is_repaired = world.whole_since > harmed && lost.is_none();
         let may_harm =
             has_copies && if is_reckless { machine != spared && world.whole_since.is_some() } else { is_repaired };
+        backups.push((machine, world.back_up(machine)));
         match rng.u8(..20) {
             0 | 1 => world.kill(machine),
             2 => world.lose_power(machine),
@@ -58,6 +61,12 @@ fn run_schedule(seed: u64) -> Checked {
                 lost = Some(machine);
             }
             15 | 16 => world.cuts.clear(),
+            17 if may_harm => {
+                let old: Vec<_> = backups.iter().filter(|(owner, _)| *owner == machine).collect();
+                let how = [Restore::CopyAll, Restore::CopyChanged][rng.usize(..2)];
+                world.put_back(machine, &old[rng.usize(..old.len())].1, how);
+                harmed = Some(world.now);
+            }
             _ => {}
         }
         // A machine never reaches itself through the network.

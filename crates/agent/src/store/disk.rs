@@ -2,9 +2,10 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::pulse::Pulse;
 use super::shares::in_shares;
@@ -25,9 +26,17 @@ pub trait Disk: Send + Sync {
 /// An open file.
 pub trait DiskFile: Send + Sync {
     fn bytes(&self) -> io::Result<u64>;
+    fn times(&self) -> io::Result<FileTimes>;
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+}
+
+/// A file's `mtime` and `ctime`.
+#[derive(Clone, Copy, Default)]
+pub struct FileTimes {
+    pub modified: Duration,
+    pub changed: Duration,
 }
 
 /// The operating system's.
@@ -77,6 +86,14 @@ impl DiskFile for File {
         Ok(self.metadata()?.len())
     }
 
+    fn times(&self) -> io::Result<FileTimes> {
+        let (file, time) = (self.metadata()?, |seconds: i64, nanos| Duration::new(seconds.max(0) as u64, nanos as u32));
+        Ok(FileTimes {
+            modified: time(file.mtime(), file.mtime_nsec()),
+            changed: time(file.ctime(), file.ctime_nsec()),
+        })
+    }
+
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
         self.read_exact_at(into, offset)
     }
@@ -122,6 +139,10 @@ impl Disk for NoDisk {
 impl DiskFile for NoDisk {
     fn bytes(&self) -> io::Result<u64> {
         Ok(0)
+    }
+
+    fn times(&self) -> io::Result<FileTimes> {
+        Ok(FileTimes::default())
     }
 
     fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<()> {
@@ -183,6 +204,11 @@ impl Folder {
     /// The machines whose folders can be seen from here.
     pub fn visible_machines(&self) -> io::Result<Vec<u16>> {
         Self::machines_in(&*self.disk, &self.job_dir)
+    }
+
+    /// Whether `machine`, as one of so many, answers for the folder that `other` left in a launch on more.
+    pub fn inherits(machine: u16, machines: u16, other: u16) -> bool {
+        other >= machines && other % machines == machine
     }
 
     pub fn sibling(&self, machine: u16) -> Self {
@@ -260,6 +286,10 @@ pub struct NamedFile {
 impl NamedFile {
     pub fn bytes(&self) -> io::Result<u64> {
         self.pulse.others.call(&self.path, || self.file.bytes())
+    }
+
+    pub fn times(&self) -> io::Result<FileTimes> {
+        self.pulse.others.call(&self.path, || self.file.times())
     }
 
     /// A file that ends too soon is damaged.

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::Folder;
 use super::format::{Chain, FORMAT_VERSION, Label};
+use super::lineage::Lineage;
+use super::origin::Origin;
 use crate::mutation::Mutation;
 
 pub const LEDGER: &str = "ledger";
@@ -53,6 +55,11 @@ pub struct Ledger {
     pub record: Option<Record>,
     /// The machine has been there since the job began, or has caught up. Only then does it count toward a majority.
     pub caught_up: bool,
+    pub origin: Origin,
+    /// How the record's attempt came to be.
+    pub lineage: Lineage,
+    /// The newest commit that this machine knows the user to have been told of.
+    pub reported: Option<Commit>,
 }
 
 impl Ledger {
@@ -83,13 +90,18 @@ impl Ledger {
                 return Err(refuse("holds a different job; give another --dir".into()));
             }
             if let Some((writes, record, caught_up)) = chain.pop(&mut copy) {
-                whole.push(Self { writes, promised: label.epoch, record, caught_up });
+                // Version 0.1 wrote no such frame, and left zeros in its place.
+                let is_short = copy.iter().all(|byte| *byte == 0);
+                if let Some((origin, lineage, reported)) = chain.pop(&mut copy).or(is_short.then(Default::default)) {
+                    whole.push(Self { writes, promised: label.epoch, record, caught_up, origin, lineage, reported });
+                }
             }
         }
         if whole.len() < 4 {
             damage.push(file.damage(format_args!("{} of its 4 copies are whole", whole.len())).to_string());
         }
-        Ok(whole.into_iter().max_by_key(|ledger| ledger.writes))
+        let newest = whole.into_iter().max_by_key(|ledger| (ledger.writes, ledger.reported));
+        newest.map(|ledger| Ok(Self { origin: ledger.origin.check(folder)?, ..ledger })).transpose()
     }
 
     /// Promises an epoch, unless one as new has been.
@@ -112,19 +124,44 @@ impl Ledger {
 
     /// Makes this the folder's ledger, durably.
     pub fn write(&mut self, folder: &Folder) -> io::Result<()> {
+        let is_first = self.writes == 0;
+        if self.origin == Origin::Unmarked {
+            self.origin = Origin::mark(folder)?;
+            if !is_first {
+                folder.sync()?;
+            }
+        }
         self.writes += 1;
+        let slot = self.slot(folder);
+        let file = if is_first {
+            folder.replace(LEDGER, |file| file.write_at(&slot.repeat(2), 0))?
+        } else {
+            // Opened by name each time, so that a folder which was deleted under the agent is noticed.
+            let file = folder.open(LEDGER, true)?;
+            file.write_at(&slot, self.writes % 2 * SLOT_BYTES as u64)?;
+            file.sync().map(|()| file)?
+        };
+        // The old slot has done its duty. If it stayed, losing the new one would take the job back a commit unseen.
+        file.write_at(&slot, self.spare_slot_offset())
+    }
+
+    /// Notes that a commit has been reported. Only a warning rests on that, so it is worth no sync.
+    pub fn note_reported(&mut self, commit: Commit, folder: &Folder) -> io::Result<()> {
+        self.reported = Some(commit);
+        folder.open(LEDGER, true)?.write_at(&self.slot(folder), self.spare_slot_offset())
+    }
+
+    fn spare_slot_offset(&self) -> u64 {
+        (self.writes + 1) % 2 * SLOT_BYTES as u64
+    }
+
+    fn slot(&self, folder: &Folder) -> Vec<u8> {
         let (mut copy, mut chain) = (Vec::with_capacity(COPY_BYTES), Chain::default());
         chain.push(&mut copy, &Label::new(folder.identity, self.promised));
         chain.push(&mut copy, &(self.writes, self.record, self.caught_up));
+        chain.push(&mut copy, &(self.origin, &self.lineage, self.reported));
+        assert!(copy.len() <= COPY_BYTES, "the longest lineage fits");
         copy.resize(COPY_BYTES, 0);
-        if self.writes == 1 {
-            return folder.replace(LEDGER, |file| file.write_at(&copy.repeat(4), 0)).map(drop);
-        }
-        // Opened by name each time, so that a folder which was deleted under the agent is noticed.
-        let file = folder.open(LEDGER, true)?;
-        file.write_at(&copy.repeat(2), self.writes % 2 * SLOT_BYTES as u64)?;
-        file.sync()?;
-        // The old slot has done its duty. If it stayed, losing the new one would take the job back a commit unseen.
-        file.write_at(&copy.repeat(2), (self.writes + 1) % 2 * SLOT_BYTES as u64)
+        copy.repeat(2)
     }
 }

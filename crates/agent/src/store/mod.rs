@@ -6,7 +6,9 @@ mod disk;
 mod format;
 mod index;
 mod ledger;
+mod lineage;
 mod live;
+mod origin;
 mod parcel;
 mod pulse;
 mod segment;
@@ -17,10 +19,11 @@ mod tests;
 mod tidy;
 mod vault;
 
-#[cfg(test)]
-pub use disk::DiskFile;
 pub use disk::{Disk, Folder, NoDisk, RealDisk, at, is_disk_error};
+#[cfg(test)]
+pub use disk::{DiskFile, FileTimes};
 pub use ledger::{Commit, Epoch, Ledger, Record};
+pub use lineage::Lineage;
 pub use live::{CutWriter, Point, Store, misuse, uneven_safe_points};
 pub use parcel::Parcel;
 pub use pulse::PulseWatch;

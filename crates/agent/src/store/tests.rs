@@ -34,7 +34,10 @@ impl Attempt {
             (Epoch { counter: standing.promised + 1, id: 9 }, standing.record.and_then(|record| record.commit));
         let record = Record { epoch, commit, machines: 1, fingerprint: [0; 32] };
         let survey = commit.map(|commit| Job::Survey { commit, absent: Vec::new() });
-        for job in [Some(Job::Promise { founding: true }), survey, Some(Job::Adopt(record))].into_iter().flatten() {
+        for job in [Some(Job::Promise { founding: true }), survey, Some(Job::Adopt(record, Default::default()))]
+            .into_iter()
+            .flatten()
+        {
             vault.execute(epoch, job).unwrap();
         }
         let Done::Opened(store) = vault.execute(epoch, Job::Open { processes: RANKS }).unwrap() else { unreachable!() };
@@ -93,6 +96,7 @@ fn a_damaged_file_never_yields_wrong_bytes() {
     let folder = folder_in(dir.path());
     let commit = Attempt::begin(&folder).commit(&mut contents, 5, 100, &mut rng);
     let (mut names, ledger) = (folder.list().unwrap(), Ledger::read(&folder, &mut Vec::new()).unwrap());
+    names.retain(|name| folder.path.join(name).metadata().unwrap().len() > 0);
     names.sort();
     for _ in 0..3000 {
         let path = folder.path.join(rng.choice(&names).unwrap());

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::disk::Folder;
 use super::index::{INDEX, IndexWriter};
 use super::ledger::{Commit, Epoch, LEDGER, Ledger, Record};
+use super::lineage::Lineage;
 use super::live::{Point, Store};
+use super::origin::Origin;
 use super::shelf::Shelf;
 use crate::bounds::EARLY_FLUSH_BYTES;
 use crate::mutation::Mutation;
@@ -24,7 +26,7 @@ pub enum Job {
     /// Find which ranks are whole at a commit, here and in the folders of some absent machines.
     Survey { commit: Commit, absent: Vec<u16> },
     /// Write the record with which the attempt starts.
-    Adopt(Record),
+    Adopt(Record, Lineage),
     /// Open a store, into which the missing ranks can be fetched.
     Open { processes: u32 },
     /// Make the store durable, and take the cuts of these ranks.
@@ -60,6 +62,12 @@ pub struct Standing {
     pub record: Option<Record>,
     /// The machines whose word this one can give: itself once caught up, and those whose folders it has inherited.
     pub vouches_for: Vec<u16>,
+    /// Those that it could vouch for, if their folders were not copies.
+    pub copies: Vec<u16>,
+    /// The record's.
+    pub lineage: Lineage,
+    /// The newest commit that it knows to have been reported.
+    pub reported: Option<Commit>,
     /// A sign that the job has run before, though this machine has no record of it.
     pub lost_history: Option<String>,
 }
@@ -98,7 +106,7 @@ impl Vault {
         let mut orphans = BTreeMap::new();
         for other in folder.visible_machines()? {
             let sibling = folder.sibling(other);
-            if other >= machines && other % machines == machine {
+            if Folder::inherits(machine, machines, other) {
                 orphans.extend(Ledger::read(&sibling, &mut damage)?.map(|ledger| (other, ledger)));
             } else if ledger.is_none()
                 && lost_history.is_none()
@@ -136,10 +144,19 @@ impl Vault {
     pub fn standing(&self) -> Standing {
         let ledgers = || self.orphans.iter().chain([(&self.machine, &self.ledger)]);
         let counts = |ledger: &Ledger| ledger.caught_up || Mutation::TrustBlank.is_active();
+        let is_copy = |ledger: &Ledger| ledger.origin == Origin::Copied && !Mutation::TrustCopy.is_active();
+        let machines = |are_copies| {
+            let chosen = ledgers().filter(|(_, ledger)| counts(ledger) && is_copy(ledger) == are_copies);
+            chosen.map(|(machine, _)| *machine).collect()
+        };
+        let newest = ledgers().map(|(_, ledger)| ledger).max_by_key(|ledger| ledger.record).unwrap_or(&self.ledger);
         Standing {
             promised: ledgers().map(|(_, ledger)| ledger.promised.counter).max().unwrap_or(0),
-            record: ledgers().filter_map(|(_, ledger)| ledger.record).max(),
-            vouches_for: ledgers().filter(|(_, ledger)| counts(ledger)).map(|(machine, _)| *machine).collect(),
+            record: newest.record,
+            vouches_for: machines(false),
+            copies: machines(true),
+            lineage: newest.lineage.clone(),
+            reported: newest.reported,
             lost_history: self.lost_history.clone(),
         }
     }
@@ -158,14 +175,20 @@ impl Vault {
                 Done::Promised
             }
             Job::Survey { commit, absent } => Done::Surveyed(Arc::new(self.survey(commit, &absent))),
-            Job::Adopt(record) | Job::Record(record) if !self.ledger.accept(record) => Done::Refused,
-            Job::Adopt(_) => self.ledger.write(&self.folder).map(|()| Done::Adopted)?,
+            Job::Adopt(record, _) | Job::Record(record) if !self.ledger.accept(record) => Done::Refused,
+            Job::Adopt(_, lineage) => {
+                // If the attempt undoes a reported commit, its leader has said so.
+                self.ledger.reported = self.ledger.reported.filter(|reported| !lineage.bypasses(*reported));
+                self.ledger.lineage = lineage;
+                self.ledger.write(&self.folder).map(|()| Done::Adopted)?
+            }
             Job::Record(record) => {
                 self.ledger.write(&self.folder)?;
                 Done::Recorded(record.commit.map_or(0, |commit| commit.safe_point))
             }
             Job::Open { processes } => {
                 let commit = self.ledger.record.and_then(|record| record.commit);
+                self.ledger.reported = commit;
                 let origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
                 let store =
                     Store::new(self.folder.clone(), epoch, processes, commit, origin, self.written_bytes.clone());
@@ -175,6 +198,7 @@ impl Vault {
             Job::Sync => Done::Synced(self.sync()?),
             Job::Settle(commit) => {
                 self.store.as_ref().inspect(|(store, _)| store.settle(commit));
+                self.ledger.note_reported(commit, &self.folder)?;
                 self.remove_orphans()?;
                 Done::Settled(commit.safe_point)
             }
@@ -224,9 +248,13 @@ impl Vault {
     fn seal(&mut self, ranks: &[u32]) -> io::Result<()> {
         let (store, index) = self.store.as_mut().expect("a store is opened before it is sealed");
         store.admit(ranks);
+        let was_copy = self.ledger.origin == Origin::Copied;
+        if was_copy {
+            self.ledger.origin = Origin::mark(&self.folder)?;
+        }
         self.written_bytes.fetch_add(index.insert(store.checkpoint()?).bytes(), Relaxed);
         self.lost_history = None;
-        if !std::mem::replace(&mut self.ledger.caught_up, true) {
+        if !std::mem::replace(&mut self.ledger.caught_up, true) || was_copy {
             self.ledger.write(&self.folder)?;
         }
         Ok(())

@@ -12,7 +12,7 @@ use crate::protocol::message::{CrewStage, Directive, Ident, Phase, Report, Setba
 use crate::protocol::pace::Pacer;
 use crate::protocol::recovery::{self, Ruling};
 use crate::protocol::roll::Roll;
-use crate::store::{Commit, Epoch, Point, Record, uneven_safe_points};
+use crate::store::{Commit, Epoch, Lineage, Point, Record, uneven_safe_points};
 use crate::{Error, ErrorKind, Fault, Pace};
 
 /// What comes next.
@@ -45,6 +45,8 @@ pub struct Attempt {
     /// Where each rank of the adopted commit can be had.
     sources: Arc<Vec<u16>>,
     resumed_from_round: u64,
+    /// Once it has adopted a commit.
+    lineage: Lineage,
     inquest: Inquest,
     pacer: Pacer,
     /// Since when a machine that is not a member has been back, and since when a stop has had no cut to wait for.
@@ -62,6 +64,7 @@ impl Attempt {
             fingerprint: [0; 32],
             sources: Arc::default(),
             resumed_from_round: 0,
+            lineage: Lineage::default(),
             returned: None,
             stopping: None,
             config,
@@ -101,6 +104,9 @@ impl Attempt {
         if works.len() < members.len() {
             return Turn::Stay;
         }
+        if is_beat {
+            self.hear_outsiders(roll, directive, now);
+        }
         let next = match directive.phase {
             Phase::Run => self.run(roll, &works, directive, wants_stop, now, is_beat),
             _ => self.advance(&works, directive, now),
@@ -112,6 +118,17 @@ impl Attempt {
                 Turn::Stay
             },
         )
+    }
+
+    /// A machine that returns may know of a reported commit that this attempt has left out.
+    fn hear_outsiders(&self, roll: &Roll, directive: &mut Directive, now: Duration) {
+        let is_outsider = |report: &&Report| self.layout.members.binary_search(&report.from.machine).is_err();
+        let undone =
+            recovery::undone(&self.config, &self.lineage, roll.fresh(now, self.config.lull()).filter(is_outsider));
+        // Members that have fallen silent may have begun a newer attempt, whose commits lie off this line too.
+        if directive.waiting.is_none() {
+            directive.notices.extend(undone.filter(|notice| !directive.notices.contains(notice)));
+        }
     }
 
     fn look_for_trouble(
@@ -184,6 +201,10 @@ impl Attempt {
             Phase::Promise { .. } if have(Stage::Promised) => {
                 let commit = self.newest_record(works)?.and_then(|record| record.commit);
                 directive.authority = self.epoch.counter;
+                let reports = reports(works);
+                let line = recovery::newest_lineage(&reports).then(commit);
+                directive.notices.extend(recovery::doubt(&self.config, &reports));
+                directive.notices.extend(recovery::undone(&self.config, &line, reports.iter().copied()));
                 if self.is_takeover() {
                     let away = self.config.name_hosts(&self.away());
                     directive.notices.push(format!("the other machines take over the ranks of {away}"));
@@ -195,7 +216,8 @@ impl Attempt {
             {
                 self.judge_survey(commit, works, directive)?
             }
-            Phase::Adopt(record) if have(Stage::Adopted) => {
+            Phase::Adopt(record, ref lineage) if have(Stage::Adopted) => {
+                self.lineage = lineage.clone();
                 self.resumed_from_round = record.commit.map_or(0, |commit| commit.round);
                 (directive.progress.round, directive.progress.committed_round) =
                     (self.resumed_from_round, self.resumed_from_round);
@@ -241,7 +263,12 @@ impl Attempt {
         // Machines that were just added hold nothing yet, and would pass for lost. They count from the next commit.
         let newest = recovery::newest_record(&reports(works));
         let machines = newest.map_or(u16::MAX, |record| record.machines).min(self.config.machines());
-        Phase::Adopt(Record { epoch: self.epoch, commit, machines, fingerprint: self.fingerprint })
+        // Once all machines have been heard, none is left to return with news of an earlier attempt.
+        let earlier = if self.is_takeover() { recovery::newest_lineage(&reports(works)) } else { Lineage::default() };
+        Phase::Adopt(
+            Record { epoch: self.epoch, commit, machines, fingerprint: self.fingerprint },
+            earlier.then(commit),
+        )
     }
 
     fn judge_survey(&mut self, commit: Commit, works: &Works<'_>, directive: &mut Directive) -> Result<Phase, Turn> {

@@ -159,7 +159,8 @@ impl Leader {
         if !has_settled || !is_beat {
             return Turn::Stay;
         }
-        let culprit = self.first_away(&away, too_few.map(|(_, why)| why));
+        let why = too_few.map(|(_, why)| why.clone()).or_else(|| recovery::uncounted_copies(config, &here));
+        let culprit = self.first_away(&away, why.as_ref());
         // Each timeout spent waiting stands for a restart that is not made.
         let patience =
             config.timeout.saturating_mul(config.max_restarts.saturating_sub(self.restarts()).saturating_add(1));

@@ -14,16 +14,22 @@ struct Cluster {
     runs: Vec<Option<Running>>,
     scratch: Scratch,
     command: String,
+    /// The folder of all machines, if they have not one each.
+    shared: Option<&'static str>,
     _port: Port,
 }
 
 impl Cluster {
     /// Returns after the first commit.
     fn start(machines: usize, options: &str) -> Self {
+        Self::start_in(None, machines, options)
+    }
+
+    fn start_in(shared: Option<&'static str>, machines: usize, options: &str) -> Self {
         let port = Port::claim();
         let command = format!("{LOAD} --hosts 127.0.1.[1-{machines}] --port {port} --secret-file secret {options}");
         let runs = (0..machines).map(|_| None).collect();
-        let mut cluster = Self { runs, scratch: scratch(), command, _port: port };
+        let mut cluster = Self { runs, scratch: scratch(), command, shared, _port: port };
         cluster.scratch.write("secret", format!("the secret of {}", cluster.scratch.path("").display()));
         (0..machines).for_each(|machine| cluster.boot(machine, ""));
         wait_for_commit(cluster.witness());
@@ -36,7 +42,8 @@ impl Cluster {
     }
 
     fn boot(&mut self, machine: usize, options: &str) {
-        let command = format!("{} --machine {machine} --dir disk-{machine} {options}", self.command);
+        let dir = self.shared.map_or(format!("disk-{machine}"), String::from);
+        let command = format!("{} --machine {machine} --dir {dir} {options}", self.command);
         self.runs[machine] = Some(self.scratch.start(&command));
     }
 
@@ -145,6 +152,47 @@ fn a_machine_that_is_away_is_not_taken_for_lost() {
         assert_eq!(Log(&log).starts().count(), 1, "{log}");
     }
     (0..5).for_each(|machine| cluster.boot(machine, ""));
+    cluster.assert_unharmed();
+}
+
+#[test]
+fn a_folder_that_was_put_back_does_not_count_toward_a_majority() {
+    // A new folder, every file overwritten, and only the ledger overwritten with its times kept.
+    for put_back in
+        ["rm -r disk-1; cp -a backup disk-1", "cp -r backup/. disk-1", "cp -p backup/machine-1/ledger disk-1/machine-1"]
+    {
+        let mut cluster = Cluster::start(3, TIMEOUT);
+        (0..3).for_each(|machine| cluster.kill(machine));
+        copy_folder(&cluster.scratch, "disk-1", "backup");
+        (0..2).for_each(|machine| cluster.boot(machine, ""));
+        wait_for_commit(cluster.runs[0].as_mut().unwrap());
+        let reported = Log(&kill_everything(cluster.runs[0].take().unwrap())).committed_round();
+        cluster.kill(1);
+        assert!(cluster.scratch.program("sh").args(["-c", put_back]).status().unwrap().success());
+
+        (1..3).for_each(|machine| cluster.boot(machine, ""));
+        cluster.witness().wait_for_log("disk-1/machine-1 on 127.0.1.2 was copied or put back from a backup");
+        cluster.boot(0, "");
+        cluster.finish().into_iter().for_each(|finished| assert_resumed(finished, reported));
+    }
+}
+
+#[test]
+fn a_launch_into_the_shared_folder_of_a_live_job_is_refused() {
+    let mut cluster = Cluster::start_in(Some("shared"), 3, &format!("{TIMEOUT} --shared-storage"));
+    cluster.kill(0);
+    wait_for_attempt(cluster.witness(), 2);
+    let live: Vec<_> = cluster.runs.iter().flatten().flat_map(Running::processes).collect();
+    signal_all(&live, Signal::STOP);
+    let first_part = || cluster.scratch.tree("shared/machine-0").into_iter().map(|path| fs::read(path).ok());
+    let before: Vec<_> = first_part().collect();
+    let port = Port::claim();
+    for hosts in [String::new(), format!("--hosts 127.0.1.[1-2] --machine 0 --port {port} --secret-file secret")] {
+        let second = cluster.scratch.run(&format!("{LOAD} --dir shared --shared-storage {hosts}"));
+        second.expect(2, &["is in use by another launch"]);
+    }
+    assert!(first_part().eq(before) && !cluster.scratch.path("shared/lock").exists());
+    signal_all(&live, Signal::CONT);
     cluster.assert_unharmed();
 }
 

@@ -1,0 +1,105 @@
+//! Folders that are put back from a backup.
+
+use super::disk::Restore;
+use super::rules::{running, stopped};
+use super::world::{TIMEOUT, World, millis};
+use crate::ErrorKind;
+use crate::mutation::{ACTIVE, Mutation};
+
+const COPIES: [Restore; 2] = [Restore::CopyAll, Restore::CopyChanged];
+
+/// Machine 2 misses some commits. Then all stop, and machine 1's folder goes back to before those.
+fn only_machine_zero_knows(how: Restore) -> World {
+    let mut world = running(3, |world| world.config.max_restarts = 3);
+    let backup = world.back_up(1);
+    world.lose_power(2);
+    world.commit_more(6);
+    world.black_out();
+    world.put_back(1, &backup, how);
+    world
+}
+
+#[test]
+fn a_folder_that_was_put_back_does_not_count_toward_a_majority() {
+    for how in COPIES {
+        let mut world = only_machine_zero_knows(how);
+        let reported = world.reported_safe_point();
+        [1, 2].into_iter().for_each(|machine| world.boot(machine));
+        world.fail(ErrorKind::Resumable, &["host0", "job/machine-1 on host1 was copied or put back"]);
+        assert!(world.succeed(None).resumed_from_round >= reported && !world.was_told("undone"));
+    }
+}
+
+#[test]
+fn trusting_such_a_folder_is_caught() {
+    let mut world = only_machine_zero_knows(Restore::CopyAll);
+    ACTIVE.set(Some(Mutation::TrustCopy));
+    let verdict = world.finish(Some(0));
+    ACTIVE.set(None);
+    assert!(verdict.unwrap_err().contains("was reported"));
+}
+
+#[test]
+fn a_copy_stays_one_until_it_has_caught_up_whenever_the_power_fails() {
+    for (how, moment) in COPIES.into_iter().flat_map(|how| (0..120).map(move |moment| (how, moment))) {
+        let mut world = only_machine_zero_knows(how);
+        world.boot_all();
+        world.wait(millis(moment)).unwrap();
+        world.black_out();
+        [1, 2].into_iter().for_each(|machine| world.boot(machine));
+        world.wait(3 * TIMEOUT).unwrap();
+        world.succeed(None);
+    }
+}
+
+#[test]
+fn a_copy_counts_again_once_it_has_caught_up() {
+    let mut world = only_machine_zero_knows(Restore::CopyAll);
+    world.boot_all();
+    world.commit_more(2);
+    world.black_out();
+    assert!(world.succeed(Some(0)).resumed_from_round >= 16);
+}
+
+#[test]
+fn a_copy_does_not_make_up_for_a_lost_folder_without_the_flag() {
+    let mut world = only_machine_zero_knows(Restore::CopyAll);
+    world.destroy(0);
+    world.boot_all();
+    world.fail(ErrorKind::Failed, &["host0", "job/machine-1 on host1 was copied", "--accept-loss"]);
+    world.config.accept_loss = true;
+    assert!(world.succeed(None).resumed_from_round >= 8 && world.was_told("that is undone"));
+}
+
+#[test]
+fn a_job_whose_folders_were_all_copied_resumes_and_says_so() {
+    for machines in 1..=3 {
+        let mut world = stopped(machines, |_| {});
+        for machine in world.all() {
+            world.put_back(machine, &world.back_up(machine), Restore::CopyAll);
+        }
+        assert!(world.succeed(None).resumed_from_round >= 8 && world.was_told("copied or put back"));
+    }
+}
+
+/// Nothing tells a snapshot from a machine that was away, until one returns that knows better.
+#[test]
+fn a_commit_that_a_snapshot_has_undone_is_named_when_its_witness_returns() {
+    for (restarts, is_running) in [(0, true), (0, false), (3, true), (3, false)] {
+        let mut world = only_machine_zero_knows(Restore::Snapshot);
+        world.config.max_restarts = 10;
+        [1, 2].into_iter().for_each(|machine| world.boot(machine));
+        assert!(world.run_until(5 * TIMEOUT, |world| world.oracle.untold_loss.is_some()).unwrap());
+        for _ in 0..restarts {
+            world.commit_more(2);
+            world.kill_rank(1);
+        }
+        // That the very last commit was reported is not synced, and a power cut may lose it.
+        world.commit_more(2);
+        if !is_running {
+            world.black_out();
+        }
+        world.succeed(None);
+        assert_eq!(world.oracle.untold_loss, None, "after {restarts} restarts");
+    }
+}
