@@ -270,16 +270,17 @@ class World:
         """Marks a place from which the solver can resume, and names all that it needs for that. Collective.
 
         The state is written only if a commit cuts here: arrays and tables from where they lie, and anything else
-        pickled. What is in `append` has only grown at its end, so only its new part is written. Commits prefer `cheap`
-        safe points.
+        pickled. Only the blocks whose checksums have changed are written, so `append` is no different from `state`.
+        Commits prefer `cheap` safe points.
         """
     def commit(
         self, state: dict[str, Any] | None = None, *, append: dict[str, Table | NDArray[Any]] | None = None
     ) -> None:
         """A safe point that always cuts, and returns once that is durable everywhere. Collective."""
-    def restore(self, name: str, default: _T, *, old_rank: int | None = None) -> _T:
-        """What the last commit holds under this name, or else `default`. Call it before the first safe point.
+    def restore(self, name: str, default: _T, *, optional: bool = False, old_rank: int | None = None) -> _T:
+        """What the last commit holds under this name, or `default` in a new job. Call it before the first safe point.
 
+        A name that the commit lacks is a `UsageError`, or gives `default` if it is `optional`.
         After `--resize`, it reads the state of `old_rank`, which is one of `inherited_ranks`.
         """
     @property

@@ -5,12 +5,12 @@
 use std::cell::OnceCell;
 use std::sync::Arc;
 
-use hashferry::{Buffer, Plain, Result, Save, Table, World};
+use hashferry::{Buffer, Plain, Result, Save, Table, Untyped, World};
 use numpy::PyUntypedArray;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
-use zerocopy::IntoBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::array::{self, Array};
 use crate::error::{UsageError, abandon, ensure};
@@ -31,8 +31,8 @@ fn body_region(name: &str) -> String {
 
 fn read<T: Plain>(world: &mut World, old_rank: Option<u32>, region: &str) -> Result<Buffer<T>> {
     match old_rank {
-        Some(old_rank) => world.restore_inherited(old_rank, region),
-        None => world.restore(region),
+        Some(old_rank) => world.inherited(old_rank)?.array_or_empty(region),
+        None => world.saved().array_or_empty(region),
     }
 }
 
@@ -46,7 +46,6 @@ struct Saved {
     name: String,
     head: Vec<u8>,
     body: Body,
-    is_appended: bool,
 }
 
 impl Saved {
@@ -70,7 +69,7 @@ impl Saved {
             _ => (OBJECT, value.clone(), Body::None),
         };
         let head = py.import("pickle")?.call_method1("dumps", ((form, detail),))?.extract()?;
-        Ok(Self { name, head, body, is_appended })
+        Ok(Self { name, head, body })
     }
 
     fn add_to<'a>(&'a self, save: &mut Save<'a>) {
@@ -79,8 +78,9 @@ impl Saved {
             Body::Table(table) => table.keys().as_bytes(),
             Body::None => &[],
         };
-        let add = if self.is_appended { Save::append::<u8> } else { Save::rewrite::<u8> };
-        add(save.rewrite(&head_region(&self.name), &self.head), &body_region(&self.name), body);
+        // The head has the type.
+        let body = <[Untyped]>::ref_from_bytes(body).expect("any bytes will do");
+        save.rewrite(&head_region(&self.name), &self.head).rewrite(&body_region(&self.name), body);
     }
 }
 
@@ -149,17 +149,24 @@ impl PyWorld {
         self.pass(py, Point::Commit, &State { rewritten: state, appended: append })
     }
 
-    #[pyo3(signature = (name, default, *, old_rank=None))]
+    #[pyo3(signature = (name, default, *, optional=false, old_rank=None))]
     fn restore<'py>(
         &self,
         name: &str,
         default: Bound<'py, PyAny>,
+        optional: bool,
         old_rank: Option<u32>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let (py, mut session) = (default.py(), self.session()?);
         ensure!(!session.has_passed_safe_point, UsageError, "'{name}' must be restored before the first safe point");
         let head = session.call(py, |world| read::<u8>(world, old_rank, &head_region(name)))?;
         if head.is_empty() {
+            let is_new = old_rank.is_none() && !session.call(py, |world| Ok(world.is_resumed()))?;
+            ensure!(
+                is_new || optional,
+                UsageError,
+                "'{name}' was never saved; pass optional=True if it may be missing"
+            );
             return Ok(default);
         }
         let head = py.import("pickle")?.call_method1("loads", (PyBytes::new(py, &head),))?;

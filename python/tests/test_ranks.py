@@ -23,6 +23,12 @@ def test_a_killed_rank_resumes_with_all_of_its_state(options: str, tmp_path: Pat
     assert result["resumed_from_round"] > 0
 
 
+def test_every_change_is_restored_and_a_name_that_was_never_saved_is_refused(tmp_path: Path) -> None:
+    ended = run_ranks(f"-n 1 --dir {tmp_path}/state", SOLVERS / "restoring.py")
+    assert "1.5 absent" in ended.stdout
+    assert ended.returncode == 1 and "'valeus' was never saved" in ended.stderr, ended.stderr
+
+
 @pytest.mark.parametrize(
     ("statement", "exit_status", "message"),
     [

@@ -17,6 +17,12 @@
 #include <stddef.h>
 #include <stdint.h>
 
+// The `change` of an hf_region whose elements have this hf_type.
+#define HF_ARRAY_OF(type) ((hf_change)(type) << HF_TYPE_SHIFT)
+
+// Where `HF_ARRAY_OF` puts the type.
+#define HF_TYPE_SHIFT 8
+
 // A hash with `hash(k ^ g) == hash(k) ^ hash(g)`. A round that moves every key by `g` is then a shift round.
 typedef struct hf_linear_hash hf_linear_hash;
 
@@ -154,7 +160,9 @@ typedef int (*hf_scatter)(void *context, const struct hf_entries *entries, const
 // How a reduction combines two numbers.
 typedef uint32_t hf_operation;
 
-// How a region has changed since it was last saved.
+// What a region is. Use `HF_ARRAY_OF(type)` for numbers, so that they cannot be restored as anything else.
+//
+// Whatever it is, a cut finds its changes by the checksums of blocks of 64 KiB, and writes only those that differ.
 typedef uint32_t hf_change;
 
 // A part of the solver's state. A region that a commit does not name is dropped.
@@ -165,12 +173,13 @@ typedef struct hf_region {
     const void *data;
     // Their size.
     size_t bytes;
-    // `HF_REWRITTEN`, `HF_APPENDED` or `HF_KEPT`.
+    // `HF_ARRAY_OF(type)`, `HF_REWRITTEN` or `HF_KEPT`.
     hf_change change;
 } hf_region;
 
-// Runs only when a commit is made, just before the regions are read. It may fill them in, so state that has to be
-// serialised first costs nothing at the other safe points. What they point to must outlive the callback.
+// Runs just before the regions are read: when a commit is made, at the safe point after an `hf_commit`, and from then
+// on while a region is kept. It may fill them in, so state that has to be serialised first costs nothing at the other
+// safe points. What they point to must outlive the callback.
 typedef int (*hf_prepare)(void *context);
 
 // Takes the whole of a region. `data` is aligned for any type.
@@ -308,13 +317,14 @@ typedef struct hf_budget {
 // The larger. A NaN loses to any number.
 #define HF_MAX 3
 
-// Anywhere.
+// Bytes of no stated type.
 #define HF_REWRITTEN 0
 
-// It has only grown at its end. Pass all of it; only the new part is written.
+// The same as `HF_REWRITTEN`.
 #define HF_APPENDED 1
 
-// Not at all. It need not be in memory, and `data` and `bytes` are ignored.
+// It need not be in memory, since `hf_commit` wrote it and every safe point since has kept it. Any other region is
+// refused. `data` and `bytes` are ignored.
 #define HF_KEPT 2
 
 // Open rounds, to keys that are spread evenly.
@@ -545,19 +555,34 @@ hf_status hf_commit(struct hf_world *world,
                     hf_prepare prepare,
                     void *context);
 
+// Whether the commit has such a region, even an empty one. Restoring one that it lacks is an error.
+hf_status hf_is_saved(struct hf_world *world, const char *name, bool *is_saved);
+
 // The size of a region as it was saved. It is 0 if there is none, as in a new job.
 hf_status hf_saved_bytes(const struct hf_world *world, const char *name, uint64_t *bytes);
 
-// Reads `bytes` bytes of a region, from `offset` on. Call it before the first safe point, or later for a region
+// Reads `bytes` bytes of a region of no stated type, from `offset` on. Call it before the first safe point, or later for a region
 // that has only been kept since an `hf_commit`.
-hf_status hf_restore(struct hf_world *world, const char *name, uint64_t offset, void *into, size_t bytes);
+hf_status hf_restore(struct hf_world *world,
+                     const char *name,
+                     uint64_t offset,
+                     void *into,
+                     size_t bytes);
+
+// Like `hf_restore`, for `count` elements of an `HF_ARRAY_OF(type)` from its element `first` on.
+hf_status hf_restore_array(struct hf_world *world,
+                           const char *name,
+                           hf_type type,
+                           uint64_t first,
+                           void *into,
+                           size_t count);
 
 // The old P, if the job was launched with `resize` and has not committed at the new one yet. Otherwise 0.
 //
 // The world is then not resumed, so a solver that ignores this starts afresh.
 uint32_t hf_inherited_size(const struct hf_world *world);
 
-// Reads a region of an old rank `r`, on the rank `r % P`, before the first safe point.
+// Reads a region of an old rank `r`, on the rank `r % P`, before the first safe point. It must exist.
 hf_status hf_restore_inherited(struct hf_world *world,
                                uint32_t old_rank,
                                const char *name,

@@ -2,20 +2,26 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
-use hashferry::{Result, Save, World};
+use hashferry::{Plain, Result, Save, Untyped, World};
 
 use crate::foreign::{array, array_mut, out, text};
 use crate::status::{escape_on_error, hf_status, require, returned};
+use crate::value::{hf_type, with_type};
 use crate::world::{enter, hf_world};
 
-/// How a region has changed since it was last saved.
+/// What a region is. Use `HF_ARRAY_OF(type)` for numbers, so that they cannot be restored as anything else.
+///
+/// Whatever it is, a cut finds its changes by the checksums of blocks of 64 KiB, and writes only those that differ.
 pub type hf_change = u32;
-/// Anywhere.
+/// Bytes of no stated type.
 pub const HF_REWRITTEN: hf_change = 0;
-/// It has only grown at its end. Pass all of it; only the new part is written.
+/// The same as `HF_REWRITTEN`.
 pub const HF_APPENDED: hf_change = 1;
-/// Not at all. It need not be in memory, and `data` and `bytes` are ignored.
+/// It need not be in memory, since `hf_commit` wrote it and every safe point since has kept it. Any other region is
+/// refused. `data` and `bytes` are ignored.
 pub const HF_KEPT: hf_change = 2;
+/// Where `HF_ARRAY_OF` puts the type.
+pub const HF_TYPE_SHIFT: u32 = 8;
 
 /// A part of the solver's state. A region that a commit does not name is dropped.
 #[repr(C)]
@@ -26,19 +32,39 @@ pub struct hf_region {
     pub data: *const c_void,
     /// Their size.
     pub bytes: usize,
-    /// `HF_REWRITTEN`, `HF_APPENDED` or `HF_KEPT`.
+    /// `HF_ARRAY_OF(type)`, `HF_REWRITTEN` or `HF_KEPT`.
     pub change: hf_change,
 }
 
-/// Runs only when a commit is made, just before the regions are read. It may fill them in, so state that has to be
-/// serialised first costs nothing at the other safe points. What they point to must outlive the callback.
+/// Runs just before the regions are read: when a commit is made, at the safe point after an `hf_commit`, and from then
+/// on while a region is kept. It may fill them in, so state that has to be serialised first costs nothing at the other
+/// safe points. What they point to must outlive the callback.
 pub type hf_prepare = Option<unsafe extern "C" fn(context: *mut c_void) -> c_int>;
 
 impl hf_region {
-    unsafe fn read<'a>(&self) -> Result<(&'a str, &'a [u8])> {
-        require!(self.change <= HF_KEPT, "{} is not an hf_change", self.change);
-        let bytes = if self.change == HF_KEPT { 0 } else { self.bytes };
-        Ok((text(self.name, "name")?, array(self.data.cast(), bytes, "data")?))
+    /// Checks the region, adds it to `save` if there is one, and returns its name.
+    unsafe fn add_to<'a>(&self, save: Option<&mut Save<'static>>) -> Result<&'a str> {
+        let (name, element) = (text(self.name, "name")?, self.change >> HF_TYPE_SHIFT);
+        match self.change {
+            HF_REWRITTEN | HF_APPENDED => self.add_array::<Untyped>(name, save)?,
+            HF_KEPT => _ = save.map(|save| save.keep(name)),
+            other => {
+                require!(other == element << HF_TYPE_SHIFT, "{other} is not an hf_change");
+                with_type!(element, V => self.add_array::<V>(name, save))?;
+            }
+        }
+        Ok(name)
+    }
+
+    unsafe fn add_array<V: Plain>(&self, name: &str, save: Option<&mut Save<'static>>) -> Result<()> {
+        let bytes = self.bytes;
+        require!(
+            bytes.is_multiple_of(size_of::<V>()),
+            "the {bytes} bytes of the region {name:?} are not whole elements"
+        );
+        let values = array(self.data.cast::<V>(), bytes / size_of::<V>(), "data")?;
+        _ = save.map(|save| save.rewrite(name, values));
+        Ok(())
     }
 }
 
@@ -52,21 +78,13 @@ unsafe fn reach(
 ) -> hf_status {
     let save = |save: &mut Save<'static>| {
         prepare.map_or(Ok(()), |prepare| returned(prepare(context), "prepare"))?;
-        for region in array(regions, count, "regions")? {
-            let (name, bytes) = region.read()?;
-            match region.change {
-                HF_REWRITTEN => save.rewrite(name, bytes),
-                HF_APPENDED => save.append(name, bytes),
-                _ => save.keep(name),
-            };
-        }
-        Ok(())
+        array(regions, count, "regions")?.iter().try_for_each(|region| region.add_to(Some(save)).map(drop))
     };
     enter(world, |state| {
         // A bad region shows at once, not at whichever safe point the clock picks for a commit.
         let given = array(regions, count, "regions")?;
         for (index, region) in given.iter().enumerate().filter(|_| prepare.is_none()) {
-            let name = region.read()?.0;
+            let name = region.add_to(None)?;
             let is_repeat = given[..index].iter().any(|earlier| text(earlier.name, "name").is_ok_and(|it| it == name));
             require!(!is_repeat, "the region {name:?} is saved twice");
         }
@@ -111,6 +129,16 @@ pub unsafe extern "C" fn hf_commit(
     reach(world, (regions, count), (prepare, context), |world, save| world.commit(save))
 }
 
+/// Whether the commit has such a region, even an empty one. Restoring one that it lacks is an error.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_is_saved(world: *mut hf_world, name: *const c_char, is_saved: *mut bool) -> hf_status {
+    enter(world, |state| {
+        let (name, is_saved) = (text(name, "name")?, out(is_saved, "is_saved")?);
+        is_saved.write(state.idle()?.saved().has(name)?);
+        Ok(())
+    })
+}
+
 /// The size of a region as it was saved. It is 0 if there is none, as in a new job.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_saved_bytes(world: *const hf_world, name: *const c_char, bytes: *mut u64) -> hf_status {
@@ -121,7 +149,7 @@ pub unsafe extern "C" fn hf_saved_bytes(world: *const hf_world, name: *const c_c
     })
 }
 
-/// Reads `bytes` bytes of a region, from `offset` on. Call it before the first safe point, or later for a region
+/// Reads `bytes` bytes of a region of no stated type, from `offset` on. Call it before the first safe point, or later for a region
 /// that has only been kept since an `hf_commit`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_restore(
@@ -134,5 +162,21 @@ pub unsafe extern "C" fn hf_restore(
     enter(world, |state| {
         let (name, into) = (text(name, "name")?, array_mut(into.cast::<u8>(), bytes, "into")?);
         state.idle()?.restore_into(name, offset, into)
+    })
+}
+
+/// Like `hf_restore`, for `count` elements of an `HF_ARRAY_OF(type)` from its element `first` on.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_restore_array(
+    world: *mut hf_world,
+    name: *const c_char,
+    r#type: hf_type,
+    first: u64,
+    into: *mut c_void,
+    count: usize,
+) -> hf_status {
+    enter(world, |state| {
+        let name = text(name, "name")?;
+        with_type!(r#type, V => state.idle()?.restore_into(name, first, array_mut(into.cast::<V>(), count, "into")?))
     })
 }

@@ -2,7 +2,7 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
-use hashferry::{Combine, Home, Layer, RoundKind};
+use hashferry::{Combine, Home, Layer, RoundKind, Untyped};
 
 use crate::foreign::{array, present, text};
 use crate::layer::hf_layer;
@@ -20,7 +20,7 @@ pub unsafe extern "C" fn hf_inherited_size(world: *const hf_world) -> u32 {
 /// Takes the whole of a region. `data` is aligned for any type.
 pub type hf_take = Option<unsafe extern "C" fn(context: *mut c_void, data: *const c_void, bytes: usize) -> c_int>;
 
-/// Reads a region of an old rank `r`, on the rank `r % P`, before the first safe point.
+/// Reads a region of an old rank `r`, on the rank `r % P`, before the first safe point. It must exist.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_restore_inherited(
     world: *mut hf_world,
@@ -31,7 +31,7 @@ pub unsafe extern "C" fn hf_restore_inherited(
 ) -> hf_status {
     enter(world, |state| {
         let (name, take) = (text(name, "name")?, present(take, "take")?);
-        let region = state.idle()?.restore_inherited::<u8>(old_rank, name)?;
+        let region = state.idle()?.restore_inherited::<Untyped>(old_rank, name)?;
         returned(take(context, region.as_ptr().cast(), region.len()), "take")
     })
 }

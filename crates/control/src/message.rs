@@ -142,7 +142,7 @@ pub struct Cut {
     pub safe_point: u64,
     /// The rounds completed. Two cuts may share a round.
     pub round: u64,
-    /// At most one for each stream. Streams that are not named stay as they are.
+    /// Those of one stream are adjacent, and it becomes their results, joined. Other streams stay as they are.
     pub edits: Vec<Edit>,
     /// The rank waits for `Committed`.
     pub awaited: bool,

@@ -35,7 +35,7 @@ mod vector;
 mod wave;
 mod world;
 
-pub use commit::Save;
+pub use commit::{Save, Saved, Untyped};
 pub use error::{Error, Result};
 pub use hashferry_control::{Settings, Stats};
 pub use join::{Invitation, run};

@@ -111,12 +111,8 @@ pub const JOURNAL_CHUNK_BYTES: usize = 64 << 10;
 /// While a rank hands over an image of this size, it and the agent's threads wake each other and trade cores.
 pub const UNSETTLING_IMAGE_BYTES: u64 = 4 << 20;
 
-/// The windows in which a cut checks that an append-only region has only grown. That takes a few microseconds
-/// whatever its size, covers all of a region of up to 16 KiB, and notices one that was rebuilt or renumbered.
-pub const SAMPLE_WINDOWS: usize = 64;
-
-/// The size of each of those.
-pub const SAMPLE_WINDOW_BYTES: usize = 256;
+/// Taking the checksums of so many bytes costs about as much as storing one.
+pub const CHECKED_PER_WRITTEN: usize = 16;
 
 /// An array that starts at this size gets huge pages, which spare random access its page-table misses.
 pub const HUGE_FROM_START_BYTES: usize = 4 << 20;

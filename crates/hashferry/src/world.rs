@@ -12,6 +12,7 @@ use crate::limits::{MAX_RADIX, default_radix};
 use crate::link::Links;
 use crate::memory::{Budget, Reservation};
 use crate::round::{BuildScratch, DirectShifts, Grid, Mover};
+use crate::wave::UnsentWaves;
 use crate::{Error, Result};
 
 /// This process's rank, its links, its layers and its budget.
@@ -28,6 +29,7 @@ pub struct World {
     pub(crate) build: BuildScratch,
     pub(crate) mover: Mover,
     pub(crate) replay: ReplayScratch,
+    pub(crate) unsent_waves: UnsentWaves,
     payload: File,
     /// What the process held when it joined, and what its links will take.
     pub(crate) floor: Reservation,
@@ -44,6 +46,7 @@ impl World {
             build: BuildScratch::new(&budget),
             mover: Mover::new(&budget),
             replay: ReplayScratch::new(links.rank, &budget),
+            unsent_waves: UnsentWaves::default(),
             floor: budget.empty("the process itself"),
             links,
             budget,
@@ -189,10 +192,12 @@ impl World {
 
 impl Drop for World {
     /// A solver that gives up after a refusal ends the job with exit status 3, not as a crash to be restarted.
+    /// A panic is a crash, whatever was refused before it.
     fn drop(&mut self) {
         if let (false, Some(agent), Some(refusal)) =
             (self.is_finished, &mut self.links.agent, self.budget.first_refusal())
             && !agent.has_ended()
+            && !std::thread::panicking()
         {
             agent.fail(Error::Budget(refusal.clone()));
         }

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use hashferry_control::{Cut, Resume};
+use hashferry_control::{Cut, Edit, Resume};
 use serde::{Deserialize, Serialize};
 
 use super::disk::Folder;
@@ -162,13 +162,17 @@ impl Store {
         if point.round != round {
             return Err(misuse(format!("rank {rank} {}", uneven_safe_points(safe_point, round, point.round))));
         }
-        for edit in &parcel.cut.edits {
-            let old_bytes = part.lengths.remove(&edit.stream).unwrap_or(0);
-            let (stream, keep) = (&edit.stream, &edit.keep);
-            if keep.start > keep.end || keep.end > old_bytes {
-                return Err(misuse(format!("rank {rank} keeps bytes {keep:?} of {stream:?}, which has {old_bytes}")));
+        for edits in parcel.cut.edits.chunk_by(|a, b| a.stream == b.stream) {
+            let stream = &edits[0].stream;
+            let (old_bytes, mut new_bytes) = (part.lengths.remove(stream).unwrap_or(0), 0);
+            for Edit { keep, append_bytes, .. } in edits {
+                if keep.start > keep.end || keep.end > old_bytes {
+                    return Err(misuse(format!(
+                        "rank {rank} keeps bytes {keep:?} of {stream:?}, which has {old_bytes}"
+                    )));
+                }
+                new_bytes += keep.end - keep.start + append_bytes;
             }
-            let new_bytes = keep.end - keep.start + edit.append_bytes;
             state.live_bytes = state.live_bytes + new_bytes - old_bytes;
             if new_bytes > 0 {
                 part.lengths.insert(stream.clone(), new_bytes);

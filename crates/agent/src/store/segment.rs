@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use hashferry_control::Cut;
+use hashferry_control::{Cut, Edit};
 use serde::{Deserialize, Serialize};
 
 use super::disk::{Folder, NamedFile};
@@ -140,20 +140,25 @@ pub fn slice(extents: &[Extent], range: Range<u64>) -> Vec<Extent> {
 /// Applies a cut, whose appended bytes lie in `appended`, each edit's in extents of its own.
 pub fn apply(streams: &mut Streams, cut: Cut, appended: Vec<Extent>) {
     let mut appended = appended.into_iter();
-    for edit in cut.edits {
-        let mut extents = streams.remove(&edit.stream).unwrap_or_default();
-        if edit.keep != (0..length(&extents)) {
-            extents = slice(&extents, edit.keep);
-        }
-        let mut missing_bytes = edit.append_bytes;
-        while missing_bytes > 0
-            && let Some(extent) = appended.next()
-        {
-            missing_bytes = missing_bytes.saturating_sub(extent.bytes());
-            extents.push(extent);
+    for edits in cut.edits.chunk_by(|a, b| a.stream == b.stream) {
+        let (stream, mut extents) = (&edits[0].stream, Vec::new());
+        let old = streams.remove(stream).unwrap_or_default();
+        let mut starts = vec![0];
+        old.iter().for_each(|extent| starts.push(starts[starts.len() - 1] + extent.bytes()));
+        for Edit { keep, append_bytes, .. } in edits {
+            let first = starts.partition_point(|&start| start <= keep.start) - 1;
+            let end = starts.partition_point(|&start| start < keep.end).clamp(first, old.len());
+            extents.extend(slice(&old[first..end], keep.start - starts[first]..keep.end - starts[first]));
+            let mut missing_bytes = *append_bytes;
+            while missing_bytes > 0
+                && let Some(extent) = appended.next()
+            {
+                missing_bytes = missing_bytes.saturating_sub(extent.bytes());
+                extents.push(extent);
+            }
         }
         if !extents.is_empty() {
-            streams.insert(edit.stream, extents);
+            streams.insert(stream.clone(), extents);
         }
     }
 }

@@ -17,10 +17,16 @@ fn bad_arguments_and_callbacks_get_a_code_and_a_message_and_nothing_is_printed()
 }
 
 #[test]
+fn regions_come_back_as_they_were_and_only_as_their_type() {
+    let program = compile("cc", "typed_regions");
+    assert_eq!(succeed(command("hashferry").args(["run", "-n", "1", "--"]).arg(program)), "passed\n");
+}
+
+#[test]
 fn the_shared_library_exports_the_header_and_nothing_else() {
     let listing = succeed(command("nm").args(["-D", "--defined-only", "-j"]).arg(PREFIX.join("lib/libhashferry.so")));
     let header = std::fs::read_to_string(PREFIX.join("include/hashferry.h")).unwrap();
-    let declarations = header.lines().filter(|line| !line.starts_with(['/', ' ']) && !line.starts_with("typedef"));
+    let declarations = header.lines().filter(|line| !line.starts_with(['/', ' ', '#']) && !line.starts_with("typedef"));
     let mut declared: Vec<_> =
         declarations.filter_map(|line| line.split_once('(')?.0.rsplit([' ', '*']).next()).collect();
     let mut exported: Vec<_> = listing.lines().collect();

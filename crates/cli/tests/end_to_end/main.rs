@@ -15,6 +15,7 @@ mod pagerank;
 mod pauli_stops;
 mod points;
 mod safe_defaults;
+mod saved_state;
 mod seeing;
 mod slips;
 mod stored_folders;

@@ -33,17 +33,11 @@ fn cuts_from_different_rounds_are_never_committed() {
 }
 
 #[test]
-fn an_append_only_region_that_was_replaced_is_refused() {
-    let scratch = Scratch::new();
-    start(&scratch, "-n 2", "replaced-region").finish().expect(1, &["\"keys\" has changed"]);
-}
-
-#[test]
 fn a_region_that_depends_on_where_a_cut_fell_cannot_be_restored_late() {
     let scratch = Scratch::new();
-    start(&scratch, "-n 2 --commit-every 1", "late-restore")
-        .finish()
-        .expect(1, &["region \"step\"", "first safe point"]);
+    for options in ["-n 2 --commit-every 1", "-n 2", "-n 2 --no-commit"] {
+        start(&scratch, options, "late-restore").finish().expect(1, &["region \"step\"", "first safe point"]);
+    }
 }
 
 #[test]

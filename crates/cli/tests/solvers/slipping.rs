@@ -40,16 +40,6 @@ fn pass_more_safe_points_on_half_of_the_ranks(world: &mut World) -> Result<()> {
     }
 }
 
-fn replace_an_append_only_region(world: &mut World) -> Result<()> {
-    if !world.is_resumed() {
-        world.commit(|save| _ = save.append("keys", &[1u64, 2, 3]))?;
-        world.commit(|save| _ = save.append("keys", &[7u64, 8, 9, 10]))?;
-    }
-    crash_once(world)?;
-    println!("{:?}", world.restore::<u64>("keys")?);
-    Ok(())
-}
-
 /// Each sweep asks where it stands, and the second is told where the first stood at some cut.
 fn restore_in_each_sweep(world: &mut World) -> Result<()> {
     for _ in 0..2 {
@@ -80,7 +70,6 @@ fn main() -> std::process::ExitCode {
     hashferry::run("slipping", |world| match slip.as_str() {
         "lone-commit" => commit_on_one_rank(world),
         "uneven-safe-points" => pass_more_safe_points_on_half_of_the_ranks(world),
-        "replaced-region" => replace_an_append_only_region(world),
         "late-restore" => restore_in_each_sweep(world),
         "radix" => set_the_radix_only_in_a_new_job(world),
         _ => panic!("no such slip"),

@@ -1,21 +1,23 @@
 //! Safe points, and the cuts that are made at them.
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use hashferry_control::{Cut, Edit, Order, Post, ToAgent, ToRank};
 
+use super::blocks::{self, Piece};
 use super::by_stream::ByStream;
-use super::region::{Remembered, sample};
+use super::image::{Counters, Stored, WorldImage};
 use super::save::Region;
-use super::{Commits, FORMAT_VERSION, JOURNAL_STREAM, LAYERS_STREAM, REGION_PREFIX, Save, WORLD_STREAM, WorldImage};
+use super::{Commits, JOURNAL_STREAM, LAYERS_STREAM, Save, WORLD_STREAM, region_name};
 use crate::agent::Agent;
 use crate::error::require;
-use crate::limits::{JOURNAL_CHUNK_BYTES, JOURNAL_PER_IMAGE, JOURNAL_TIME, RESIDENT_CHECK, UNSETTLING_IMAGE_BYTES};
+use crate::limits::{
+    CHECKED_PER_WRITTEN, JOURNAL_CHUNK_BYTES, JOURNAL_PER_IMAGE, JOURNAL_TIME, RESIDENT_CHECK, UNSETTLING_IMAGE_BYTES,
+};
 use crate::{Error, Result, World};
 
-/// A stream, the old bytes that stay, and the new ones.
-type Change<'a> = (&'a str, Range<u64>, &'a [u8]);
+/// A stream, and the pieces that it now consists of.
+type Change<'a> = (&'a str, Vec<Piece<'a>>);
 
 /// The kinds of safe point. Images at one kind are alike in size.
 #[derive(Clone, Copy, PartialEq)]
@@ -28,15 +30,16 @@ enum Occasion {
 impl World {
     /// Marks a place from which the solver can resume. All ranks must pass the same safe points.
     ///
-    /// `save` runs only if a commit cuts here, and names all that the solver needs to go on. Otherwise this costs a
-    /// few nanoseconds. The rank waits for a commit only if it has run for 9.5 s past the last one.
+    /// `save` names all that the solver needs to go on. It runs if a commit cuts here, and otherwise only to learn
+    /// what is [kept](Save::keep): after a [`commit`](Self::commit), and from then on while it keeps something. Without
+    /// it, this costs a few nanoseconds. The rank waits for a commit only if it has run for 9.5 s past the last one.
     pub fn safe_point<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        if self.image_is_due(Occasion::Ordinary)? { self.cut_image(collect(save), Occasion::Ordinary) } else { Ok(()) }
+        self.pass(Occasion::Ordinary, save)
     }
 
     /// A [`safe_point`](Self::safe_point) at which the state is small, so that commits prefer it.
     pub fn cheap_safe_point<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        if self.image_is_due(Occasion::Cheap)? { self.cut_image(collect(save), Occasion::Cheap) } else { Ok(()) }
+        self.pass(Occasion::Cheap, save)
     }
 
     /// Commits here, and returns once that is durable everywhere. All ranks must call it.
@@ -46,7 +49,7 @@ impl World {
         }
         // A wait for a partner can be named if it never ends, and a wait for the agent cannot.
         self.barrier()?;
-        self.cut_image(collect(save), Occasion::Awaited)
+        self.cut_image(Save::of(save), Occasion::Awaited)
     }
 
     /// Whether commits are on. Without them, nothing is saved or restored.
@@ -59,13 +62,26 @@ impl World {
         self.commits.folder_is_kept
     }
 
+    fn pass<'a>(&mut self, occasion: Occasion, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
+        let is_due = self.image_is_due(occasion)?;
+        if !is_due && !self.commits.regions.0.iter().any(|(_, stored)| stored.is_settled) {
+            return Ok(());
+        }
+        let save = Save::of(save);
+        if is_due { self.cut_image(save, occasion) } else { self.commits.note_kept(&save) }
+    }
+
     /// Returns whether the agents order a cut here, or `None` if none can be made.
     fn reach_safe_point(&mut self, occasion: Occasion) -> Result<Option<bool>> {
         self.links.check_no_round_is_unfinished()?;
+        let is_first = !std::mem::replace(&mut self.commits.is_under_way, true);
+        if is_first {
+            self.commits.check_values_were_found()?;
+        }
         let Some(agent) = &mut self.links.agent else { return Ok(None) };
         let (commits, now) = (&mut self.commits, Instant::now());
         // What a resumed rank does before its first safe point is mostly reading its state back.
-        if !std::mem::replace(&mut commits.is_under_way, true) && commits.resumed_round.is_some() {
+        if is_first && commits.resumed_round.is_some() {
             commits.rest(agent);
         }
         if commits.checked_time.is_none_or(|time| now - time > RESIDENT_CHECK) {
@@ -98,7 +114,7 @@ impl World {
         }
         // Only the solver knows the size of an image, so the last one at such a safe point stands for it.
         let recorded = self.links.journal.recorded().filter(|_| commits.image_time.elapsed() < JOURNAL_TIME);
-        let journal_bytes = commits.length(JOURNAL_STREAM) + recorded.map_or(0, <[u8]>::len) as u64;
+        let journal_bytes = commits.streams.length(JOURNAL_STREAM) + recorded.map_or(0, <[u8]>::len) as u64;
         let mut sums = [recorded.is_none().into(), journal_bytes, commits.image_bytes[occasion as usize]];
         self.all_reduce(&mut sums, u64::saturating_add)?;
         let [objections, journal_bytes, image_bytes] = sums;
@@ -106,48 +122,38 @@ impl World {
             return Ok(true);
         }
         let (agent, journal) = (self.links.agent.as_mut().expect("commits are on"), &self.links.journal);
-        let change = (JOURNAL_STREAM, 0..self.commits.length(JOURNAL_STREAM), journal.recorded().unwrap_or_default());
-        self.commits.send(agent, self.round, &[change], false)?;
+        let piece = (0..self.commits.streams.length(JOURNAL_STREAM), journal.recorded().unwrap_or_default());
+        self.commits.send(agent, self.round, &[(JOURNAL_STREAM, vec![piece])], false)?;
         self.restart_journal();
         Ok(false)
     }
 
     fn cut_image(&mut self, save: Save<'_>, occasion: Occasion) -> Result<()> {
-        if let Some(error) = save.error {
-            return Err(Error::Usage(format!("a value cannot be saved: {error}")));
-        }
-        self.commits.regions = self.commits.remember(&save, occasion)?;
+        self.commits.note_kept(&save)?;
+        let (regions, mut changes) = self.commits.compare(&save, occasion);
         let (handles, kept_layers, new_layers) = self.arena.image(save.omits_layers);
-        let world = WorldImage {
+        let counters = Counters {
             round: self.round,
             radix: self.grid.max_radix(),
             direct_shifts: self.direct_shifts.clone(),
             handles,
-            regions: self.commits.regions.clone(),
         };
-        let world = postcard::to_stdvec(&(FORMAT_VERSION, world)).expect("plain numbers serialise");
-        let mut changes: Vec<Change<'_>> =
-            vec![(WORLD_STREAM, 0..0, &world), (JOURNAL_STREAM, 0..0, &[]), (LAYERS_STREAM, kept_layers, new_layers)];
-        for (stream, region) in &save.regions {
-            let name = &stream[REGION_PREFIX.len()..];
-            require!(changes.iter().all(|change| change.0 != stream), "the region {name:?} is saved twice");
-            let saved = self.commits.length(stream);
-            changes.push(match region {
-                Region::Kept => (stream, 0..saved, &[]),
-                Region::Rewritten(bytes) => (stream, 0..0, bytes),
-                Region::Appended(bytes) => (stream, 0..saved, &bytes[saved as usize..]),
-            });
-        }
+        let image = WorldImage { counters, regions, unsent_waves: self.unsent_waves.to_save() };
+        let world = image.encode();
+        self.commits.regions = image.regions;
+        changes.extend([(WORLD_STREAM, vec![(0..0, &world[..])]), (LAYERS_STREAM, vec![(kept_layers, new_layers)])]);
+        // The journal is among these.
         let is_unnamed = |stream: &&String| changes.iter().all(|change| change.0 != *stream);
         let dropped: Vec<String> =
             self.commits.streams.0.iter().map(|(stream, _)| stream).filter(is_unnamed).cloned().collect();
-        changes.extend(dropped.iter().map(|stream| (stream.as_str(), 0..0, &[][..])));
+        changes.extend(dropped.iter().map(|stream| (stream.as_str(), vec![(0..0, &[][..])])));
 
         let agent = self.links.agent.as_mut().expect("commits are on");
         self.commits.send(agent, self.round, &changes, occasion == Occasion::Awaited)?;
         self.commits.image_time = Instant::now();
-        self.commits.image_bytes[occasion as usize] = changes.iter().map(|change| change.2.len() as u64).sum();
-        if self.commits.image_bytes[occasion as usize] >= UNSETTLING_IMAGE_BYTES {
+        let written_bytes: usize = changes.iter().flat_map(|change| &change.1).map(|piece| piece.1.len()).sum();
+        self.commits.image_bytes[occasion as usize] = (written_bytes + save.given_bytes() / CHECKED_PER_WRITTEN) as u64;
+        if written_bytes as u64 >= UNSETTLING_IMAGE_BYTES {
             self.links.doorway.return_to_own_core();
         }
         self.arena.mark_saved(save.omits_layers);
@@ -194,43 +200,59 @@ impl Commits {
         self.exposure.rest_until(self.clock(agent, Instant::now()));
     }
 
-    /// Checks that append-only regions have only grown, and returns what to remember once this image is cut.
-    fn remember(&self, save: &Save<'_>, occasion: Occasion) -> Result<ByStream<Remembered>> {
-        let mut regions = ByStream(Vec::new());
+    /// Checks what a safe point names. A region that it does not keep depends from now on on where cuts fall.
+    fn note_kept(&mut self, save: &Save<'_>) -> Result<()> {
+        if let Some(error) = &save.error {
+            return Err(Error::Usage(format!("a value cannot be saved: {error}")));
+        }
+        for (index, (stream, region)) in save.regions.iter().enumerate() {
+            let name = region_name(stream);
+            require!(save.regions[..index].iter().all(|one| one.0 != *stream), "the region {name:?} is saved twice");
+            require!(
+                !matches!(region, Region::Kept) || self.regions.get(stream).is_some_and(|stored| stored.is_settled),
+                "the region {name:?} can be kept only if a commit wrote it and every safe point since has kept it; \
+                 a safe point stores nothing unless a cut falls there"
+            );
+        }
+        for (stream, stored) in &mut self.regions.0 {
+            stored.is_settled &= save.regions.iter().any(|one| one.0 == *stream && matches!(one.1, Region::Kept));
+        }
+        Ok(())
+    }
+
+    /// Returns the regions as they will be stored, and how each differs from the last cut's.
+    fn compare<'s>(&self, save: &'s Save<'_>, occasion: Occasion) -> (ByStream<Stored>, Vec<Change<'s>>) {
+        let (mut regions, mut changes) = (ByStream(Vec::new()), Vec::new());
         for (stream, region) in &save.regions {
-            let (name, before) = (&stream[REGION_PREFIX.len()..], self.regions.get(stream));
-            let written = |bytes: &[u8]| Some(Remembered { sample: sample(bytes), depends_on_timing: true });
-            let now = match region {
-                Region::Kept => before,
-                Region::Rewritten(bytes) => written(bytes),
-                Region::Appended(bytes) => {
-                    let old = bytes.get(..self.length(stream) as usize).map(sample);
-                    require!(old.is_some(), "the append-only region {name:?} has shrunk");
-                    require!(
-                        before.is_none_or(|before| Some(before.sample) == old),
-                        "the append-only region {name:?} has changed in the part that was saved before"
-                    );
-                    written(bytes)
+            let (before, old_len) = (self.regions.get(stream), self.streams.length(stream));
+            let (stored, pieces) = match region {
+                Region::Kept => (before.cloned(), vec![(0..old_len, &[][..])]),
+                Region::Given(contents, bytes) => {
+                    let old_checksums = before.map_or(&[][..], |stored| &stored.checksums);
+                    let (checksums, pieces) = blocks::compare(old_checksums, old_len as usize, bytes);
+                    let is_settled = occasion == Occasion::Awaited;
+                    (Some(Stored { contents: contents.clone(), checksums, is_settled, was_read: false }), pieces)
                 }
             };
-            if let Some(mut now) = now {
-                now.depends_on_timing &= occasion != Occasion::Awaited;
-                regions.set(stream, Some(now));
-            }
+            regions.set(stream, stored);
+            changes.push((stream.as_str(), pieces));
         }
-        Ok(regions)
+        (regions, changes)
     }
 
     fn send(&mut self, agent: &mut Agent, round: u64, changes: &[Change<'_>], awaited: bool) -> Result<()> {
         let (mut edits, mut raw) = (Vec::new(), Vec::new());
-        for (stream, keep, bytes) in changes.iter().cloned() {
-            let keep = if keep.is_empty() { 0..0 } else { keep };
-            if keep == (0..self.length(stream)) && bytes.is_empty() {
-                continue;
+        for (stream, pieces) in changes {
+            let (old_len, mut len) = (self.streams.length(stream), 0);
+            for (keep, bytes) in pieces.iter().cloned() {
+                let keep = if keep.is_empty() { 0..0 } else { keep };
+                len += keep.end - keep.start + bytes.len() as u64;
+                if pieces.len() > 1 || keep != (0..old_len) || !bytes.is_empty() {
+                    edits.push(Edit { stream: (*stream).to_owned(), keep, append_bytes: bytes.len() as u64 });
+                    raw.push(bytes);
+                }
             }
-            self.streams.set(stream, Some(keep.end - keep.start + bytes.len() as u64).filter(|&length| length > 0));
-            edits.push(Edit { stream: stream.to_owned(), keep, append_bytes: bytes.len() as u64 });
-            raw.push(bytes);
+            self.streams.set(stream, (len > 0).then_some(len));
         }
         (self.last_cut_round, self.inherited) = (round, None);
         agent.tell(
@@ -244,10 +266,4 @@ impl Commits {
         self.rest(agent);
         Ok(())
     }
-}
-
-fn collect<'a>(save: impl FnOnce(&mut Save<'a>)) -> Save<'a> {
-    let mut regions = Save::default();
-    save(&mut regions);
-    regions
 }

@@ -3,8 +3,9 @@
 use hashferry_control::Resume;
 use serde::de::DeserializeOwned;
 
-use super::restore::{decode_value, decode_world};
-use super::{LAYERS_STREAM, WORLD_STREAM, region_stream};
+use super::LAYERS_STREAM;
+use super::by_stream::ByStream;
+use super::saved::{Saved, Source};
 use crate::layer::Arena;
 use crate::memory::{Buffer, Plain};
 use crate::{Error, Result, World};
@@ -24,14 +25,25 @@ impl World {
         self.shares().map(|(rank, _)| *rank).collect()
     }
 
-    /// Like [`restore`](Self::restore), for one of the [`inherited_ranks`](Self::inherited_ranks).
-    pub fn restore_inherited<T: Plain>(&mut self, old_rank: u32, name: &str) -> Result<Buffer<T>> {
-        self.read_inherited(old_rank, &region_stream(name))
+    /// The regions of one of the [`inherited_ranks`](Self::inherited_ranks), before the first safe point.
+    pub fn inherited(&mut self, old_rank: u32) -> Result<Saved<'_>> {
+        let Some((_, share)) = self.shares().find(|(rank, _)| *rank == old_rank) else {
+            return Err(Error::Usage(format!("rank {} has not inherited from old rank {old_rank}", self.rank())));
+        };
+        let streams = ByStream(share.streams.clone());
+        let source = |regions| Source::OldRank { rank: old_rank, streams: streams.clone(), regions };
+        let image = Saved { world: self, source: source(ByStream(Vec::new())) }.world_image()?;
+        Ok(Saved { world: self, source: source(image.regions) })
     }
 
-    /// Like [`restore_value`](Self::restore_value), for one of the [`inherited_ranks`](Self::inherited_ranks).
+    /// Short for [`Saved::array`] of an [old rank](Self::inherited).
+    pub fn restore_inherited<T: Plain>(&mut self, old_rank: u32, name: &str) -> Result<Buffer<T>> {
+        self.inherited(old_rank)?.array(name)
+    }
+
+    /// Short for [`Saved::value`] of an [old rank](Self::inherited).
     pub fn restore_inherited_value<T: DeserializeOwned>(&mut self, old_rank: u32, name: &str) -> Result<Option<T>> {
-        decode_value(name, &self.restore_inherited(old_rank, name)?)
+        self.inherited(old_rank)?.value(name)
     }
 
     /// The layers of the old rank with this rank's number. They are none if there was no such rank.
@@ -40,19 +52,11 @@ impl World {
         if !self.inherited_ranks().contains(&rank) {
             return Ok(Arena::new(&self.budget));
         }
-        let image = decode_world(&self.read_inherited(rank, WORLD_STREAM)?)?;
-        Arena::restore(image.handles, self.read_inherited(rank, LAYERS_STREAM)?)
+        let mut old = self.inherited(rank)?;
+        Arena::restore(old.world_image()?.counters.handles, old.whole_stream(LAYERS_STREAM, "the old layers")?)
     }
 
     fn shares(&self) -> impl Iterator<Item = &(u32, Resume)> {
         self.commits.inherited.iter().flat_map(|(_, shares)| shares)
-    }
-
-    fn read_inherited<T: Plain>(&mut self, old_rank: u32, stream: &str) -> Result<Buffer<T>> {
-        let Some((_, share)) = self.shares().find(|(rank, _)| *rank == old_rank) else {
-            return Err(Error::Usage(format!("rank {} has not inherited from old rank {old_rank}", self.rank())));
-        };
-        let length = share.streams.iter().find(|(name, _)| name == stream).map_or(0, |(_, length)| *length);
-        self.read_whole(Some(old_rank), stream, length, Buffer::new(&self.budget))
     }
 }

@@ -4,43 +4,32 @@
 //! arrived since the last image; recovery runs the solver again from the image, and feeds it those. All ranks make
 //! the same choice at every cut, so they all go back to the same image.
 
+mod blocks;
 mod by_stream;
+mod contents;
 mod cut;
+mod image;
 mod inherit;
 mod journal;
-mod region;
 mod restore;
 mod save;
+mod saved;
 
 use std::time::Instant;
 
 use hashferry_control::{Exposure, Resume, Welcome};
-use serde::{Deserialize, Serialize};
 
 use self::by_stream::ByStream;
+pub use self::contents::Untyped;
+use self::image::Stored;
 pub(crate) use self::journal::Journal;
-use self::region::Remembered;
 pub use self::save::Save;
-use crate::layer::Handles;
-use crate::round::DirectShifts;
+pub use self::saved::Saved;
 
 const WORLD_STREAM: &str = "world";
 const LAYERS_STREAM: &str = "layers";
 const JOURNAL_STREAM: &str = "journal";
 const REGION_PREFIX: &str = "region ";
-
-/// The version of [`WorldImage`], of layer records and of the journal.
-const FORMAT_VERSION: u32 = 2;
-
-/// The world's own part of an image.
-#[derive(Serialize, Deserialize)]
-struct WorldImage {
-    round: u64,
-    radix: u32,
-    direct_shifts: DirectShifts,
-    handles: Handles,
-    regions: ByStream<Remembered>,
-}
 
 /// Where this rank stands with its commits.
 pub(crate) struct Commits {
@@ -59,11 +48,15 @@ pub(crate) struct Commits {
     /// The length of each stream as of the last cut.
     streams: ByStream<u64>,
     /// The regions of the last image, by stream.
-    regions: ByStream<Remembered>,
+    regions: ByStream<Stored>,
+    /// A value that the solver asked for, and the commit lacks.
+    missing_value: Option<String>,
+    /// The parts of the library that have taken their regions.
+    restored_kinds: Vec<&'static str>,
     /// Whether this attempt has passed a safe point.
     is_under_way: bool,
     image_time: Instant,
-    /// What the last image wrote, for each kind of safe point.
+    /// What the last image cost, in bytes written, for each kind of safe point.
     image_bytes: [u64; 3],
     checked_time: Option<Instant>,
 }
@@ -85,18 +78,20 @@ impl Commits {
             join_time: Instant::now(),
             streams: ByStream(resume.map_or_else(Vec::new, |resume| resume.streams.clone())),
             regions: ByStream(Vec::new()),
+            missing_value: None,
+            restored_kinds: Vec::new(),
             is_under_way: false,
             image_time: Instant::now(),
             image_bytes: [0; 3],
             checked_time: None,
         }
     }
-
-    fn length(&self, stream: &str) -> u64 {
-        self.streams.get(stream).unwrap_or(0)
-    }
 }
 
 fn region_stream(name: &str) -> String {
     format!("{REGION_PREFIX}{name}")
+}
+
+fn region_name(stream: &str) -> &str {
+    stream.strip_prefix(REGION_PREFIX).unwrap_or(stream)
 }

@@ -1,12 +1,14 @@
-//! Reading a commit back.
+//! Carrying on from a commit.
 
 use serde::de::DeserializeOwned;
-use zerocopy::IntoBytes;
 
-use super::{FORMAT_VERSION, JOURNAL_STREAM, LAYERS_STREAM, WORLD_STREAM, WorldImage, region_stream};
-use crate::error::require;
+use super::contents::Contents;
+use super::image::WorldImage;
+use super::saved::{Saved, Source};
+use super::{Commits, JOURNAL_STREAM, LAYERS_STREAM, WORLD_STREAM, region_name, region_stream};
 use crate::layer::Arena;
 use crate::memory::{Buffer, Plain};
+use crate::wave::UnsentWaves;
 use crate::{Error, Result, World};
 
 impl World {
@@ -18,34 +20,38 @@ impl World {
         self.commits.resumed_round.is_some()
     }
 
-    /// A region as it was saved. It is empty if there is none, as in a new job.
-    ///
-    /// Call it before the first safe point, or later for a region that has only been kept since a
-    /// [`commit`](Self::commit). Any other would hold what it did wherever the last cut fell, and is refused.
+    /// This rank's regions. There are none in a new job.
+    pub fn saved(&mut self) -> Saved<'_> {
+        Saved { world: self, source: Source::Own }
+    }
+
+    /// Short for [`Saved::array`].
     pub fn restore<T: Plain>(&mut self, name: &str) -> Result<Buffer<T>> {
-        self.check_restorable(name)?;
-        self.read_stream(&region_stream(name), Buffer::new(&self.budget))
+        self.saved().array(name)
     }
 
-    /// The length in bytes of a region as it was saved, or 0.
+    /// The length in bytes of a region as it was last stored, or 0.
     pub fn saved_bytes(&self, name: &str) -> u64 {
-        self.commits.length(&region_stream(name))
+        self.commits.streams.length(&region_stream(name))
     }
 
-    /// Fills `into` from a region, starting at its element `first`. The rules of [`restore`](Self::restore) apply.
+    /// Short for [`Saved::read_into`].
     pub fn restore_into<T: Plain>(&mut self, name: &str, first: u64, into: &mut [T]) -> Result<()> {
-        self.check_restorable(name)?;
-        let (from, length) = (first.saturating_mul(size_of::<T>() as u64), self.saved_bytes(name));
-        require!(
-            from.saturating_add(size_of_val(into) as u64) <= length,
-            "the region {name:?} has only {length} bytes"
-        );
-        self.read_part(None, &region_stream(name), from, into.as_mut_bytes())
+        self.saved().read_into(name, first, into)
     }
 
-    /// What [`Save::value`](crate::Save::value) stored, if anything.
+    /// Short for [`Saved::value`].
     pub fn restore_value<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
-        decode_value(name, &self.restore(name)?)
+        self.saved().value(name)
+    }
+
+    /// For a part of the library that a solver may make many times. Only the first of its `kind`, made before the
+    /// first safe point, carries on from the commit.
+    pub(crate) fn saved_for_first(&mut self, kind: &'static str) -> Saved<'_> {
+        let commits = &mut self.commits;
+        let is_first = !commits.is_under_way && !commits.restored_kinds.contains(&kind);
+        commits.restored_kinds.extend(is_first.then_some(kind));
+        Saved { world: self, source: if is_first { Source::Own } else { Source::Nothing } }
     }
 
     /// Brings back the world's own part of the image, and readies the journal.
@@ -53,60 +59,31 @@ impl World {
         if !self.is_resumed() {
             return Ok(());
         }
-        let bytes = self.read_stream::<u8>(WORLD_STREAM, Buffer::new(&self.budget))?;
-        let image = decode_world(&bytes)?;
-        let layers = self.read_stream(LAYERS_STREAM, Buffer::named(&self.budget, "the retained layers"))?;
-        (self.round, self.direct_shifts) = (image.round, image.direct_shifts);
-        self.commits.regions = image.regions;
-        self.set_radix(image.radix)?;
-        self.arena = Arena::restore(image.handles, layers)?;
-        self.links.journal.replay(self.commits.length(JOURNAL_STREAM));
+        let WorldImage { counters, regions, unsent_waves } = self.saved().world_image()?;
+        (self.round, self.direct_shifts) = (counters.round, counters.direct_shifts);
+        (self.commits.regions, self.unsent_waves) = (regions, UnsentWaves::restore(unsent_waves));
+        self.set_radix(counters.radix)?;
+        let layers = self.saved().whole_stream(LAYERS_STREAM, "the retained layers")?;
+        self.arena = Arena::restore(counters.handles, layers)?;
+        self.links.journal.replay(self.commits.streams.length(JOURNAL_STREAM));
         Ok(())
-    }
-
-    fn check_restorable(&self, name: &str) -> Result<()> {
-        let depends_on_timing = self.commits.regions.get(&region_stream(name)).is_some_and(|one| one.depends_on_timing);
-        require!(
-            !(self.commits.is_under_way && depends_on_timing),
-            "the region {name:?} holds what it did wherever the last cut fell; restore it before the first safe point"
-        );
-        Ok(())
-    }
-
-    fn read_stream<T: Plain>(&mut self, stream: &str, values: Buffer<T>) -> Result<Buffer<T>> {
-        self.read_whole(None, stream, self.commits.length(stream), values)
-    }
-
-    pub(super) fn read_whole<T: Plain>(
-        &mut self,
-        old_rank: Option<u32>,
-        stream: &str,
-        length: u64,
-        mut values: Buffer<T>,
-    ) -> Result<Buffer<T>> {
-        let length = length as usize;
-        require!(length.is_multiple_of(size_of::<T>()), "the {length} bytes of {stream:?} are not whole elements");
-        values.set_len(length / size_of::<T>())?;
-        self.read_part(old_rank, stream, 0, values.as_mut_bytes())?;
-        Ok(values)
-    }
-
-    fn read_part(&mut self, old_rank: Option<u32>, stream: &str, from: u64, into: &mut [u8]) -> Result<()> {
-        self.links.agent.as_mut().map_or(Ok(()), |agent| agent.read(old_rank, stream, from, into))
     }
 }
 
-pub(super) fn decode_value<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<Option<T>> {
-    let value = bytes.get(1..).map(postcard::from_bytes).transpose();
-    value.map_err(|error| Error::Malformed(format!("the region {name:?} holds another kind of value: {error}")))
+impl Saved<'_> {
+    pub(super) fn world_image(&mut self) -> Result<WorldImage> {
+        WorldImage::decode(&self.whole_stream(WORLD_STREAM, "the commit's list of regions")?)
+    }
 }
 
-pub(super) fn decode_world(bytes: &[u8]) -> Result<WorldImage> {
-    let malformed = |error: postcard::Error| Error::Malformed(format!("the commit does not decode: {error}"));
-    match postcard::take_from_bytes(bytes).map_err(malformed)? {
-        (FORMAT_VERSION, rest) => postcard::from_bytes(rest).map_err(malformed),
-        (version, _) => {
-            Err(Error::Input(format!("the commit has format {version}; this build reads {FORMAT_VERSION}")))
-        }
+impl Commits {
+    /// A solver that has missed one value and left another unread has misspelt a name, and started that part afresh.
+    pub(super) fn check_values_were_found(&self) -> Result<()> {
+        let unread = self.regions.0.iter().find(|(_, one)| matches!(one.contents, Contents::Value(_)) && !one.was_read);
+        let Some((missing, (stream, _))) = self.missing_value.as_ref().zip(unread) else { return Ok(()) };
+        Err(Error::Usage(format!(
+            "the value {missing:?} was never saved, and the saved value {:?} was not restored",
+            region_name(stream)
+        )))
     }
 }

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use serde::Serialize;
 use zerocopy::IntoBytes;
 
+use super::contents::Contents;
 use crate::memory::Plain;
 
 /// The solver's state, as named regions. A region that a cut does not name is dropped.
@@ -16,32 +17,31 @@ pub struct Save<'a> {
 }
 
 pub(super) enum Region<'a> {
-    Appended(&'a [u8]),
-    Rewritten(Cow<'a, [u8]>),
+    Given(Contents, Cow<'a, [u8]>),
     Kept,
 }
 
 impl<'a> Save<'a> {
-    /// A region that has only grown at its end since it was last saved. Pass all of it; only the new part is written.
-    ///
-    /// A cut checks samples of the old part, and fails if they have changed. Give a rebuilt array a new name.
-    pub fn append<T: Plain>(&mut self, name: &str, values: &'a [T]) -> &mut Self {
-        self.add(name, Region::Appended(values.as_bytes()))
+    /// An array, with the type of its elements. It may have changed anywhere, grown or shrunk: a cut compares the
+    /// checksums of its blocks of 64 KiB with those of the last cut, and writes only the blocks that differ.
+    pub fn rewrite<T: Plain>(&mut self, name: &str, values: &'a [T]) -> &mut Self {
+        self.add(name, Region::Given(Contents::array_of::<T>(), values.as_bytes().into()))
     }
 
-    /// A region that may have changed anywhere.
-    pub fn rewrite<T: Plain>(&mut self, name: &str, values: &'a [T]) -> &mut Self {
-        self.add(name, Region::Rewritten(values.as_bytes().into()))
+    /// The same as [`rewrite`](Self::rewrite), which writes only the new part of an array that has only grown.
+    pub fn append<T: Plain>(&mut self, name: &str, values: &'a [T]) -> &mut Self {
+        self.rewrite(name, values)
     }
 
     /// A small value, such as how far the solver has come.
-    pub fn value(&mut self, name: &str, value: &impl Serialize) -> &mut Self {
+    pub fn value<T: Serialize>(&mut self, name: &str, value: &T) -> &mut Self {
         // The leading byte keeps a value of no size from looking like a missing one.
         let bytes = postcard::to_extend(value, vec![0]).map_err(|error| self.error = Some(error)).unwrap_or_default();
-        self.add(name, Region::Rewritten(bytes.into()))
+        self.add(name, Region::Given(Contents::value_of::<T>(), bytes.into()))
     }
 
-    /// A region that stays as it was last saved, and need not be in memory.
+    /// A region that need not be in memory, since a [`commit`](crate::World::commit) wrote it and every safe point
+    /// since has kept it. Any other would hold what it did wherever the last cut fell, and is refused.
     pub fn keep(&mut self, name: &str) -> &mut Self {
         self.add(name, Region::Kept)
     }
@@ -52,6 +52,16 @@ impl<'a> Save<'a> {
     pub fn omit_layers(&mut self) -> &mut Self {
         self.omits_layers = true;
         self
+    }
+
+    pub(super) fn of(save: impl FnOnce(&mut Self)) -> Self {
+        let mut regions = Self::default();
+        save(&mut regions);
+        regions
+    }
+
+    pub(super) fn given_bytes(&self) -> usize {
+        self.regions.iter().map(|(_, region)| if let Region::Given(_, bytes) = region { bytes.len() } else { 0 }).sum()
     }
 
     fn add(&mut self, name: &str, region: Region<'a>) -> &mut Self {

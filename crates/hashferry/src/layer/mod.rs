@@ -109,6 +109,12 @@ impl OpenLayer {
     }
 }
 
+/// The entries of a wave with notes give a wrong result without them.
+fn check_is_no_wave(layer: Layer, notes: &[Vec<u32>]) -> Result<()> {
+    require!(notes.iter().all(Vec::is_empty), "layer {} is a wave, which only replay_wave can use", layer.0);
+    Ok(())
+}
+
 impl World {
     /// Keeps a route, with the slots at its two ends. All ranks must call it, but it sends nothing.
     ///
@@ -165,7 +171,9 @@ impl World {
     pub fn open_layer_into(&self, layer: Layer, open: &mut OpenLayer) -> Result<()> {
         // Rounds count up from 0, so layers count down.
         open.route.origin = !layer.0;
-        open.unpack(self.arena.record(layer)?, self.size(), &mut Vec::new())
+        let mut notes = Vec::new();
+        open.unpack(self.arena.record(layer)?, self.size(), &mut notes)?;
+        check_is_no_wave(layer, &notes)
     }
 
     /// Adds up what the retained layers hold: entries that cross, and the bytes for routing and for local lists.

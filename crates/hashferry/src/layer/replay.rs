@@ -95,6 +95,7 @@ impl World {
         mut gather: impl FnMut(Entries<'_>, &mut [V]),
     ) -> Result<Replay<'_, V>> {
         let replay = self.prepare_replay::<V>(layer, direction, width)?;
+        super::check_is_no_wave(layer, replay.notes())?;
         replay.gather(&mut |entries, values, _| gather(entries, values))
     }
 

@@ -39,7 +39,7 @@ impl World {
         for layer in handles.clone().into_live() {
             let bytes = if self.rank() < old_size { old.record(layer)? } else { &[] };
             open.unpack(bytes, old_size, &mut notes)?;
-            require!(notes.iter().all(Vec::is_empty), "layer {} is a wave, which cannot be split", layer.0);
+            super::check_is_no_wave(layer, &notes)?;
             kept_bytes = kept_bytes.saturating_sub(bytes.len());
             self.arena.skip_to(layer);
             self.split(&open, homes, kind_of(layer))?;

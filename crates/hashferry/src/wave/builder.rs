@@ -3,6 +3,7 @@
 use super::Exceptions;
 use super::conflicts::{Accesses, Conflicts};
 use super::defer::{Deferral, Deferrer};
+use super::unsent::Shared;
 use crate::error::require;
 use crate::layer::Notes;
 use crate::memory::{Buffer, Plain};
@@ -25,23 +26,29 @@ pub struct WaveBuilder {
     written_steps: Buffer<u32>,
     conflicts: Conflicts,
     deferrer: Deferrer,
+    unsent: Shared,
 }
 
 impl WaveBuilder {
-    /// A builder for keys of `words` words, as [`save`](Self::save) left it, or empty in a new job.
+    /// A builder for keys of `words` words, as [`save`](Self::save) left it. It is empty in a new job, after
+    /// the first safe point, and if it is not the first.
     pub fn restore(world: &mut World, words: usize, deferral: Deferral) -> Result<Self> {
         require!(deferral.bucket_bits < u32::BITS, "a bucket has fewer than {} bits", u32::BITS);
-        Ok(Self {
+        let saved = &mut world.saved_for_first("wave builder");
+        let mut builder = Self {
             words,
-            slots: world.restore("wave slots")?,
-            steps: world.restore("wave steps")?,
-            hashes: world.restore("wave hashes")?,
-            keys: world.restore("wave keys")?,
-            written_slots: world.restore("wave held slots")?,
-            written_steps: world.restore("wave held steps")?,
-            conflicts: Conflicts::new(world.budget()),
-            deferrer: Deferrer::restore(world, deferral)?,
-        })
+            slots: saved.array_or_empty("wave slots")?,
+            steps: saved.array_or_empty("wave steps")?,
+            hashes: saved.array_or_empty("wave hashes")?,
+            keys: saved.array_or_empty("wave keys")?,
+            written_slots: saved.array_or_empty("wave held slots")?,
+            written_steps: saved.array_or_empty("wave held steps")?,
+            conflicts: Conflicts::new(saved.budget()),
+            deferrer: Deferrer::restore(saved, deferral)?,
+            unsent: Shared::default(),
+        };
+        builder.unsent = world.unsent_waves.add_builder(builder.has_sends());
+        Ok(builder)
     }
 
     /// Adds what is pending to a cut, as regions whose names start with `wave`.
@@ -62,6 +69,7 @@ impl WaveBuilder {
             (hashes.len(), keys.len()) == (count, count * self.words),
             "{count} slots need as many hashes and keys"
         );
+        self.unsent.get().has_sends |= count > 0;
         self.steps.extend_by(count)?.fill(step);
         self.slots.extend_from_slice(slots)?;
         self.hashes.extend_from_slice(hashes)?;
@@ -116,16 +124,25 @@ impl WaveBuilder {
         [&mut self.slots, &mut self.steps, &mut self.hashes].into_iter().for_each(|column| keep(column, 1, blocked));
         keep(&mut self.keys, self.words, blocked);
         [&mut self.written_slots, &mut self.written_steps].into_iter().for_each(|column| keep(column, 1, held));
+        let mut unsent = self.unsent.get();
+        unsent.waves = Some((unsent.waves.map_or(layer, |(first, _)| first), layer));
+        unsent.has_sends = self.has_sends();
         Ok(layer)
     }
 
-    /// Whether every send has reached its slot. Until then, [`retain`](Self::retain) further waves. All ranks must call it.
+    /// Whether every send has reached its slot. Until then, [`retain`](Self::retain) further waves, since the
+    /// earlier ones refuse to be replayed. All ranks must call it.
     pub fn is_drained(&mut self, world: &mut World) -> Result<bool> {
-        // A contribution is held only for a send that is blocked.
-        let mut pending = [u8::from(!self.slots.is_empty() || !self.deferrer.is_empty())];
+        let mut pending = [u8::from(self.has_sends())];
         world.all_reduce(&mut pending, u8::max)?;
         self.deferrer.is_draining = pending != [0];
+        self.unsent.get().waves.take_if(|_| pending == [0]);
         Ok(pending == [0])
+    }
+
+    fn has_sends(&self) -> bool {
+        // A contribution is held only for a send that is blocked.
+        !self.slots.is_empty() || !self.deferrer.is_empty()
     }
 }
 

@@ -10,7 +10,7 @@ use crate::limits::{
 };
 use crate::memory::Buffer;
 use crate::vector::bounds;
-use crate::{Result, Save, World};
+use crate::{Result, Save, Saved};
 
 /// How a rank's contributions wait until their slots are needed. Like the waves, it shapes the order of additions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,17 +62,17 @@ pub(super) struct Deferrer {
 }
 
 impl Deferrer {
-    pub fn restore(world: &mut World, deferral: Deferral) -> Result<Self> {
-        let (deferral, is_draining) = world.restore_value("wave deferral")?.unwrap_or((deferral, false));
-        let list = |world: &World| Buffer::named(world.budget(), "scheduling a wave");
+    pub fn restore(saved: &mut Saved<'_>, deferral: Deferral) -> Result<Self> {
+        let (deferral, is_draining) = saved.value("wave deferral")?.unwrap_or((deferral, false));
+        let list = |saved: &Saved<'_>| Buffer::named(saved.budget(), "scheduling a wave");
         Ok(Self {
             deferral,
-            logs: Logs::restore(world, "wave slot logs")?,
+            logs: Logs::restore(saved, "wave slot logs")?,
             is_draining,
             needed: Vec::new(),
             crowded: Vec::new(),
-            applied_slots: list(world),
-            buckets: list(world),
+            applied_slots: list(saved),
+            buckets: list(saved),
         })
     }
 

@@ -6,7 +6,7 @@ use zerocopy::IntoBytes;
 
 use crate::limits::{HUGE_FROM_START_BYTES, LOG_CHUNK};
 use crate::memory::{Buffer, Plain};
-use crate::{Result, Save, World, prefetch};
+use crate::{Result, Save, Saved, prefetch};
 
 pub(super) struct Logs<T> {
     name: &'static str,
@@ -26,13 +26,13 @@ impl<T: Plain> Logs<T> {
     /// The values in a cache line.
     const LINE: usize = 64usize.div_ceil(size_of::<T>());
 
-    pub fn restore(world: &mut World, name: &'static str) -> Result<Self> {
+    pub fn restore(saved: &mut Saved<'_>, name: &'static str) -> Result<Self> {
         let mut logs = Self {
             name,
-            pool: world.restore(&format!("{name} pool"))?,
-            tops: world.restore(&format!("{name} tops"))?,
-            depths: world.restore(&format!("{name} depths"))?,
-            free: world.restore(&format!("{name} free"))?,
+            pool: saved.array_or_empty(&format!("{name} pool"))?,
+            tops: saved.array_or_empty(&format!("{name} tops"))?,
+            depths: saved.array_or_empty(&format!("{name} depths"))?,
+            free: saved.array_or_empty(&format!("{name} free"))?,
         };
         logs.reserve_free_list()?;
         Ok(logs)

@@ -13,12 +13,20 @@ use crate::{Direction, Entries, Layer, Result, Save, Value, World};
 pub struct Carry<V> {
     held: Buffer<V>,
     logs: Logs<V>,
+    /// The wave that it last went through in this attempt.
+    last: Option<(Layer, Direction)>,
 }
 
 impl<V: Value> Carry<V> {
-    /// The carry as [`save`](Self::save) left it, or empty.
+    /// The carry as [`save`](Self::save) left it. It is empty in a new job, after the first safe point, and if it is
+    /// not the first.
     pub fn restore(world: &mut World) -> Result<Self> {
-        Ok(Self { held: world.restore("wave carry")?, logs: Logs::restore(world, "wave carry logs")? })
+        let saved = &mut world.saved_for_first("wave carry");
+        Ok(Self {
+            held: saved.array_or_empty("wave carry")?,
+            logs: Logs::restore(saved, "wave carry logs")?,
+            last: None,
+        })
     }
 
     /// Adds it to a cut, as regions whose names start with `wave`.
@@ -29,6 +37,17 @@ impl<V: Value> Carry<V> {
     /// Whether it holds no value.
     pub fn is_empty(&self) -> bool {
         self.held.is_empty() && self.logs.is_empty()
+    }
+
+    /// Values that it holds belong to one pass, which must go on in its direction.
+    fn go_to(&mut self, layer: Layer, direction: Direction) -> Result<()> {
+        let follows =
+            |(last, way)| way == direction && if way == Direction::Forward { last < layer } else { layer < last };
+        require!(
+            self.last.replace((layer, direction)).is_none_or(follows) || self.is_empty(),
+            "waves were replayed out of order"
+        );
+        Ok(())
     }
 }
 
@@ -48,6 +67,8 @@ impl World {
         scatter: impl FnMut(&mut S, Entries<'_>, &[V]),
     ) -> Result<()> {
         require!(direction != Direction::Both, "a wave replays in one direction at a time");
+        self.unsent_waves.check_is_whole(layer)?;
+        carry.go_to(layer, direction)?;
         if direction == Direction::Forward {
             self.wave_forward(layer, carry, state, gather, scatter)
         } else {
@@ -58,7 +79,7 @@ impl World {
     fn wave_forward<S: ?Sized, V: Value>(
         &mut self,
         layer: Layer,
-        Carry { held: carry, logs }: &mut Carry<V>,
+        Carry { held: carry, logs, .. }: &mut Carry<V>,
         state: &mut S,
         mut gather: impl FnMut(&S, Entries<'_>, &mut [V]),
         mut scatter: impl FnMut(&mut S, Entries<'_>, &[V]),
@@ -102,7 +123,7 @@ impl World {
     fn wave_backward<S: ?Sized, V: Value>(
         &mut self,
         layer: Layer,
-        Carry { held: carry, logs }: &mut Carry<V>,
+        Carry { held: carry, logs, .. }: &mut Carry<V>,
         state: &mut S,
         mut gather: impl FnMut(&S, Entries<'_>, &mut [V]),
         mut scatter: impl FnMut(&mut S, Entries<'_>, &[V]),

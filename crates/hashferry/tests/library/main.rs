@@ -6,4 +6,5 @@ mod model;
 mod prior_faults;
 mod rounds;
 mod table;
+mod wave_misuse;
 mod waves;

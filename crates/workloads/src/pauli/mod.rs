@@ -68,15 +68,16 @@ fn run_circuit<'c>(world: &mut World, circuit: &'c Circuit) -> Result<Session<'c
 
 /// Comes as far as the first replay, or the one that the last commit cut.
 fn prepare<'c>(world: &mut World, circuit: &'c Circuit, pace: Pace) -> Result<(Session<'c>, Replay)> {
-    let network = if let Some(network) = Network::restore(world)? {
-        network
-    } else if let Some(prune) = Prune::restore(world, circuit)? {
+    if let Some(network) = Network::restore(world)? {
+        return Session::restore(world, circuit, network, pace.finished);
+    }
+    let network = if let Some(prune) = Prune::restore(world, circuit)? {
         prune.finish(world, circuit, &pace)?
     } else {
         let built = build::build(world, circuit, &pace)?;
         Prune::start(world, circuit, built)?.finish(world, circuit, &pace)?
     };
-    Session::restore(world, circuit, network, pace.finished)
+    Session::new(world, circuit, network, pace.finished)
 }
 
 fn refusal(world: &World, circuit: &Circuit) -> Error {

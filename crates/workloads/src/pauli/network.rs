@@ -60,10 +60,10 @@ impl Network {
         let Some(summary) = world.restore_value("summary")? else { return Ok(None) };
         Ok(Some(Self {
             summary,
-            keys: world.restore("pruned keys")?,
-            births: world.restore("births")?,
-            needed: world.restore("needed")?,
-            seeds: world.restore("seeds")?,
+            keys: world.saved().array_or_empty("pruned keys")?,
+            births: world.saved().array_or_empty("births")?,
+            needed: world.saved().array_or_empty("needed")?,
+            seeds: world.saved().array_or_empty("seeds")?,
         }))
     }
 

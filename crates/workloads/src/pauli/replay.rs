@@ -31,10 +31,8 @@ pub struct Replay {
     words: Buffer<u64>,
     /// The value of each end of each pair from before its rotation.
     saved: Buffer<f64>,
-    /// That region is append-only within an evaluation, so each evaluation has its own name for it.
+    /// Each evaluation has its own name for that region.
     saved_name: String,
-    /// How much of it the last cut holds.
-    saved_committed: std::cell::Cell<usize>,
     /// This rank's part of the value, and then of the gradient.
     sums: Buffer<f64>,
     window: Window,
@@ -65,29 +63,34 @@ fn view<T: FromBytes + IntoBytes>(words: &mut [u64]) -> &mut [T] {
 }
 
 impl Replay {
-    /// Takes all the memory that evaluations need, and the state of the one that the last commit cut, if any.
-    pub fn restore(world: &mut World, header: &Header, network: &Network, evaluation: u64) -> Result<Self> {
+    /// Takes all the memory that evaluations need.
+    pub fn new(world: &World, header: &Header, network: &Network) -> Result<Self> {
         let window = Window::default();
-        let mut replay = Self {
-            position: world.restore_value("replay position")?.unwrap_or_default(),
+        Ok(Self {
+            position: Position::default(),
             words: Buffer::zeroed(world.budget(), ADJOINT_WORDS * network.slots())?,
             saved: Buffer::zeroed(world.budget(), network.summary.ends as usize)?,
-            saved_name: saved_name(evaluation),
-            saved_committed: 0.into(),
+            saved_name: String::new(),
             sums: Buffer::zeroed(world.budget(), 1 + header.parameters)?,
             rotations: Rotations::new(&window, &[]),
             window,
             slopes: Slopes::default(),
             most_wide_tables: most_wide_tables(world.size()),
-        };
-        if replay.position.steps > 0 {
-            replay.words.truncate(world.saved_bytes("replay terms") as usize / 8);
-            world.restore_into("replay terms", 0, &mut replay.words)?;
-            world.restore_into(&replay.saved_name, 0, &mut replay.saved[..replay.position.saved])?;
-            world.restore_into("replay sums", 0, &mut replay.sums)?;
-            replay.slopes.sums = world.restore_value::<Vec<Sums>>("replay slopes")?.unwrap_or_default();
+        })
+    }
+
+    /// Takes the state of the evaluation that the last commit cut.
+    pub fn restore(&mut self, world: &mut World, evaluation: u64) -> Result<()> {
+        let mut commit = world.saved();
+        self.position = commit.value("replay position")?.unwrap_or_default();
+        self.words.truncate(commit.len::<u64>("replay terms")? as usize);
+        commit.read_into("replay terms", 0, &mut self.words)?;
+        if self.position.saved > 0 {
+            commit.read_into(&saved_name(evaluation), 0, &mut self.saved[..self.position.saved])?;
         }
-        Ok(replay)
+        commit.read_into("replay sums", 0, &mut self.sums)?;
+        self.slopes.sums = commit.value::<Vec<Sums>>("replay slopes")?.unwrap_or_default();
+        Ok(())
     }
 
     /// Names the state of an evaluation that has begun.
@@ -95,13 +98,8 @@ impl Replay {
         save.value("replay position", &self.position)
             .value("replay slopes", &self.slopes.sums)
             .rewrite("replay terms", &self.words)
-            .rewrite("replay sums", &self.sums);
-        if self.position.saved > self.saved_committed.get() {
-            self.saved_committed.set(self.position.saved);
-            save.append(&self.saved_name, &self.saved[..self.position.saved]);
-        } else {
-            save.keep(&self.saved_name);
-        }
+            .rewrite("replay sums", &self.sums)
+            .rewrite(&self.saved_name, &self.saved[..self.position.saved]);
     }
 
     /// Runs or carries on an evaluation, and returns its value and gradient, which are complete on rank 0.
@@ -117,7 +115,6 @@ impl Replay {
         let layers = inputs.circuit.header.layers;
         let layer_at = |step: usize| step.min(2 * layers - 1 - step);
         self.saved_name = saved_name(evaluation);
-        self.saved_committed.set(world.saved_bytes(&self.saved_name) as usize / 8);
         match self.position.steps.checked_sub(1) {
             Some(last) => {
                 self.move_to(inputs, layer_at(last) / WINDOW_GATES)?;

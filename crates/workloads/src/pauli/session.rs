@@ -39,18 +39,26 @@ pub struct Session<'c> {
 }
 
 impl<'c> Session<'c> {
+    pub fn new(world: &World, circuit: &'c Circuit, network: Network, finished: Finished) -> Result<(Self, Replay)> {
+        let position = Position { points: finished.inherited_points, ..Position::default() };
+        let replay = Replay::new(world, &circuit.header, &network)?;
+        let point = Buffer::zeroed(world.budget(), circuit.header.parameters)?;
+        Ok((Self { circuit, network, position, results: finished.results, point }, replay))
+    }
+
     pub fn restore(
         world: &mut World,
         circuit: &'c Circuit,
         network: Network,
         finished: Finished,
     ) -> Result<(Self, Replay)> {
-        let first = Position { points: finished.inherited_points, ..Position::default() };
-        let position = world.restore_value("session position")?.unwrap_or(first);
-        let replay = Replay::restore(world, &circuit.header, &network, position.evaluations)?;
-        let mut point = world.restore("point")?;
-        point.set_len(circuit.header.parameters)?;
-        Ok((Self { circuit, network, position, results: finished.results, point }, replay))
+        let (mut session, mut replay) = Self::new(world, circuit, network, finished)?;
+        session.position = world.restore_value("session position")?.unwrap_or(session.position);
+        if session.position.current.is_some() {
+            replay.restore(world, session.position.evaluations)?;
+            world.restore_into("point", 0, &mut session.point)?;
+        }
+        Ok((session, replay))
     }
 
     fn save_results<'a>(&'a self, save: &mut Save<'a>, current: Option<(Purpose, f64)>) {

@@ -18,8 +18,8 @@ impl<N: Number> Solver<N> {
         for rank in world.inherited_ranks().into_iter().rev() {
             old = world.restore_inherited_value(rank, "progress")?.unwrap_or(old);
             contributions += old.contributions;
-            keys.extend_from_slice(&world.restore_inherited(rank, "keys")?)?;
-            values.extend_from_slice(&world.restore_inherited(rank, "values")?)?;
+            keys.extend_from_slice(&world.inherited(rank)?.array_or_empty("keys")?)?;
+            values.extend_from_slice(&world.inherited(rank)?.array_or_empty("values")?)?;
             self.results.extend_from_slice(&world.restore_inherited(rank, "results")?)?;
         }
         let old: Progress = world.broadcast_value(&old)?;

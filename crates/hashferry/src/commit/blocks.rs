@@ -1,0 +1,78 @@
+//! Finding what has changed in a region, by the checksums of its blocks.
+
+use std::ops::Range;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The unit in which changes are found and written. Its checksum takes one part in 8,192. Commits store the
+/// checksums, so this is part of their format.
+pub(super) const BLOCK_BYTES: usize = 64 << 10;
+
+/// A stretch of a region's new contents: a range of the old bytes, followed by new ones.
+pub(super) type Piece<'a> = (Range<u64>, &'a [u8]);
+
+/// Compares `bytes` with what was stored. Returns their checksums, and at least one piece that together make them up.
+///
+/// A block without an old checksum counts as changed.
+pub(super) fn compare<'a>(old_checksums: &[u64], old_len: usize, bytes: &'a [u8]) -> (Vec<u64>, Vec<Piece<'a>>) {
+    let checksums: Vec<u64> = bytes.chunks(BLOCK_BYTES).map(xxh3_64).collect();
+    let mut unchanged: Vec<Range<usize>> = Vec::new();
+    for (block, (&old, &new)) in old_checksums.iter().zip(&checksums).enumerate() {
+        let start = block * BLOCK_BYTES;
+        let [old_end, end] = [old_len, bytes.len()].map(|len| len.clamp(start, start + BLOCK_BYTES));
+        // The last block may have grown, and then its old part can stay.
+        if (old_end == end && old == new) || (old_end < end && old == xxh3_64(&bytes[start..old_end])) {
+            match unchanged.last_mut() {
+                Some(run) if run.end == start => run.end = old_end,
+                _ => unchanged.push(start..old_end),
+            }
+        }
+    }
+    // The store takes bytes that follow kept ones in one piece to be long-lived, which suits a region that only grew.
+    if unchanged.first() == Some(&(0..old_len)) {
+        return (checksums, vec![(0..old_len as u64, &bytes[old_len..])]);
+    }
+    let (mut pieces, mut done) = (Vec::new(), 0);
+    for run in unchanged {
+        pieces.extend((done < run.start).then(|| (0..0, &bytes[done..run.start])));
+        pieces.push((run.start as u64..run.end as u64, &[][..]));
+        done = run.end;
+    }
+    pieces.extend((done < bytes.len() || done == 0).then(|| (0..0, &bytes[done..])));
+    (checksums, pieces)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn lengths() -> impl Strategy<Value = usize> {
+        (0..6usize, prop_oneof![Just(0), 0..BLOCK_BYTES]).prop_map(|(blocks, rest)| blocks * BLOCK_BYTES + rest)
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(4), ..Default::default() })]
+
+        #[test]
+        fn pieces_hold_every_change_and_no_unchanged_block(
+            old_len in lengths(),
+            len in prop::option::of(lengths()),
+            flips in prop::collection::vec(any::<prop::sample::Index>(), 0..4),
+        ) {
+            let contents = |len: usize| (0..len).map(|at| (at % 251) as u8).collect::<Vec<_>>();
+            let (old, mut new) = (contents(old_len), contents(len.unwrap_or(old_len)));
+            let len = new.len();
+            flips.iter().filter(|_| len > 0).for_each(|flip| new[flip.index(len)] ^= 1);
+
+            let (_, pieces) = compare(&compare(&[], 0, &old).0, old_len, &new);
+            let parts = pieces.iter().flat_map(|(keep, bytes)| [&old[keep.start as usize..keep.end as usize], bytes]);
+            prop_assert!(!pieces.is_empty() && parts.collect::<Vec<_>>().concat() == new);
+            let written: usize = pieces.iter().map(|(_, bytes)| bytes.len()).sum();
+            let blocks = flips.len() + usize::from(len < old_len);
+            prop_assert!(written <= blocks * BLOCK_BYTES + len.saturating_sub(old_len));
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The world's own part of an image, and its formats.
+
+use serde::{Deserialize, Serialize};
+
+use super::by_stream::ByStream;
+use super::contents::Contents;
+use crate::layer::Handles;
+use crate::round::DirectShifts;
+use crate::wave::Unsent;
+use crate::{Error, Result};
+
+/// The version of an image, of layer records and of the journal.
+const FORMAT_VERSION: u32 = 3;
+
+/// It has regions without types or checksums, and nothing after them.
+const UNTYPED_VERSION: u32 = 2;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Counters {
+    pub round: u64,
+    pub radix: u32,
+    pub direct_shifts: DirectShifts,
+    pub handles: Handles,
+}
+
+/// What a rank knows of a region that it has stored.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Stored {
+    pub contents: Contents,
+    pub checksums: Vec<u64>,
+    /// A call of `commit` wrote it and every safe point since has kept it, so it is the same wherever cuts fell.
+    pub is_settled: bool,
+    #[serde(skip)]
+    pub was_read: bool,
+}
+
+pub(super) struct WorldImage {
+    pub counters: Counters,
+    pub regions: ByStream<Stored>,
+    pub unsent_waves: Vec<Unsent>,
+}
+
+impl WorldImage {
+    pub fn encode(&self) -> Vec<u8> {
+        let parts = (FORMAT_VERSION, &self.counters, &self.regions, &self.unsent_waves);
+        postcard::to_stdvec(&parts).expect("plain numbers serialise")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let malformed = |error: postcard::Error| Error::Malformed(format!("the commit does not decode: {error}"));
+        let (counters, regions, unsent_waves) = match postcard::take_from_bytes(bytes).map_err(malformed)? {
+            (FORMAT_VERSION, rest) => postcard::from_bytes(rest).map_err(malformed)?,
+            (UNTYPED_VERSION, rest) => {
+                let (counters, regions): (_, Vec<_>) = postcard::from_bytes(rest).map_err(malformed)?;
+                (counters, ByStream(regions.into_iter().map(untyped).collect()), Vec::new())
+            }
+            (version, _) => {
+                let formats = format!("formats {UNTYPED_VERSION} and {FORMAT_VERSION}");
+                return Err(Error::Input(format!("the commit has format {version}; this build reads {formats}")));
+            }
+        };
+        Ok(Self { counters, regions, unsent_waves })
+    }
+}
+
+/// Without checksums, the region is written whole at the next cut.
+fn untyped((stream, _sample, depends_on_timing): (String, u64, bool)) -> (String, Stored) {
+    let is_settled = !depends_on_timing;
+    (stream, Stored { contents: Contents::Untyped, checksums: Vec::new(), is_settled, was_read: false })
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #![proptest_config(proptest::prelude::ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(5),
+        cases: 4000,
+        ..Default::default()
+    })]
+
+    #[test]
+    fn any_bytes_are_refused_or_decode_to_an_image_that_survives_encoding(
+        version in 1u8..5,
+        rest in proptest::collection::vec(proptest::prop_oneof![8 => 0u8..3, 1 => 0u8..=255], 0..60),
+    ) {
+        if let Ok(image) = WorldImage::decode(&[&[version], &rest[..]].concat()) {
+            assert_eq!(WorldImage::decode(&image.encode()).unwrap().encode(), image.encode());
+        }
+    }
+}
