@@ -115,6 +115,31 @@ pub fn beat(timeout: Duration) -> Duration {
     (timeout / 8).clamp(Duration::from_millis(10), Duration::from_millis(400))
 }
 
+/// How long a job that is asked to stop may go without storing anything. A safe point may be a whole interval away.
+pub fn stop_patience(timeout: Duration) -> Duration {
+    timeout.max(LOSS_TARGET)
+}
+
+/// How long a disk may leave a call unanswered before its machine leaves the job. One honest sync can take minutes.
+pub fn disk_patience(timeout: Duration) -> Duration {
+    timeout.saturating_mul(10).max(Duration::from_secs(300))
+}
+
+/// The most padding in a heartbeat. It fills a jumbo frame.
+pub const MAX_PADDING_BYTES: usize = 9216;
+
+/// How often a name that gives no working address is resolved again.
+pub const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Threads that resolve names, so that a few slow lookups do not hold up the rest.
+pub const MAX_LOOKUPS: usize = 8;
+
+/// A call for copies that has not connected by then is made anew. TCP would wait twice as long after each loss.
+pub const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How many machines' addresses an error shows.
+pub const MAX_EXPLAINED_MACHINES: usize = 3;
+
 /// An agent that queues for a core can be silent for seconds. So a silence is mentioned only after this long, or after
 /// a third of the timeout if that is less.
 pub const NOTABLE_SILENCE: Duration = Duration::from_secs(5);

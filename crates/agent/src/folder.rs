@@ -5,8 +5,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{Sender, channel};
-use std::thread::{Builder, JoinHandle};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -99,7 +98,8 @@ struct Sheet {
 
 /// Keeps the status file up to date, on a thread of its own. Nothing depends on that file, so errors are dropped.
 pub struct Scribe {
-    writer: Option<(Sender<Sheet>, JoinHandle<()>)>,
+    /// The second closes when the thread has ended.
+    writer: Option<(Sender<Sheet>, Receiver<()>)>,
     sheet: Sheet,
     /// Nobody else's status file can be seen from here.
     is_alone: bool,
@@ -111,7 +111,9 @@ impl Scribe {
     pub fn start(site: &Site, is_new_job: bool) -> io::Result<Self> {
         let writer = |dir: &PathBuf| {
             let (folder, (sender, sheets)) = (Folder::path_of(dir, site.machine), channel::<Sheet>());
+            let (present, presence) = channel();
             let write = move || {
+                let _present = present;
                 while let Ok(sheet) = sheets.recv() {
                     let text =
                         serde_json::to_string(&sheets.try_iter().last().unwrap_or(sheet)).expect("a status serialises");
@@ -120,7 +122,7 @@ impl Scribe {
                     let _ = written.and_then(|()| fs::rename(&draft, folder.join(STATUS)));
                 }
             };
-            Builder::new().name("status".into()).spawn(write).map(|thread| (sender, thread))
+            crate::mailbox::spawn("status", write).map(|()| (sender, presence))
         };
         let status = Status {
             state: State::Stopped,
@@ -170,8 +172,8 @@ impl Scribe {
         }
     }
 
-    /// Writes how the launch ended, and waits for that.
-    pub fn finish(&mut self, node: &Node, ending: &Ending) {
+    /// Writes how the launch ended, and waits for that for at most `patience`.
+    pub fn finish(&mut self, node: &Node, ending: &Ending, patience: Duration) {
         let error = ending.verdict.as_ref().err();
         if error.is_none_or(|error| error.kind != ErrorKind::Usage) && (self.is_alone || node.is_in_charge()) {
             self.update(node);
@@ -179,9 +181,9 @@ impl Scribe {
             self.sheet.status.stopped_because = error.map(ToString::to_string);
             self.write();
         }
-        if let Some((sender, thread)) = self.writer.take() {
+        if let Some((sender, presence)) = self.writer.take() {
             drop(sender);
-            thread.join().expect("writing the status does not panic");
+            let _ = presence.recv_timeout(patience);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cell::LazyCell;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +14,7 @@ use mio::{Interest, Registry, Token};
 
 use super::{Fixtures, Site, Up};
 use crate::bounds::open_files_needed;
-use crate::net::{Copier, Doorkeeper};
+use crate::net::{Copier, Directory, Doorkeeper};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
 use crate::ranks::{Crew, Door, News, Tally, Terms, Wake};
 use crate::store::{Epoch, Shelf, Store};
@@ -33,6 +33,7 @@ pub struct Attempt {
     pub store: Option<Arc<Store>>,
     /// Each rank's, once they have started.
     ports: Arc<Vec<u16>>,
+    directory: Directory,
 }
 
 impl Attempt {
@@ -58,6 +59,11 @@ impl Attempt {
             None => Door::open(&Secret::random())?,
         };
         registry.register(&mut SourceFd(&door.listener.as_raw_fd()), Token(DOOR_TOKEN), Interest::READABLE)?;
+        // A host may have come back at another address.
+        if fixtures.crews_made > 0 {
+            let others = layout.members.iter().filter(|member| **member != site.machine);
+            others.for_each(|member| keeper.directory.look_up(*member));
+        }
         fixtures.crews_made += 1;
         let tally = Tally::new(config.clone(), layout.clone(), ranks.len());
         let mut crew = Crew::new(
@@ -72,7 +78,12 @@ impl Attempt {
             crew.raise(&site.launch, site.machine, last_crew, fixtures.sink.clone())?;
         }
         let copier = Copier::new(keeper.clone(), epoch, fixtures.inbox.clone(), config.beat());
-        Ok(Self { epoch, layout, crew, tally, copier, shelf: Arc::default(), store: None, ports: Arc::default() })
+        let (shelf, ports, directory) = (Arc::default(), Arc::default(), keeper.directory.clone());
+        Ok(Self { epoch, layout, crew, tally, copier, shelf, store: None, ports, directory })
+    }
+
+    fn ip(&self, machine: u16) -> IpAddr {
+        self.directory.address(machine).map_or(Ipv4Addr::UNSPECIFIED.into(), |address| address.ip())
     }
 
     pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, view: &mut CrewView) {
@@ -91,7 +102,7 @@ impl Attempt {
                 });
             }
             CrewOrder::Start(ports) => {
-                let machines = (0..site.hosts.len() as u16).map(|machine| site.ip(machine)).collect();
+                let machines = (0..site.hosts.len() as u16).map(|machine| self.ip(machine)).collect();
                 crew.say(&ToRank::Start(Addresses {
                     machines,
                     machine_of: self.layout.machine_of.clone(),
@@ -157,7 +168,7 @@ impl Attempt {
         let is_resending = |&(rank, on): &(u32, u32)| {
             // Of two ranks, the higher one was dialled.
             let dialled = rank.max(on);
-            let end = self.ports.get(dialled as usize).map(|port| SocketAddr::new(site.ip(machine(dialled)), *port));
+            let end = self.ports.get(dialled as usize).map(|port| SocketAddr::new(self.ip(machine(dialled)), *port));
             [machine(rank), machine(on)].contains(&site.machine) && end.is_some_and(|end| ends.contains(&end))
         };
         waits.iter().copied().filter(is_resending).collect()

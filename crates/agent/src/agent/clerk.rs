@@ -3,17 +3,19 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
-use std::thread::{Builder, JoinHandle};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::thread::Builder;
+use std::time::{Duration, Instant};
 
 use super::{Fixtures, Input, Site, Up};
-use crate::bounds::FLUSH_INTERVAL;
+use crate::bounds::{FLUSH_INTERVAL, stop_patience};
 use crate::store::{Disk, Epoch, Folder, Job, NoDisk, PulseWatch, RealDisk, Standing, Vault};
 use crate::{Event, Pace, folder};
 
 pub struct Clerk {
     jobs: Sender<(Epoch, Job)>,
-    thread: JoinHandle<()>,
+    /// Closes when the thread has ended.
+    presence: Receiver<()>,
     pub pulse: PulseWatch,
 }
 
@@ -71,12 +73,12 @@ impl Clerk {
                 vault.look_after()?;
             }
         };
-        let inbox = fixtures.inbox.clone();
-        let thread = Builder::new().name("disk".into()).spawn(move || {
-            let _lock = lock;
+        let (inbox, (present, presence)) = (fixtures.inbox.clone(), channel());
+        Builder::new().name("disk".into()).spawn(move || {
+            let _held = (lock, present);
             let _ = work().map_err(|error| inbox.send(Input::Disk { life, result: Err(error) }));
         })?;
-        Ok((Self { jobs, thread, pulse }, standing))
+        Ok((Self { jobs, presence, pulse }, standing))
     }
 
     /// After a failure, which has been reported, jobs are dropped.
@@ -84,9 +86,11 @@ impl Clerk {
         let _ = self.jobs.send((epoch, job));
     }
 
-    /// Waits for the jobs in hand, and unlocks the folder.
-    pub fn finish(self) {
+    /// Waits for the jobs in hand, which unlocks the folder, unless the disk hangs. The pulse counts from `born`.
+    pub fn finish(mut self, timeout: Duration, born: Instant) {
         drop(self.jobs);
-        self.thread.join().expect("disk work does not panic");
+        while self.pulse.silence(born.elapsed()) < stop_patience(timeout)
+            && self.presence.recv_timeout(FLUSH_INTERVAL) == Err(RecvTimeoutError::Timeout)
+        {}
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hashferry_control::random_bytes;
@@ -9,14 +10,14 @@ use hashferry_control::random_bytes;
 use super::attempt::{Attempt, DOOR_TOKEN};
 use super::clerk::Clerk;
 use super::{Down, Fixtures, Input, Up};
-use crate::bounds::FAREWELL;
+use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, disk_patience, stop_patience};
 use crate::folder::Scribe;
 use crate::mailbox::Desk;
 use crate::net::{Arrival, Doorkeeper, Mesh, Purpose};
 use crate::protocol::{Action, Config, CrewOrder, CrewView, Ending, Ident, Layout, Node, Setback};
 use crate::ranks::{News, Wake};
 use crate::store::{Done, Epoch, is_disk_error};
-use crate::{Error, ErrorKind, Event, Fault};
+use crate::{Culprit, Error, ErrorKind, Event, Fault};
 
 pub enum Exit {
     End(Ending),
@@ -37,6 +38,8 @@ pub struct Agent<'a> {
     last_crew: Option<Wake>,
     /// A machine with other terms, and when it was met.
     mismatch: Option<(u16, Duration)>,
+    /// Since when it has wanted to stop and had no part in an attempt.
+    unheeded_since: Option<Duration>,
     born: Instant,
     exit: Option<Exit>,
 }
@@ -50,7 +53,9 @@ impl<'a> Agent<'a> {
             me,
             terms: site.terms(),
             secret: site.secret.clone(),
-            addresses: site.addresses.clone(),
+            address: site.addresses[usize::from(site.machine)].expect("an agent knows its own address"),
+            directory: site.directory(),
+            waits: Default::default(),
         });
         let mesh = |listener: &std::net::TcpListener| {
             Mesh::new(
@@ -68,6 +73,7 @@ impl<'a> Agent<'a> {
             attempt: None,
             last_crew: None,
             mismatch: None,
+            unheeded_since: None,
             born: Instant::now(),
             exit: None,
             fixtures,
@@ -106,11 +112,12 @@ impl<'a> Agent<'a> {
         self.refuse_mismatch(now);
         let mut is_beat = now >= self.node.next_beat();
         if is_beat {
-            let silence = self.clerk.pulse.silence(now);
-            self.node.note_disk_silence(silence);
+            self.watch_waits(now);
             let directive = self.node.directive().clone();
             if let Some((attempt, view, fixtures)) = self.current() {
                 view.resending = attempt.resending(&directive.doubted, &fixtures.site);
+                view.disk_bytes = fixtures.written_bytes.load(Relaxed);
+                attempt.copier.beat();
             }
         }
         let mut has_more = true;
@@ -126,6 +133,33 @@ impl<'a> Agent<'a> {
         }
         self.mesh.iter_mut().for_each(|mesh| mesh.flush(now));
         self.scribe.note(&self.node, now);
+    }
+
+    /// Gives a deadline to the waits that the protocol cannot see, or that no leader may be left to end.
+    fn watch_waits(&mut self, now: Duration) {
+        let (config, silence) = (self.config.clone(), self.clerk.pulse.silence(now));
+        self.node.note_disk_silence(silence);
+        self.node.note_stalls(self.mesh.as_mut().map(|mesh| mesh.stalls(now)).unwrap_or_default());
+        if self.fixtures.is_stopping {
+            let _ = self.fixtures.outbox.send(Up::Stopping);
+        }
+        let is_unheeded = self.fixtures.is_stopping && self.attempt.is_none();
+        self.unheeded_since = is_unheeded.then(|| self.unheeded_since.unwrap_or(now));
+        let host = config.host(config.machine);
+        if silence >= disk_patience(config.timeout) {
+            let message =
+                format!("on {host}, the disk of {} has not answered for {} s", config.folder, silence.as_secs());
+            self.quit(Error::new(ErrorKind::Resumable, message));
+        } else if self.unheeded_since.is_some_and(|since| now - since >= stop_patience(config.timeout)) {
+            self.quit(Error::new(ErrorKind::Resumable, format!("stopped on a signal, on {host} alone")));
+        }
+    }
+
+    /// Adds the addresses and the connections that this machine has seen fail, with one machine or with any.
+    fn explain(&self, message: &mut String, machine: Option<u16>) {
+        let machines = machine.map_or(0..self.config.machines(), |machine| machine..machine + 1);
+        let troubles = machines.filter_map(|machine| self.mesh.as_ref()?.explain(machine));
+        message.extend(troubles.take(MAX_EXPLAINED_MACHINES).map(|trouble| format!("; {trouble}")));
     }
 
     fn current(&mut self) -> Option<(&mut Attempt, &mut CrewView, &mut Fixtures)> {
@@ -164,16 +198,24 @@ impl<'a> Agent<'a> {
                     attempt.obey(order, fixtures, view);
                 }
             }
-            Action::Tell(event) => {
+            Action::Tell(mut event) => {
+                if let Event::Waiting(culprit) | Event::Restarting { culprit, .. } = &mut event
+                    && let Culprit { fault: Fault::CutOff | Fault::Absent, machine, detail, .. } = culprit
+                {
+                    self.explain(detail, Some(*machine).filter(|machine| *machine != self.config.machine));
+                }
                 self.fixtures.site.has_committed |=
                     matches!(event, Event::Committed { .. } | Event::Started { round: 1.. });
                 if self.node.is_in_charge() || self.node.is_leader_late() || !self.fixtures.site.shares_launcher() {
                     self.tell(event);
                 }
             }
-            Action::End(ending) => {
+            Action::End(mut ending) => {
+                if let Err(Error { kind: ErrorKind::Resumable, message, .. }) = &mut ending.verdict {
+                    self.explain(message, None);
+                }
                 // The culprit must be written down before the ranks hear of it: `mpirun` kills everything once one exits.
-                self.scribe.finish(&self.node, &ending);
+                self.scribe.finish(&self.node, &ending, stop_patience(self.config.timeout) / 2);
                 let site = &self.fixtures.site;
                 if let (Some(_), Err(error)) = (&site.placed, &ending.verdict) {
                     crate::launcher::say_error(site.machine, error, site.dir.as_deref());
@@ -327,7 +369,7 @@ impl<'a> Agent<'a> {
             }
         }
         self.last_crew.inspect(|crew| crew.wait(self.config.timeout));
-        self.clerk.finish();
+        self.clerk.finish(self.config.timeout, self.born);
         exit
     }
 }

@@ -8,6 +8,7 @@ use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{MAX_JOURNAL_PORTERS, MAX_PORTERS};
+use crate::net::Directory;
 use crate::protocol::{Config, Layout, Setback};
 use crate::store::Epoch;
 use crate::{Launch, Pace, Placement};
@@ -17,7 +18,7 @@ pub struct Site {
     pub launch: Launch,
     pub machine: u16,
     pub hosts: Vec<String>,
-    /// Where each agent listens. `None` for a host whose name does not resolve.
+    /// Where each agent was first thought to listen. `None` for a host whose name does not resolve.
     pub addresses: Vec<Option<SocketAddr>>,
     pub secret: Secret,
     /// The job's folder, temporary or not. `None` if nothing is stored.
@@ -112,7 +113,12 @@ impl Site {
         secret.derive(&[b"door", &machine.to_le_bytes()])
     }
 
-    pub fn ip(&self, machine: u16) -> IpAddr {
+    pub fn directory(&self) -> Directory {
+        let port = if let Placement::Hosts(hosts) = &self.launch.placement { Some(hosts.port) } else { None };
+        Directory::new(&self.addresses, port.map(|port| (&self.hosts[..], port)))
+    }
+
+    fn ip(&self, machine: u16) -> IpAddr {
         self.addresses[usize::from(machine)].map_or(Ipv4Addr::UNSPECIFIED.into(), |address| address.ip())
     }
 

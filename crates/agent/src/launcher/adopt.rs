@@ -13,9 +13,10 @@ use hashferry_control::{Adoption, Doorstep, PROTOCOL_VERSION, wire};
 use rustix::process::{Signal, getpid, kill_process};
 use rustix::thread::{CpuSet, sched_setaffinity};
 
-use super::hosts::{address_facing, resolve};
+use super::hosts::own_ip;
 use crate::agent::{Listeners, Site};
 use crate::bounds::{LOCK_PATIENCE, open_files_needed};
+use crate::net::resolve;
 use crate::ranks::Door;
 use crate::{Error, ErrorKind, Event, Launch, Pace, folder, mailbox, system};
 
@@ -30,6 +31,7 @@ pub fn serve(mut socket: UnixStream) -> io::Result<u8> {
     };
     // If another machine's agent did not start, the ranks say so.
     let Ok(addresses) = wire::receive::<Vec<SocketAddr>>(&socket) else { return Ok(2) };
+    super::last_resort::arm(site.launch.timeout)?;
     end_if_joining_fails(socket)?;
     Ok(run(Site { addresses: addresses.into_iter().map(Some).collect(), ..site }, listeners))
 }
@@ -84,13 +86,8 @@ fn own_address(Adoption { settings, hosts, machine, .. }: &Adoption) -> io::Resu
     if hosts.len() == 1 || settings.machines.is_some() {
         return Ok(Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + u32::from(*machine)).into());
     }
-    let own = resolve(&hosts[usize::from(*machine)])?;
-    if !own.is_loopback() {
-        return Ok(own);
-    }
-    // Debian gives a host's own name a loopback address, at which no other host could reach it.
-    let other = resolve(&hosts[usize::from(*machine == 0)])?;
-    if other.is_loopback() { Ok(own) } else { address_facing((other, 1).into()) }
+    let (name, other) = (&hosts[usize::from(*machine)], &hosts[usize::from(*machine == 0)]);
+    own_ip(name, &resolve(name)?, resolve(other).into_iter().flatten())
 }
 
 /// `mpirun` binds each rank to a core, and a child inherits that. The kernel still keeps it within the cgroup's cores.

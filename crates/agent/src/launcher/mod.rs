@@ -3,6 +3,7 @@
 mod adopt;
 mod child;
 mod hosts;
+mod last_resort;
 mod supervisor;
 
 use std::io;
@@ -24,7 +25,8 @@ use crate::{Error, ErrorKind, Event, Launch, Outcome, Pace, Placement, default_p
 ///
 /// `requests` feeds rank 0 until its sender is dropped. Of several hosts, all or none must give one. Only machine 0's
 /// is read, so the job waits for that machine whenever rank 0 needs a request.
-/// This handles the process's SIGINT (stop now), SIGTERM and SIGUSR1 (commit, then stop).
+/// This handles the process's SIGINT (stop now), SIGTERM and SIGUSR1 (commit, then stop). If the process is
+/// stuck after one of them, during this call or later, it exits with 75.
 pub fn run(
     launch: Launch,
     requests: Option<Receiver<Vec<u8>>>,
@@ -42,6 +44,7 @@ pub fn run(
         Placement::Machines { count, .. } => 2 * u32::from(*count),
         Placement::Hosts(hosts) => launch.processes.div_ceil(hosts.names.len().max(1) as u32),
     }));
+    last_resort::arm(launch.timeout).map_err(usage)?;
     let mut site = Site { takes_requests: requests.is_some(), ..Site::alone(launch) };
     let dir = site.launch.dir.as_deref().filter(|_| site.launch.pace != Pace::Never);
     let is_resuming = dir.map(|dir| folder::check_job(dir, site.launch.identity)).transpose().map_err(usage)?;

@@ -11,7 +11,7 @@ use hashferry_control::random_bytes;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::{Handle, Signals};
 
-use super::child;
+use super::{child, last_resort};
 use crate::agent::{self, Down, Listeners, Sink, Site, Up};
 use crate::bounds::{FAREWELL, MAX_QUEUED_LINES};
 use crate::protocol::{Ending, Layout, Setback, Verdict};
@@ -91,6 +91,7 @@ impl<'a> Supervisor<'a> {
         let (lifeline, keeps_them_alive) = Lifeline::new().map_err(failure)?;
         let forward = messages.clone();
         let signals = watch_signals(move |signal| drop(forward.send(Message::Signal(signal)))).map_err(failure)?;
+        last_resort::note_life();
         let mut supervisor = Self {
             events,
             messages,
@@ -190,6 +191,7 @@ impl<'a> Supervisor<'a> {
                     (self.events)(Event::Answer(answer));
                 }
             }
+            Message::Up(_, Up::Stopping) => last_resort::note_life(),
             Message::Up(place, Up::End(ending)) => {
                 self.wards[place].has_spoken_last = true;
                 self.conclude(ending);

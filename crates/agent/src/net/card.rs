@@ -11,11 +11,15 @@ use hashferry_control::{Secret, random_bytes};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
+use super::directory::Directory;
+use super::failed_calls::FailedCalls;
+use super::waits::Waits;
+use crate::bounds::CONNECT_PATIENCE;
 use crate::protocol::Ident;
 use crate::store::Epoch;
 
 const NONCE_BYTES: usize = 16;
-const CARD_BYTES: usize = 80;
+const CARD_BYTES: usize = 112;
 const SIGNED_CARD_BYTES: usize = CARD_BYTES + 32;
 
 type Nonce = [u8; NONCE_BYTES];
@@ -24,6 +28,8 @@ type Nonce = [u8; NONCE_BYTES];
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Card {
     pub from: Ident,
+    /// Where it listens, which its name may not say.
+    pub address: SocketAddr,
     /// A digest of the job and of the settings on which all machines must agree.
     pub terms: [u8; 32],
     pub purpose: Purpose,
@@ -43,25 +49,48 @@ pub struct Doorkeeper {
     pub me: Ident,
     pub terms: [u8; 32],
     pub secret: Secret,
-    /// `None` for a host whose name does not resolve.
-    pub addresses: Vec<Option<SocketAddr>>,
+    /// Where this agent listens.
+    pub address: SocketAddr,
+    pub directory: Directory,
+    pub waits: Waits,
 }
 
 impl Doorkeeper {
-    /// A socket that will call from this machine's own address, and the address to call.
-    pub fn socket_to(&self, machine: u16) -> io::Result<(Socket, SocketAddr)> {
-        let address = |machine: u16| self.addresses[usize::from(machine)].ok_or(io::ErrorKind::HostUnreachable);
-        let (own, other) = (address(self.me.machine)?, address(machine)?);
-        let socket = Socket::new(Domain::for_address(other), Type::STREAM, None)?;
+    /// A socket that will call from this machine's own address, if that is of the same family.
+    pub fn socket_to(&self, address: SocketAddr) -> io::Result<Socket> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_tcp_nodelay(true)?;
-        socket.bind(&SocketAddr::new(own.ip(), 0).into())?;
-        Ok((socket, other))
+        if address.is_ipv4() == self.address.is_ipv4() {
+            socket.bind(&SocketAddr::new(self.address.ip(), 0).into())?;
+        }
+        Ok(socket)
     }
 
-    /// Opens a connection that blocks.
-    pub fn call(&self, machine: u16, purpose: Purpose, timeout: Duration) -> io::Result<TcpStream> {
-        let (socket, address) = self.socket_to(machine)?;
-        socket.connect_timeout(&address.into(), timeout)?;
+    /// Opens a connection that blocks, trying each address in turn until one answers or this agent ends.
+    ///
+    /// It is for the protocol to say when that has taken too long. The calls outlast the attempt that needed them, so
+    /// that the next does not run into the same wall.
+    pub fn reach(&self, machine: u16, purpose: Purpose, beat: Duration) -> io::Result<TcpStream> {
+        let (wait, mut failed) = (self.waits.watch(machine, "a new connection"), FailedCalls::default());
+        wait.begin();
+        while !self.waits.is_closed() {
+            let address = self.directory.address_to_try(machine, failed.count);
+            failed.note_call(&address);
+            if let Ok(address) = address {
+                match self.call(machine, address, purpose, 8 * beat) {
+                    Ok(stream) => return Ok(stream),
+                    Err(error) => failed.note_error(address, &error),
+                }
+            }
+            wait.describe(format!("a new connection {failed}"));
+            std::thread::sleep(beat);
+        }
+        Err(io::ErrorKind::ConnectionAborted.into())
+    }
+
+    fn call(&self, machine: u16, address: SocketAddr, purpose: Purpose, timeout: Duration) -> io::Result<TcpStream> {
+        let socket = self.socket_to(address)?;
+        socket.connect_timeout(&address.into(), timeout.min(CONNECT_PATIENCE))?;
         let mut stream = TcpStream::from(socket);
         stream.set_read_timeout(Some(timeout))?;
         Handshake::dial(machine, purpose).advance(&mut stream, self)?.ok_or(io::ErrorKind::TimedOut)?;
@@ -134,9 +163,8 @@ impl Handshake {
 
     /// The proof covers which side makes it and for whom, so it cannot be reflected or passed on.
     fn sign(&self, keeper: &Doorkeeper, reader: u16, other_nonce: Nonce) -> Vec<u8> {
-        let mut card = [0; CARD_BYTES];
-        postcard::to_slice(&Card { from: keeper.me, terms: keeper.terms, purpose: self.purpose }, &mut card)
-            .expect("any card fits");
+        let (mut card, &Doorkeeper { me: from, address, terms, .. }) = ([0; CARD_BYTES], keeper);
+        postcard::to_slice(&Card { from, address, terms, purpose: self.purpose }, &mut card).expect("any card fits");
         let signed =
             [&[u8::from(self.dialled.is_some())], &reader.to_le_bytes()[..], &other_nonce, &self.own_nonce, &card];
         [&card[..], &keeper.secret.prove(&signed)].concat()
@@ -151,7 +179,15 @@ mod tests {
 
     fn keeper(machine: u16, secret: &[u8]) -> Doorkeeper {
         let me = Ident { machine, life: u64::MAX };
-        Doorkeeper { me, terms: [0xff; 32], secret: Secret::from_text(secret), addresses: Vec::new() }
+        let (address, directory) = (([u16::MAX; 8], u16::MAX).into(), Directory::new(&[], None));
+        Doorkeeper {
+            me,
+            terms: [0xff; 32],
+            secret: Secret::from_text(secret),
+            address,
+            directory,
+            waits: Waits::default(),
+        }
     }
 
     /// What the listener makes of a dialler that wants machine `wanted`.

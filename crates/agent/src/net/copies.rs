@@ -4,12 +4,14 @@ use std::io::{self, BufReader, BufWriter, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc::{Sender, channel};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hashferry_control::wire;
 
 use super::card::{Doorkeeper, Purpose};
+use super::flow::{Heart, Inflow, Outflow, Timed};
+use super::waits::locked;
 use crate::agent::Input;
 use crate::mailbox::{self, Mailbox};
 use crate::store::{Epoch, Parcel, Shelf, Store, misuse};
@@ -22,35 +24,40 @@ pub struct Copier {
     beat: Duration,
     /// To be shut when the attempt ends, which wakes the threads. `None` from then on.
     open: Mutex<Option<Vec<TcpStream>>>,
+    hearts: Mutex<Vec<Heart>>,
 }
 
 impl Copier {
     pub fn new(keeper: Arc<Doorkeeper>, epoch: Epoch, inbox: Mailbox<Input>, beat: Duration) -> Arc<Self> {
-        Arc::new(Self { keeper, epoch, inbox, beat, open: Mutex::new(Some(Vec::new())) })
-    }
-
-    fn open(&self) -> MutexGuard<'_, Option<Vec<TcpStream>>> {
-        self.open.lock().expect("no thread panics with the list locked")
+        Arc::new(Self { keeper, epoch, inbox, beat, open: Mutex::new(Some(Vec::new())), hearts: Mutex::default() })
     }
 
     pub fn cancel(&self) {
-        self.open().take().into_iter().flatten().for_each(|stream| drop(stream.shutdown(Shutdown::Both)));
+        locked(&self.open).take().into_iter().flatten().for_each(|stream| drop(stream.shutdown(Shutdown::Both)));
     }
 
     fn keep_track(&self, stream: TcpStream) -> io::Result<TcpStream> {
-        self.open().as_mut().ok_or(io::ErrorKind::ConnectionAborted)?.push(stream.try_clone()?);
+        locked(&self.open).as_mut().ok_or(io::ErrorKind::ConnectionAborted)?.push(stream.try_clone()?);
         Ok(stream)
     }
 
-    /// Keeps trying, since it is for the protocol to say when a machine has been away too long.
+    /// Shows each reader that its connection works. Call it once a beat.
+    pub fn beat(&self) {
+        locked(&self.hearts).retain(Heart::beat);
+    }
+
     fn call(&self, machine: u16, purpose: Purpose) -> io::Result<TcpStream> {
-        loop {
-            match self.keeper.call(machine, purpose, 8 * self.beat) {
-                Ok(stream) => return self.keep_track(stream),
-                Err(error) if self.open().is_none() => return Err(error),
-                Err(_) => std::thread::sleep(self.beat),
-            }
-        }
+        self.keep_track(self.keeper.reach(machine, purpose, self.beat)?)
+    }
+
+    fn outflow(&self, stream: TcpStream) -> BufWriter<Outflow> {
+        let (outflow, heart) = Outflow::new(stream);
+        locked(&self.hearts).push(heart);
+        BufWriter::new(outflow)
+    }
+
+    fn timed<R>(&self, stream: R, from: u16, what: &str) -> Timed<R> {
+        Timed(stream, self.keeper.waits.watch(from, what))
     }
 
     fn spawn(self: &Arc<Self>, name: &str, machine: u16, work: impl FnOnce(&Self) -> io::Result<()> + Send + 'static) {
@@ -65,7 +72,7 @@ impl Copier {
     pub fn ship(self: &Arc<Self>, buddy: u16) -> Sender<Parcel> {
         let (sender, parcels) = channel::<Parcel>();
         self.spawn("ship", buddy, move |copier| {
-            let (mut to, mut buffer) = (BufWriter::new(copier.call(buddy, Purpose::Ship(copier.epoch))?), Vec::new());
+            let (mut to, mut buffer) = (copier.outflow(copier.call(buddy, Purpose::Ship(copier.epoch))?), Vec::new());
             while let Ok(first) = parcels.recv() {
                 [first]
                     .into_iter()
@@ -81,7 +88,8 @@ impl Copier {
     /// Stores what another machine ships, having said that it is of `epoch`.
     pub fn take_shipment(self: &Arc<Self>, from: u16, epoch: Epoch, stream: TcpStream, store: Arc<Store>) {
         self.spawn("copies", from, move |copier| {
-            let (mut stream, mut buffer) = (BufReader::new(copier.keep_track(stream)?), Vec::new());
+            let stream = copier.timed(copier.keep_track(stream)?, from, "second copies");
+            let (mut stream, mut buffer) = (Inflow::new(stream), Vec::new());
             loop {
                 if store.add_cut(epoch, Parcel::receive(&mut stream, &store, &mut buffer)?)? {
                     copier.inbox.send(Input::CutsAreReady(epoch));
@@ -95,11 +103,13 @@ impl Copier {
         let server = self.clone();
         self.spawn("fetch", from, move |copier| {
             if from == copier.keeper.me.machine {
-                let (near, far) = UnixStream::pair()?;
-                server.spawn("serve", from, move |_| serve(far, &own_shelf));
-                ask(near, &ranks, &store)?;
+                let ((near, far), wanted) = (UnixStream::pair()?, ranks.clone());
+                server.spawn("serve", from, move |_| send_ranks(BufWriter::new(far), &wanted, &own_shelf));
+                take_ranks(BufReader::new(near), &ranks, &store)?;
             } else {
-                ask(copier.call(from, Purpose::Fetch(copier.epoch))?, &ranks, &store)?;
+                let mut stream = copier.call(from, Purpose::Fetch(copier.epoch))?;
+                stream.write_all(&wire::encode(&ranks))?;
+                take_ranks(Inflow::new(copier.timed(stream, from, "the ranks that it fetches")), &ranks, &store)?;
             }
             copier.inbox.send(Input::Fetched(copier.epoch, from));
             Ok(())
@@ -107,22 +117,24 @@ impl Copier {
     }
 
     pub fn serve_fetch(self: &Arc<Self>, to: u16, stream: TcpStream, shelf: Arc<Shelf>) {
-        self.spawn("serve", to, move |copier| serve(copier.keep_track(stream)?, &shelf));
+        self.spawn("serve", to, move |copier| {
+            let stream = copier.keep_track(stream)?;
+            let ranks: Vec<u32> = wire::receive(copier.timed(&stream, to, "a list of ranks to fetch"))?;
+            send_ranks(copier.outflow(stream), &ranks, &shelf)
+        });
     }
 }
 
-fn ask(mut stream: impl io::Read + Write, ranks: &[u32], store: &Arc<Store>) -> io::Result<()> {
-    stream.write_all(&wire::encode(&ranks))?;
-    let (mut stream, mut buffer) = (BufReader::new(stream), Vec::new());
+fn take_ranks(mut stream: impl io::Read, ranks: &[u32], store: &Arc<Store>) -> io::Result<()> {
+    let mut buffer = Vec::new();
     ranks
         .iter()
         .try_for_each(|_| Parcel::receive(&mut stream, store, &mut buffer).map(|parcel| store.add_origin(parcel)))
 }
 
-fn serve(mut stream: impl io::Read + Write, shelf: &Shelf) -> io::Result<()> {
-    let ranks: Vec<u32> = wire::receive(&mut stream)?;
-    let (mut stream, mut buffer) = (BufWriter::new(stream), Vec::new());
-    for rank in ranks {
+fn send_ranks(mut stream: impl Write, ranks: &[u32], shelf: &Shelf) -> io::Result<()> {
+    let mut buffer = Vec::new();
+    for &rank in ranks {
         shelf
             .parcel(rank)
             .ok_or_else(|| misuse(format!("rank {rank} is not on this shelf")))?

@@ -2,14 +2,16 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::wire;
 use mio::net::TcpStream;
+use socket2::SockRef;
 
 use super::card::Handshake;
-use crate::bounds::BLOCK_BYTES;
+use crate::bounds::{BLOCK_BYTES, MAX_PADDING_BYTES};
 use crate::frames::Frames;
 use crate::protocol::{Gossip, Ident};
 
@@ -17,6 +19,7 @@ use crate::protocol::{Gossip, Ident};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Topic {
     Beat,
+    Padding,
     Directive,
     Report(u16),
     Gone(u16),
@@ -43,6 +46,10 @@ pub struct Link {
     pub standing: Standing,
     /// The machine that this side dialled.
     pub dialled: Option<u16>,
+    /// Where it did.
+    pub address: Option<SocketAddr>,
+    /// Whether anything has come since the handshake.
+    pub has_spoken: bool,
     /// When it was opened, or last brought anything from a proved agent.
     pub heard: Duration,
     frames: Frames,
@@ -57,6 +64,8 @@ impl Link {
             stream,
             standing,
             dialled,
+            address: None,
+            has_spoken: false,
             heard: now,
             frames: Frames::default(),
             waiting: VecDeque::new(),
@@ -74,6 +83,17 @@ impl Link {
     pub fn queue(&mut self, topic: Topic, frame: Arc<[u8]>) {
         self.waiting.retain(|(other, _)| *other != topic && *other != Topic::Beat);
         self.waiting.push_back((topic, frame));
+    }
+
+    /// Queues a beat that fills a packet. Where the network drops large packets, it holds up all that follows, so
+    /// the link falls silent like any that is cut.
+    pub fn queue_padding(&mut self) {
+        let packet_bytes = SockRef::from(&self.stream).tcp_mss().map_or(0, |bytes| bytes as usize);
+        let mut frame = wire::encode(&Gossip::Beat);
+        frame.resize(frame.len().max(packet_bytes.min(MAX_PADDING_BYTES)), 0);
+        let body_bytes = frame.len() as u32 - 4;
+        frame[..4].copy_from_slice(&body_bytes.to_le_bytes());
+        self.queue(Topic::Padding, frame.into());
     }
 
     /// Sends what the socket will take, and returns whether that was all.
@@ -105,7 +125,7 @@ impl Link {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
                 count => &buffer[..count?],
             };
-            self.heard = now;
+            (self.heard, self.has_spoken) = (now, true);
             while !bytes.is_empty() {
                 deliver(self.frames.take(&mut bytes, wire::MAX_MESSAGE_BYTES)?.unwrap_or(Gossip::Beat));
             }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use hashferry_control::wire;
 use mio::{Interest, Registry, Token};
 
 use super::card::{Card, Doorkeeper, Handshake, Purpose};
+use super::failed_calls::FailedCalls;
 use super::link::{Link, Standing, Topic};
 use crate::bounds::{DIAL_COURTESY, MAX_STRANGERS};
 use crate::protocol::{Config, Gossip, Ident, neighbours};
@@ -34,6 +35,9 @@ struct Peer {
     link: Option<usize>,
     heard: Duration,
     dial_after: Duration,
+    failed_calls: FailedCalls,
+    /// The last link was proved, and then brought nothing, though the first thing on any link is padding.
+    is_mute: bool,
 }
 
 pub struct Mesh {
@@ -50,6 +54,9 @@ pub struct Mesh {
     unflushed: BTreeSet<usize>,
     /// A flood sends one message on many links.
     last_encoded: Option<(Gossip, Arc<[u8]>)>,
+    /// The machines that other connections wait for.
+    awaited: Vec<u16>,
+    next_padding: Duration,
     pub next_tending: Duration,
     pub arrivals: Vec<Arrival>,
 }
@@ -77,6 +84,8 @@ impl Mesh {
             last_token: first_token,
             unflushed: BTreeSet::new(),
             last_encoded: None,
+            awaited: Vec::new(),
+            next_padding: Duration::ZERO,
             next_tending: Duration::ZERO,
             arrivals: Vec::new(),
             config,
@@ -90,7 +99,7 @@ impl Mesh {
     /// Dials the machines that are not heard, and closes the links that are of no use.
     pub fn tend(&mut self, needed: impl Iterator<Item = u16>, now: Duration) {
         let (beat, timeout) = (self.config.beat(), self.config.timeout);
-        let wanted: BTreeSet<_> = needed.chain(self.neighbours.iter().copied()).collect();
+        let wanted: BTreeSet<_> = needed.chain(self.neighbours.iter().chain(&self.awaited).copied()).collect();
         let is_useless = |token: usize, link: &Link| match link.peer() {
             _ if link.dialled.is_some_and(|machine| !wanted.contains(&machine)) => true,
             Some(peer) => now - link.heard > timeout && self.peers[&peer.machine].link != Some(token),
@@ -100,6 +109,16 @@ impl Mesh {
             self.links.iter().filter(|(token, link)| is_useless(**token, link)).map(|(token, _)| *token).collect();
         useless.into_iter().for_each(|token| self.close(token, now));
         self.next_tending = now + beat;
+        if now >= self.next_padding {
+            // At every other tending, which is soon enough to keep any link from looking silent.
+            self.next_padding = now + beat * 3 / 2;
+            self.peers
+                .values()
+                .filter_map(|peer| peer.link)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|token| self.pad(token));
+        }
         for machine in wanted {
             let peer = self.peers.entry(machine).or_default();
             // After a cut, TCP may back off for as long again. A new connection is through as soon as the cut heals.
@@ -111,34 +130,75 @@ impl Mesh {
                 continue;
             }
             peer.dial_after = now + beat;
-            if let Err(error) = self.dial(machine, now) {
-                self.note_failed_dial(machine, &error);
+            peer.is_mute = peer.link.is_some_and(|token| !self.links[&token].has_spoken);
+            let address = self.keeper.directory.address_to_try(machine, peer.failed_calls.count);
+            peer.failed_calls.note_call(&address);
+            if let Ok(address) = address
+                && let Err(error) = self.dial(machine, address, now)
+            {
+                self.note_failed_dial(machine, address, &error);
             }
         }
         // A listener that ran out of descriptors gets no new event for the callers that still wait.
         self.accept(now);
     }
 
-    fn dial(&mut self, machine: u16, now: Duration) -> io::Result<()> {
-        // The oldest call stays, in case the other side is only slow. The others make way.
-        let calls = self.links.iter().filter(|(_, link)| link.dialled == Some(machine) && link.peer().is_none());
-        calls.skip(1).map(|(token, _)| *token).collect::<Vec<_>>().into_iter().for_each(|token| self.close(token, now));
-        let (socket, address) = self.keeper.socket_to(machine)?;
-        socket.set_nonblocking(true)?;
-        match socket.connect(&address.into()) {
-            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
-            _ => self.add(Link::new(
-                mio::net::TcpStream::from_std(socket.into()),
-                Handshake::dial(machine, Purpose::Gossip),
-                Some(machine),
-                now,
-            )),
+    fn pad(&mut self, token: usize) {
+        self.links.entry(token).and_modify(Link::queue_padding);
+        self.unflushed.insert(token);
+    }
+
+    fn is_heard(&self, machine: u16, now: Duration) -> bool {
+        let is_recent = |peer: &Peer| !peer.is_mute && now - peer.heard <= 3 * self.config.beat();
+        self.peers.get(&machine).is_some_and(|peer| peer.link.is_some() && is_recent(peer))
+    }
+
+    /// For how long other connections have waited for each machine whose heartbeats pass. Call it once a beat.
+    pub fn stalls(&mut self, now: Duration) -> BTreeMap<u16, Duration> {
+        let stalls = self.keeper.waits.look(self.config.beat(), |machine| self.is_heard(machine, now));
+        self.awaited = stalls.keys().copied().collect();
+        stalls
+    }
+
+    /// What this machine has seen of its trouble with another, if it has any.
+    pub fn explain(&self, machine: u16) -> Option<String> {
+        let (peer, config) = (self.peers.get(&machine)?, &self.config);
+        let (here, there) = (config.host(config.machine), config.host(machine));
+        if peer.is_mute {
+            let address = self.keeper.directory.address(machine)?;
+            Some(format!("{here} gets small packets from {there} at {address}, but no large ones: check the MTU"))
+        } else if let Some(what) = self.keeper.waits.overdue(machine, 3 * config.beat()) {
+            Some(format!("{here} hears {there}, but waits for {what}"))
+        } else {
+            // The first call may still be on its way.
+            (peer.failed_calls.count > 1).then(|| format!("{here} has called {there} {}", peer.failed_calls))
         }
     }
 
-    fn note_failed_dial(&mut self, machine: u16, error: &io::Error) {
+    fn dial(&mut self, machine: u16, address: SocketAddr, now: Duration) -> io::Result<()> {
+        // The oldest call stays, in case the other side is only slow. The others make way.
+        let calls = self.links.iter().filter(|(_, link)| link.dialled == Some(machine) && link.peer().is_none());
+        calls.skip(1).map(|(token, _)| *token).collect::<Vec<_>>().into_iter().for_each(|token| self.close(token, now));
+        let socket = self.keeper.socket_to(address)?;
+        socket.set_nonblocking(true)?;
+        match socket.connect(&address.into()) {
+            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+            _ => {
+                let stream = mio::net::TcpStream::from_std(socket.into());
+                let mut link = Link::new(stream, Handshake::dial(machine, Purpose::Gossip), Some(machine), now);
+                link.address = Some(address);
+                self.add(link)
+            }
+        }
+    }
+
+    fn note_failed_dial(&mut self, machine: u16, address: SocketAddr, error: &io::Error) {
+        let peer = self.peers.entry(machine).or_default();
+        peer.failed_calls.note_error(address, error);
+        // A refusal at any other address says nothing of the agent.
         if error.kind() == io::ErrorKind::ConnectionRefused
-            && let Some(life) = self.peers.get_mut(&machine).and_then(|peer| peer.life.take())
+            && self.keeper.directory.is_proved(machine, address)
+            && let Some(life) = peer.life.take()
         {
             self.arrivals.push(Arrival::Gone(Ident { machine, life }));
         }
@@ -183,10 +243,10 @@ impl Mesh {
             return self.accept(now);
         }
         if let Err(error) = self.try_serve(token, now) {
-            self.links
-                .get(&token)
-                .and_then(|link| link.dialled)
-                .inspect(|machine| self.note_failed_dial(*machine, &error));
+            let call = self.links.get(&token).filter(|link| link.peer().is_none());
+            if let Some((machine, address)) = call.and_then(|link| link.dialled.zip(link.address)) {
+                self.note_failed_dial(machine, address, &error);
+            }
             self.close(token, now);
         }
     }
@@ -200,7 +260,11 @@ impl Mesh {
             },
             &mut Standing::Proved(Ident { machine, .. }) => {
                 let received = link.receive(now, |gossip| self.arrivals.push(Arrival::Gossip(machine, gossip)));
-                self.peers.entry(machine).and_modify(|peer| peer.heard = peer.heard.max(link.heard));
+                let peer = self.peers.entry(machine).or_default();
+                peer.heard = peer.heard.max(link.heard);
+                if link.has_spoken && link.heard == now {
+                    (peer.is_mute, peer.failed_calls) = Default::default();
+                }
                 received.and_then(|()| link.flush()).map(drop)
             }
         }
@@ -222,7 +286,10 @@ impl Mesh {
                 self.arrivals.push(Arrival::Gone(Ident { machine, life: old }));
             }
             (peer.link, peer.heard, link.standing, link.heard) = (Some(token), now, Standing::Proved(card.from), now);
+            peer.failed_calls = FailedCalls::default();
+            self.keeper.directory.note_proof(machine, link.address.unwrap_or(card.address));
             self.links.insert(token, link);
+            self.pad(token);
             self.arrivals.push(Arrival::Up(machine));
         }
         Ok(())
@@ -265,6 +332,7 @@ impl Mesh {
 
 impl Drop for Mesh {
     fn drop(&mut self) {
+        self.keeper.waits.close();
         // The port stays open for the agent's next life, so closing this copy of it would leave it registered.
         let _ = self.registry.deregister(&mut self.listener);
     }
@@ -278,6 +346,7 @@ mod tests {
 
     use super::*;
     use crate::Pace;
+    use crate::net::Directory;
     use crate::simulation::config;
 
     const PEER: Ident = Ident { machine: 1, life: 1 };
@@ -294,12 +363,15 @@ mod tests {
         near.set_nonblocking(true).unwrap();
 
         let (me, terms) = (Ident { machine: 0, life: 1 }, [0; 32]);
-        let keeper = Arc::new(Doorkeeper { me, terms, secret: Secret::from_text(b"secret"), addresses: Vec::new() });
+        let (secret, address) = (Secret::from_text(b"secret"), listener.local_addr().unwrap());
+        let directory = Directory::new(&[None; 2], None);
+        let keeper = Arc::new(Doorkeeper { me, terms, secret, address, directory, waits: Default::default() });
         let registry = mio::Poll::new().unwrap().registry().try_clone().unwrap();
         let mut mesh = Mesh::new(Arc::new(config(2, 2, Pace::Timed)), keeper, listener, registry, 0).unwrap();
         let handshake = Handshake::dial(PEER.machine, Purpose::Gossip);
         mesh.add(Link::new(mio::net::TcpStream::from_std(near), handshake, None, Duration::ZERO)).unwrap();
-        mesh.admit(mesh.last_token, Card { from: PEER, terms, purpose: Purpose::Gossip }, Duration::ZERO).unwrap();
+        mesh.admit(mesh.last_token, Card { from: PEER, address, terms, purpose: Purpose::Gossip }, Duration::ZERO)
+            .unwrap();
         mesh.send(PEER.machine, Gossip::Gone(PEER));
         (mesh, far)
     }
@@ -308,7 +380,9 @@ mod tests {
     fn assert_gets_the_last_words(far: &mut TcpStream) {
         let mut bytes = Vec::new();
         far.read_to_end(&mut bytes).unwrap();
-        assert_eq!(bytes, wire::encode(&Gossip::Gone(PEER)));
+        let mut rest = &bytes[..];
+        let words = [(); 2].map(|()| wire::receive::<Gossip>(&mut rest).unwrap());
+        assert_eq!((words, rest), ([Gossip::Beat, Gossip::Gone(PEER)], &[][..]));
     }
 
     #[test]

@@ -2,9 +2,14 @@
 
 mod card;
 mod copies;
+mod directory;
+mod failed_calls;
+mod flow;
 mod link;
 mod mesh;
+mod waits;
 
 pub use card::{Doorkeeper, Purpose};
 pub use copies::Copier;
+pub use directory::{Directory, is_routable, resolve};
 pub use mesh::{Arrival, Mesh};

@@ -20,6 +20,8 @@ pub struct Member {
     entered: Option<Epoch>,
     /// The machines that this one depends on, each with when it was last heard or first needed.
     needed: BTreeMap<u16, Duration>,
+    /// For how long its connections for copies have waited for each.
+    pub stalls: BTreeMap<u16, Duration>,
     has_ended: bool,
 }
 
@@ -48,7 +50,15 @@ struct Attempt {
 impl Member {
     pub fn new(config: Arc<Config>, from: Ident, standing: Standing, setback: Option<Setback>) -> Self {
         let report = Report { from, standing, setback, ..Report::default() };
-        Self { config, report, attempt: None, entered: None, needed: BTreeMap::new(), has_ended: false }
+        Self {
+            config,
+            report,
+            attempt: None,
+            entered: None,
+            needed: BTreeMap::new(),
+            stalls: BTreeMap::new(),
+            has_ended: false,
+        }
     }
 
     fn current(&mut self, epoch: Epoch) -> Option<(&mut Attempt, &mut Work)> {
@@ -198,6 +208,7 @@ impl Member {
         self.needed.retain(|machine, heard| wanted.contains(machine) || now - *heard > lull);
         wanted.into_iter().for_each(|machine| _ = self.needed.entry(machine).or_insert(now));
         let silences = self.needed.iter().map(|(machine, heard)| (*machine, now - *heard));
+        let silences = silences.chain(self.stalls.clone());
         self.report.unreachable = silences.filter(|(_, silence)| *silence > lull).collect();
     }
 }

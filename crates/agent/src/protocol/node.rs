@@ -104,6 +104,11 @@ impl Node {
         self.member.report.is_disk_hung = silence >= self.config.timeout;
     }
 
+    /// For how long other connections have waited for machines whose heartbeats pass.
+    pub fn note_stalls(&mut self, stalls: BTreeMap<u16, Duration>) {
+        self.member.stalls = stalls;
+    }
+
     /// An [`Action::Fetch`] is complete.
     pub fn fetched(&mut self, epoch: Epoch, from: u16) {
         self.member.fetched(epoch, from, &mut self.actions);

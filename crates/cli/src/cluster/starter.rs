@@ -15,6 +15,8 @@ const SRUN: &str = "srun";
 /// Below the range that Linux hands out to outgoing connections.
 const DEFAULT_PORT: u16 = 7431;
 const SLURM_PORTS: std::ops::Range<u16> = 20_000..30_000;
+/// Large, so that a step misses the jobs numbered next to its own, and prime to the range, so that no two steps meet.
+const PORTS_BETWEEN_STEPS: u64 = 3821;
 
 /// This process as one of several that were started together, and that share one log.
 pub struct Task {
@@ -38,9 +40,19 @@ impl Task {
     }
 }
 
-/// Slurm jobs that share a node get different ports.
+/// Slurm jobs that share a node get different ports, and so do the launches within one job.
 pub fn default_port() -> u16 {
-    read::<usize>("SLURM_JOB_ID").map_or(DEFAULT_PORT, |job| SLURM_PORTS.start + (job % SLURM_PORTS.len()) as u16)
+    let Some(job) = read::<u32>("SLURM_JOB_ID") else { return DEFAULT_PORT };
+    // Only a number that all hosts see will do. Under `mpirun`, the first host's task is in no step.
+    let launch = match Task::find() {
+        Some(Task { starter: SRUN, .. }) => read::<u32>("SLURM_STEP_ID").map(u64::from),
+        Some(_) => read::<String>("PMIX_NAMESPACE").map(|name| {
+            blake3::hash(name.as_bytes()).as_bytes().first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes).into())
+        }),
+        None => None,
+    };
+    let offset = u64::from(job) + launch.unwrap_or(0) * PORTS_BETWEEN_STEPS;
+    SLURM_PORTS.start + (offset % SLURM_PORTS.len() as u64) as u16
 }
 
 fn read<T: FromStr>(variable: &str) -> Option<T> {

@@ -54,6 +54,25 @@ fn srun_and_mpirun_number_the_hosts_and_one_of_them_speaks() {
 }
 
 #[test]
+fn two_launches_in_one_slurm_job_do_not_share_a_port() {
+    let scratch = Scratch::new();
+    let srun =
+        "SLURM_STEP_NODELIST='127.0.0.[13-14]' SLURM_STEP_NUM_TASKS=2 SLURM_PROCID=$K SLURM_NODEID=$K SLURM_STEP_ID=$L";
+    let mpirun = "OMPI_COMM_WORLD_SIZE=2 OMPI_COMM_WORLD_RANK=$K PMIX_NAMESPACE=launch-$L SLURM_STEP_ID=$K";
+    for (variables, options) in [(srun, ""), (mpirun, "--hosts 127.0.0.[13-14]")] {
+        let task = |launch, number| {
+            let job = format!("SLURM_JOB_ID={} HASHFERRY_SECRET='{SECRET}'", std::process::id());
+            let shell = format!("L={launch} K={number}; export {variables} {job}");
+            Running::start(&mut scratch.command_after(&shell, &format!("{SOLVE} {options}")))
+        };
+        let mut first_tasks = [0, 1].map(|launch| task(launch, 0));
+        first_tasks.iter_mut().for_each(|task| task.wait_for_log("waiting: "));
+        let second_tasks = [0, 1].map(|launch| task(launch, 1));
+        first_tasks.into_iter().chain(second_tasks).for_each(|task| _ = task.finish().expect(0, &[]));
+    }
+}
+
+#[test]
 fn a_cluster_that_cannot_form_is_refused() {
     let scratch = Scratch::new();
     let (hosts, secret) = ("--hosts 127.0.0.1,127.0.0.2", format!("export HASHFERRY_SECRET='{SECRET}'"));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::summary;
-use crate::bounds::LOSS_TARGET;
+use crate::bounds::stop_patience;
 use crate::protocol::Config;
 use crate::protocol::blame::{self, Finding, Inquest, Scene};
 use crate::protocol::layout::Layout;
@@ -49,9 +49,10 @@ pub struct Attempt {
     lineage: Lineage,
     inquest: Inquest,
     pacer: Pacer,
-    /// Since when a machine that is not a member has been back, and since when a stop has had no cut to wait for.
+    /// Since when a machine that is not a member has been back.
     returned: Option<Duration>,
-    stopping: Option<Duration>,
+    /// During a stop: the bytes stored and the cut proposed, and since when they have been those.
+    stopping: Option<((u64, Option<Point>), Duration)>,
 }
 
 impl Attempt {
@@ -98,7 +99,9 @@ impl Attempt {
             return turn;
         }
         let is_running = matches!(directive.phase, Phase::Start(_) | Phase::Run | Phase::Finish);
-        if wants_stop && (!is_running || self.config.pace == Pace::Never) {
+        if wants_stop
+            && (!is_running || self.config.pace == Pace::Never || self.is_stop_overdue(&works, directive, now))
+        {
             return Turn::Stop;
         }
         if works.len() < members.len() {
@@ -129,6 +132,14 @@ impl Attempt {
         if directive.waiting.is_none() {
             directive.notices.extend(undone.filter(|notice| !directive.notices.contains(notice)));
         }
+    }
+
+    /// A rank may never reach a safe point or its exit, and a disk may hang. A commit that moves is waited for.
+    fn is_stop_overdue(&mut self, works: &Works<'_>, directive: &Directive, now: Duration) -> bool {
+        let stored = (works.iter().map(|(_, work)| work.crew.disk_bytes).sum(), directive.commits.proposed);
+        let since = self.stopping.filter(|(before, _)| *before == stored).map_or(now, |(_, since)| since);
+        self.stopping = Some((stored, since));
+        now - since >= stop_patience(self.config.timeout)
     }
 
     fn look_for_trouble(
@@ -341,12 +352,9 @@ impl Attempt {
         if crews.iter().all(|crew| crew.stage >= CrewStage::Done) {
             return Ok(Phase::Finish);
         }
-        // Ranks may never reach another safe point: they may be idle, or have none.
         let is_quiet = !self.pacer.is_cutting();
-        self.stopping = (wants_stop && is_quiet).then(|| self.stopping.unwrap_or(now));
-        let is_overdue = self.stopping.is_some_and(|since| now - since >= self.config.timeout.max(LOSS_TARGET));
         let is_safe = self.pacer.has_caught_up() || (is_quiet && crews.iter().any(|crew| crew.is_idle));
-        Err(match is_urgent && (is_safe || is_overdue) {
+        Err(match is_urgent && is_safe {
             true if wants_stop => Turn::Stop,
             // A new attempt forgets this one's commits, so the last of them is announced first.
             true if directive.commits.committed == committed_before => Turn::Regroup,

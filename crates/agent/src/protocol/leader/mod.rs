@@ -99,10 +99,11 @@ impl Leader {
     }
 
     fn stopped(&self) -> Error {
-        let message = match self.directive.progress.committed_round {
-            0 => "stopped on a signal".into(),
+        let mut message = match self.directive.progress.committed_round {
+            0 => "stopped on a signal".to_owned(),
             round => format!("stopped on a signal, with round {round} committed"),
         };
+        message.extend(self.directive.waiting.iter().map(|culprit| format!("; {culprit}")));
         Error::new(ErrorKind::Resumable, message)
     }
 

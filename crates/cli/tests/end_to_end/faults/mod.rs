@@ -7,10 +7,13 @@ mod disks;
 mod dropped_frames;
 mod log;
 mod machines;
+mod names;
 mod namespace;
 mod pauses;
 mod schedules;
 mod solvers;
+mod stalls;
+mod stuck_stops;
 
 use std::fs;
 use std::sync::LazyLock;

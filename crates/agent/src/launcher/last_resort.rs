@@ -1,0 +1,64 @@
+//! Ends the process when a signal has asked for that and nothing acts on it: the launcher may be stuck on its output,
+//! the resolver or a lock, and its agent on a disk. What is committed is safe, and the ranks die with the process.
+
+use std::io::{self, Write};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
+use signal_hook::iterator::Signals;
+
+use crate::bounds::{FAREWELL, stop_patience};
+use crate::{Error, ErrorKind, mailbox};
+
+struct State {
+    is_armed: bool,
+    patience: Duration,
+    /// `None` until there are agents to pass a signal to.
+    last_life: Option<Instant>,
+}
+
+/// Signals belong to the whole process, and so does this.
+fn state() -> MutexGuard<'static, State> {
+    static STATE: Mutex<State> = Mutex::new(State { is_armed: false, patience: Duration::ZERO, last_life: None });
+    STATE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Watches from now until the process ends, since a signal that has had a handler never gets its default back.
+pub fn arm(timeout: Duration) -> io::Result<()> {
+    let mut state = state();
+    state.patience = stop_patience(timeout);
+    if std::mem::replace(&mut state.is_armed, true) {
+        return Ok(());
+    }
+    let mut signals = Signals::new([SIGINT, SIGTERM, SIGUSR1])?;
+    mailbox::spawn("last-resort", move || {
+        if signals.forever().next().is_some() {
+            exit_once_stuck(Instant::now())
+        }
+    })
+}
+
+/// The launcher listens for signals, or an agent is acting on one.
+pub fn note_life() {
+    state().last_life = Some(Instant::now());
+}
+
+fn exit_once_stuck(signalled: Instant) -> ! {
+    let error = loop {
+        let State { patience, last_life, .. } = *state();
+        match last_life.map(|life| patience.saturating_sub(life.max(signalled).elapsed())) {
+            None => break "stopped on a signal".into(),
+            Some(Duration::ZERO) => {
+                break format!("stopped on a signal; this host's output or disk has been blocked for {patience:?}");
+            }
+            Some(left) => std::thread::sleep(left),
+        }
+    };
+    let error = Error::new(ErrorKind::Resumable, error);
+    let (line, (said, has_said)) = (format!("hashferry: {error}\n"), std::sync::mpsc::channel());
+    // Standard error may be what is blocked.
+    let _ = mailbox::spawn("last-words", move || drop(said.send(io::stderr().write_all(line.as_bytes()))));
+    let _ = has_said.recv_timeout(FAREWELL);
+    signal_hook::low_level::exit(error.exit_status().into())
+}

@@ -1,0 +1,44 @@
+//! What became of the calls to one machine, for messages.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::{fmt, io};
+
+/// The calls since the last that was answered.
+#[derive(Default)]
+pub struct FailedCalls {
+    pub count: usize,
+    /// The last error at each address, or at none if the name gave none.
+    errors: BTreeMap<Option<SocketAddr>, String>,
+}
+
+impl FailedCalls {
+    /// A call has failed until it is answered.
+    pub fn note_call(&mut self, address: &io::Result<SocketAddr>) {
+        self.count += 1;
+        self.errors.remove(&None);
+        match address {
+            Ok(address) => _ = self.errors.entry(Some(*address)).or_insert_with(|| "no answer".into()),
+            Err(error) => _ = self.errors.insert(None, error.to_string()),
+        }
+    }
+
+    pub fn note_error(&mut self, address: SocketAddr, error: &io::Error) {
+        let error = match error.kind() {
+            io::ErrorKind::TimedOut => "no answer".into(),
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::PermissionDenied => "not this job's agent".into(),
+            kind => kind.to_string(),
+        };
+        self.errors.insert(Some(address), error);
+    }
+}
+
+impl fmt::Display for FailedCalls {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let describe = |(address, error): (&Option<SocketAddr>, &String)| match address {
+            Some(address) => format!("at {address} ({error})"),
+            None => format!("({error})"),
+        };
+        f.write_str(&self.errors.iter().map(describe).collect::<Vec<_>>().join(" and "))
+    }
+}

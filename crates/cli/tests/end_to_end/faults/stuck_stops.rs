@@ -1,0 +1,42 @@
+//! SIGTERM ends a job whatever it waits for.
+
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::process::Signal;
+
+use super::scratch;
+use crate::own_solvers::example;
+use crate::support::Running;
+
+fn assert_stops(run: Running, text: &str) {
+    run.launcher().signal(Signal::TERM);
+    run.finish().expect(75, &["stopped on a signal", text]);
+}
+
+#[test]
+fn a_cut_that_one_rank_never_makes_does_not_hold_up_a_stop() {
+    let scratch = scratch();
+    let mut run = scratch.start(&format!("run -n 2 --timeout 2s -- {} busy", example("lingering")));
+    run.wait_for_log("started");
+    assert_stops(run, "to resume");
+}
+
+#[test]
+fn ranks_that_never_exit_do_not_hold_up_a_stop() {
+    let scratch = scratch();
+    let mut run = scratch.start(&format!("run -n 2 --timeout 2s -- {}", example("lingering")));
+    run.wait_for_log("the job is over");
+    assert_stops(run, "to resume");
+}
+
+#[test]
+fn output_that_nobody_reads_does_not_hold_up_a_stop() {
+    let scratch = scratch();
+    assert!(scratch.program("mkfifo").arg("unread").status().unwrap().success());
+    let pipe = std::fs::File::options().read(true).write(true).open(scratch.path("unread")).unwrap();
+    let mut run = Running::start(&mut scratch.command_after("exec > unread", "run -n 1 --timeout 2s -- yes"));
+    run.wait_for("a full pipe", |_| {
+        let room = rustix::event::poll(&mut [PollFd::new(&pipe, PollFlags::OUT)], Some(&Timespec::default()));
+        (room == Ok(0)).then_some(())
+    });
+    assert_stops(run, "output or disk has been blocked");
+}
