@@ -34,6 +34,7 @@ def join_among(
     tcp_only: bool = False,
     accept_loss: bool = False,
     resize: bool = False,
+    accept_changes: bool = False,
 ) -> World:
     """Forms a job from the ranks of an mpi4py communicator, and starts an agent on each machine. Collective.
 
@@ -53,6 +54,7 @@ def join_among(
         "tcp_only": tcp_only,
         "accept_loss": accept_loss,
         "resize": resize,
+        "accept_changes": accept_changes,
     }
     return join_gathered(
         communicator.rank, communicator.size, settings, fingerprint, lambda mine: b"".join(communicator.allgather(mine))

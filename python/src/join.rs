@@ -50,6 +50,7 @@ pub struct GivenSettings {
     tcp_only: bool,
     accept_loss: bool,
     resize: bool,
+    accept_changes: bool,
 }
 
 impl From<GivenSettings> for Settings {
@@ -67,6 +68,7 @@ impl From<GivenSettings> for Settings {
             tcp_only: given.tcp_only,
             accept_loss: given.accept_loss,
             resize: given.resize,
+            accept_changes: given.accept_changes,
         }
     }
 }

@@ -170,3 +170,16 @@ pub const INHERITED_FILES: i32 = 256;
 
 /// A child's stack before `exec`, which holds little but a path.
 pub const SPAWN_STACK_BYTES: usize = 64 << 10;
+
+/// How much of a solver's program and input each launch reads, in a second or so. Files beyond that are known by
+/// their size and time.
+pub const MAX_HASHED_BYTES: u64 = 1 << 30;
+
+/// How often a file that the job has not read is looked at, since writes on other hosts raise no event here.
+pub const SOURCE_POLL: Duration = Duration::from_secs(1);
+
+/// A file that changes this soon after its first read, and before the next commit, is one that the job updates.
+pub const UPDATE_WINDOW: Duration = Duration::from_secs(1);
+
+/// How many changed files a refusal names.
+pub const MAX_NAMED_CHANGES: usize = 8;

@@ -7,6 +7,8 @@ use std::time::Duration;
 use hashferry_control::Secret;
 use serde::{Deserialize, Serialize};
 
+use crate::Sources;
+
 /// One launch of a job. With [`Placement::Hosts`], every host must give the same, but for `machine` and paths.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launch {
@@ -16,6 +18,10 @@ pub struct Launch {
     pub processes: u32,
     /// Names the job. A folder that holds another is refused.
     pub identity: [u8; 32],
+    /// The files that the job's commits come from. A folder whose commits come from others is refused.
+    pub sources: Sources,
+    /// Carry on all the same.
+    pub accept_changes: bool,
     /// Bytes that every rank gets as a memory file.
     pub payload: Vec<u8>,
     /// Where commits go. `None` makes a new folder, which is removed on success.
@@ -47,6 +53,8 @@ impl Launch {
             command,
             processes,
             identity,
+            sources: Sources::default(),
+            accept_changes: false,
             payload: Vec::new(),
             dir: None,
             memory_bytes: None,

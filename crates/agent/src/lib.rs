@@ -17,6 +17,7 @@ mod ranks;
 mod report;
 #[cfg(test)]
 mod simulation;
+mod sources;
 mod store;
 mod system;
 
@@ -27,6 +28,7 @@ pub use folder::status;
 pub use launch::{Hosts, Launch, Pace, Placement};
 pub use launcher::{run, serve_child};
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
+pub use sources::Sources;
 pub use system::free_memory_bytes;
 
 /// Where a launch without a folder makes one: `$TMPDIR`, or else `/var/tmp`, since `/tmp` is often held in memory.

@@ -76,6 +76,8 @@ typedef struct hf_settings {
     bool accept_loss;
     // Carry on from a folder that was committed at another P.
     bool resize;
+    // Carry on though the program, or a file that its arguments name, has changed since the folder's commits.
+    bool accept_changes;
 } hf_settings;
 
 // What a rank has sent and what it holds.

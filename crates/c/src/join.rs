@@ -66,6 +66,8 @@ pub struct hf_settings {
     pub accept_loss: bool,
     /// Carry on from a folder that was committed at another P.
     pub resize: bool,
+    /// Carry on though the program, or a file that its arguments name, has changed since the folder's commits.
+    pub accept_changes: bool,
 }
 
 impl hf_settings {
@@ -85,6 +87,7 @@ impl hf_settings {
             tcp_only: self.tcp_only,
             accept_loss: self.accept_loss,
             resize: self.resize,
+            accept_changes: self.accept_changes,
         })
     }
 }

@@ -56,6 +56,9 @@ pub struct Run {
     /// The solver and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
     pub command: Vec<OsString>,
+    /// Carry on though the program, or a file that its arguments name, has changed since the folder's commits
+    #[arg(long)]
+    pub accept_changes: bool,
     #[command(flatten)]
     pub options: Options,
 }

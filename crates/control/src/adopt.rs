@@ -42,6 +42,8 @@ pub struct Settings {
     pub accept_loss: bool,
     /// Carry on from a folder that was committed at another P.
     pub resize: bool,
+    /// Carry on though the program, or a file that its arguments name, has changed since the folder's commits.
+    pub accept_changes: bool,
 }
 
 /// What the ranks have agreed on among themselves.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use super::{Fixtures, Input, Site, Up};
 use crate::bounds::{FLUSH_INTERVAL, stop_patience};
+use crate::sources::{Guard, Watch};
 use crate::store::{Disk, Epoch, Folder, Job, NoDisk, PulseWatch, RealDisk, Standing, Vault};
 use crate::{Event, Pace, folder};
 
@@ -17,6 +18,7 @@ pub struct Clerk {
     /// Closes when the thread has ended.
     presence: Receiver<()>,
     pub pulse: PulseWatch,
+    pub watch: Arc<Watch>,
 }
 
 /// What to say if no other machine's folder shows. It is no error, since a network file system may be slow to show one.
@@ -50,6 +52,8 @@ impl Clerk {
                 .send(Up::Event(Event::Notice(format!("on {}, {what}", site.hosts[usize::from(site.machine)]))));
         }
         let (standing, inbox, (jobs, queue)) = (vault.standing(), fixtures.inbox.clone(), channel());
+        let mut guard = Guard::open(site, folder.clone(), &standing)?;
+        let (watch, host) = (guard.watch.clone(), site.hosts[usize::from(site.machine)].clone());
         let pulse = PulseWatch::new(folder.pulse.clone());
         let (outbox, mut not_shared) = (fixtures.outbox.clone(), not_shared_warning(site));
         let mut work = move || -> io::Result<()> {
@@ -58,6 +62,10 @@ impl Clerk {
             loop {
                 match queue.recv_timeout(FLUSH_INTERVAL) {
                     Ok((epoch, job)) => {
+                        if let Some(refusal) = guard.before(&job, &vault.standing())? {
+                            inbox.send(Input::Refused(refusal));
+                            continue;
+                        }
                         // By now the other members have made their folders.
                         if let Some(warning) = not_shared.take_if(|_| matches!(job, Job::Open { .. }))
                             && folder.visible_machines()?.len() == 1
@@ -68,7 +76,11 @@ impl Clerk {
                         inbox.send(Input::Disk { life, result: Ok((epoch, done, vault.standing())) });
                     }
                     Err(RecvTimeoutError::Timeout) => {}
-                    Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                    Err(RecvTimeoutError::Disconnected) => return guard.look_closely(),
+                }
+                guard.look()?;
+                for notice in guard.notices.drain(..) {
+                    let _ = outbox.send(Up::Event(Event::Notice(format!("on {host}, {notice}"))));
                 }
                 vault.look_after()?;
             }
@@ -78,7 +90,7 @@ impl Clerk {
             let _held = (lock, present);
             let _ = work().map_err(|error| inbox.send(Input::Disk { life, result: Err(error) }));
         })?;
-        Ok((Self { jobs, presence, pulse }, standing))
+        Ok((Self { jobs, presence, pulse, watch }, standing))
     }
 
     /// After a failure, which has been reported, jobs are dropped.

@@ -186,6 +186,7 @@ impl<'a> Agent<'a> {
                 }
             }
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
+                self.clerk.watch.begin();
                 let (agent, last_crew) = ((&self.config, &self.keeper), self.last_crew.take());
                 match Attempt::begin(self.fixtures, agent, (epoch, layout), last_crew, self.desk.registry()) {
                     Ok(attempt) => self.attempt = Some(attempt),
@@ -305,6 +306,7 @@ impl<'a> Agent<'a> {
                     _ => {}
                 }
             }
+            Input::Refused(error) => self.node.fail(error),
             Input::Rank { crew, post, news } => {
                 let Some((attempt, view, fixtures)) =
                     self.current().filter(|(attempt, ..)| attempt.crew.number() == crew)

@@ -63,6 +63,8 @@ pub enum Input {
         post: usize,
         news: News,
     },
+    /// The disk thread has found that the folder's commits come from another program or input.
+    Refused(Error),
     CutsAreReady(Epoch),
     Fetched(Epoch, u16),
     CopyFailed(Epoch, u16, io::Error),

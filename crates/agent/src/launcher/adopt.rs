@@ -6,6 +6,7 @@
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::parent_id;
 use std::path::Path;
 use std::sync::Once;
 
@@ -18,7 +19,7 @@ use crate::agent::{Listeners, Site};
 use crate::bounds::{LOCK_PATIENCE, open_files_needed};
 use crate::net::resolve;
 use crate::ranks::Door;
-use crate::{Error, ErrorKind, Event, Launch, Pace, folder, mailbox, system};
+use crate::{Error, ErrorKind, Event, Launch, Pace, Sources, folder, mailbox, system};
 
 /// Returns an exit status.
 pub fn serve(mut socket: UnixStream) -> io::Result<u8> {
@@ -77,6 +78,8 @@ fn launch(Adoption { settings, identity, machine_of, .. }: &Adoption) -> Launch 
         tcp_only: settings.tcp_only,
         accept_loss: settings.accept_loss,
         resize: settings.resize,
+        sources: if settings.no_commit { Sources::default() } else { Sources::of_process(parent_id()) },
+        accept_changes: settings.accept_changes,
         ..defaults
     }
 }

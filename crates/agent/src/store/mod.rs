@@ -22,6 +22,7 @@ mod vault;
 pub use disk::{Disk, Folder, NoDisk, RealDisk, at, is_disk_error};
 #[cfg(test)]
 pub use disk::{DiskFile, FileTimes};
+pub use format::Chain;
 pub use ledger::{Commit, Epoch, Ledger, Record};
 pub use lineage::Lineage;
 pub use live::{CutWriter, Point, Store, misuse, uneven_safe_points};

@@ -108,3 +108,20 @@ fn a_refusal_says_why_and_leaves_no_rank_waiting() {
     }
     assert_eq!(turn.finish("dir=state job=first"), 40);
 }
+
+#[test]
+fn a_changed_input_is_refused_unless_the_settings_accept_it() {
+    let turn = turn();
+    let write = |name: &str, text: &str| fs::write(turn.folder.path().join(name), text).unwrap();
+    write("rate", "0.98");
+    write("other", "0.98");
+    turn.finish("dir=state input=rate");
+    write("rate", "0.90");
+    for (words, change) in [("input=rate", "rate has changed"), ("input=other", "rate is gone, or is no longer named")]
+    {
+        let (_, log) = fail(&mut turn.launch(&format!("dir=state {words}")));
+        assert!(log.contains(change) && log.contains("with the setting accept_changes"), "{log}");
+    }
+    assert_eq!(turn.finish("dir=state input=rate anyway=1"), 40);
+    assert_eq!(turn.finish("dir=state input=rate"), 40);
+}

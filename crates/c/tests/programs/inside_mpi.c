@@ -3,7 +3,7 @@
 // Its arguments are NAME=VALUE: the settings dir, machines, every, timeout_ms and memory; hosts=N, which deals the
 // ranks out to N loopback addresses, from the one of turn=K on; job=TEXT; and faults. At step `at`, rank `victim`
 // raises `signal`, or with signal=0 gives up. With odd=1 it has other settings than the rest. With gather=K it dies
-// after its K-th all-gather.
+// after its K-th all-gather. anyway=1 sets accept_changes.
 
 #include <inttypes.h>
 #include <mpi.h>
@@ -95,6 +95,7 @@ int main(int argc, char** argv) {
         .timeout_ms = (uint64_t)number("timeout_ms", 0),
         .memory_bytes = (uint64_t)number("memory", 0),
         .tcp_only = is_victim && text("odd"),
+        .accept_changes = text("anyway") != NULL,
     };
     const char* job = text("job") ? text("job") : "";
     check(hf_join_among(&(hf_peers){(uint32_t)rank, (uint32_t)size, all_gather, &communicator}, &settings, job,

@@ -5,6 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Instant;
 
+use hashferry_agent::Sources;
 use serde::Serialize;
 
 use crate::args::Run;
@@ -34,10 +35,13 @@ impl Report for Finished {
     }
 }
 
-pub fn run(Run { command, options }: &Run) -> Result<()> {
+pub fn run(Run { command, accept_changes, options }: &Run) -> Result<()> {
     let launched = Instant::now();
     let cluster = Cluster::new(options)?;
-    let launcher = Launcher::new(options, &cluster, command.clone(), identity(command))?;
+    let mut launcher = Launcher::new(options, &cluster, command.clone(), identity(command))?;
+    if !options.commits.no_commit {
+        (launcher.launch.sources, launcher.launch.accept_changes) = (Sources::of_command(command), *accept_changes);
+    }
     let Some(outcome) = launcher.run(None, |_| {})? else { return Ok(()) };
     let finished = Finished {
         result: outcome.result.clone().and_then(|bytes| String::from_utf8(bytes).ok()),

@@ -3,6 +3,7 @@
 mod answers;
 mod bad_input;
 mod budget;
+mod changed_input;
 mod cluster;
 mod determinism;
 mod faults;

@@ -1,0 +1,102 @@
+//! What a file holds, in few enough bytes to keep.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+/// What shows that a file has been written or replaced, without reading it. Times are in nanoseconds of Unix time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub inode: (u64, u64),
+    bytes: u64,
+    modified: i128,
+    /// Unlike `modified`, no program can set this. It also moves with the file's mode and links.
+    changed: i128,
+}
+
+impl Stamp {
+    /// `None` unless it is a regular file. Reading a pipe or a device would take its data from the job.
+    pub fn of(path: &Path) -> Option<Self> {
+        let file = fs::metadata(path).ok().filter(fs::Metadata::is_file)?;
+        let nanos = |seconds, nanos| i128::from(seconds) * 1_000_000_000 + i128::from(nanos);
+        Some(Self {
+            inode: (file.dev(), file.ino()),
+            bytes: file.len(),
+            modified: nanos(file.mtime(), file.mtime_nsec()),
+            changed: nanos(file.ctime(), file.ctime_nsec()),
+        })
+    }
+
+    /// Whether the file has been neither written nor replaced between the two.
+    pub fn is_same_data(self, other: Self) -> bool {
+        Self { changed: other.changed, ..self } == other
+    }
+
+    pub fn is_after(self, time: SystemTime) -> bool {
+        let nanos = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or(Duration::ZERO).as_nanos();
+        self.modified.min(self.changed) >= nanos as i128
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Content {
+    pub stamp: Stamp,
+    /// `None` if it is too large to read at every launch, or may not be read.
+    digest: Option<[u8; 32]>,
+}
+
+impl Content {
+    /// Hashes the file if the allowance covers it, and takes its size off that.
+    pub fn read(path: &Path, allowance_bytes: &mut u64) -> Option<Self> {
+        let stamp = Stamp::of(path)?;
+        let digest = allowance_bytes.checked_sub(stamp.bytes).and_then(|left_bytes| {
+            *allowance_bytes = left_bytes;
+            Some(blake3::Hasher::new().update_reader(File::open(path).ok()?).ok()?.finalize().into())
+        });
+        Some(Self { stamp, digest })
+    }
+
+    /// What is at the path now. The file is read only if its stamp has changed.
+    pub fn refreshed(self, path: &Path) -> Option<Self> {
+        if Stamp::of(path)? == self.stamp {
+            return Some(self);
+        }
+        // A file of another size is another file, whatever its digest.
+        Self::read(path, &mut if self.digest.is_some() { self.stamp.bytes } else { 0 })
+    }
+
+    /// How this differs from an earlier content, as the end of a sentence.
+    pub fn change_from(&self, old: &Self) -> Option<String> {
+        let (old_bytes, bytes) = (old.stamp.bytes, self.stamp.bytes);
+        match old.digest.zip(self.digest) {
+            _ if bytes != old_bytes => Some(format!("has changed, from {old_bytes} to {bytes} bytes")),
+            Some((old, new)) => (old != new).then(|| "has changed".into()),
+            None => (old.stamp.modified != self.stamp.modified)
+                .then(|| "has another time of change (its content is not compared)".into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_within_the_allowance_is_known_by_its_bytes_and_a_larger_one_by_its_time() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let written = |text: &str, second, mut allowance_bytes| {
+            fs::write(&file, text).unwrap();
+            file.as_file().set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(second)).unwrap();
+            Content::read(file.path(), &mut allowance_bytes).unwrap()
+        };
+        let (small, large) = (written("0.98", 1, 4), written("0.98", 1, 3));
+        assert_eq!(written("0.98", 2, 4).change_from(&small), None);
+        assert_eq!(written("0.90", 1, 4).change_from(&small).unwrap(), "has changed");
+        assert_eq!(written("0.98", 1, 3).change_from(&large), None);
+        assert!(written("0.90", 2, 3).change_from(&large).unwrap().contains("another time"));
+        assert_eq!(written("0.9", 1, 0).change_from(&large).unwrap(), "has changed, from 4 to 3 bytes");
+    }
+}

@@ -1,0 +1,84 @@
+//! The files that a job's commits come from: its program, and those that its arguments name.
+//!
+//! A launch looks at them once. Each machine's `guard` holds that against the `record` in its folder before every
+//! attempt, and leaves out the files whose `usage` shows that the job writes them itself.
+
+mod content;
+mod guard;
+mod names;
+mod record;
+mod usage;
+mod watch;
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use content::Content;
+pub use guard::Guard;
+use serde::{Deserialize, Serialize};
+pub use watch::Watch;
+
+use crate::bounds::MAX_HASHED_BYTES;
+
+/// A solver's program and the files that its arguments name, as a launch finds them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sources(Vec<Source>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Source {
+    /// As the command gives it. `None` is the program, whose path may differ between launches.
+    name: Option<OsString>,
+    /// Where it is. A `PathBuf` would not serialise unless it is UTF-8.
+    path: OsString,
+    content: Content,
+    /// The job has written it already.
+    is_output: bool,
+}
+
+impl Sources {
+    /// Reads the files of a command that is about to be run.
+    pub fn of_command(command: &[OsString]) -> Self {
+        let Some((program, arguments)) = command.split_first() else { return Self::default() };
+        Self::read(names::find_program(program), arguments)
+    }
+
+    /// The same for a process that runs already.
+    pub(crate) fn of_process(pid: u32) -> Self {
+        let mut sources = Self::read(Some(format!("/proc/{pid}/exe").into()), &names::arguments_of(pid));
+        // Nobody has watched it so far, so what has been written since it started is taken for its own work.
+        let started = names::start_of(pid).unwrap_or_else(SystemTime::now);
+        sources.0.iter_mut().for_each(|source| source.is_output = source.content.stamp.is_after(started));
+        sources
+    }
+
+    fn read(program: Option<PathBuf>, arguments: &[OsString]) -> Self {
+        let named = names::paths_in(arguments).into_iter().map(|name| (Some(name.clone()), name));
+        let mut allowance_bytes = MAX_HASHED_BYTES;
+        let read = |(name, path): (_, OsString)| {
+            Content::read(path.as_ref(), &mut allowance_bytes).map(|content| Source {
+                name,
+                path,
+                content,
+                is_output: false,
+            })
+        };
+        Self(program.map(|path| (None, path.into())).into_iter().chain(named).filter_map(read).collect())
+    }
+}
+
+impl Source {
+    /// What messages call it.
+    fn title(&self) -> String {
+        let path = Path::new(&self.path);
+        // The path of a running program is a link in /proc.
+        let target = path.read_link().ok().filter(|_| path.starts_with("/proc"));
+        let role = if self.name.is_none() { "the program " } else { "" };
+        format!("{role}{}", target.as_deref().unwrap_or(path).display())
+    }
+
+    /// No job writes its own code.
+    fn is_code(&self) -> bool {
+        self.name.as_deref().is_none_or(names::is_script)
+    }
+}

@@ -1,0 +1,171 @@
+//! A folder belongs to one program and its input.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::own_solvers::example;
+use crate::support::{Port, Running, Scratch};
+
+const RESUMED: &str = "resumed from round";
+
+/// A folder with `solver.sh`, which runs these lines and then an example.
+fn scratch_with(lines: &str, solver: &str) -> Scratch {
+    let scratch = Scratch::new();
+    scratch.write("solver.sh", format!("{lines}\nexec {}\n", example(solver)));
+    scratch
+}
+
+/// Files that are to be run are written by another process: a thread of this one might fork while they are open.
+fn shell(scratch: &Scratch, line: &str) {
+    assert!(scratch.program("sh").args(["-c", line]).status().unwrap().success());
+}
+
+fn await_commit(run: &mut Running) {
+    run.wait_for_log("committed round");
+}
+
+#[test]
+fn a_rebuilt_program_is_refused_and_the_folder_is_left_alone() {
+    let (scratch, collatz) = (Scratch::new(), example("collatz"));
+    let state = || scratch.tree("state").into_iter().map(|path| (fs::read(&path).ok(), path)).collect::<Vec<_>>();
+    shell(&scratch, &format!("mkdir bin; cp {collatz} solver; cp solver bin"));
+    let first = scratch.run("run --commit-every 5 -n 2 --dir state -- ./solver").expect(0, &[]).stdout;
+    assert_eq!(scratch.run("run --commit-every 5 -n 2 --dir state -- bin/solver").expect(0, &[RESUMED]).stdout, first);
+
+    shell(&scratch, "echo >> solver");
+    let before = state();
+    let refused = scratch.run("run --commit-every 5 -n 2 --dir state -- ./solver");
+    assert_eq!(refused.expect(2, &["the program ./solver has changed", "with --accept-changes"]).stdout, "");
+    assert!(state() == before);
+
+    scratch
+        .run("run --commit-every 5 -n 2 --dir state --accept-changes -- ./solver")
+        .expect(0, &["carrying on anyway", RESUMED]);
+    scratch.run("run --commit-every 5 -n 2 --dir state -- ./solver").expect(0, &[RESUMED]);
+    scratch
+        .run("run --commit-every 5 -n 2 --dir state -- bin/solver")
+        .expect(2, &["the program bin/solver has changed"]);
+}
+
+#[test]
+fn a_changed_script_or_input_is_refused_until_it_is_put_back() {
+    for machines in ["", "--machines 2"] {
+        let scratch = scratch_with("read rate < rate", "collatz");
+        let command = format!("run --commit-every 5 -n 2 {machines} --dir state -- sh solver.sh --rate=rate unread");
+        ["rate", "unread"].iter().for_each(|name| scratch.write(name, "0.98\n"));
+        scratch.run(&command).expect(0, &[]);
+        for name in ["solver.sh", "rate", "unread"] {
+            let old = fs::read_to_string(scratch.path(name)).unwrap();
+            scratch.write(name, old.replace("0.98", "0.90").replace("read rate", "read RATE"));
+            scratch.run(&command).expect(2, &[&format!(", {name} has changed. ")]);
+            scratch.write(name, old);
+        }
+        scratch.run(&command).expect(0, &[RESUMED]);
+        fs::remove_file(scratch.path("unread")).unwrap();
+        scratch.run(&command).expect(2, &["unread is gone"]);
+    }
+}
+
+#[test]
+fn a_mistake_that_is_mended_before_the_first_commit_blocks_nothing() {
+    let scratch = Scratch::new();
+    let command = "run --commit-every 5 -n 2 --dir state -- sh solver.sh";
+    scratch.write("solver.sh", format!("exec {}", example("plodding")));
+    let mut run = scratch.start(&command.replace("every 5", "every 5000"));
+    run.wait_for_log("started");
+    run.kill_all();
+    scratch.write("solver.sh", format!("exec {}", example("collatz")));
+    scratch.run(command).expect(0, &[]);
+    scratch.run(command).expect(0, &[RESUMED]);
+}
+
+#[test]
+fn files_that_the_job_writes_never_block_a_resume() {
+    let writes = r#"if [ $HASHFERRY_RANK = 0 ]; then
+        echo $$ >> new; echo $$ >> appended; echo $$ > truncated; echo $$ > draft; mv draft replaced; rm -f deleted
+        read count < updated; echo $((count + 1)) > updated
+    fi"#;
+    for machines in ["", "--machines 2"] {
+        let scratch = scratch_with(writes, "plodding");
+        let stale = ["appended", "truncated", "replaced", "deleted", "updated", "round"];
+        stale.iter().for_each(|name| scratch.write(name, "0\n"));
+        let command =
+            format!("run --commit-every 5 -n 2 {machines} --dir state -- sh solver.sh new {}", stale.join(" "));
+        for _ in 0..3 {
+            let mut run = scratch.start(&command);
+            await_commit(&mut run);
+            // A user looks at the output, and a rank dies.
+            fs::read(scratch.path("round")).unwrap();
+            run.rank(0).signal(Signal::KILL);
+            run.wait_for("a restart", |run| {
+                run.stderr().split_once("restart 1")?.1.contains("committed").then_some(())
+            });
+            run.kill_all();
+        }
+        assert_eq!(fs::read_to_string(scratch.path("updated")).unwrap(), "6\n");
+    }
+}
+
+#[test]
+fn a_file_that_a_rank_holds_open_for_writing_is_the_jobs_own() {
+    let scratch = scratch_with(
+        "exec 3<> table; read head <&3; (until [ -e go ]; do sleep 0.01; done; echo $$ >&3) &",
+        "plodding",
+    );
+    let command = "run --commit-every 5 -n 1 --dir state -- sh solver.sh table";
+    scratch.write("table", "head\n");
+    let mut run = scratch.start(command);
+    await_commit(&mut run);
+    scratch.write("go", "");
+    run.wait_for("the write", |_| (scratch.path("table").metadata().unwrap().len() > 5).then_some(()));
+    run.launcher().signal(Signal::TERM);
+    run.finish().expect(75, &[]);
+    await_commit(&mut scratch.start(command));
+}
+
+#[test]
+fn an_edit_while_the_job_runs_stops_it_at_its_next_restart() {
+    for name in ["solver.sh", "rate"] {
+        let scratch = scratch_with("exec 3< rate; read rate <&3", "plodding");
+        let command = "run --commit-every 5 -n 2 --dir state -- sh solver.sh rate";
+        scratch.write("rate", "0.98\n");
+        let mut run = scratch.start(command);
+        await_commit(&mut run);
+        shell(&scratch, &format!("echo >> {name}"));
+        run.rank(1).signal(Signal::KILL);
+        let change = format!("{name} has changed, from ");
+        assert!(!run.finish().expect(2, &["restart 1", &change]).stderr.contains(RESUMED));
+        scratch.run(command).expect(2, &[&change]);
+    }
+}
+
+#[test]
+fn a_change_on_one_host_stops_them_all() {
+    let (scratch, port) = (scratch_with("read rate < $1", "collatz"), Port::claim());
+    let launch = || {
+        [0, 1, 2].map(|machine| {
+            let shell = format!("export HASHFERRY_SECRET='a secret of the tests'; cd host-{machine}");
+            let place = format!("--hosts 127.0.0.[24-26] --port {port} --machine {machine} --dir state");
+            Running::start(
+                &mut scratch
+                    .command_after(&shell, &format!("run --commit-every 5 -n 3 {place} -- sh ../solver.sh shard")),
+            )
+        })
+    };
+    shell(&scratch, "for k in 0 1 2; do mkdir host-$k; echo $k > host-$k/shard; done");
+    launch().into_iter().for_each(|host| drop(host.finish().expect(0, &[])));
+    scratch.write("host-2/shard", "3\n");
+    launch().into_iter().for_each(|host| drop(host.finish().expect(2, &["on 127.0.0.26, shard has changed"])));
+}
+
+#[test]
+fn a_folder_without_a_record_opens_and_gets_one() {
+    let scratch = scratch_with("", "collatz");
+    let command = "run --commit-every 5 -n 2 --dir state -- sh solver.sh";
+    scratch.run(command).expect(0, &[]);
+    fs::remove_file(scratch.path("state/machine-0/sources")).unwrap();
+    scratch.run(command).expect(0, &[RESUMED]);
+    shell(&scratch, "echo >> solver.sh");
+    scratch.run(command).expect(2, &["solver.sh has changed"]);
+}
