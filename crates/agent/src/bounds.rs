@@ -105,9 +105,10 @@ pub const MAX_DOUBTED_LINKS: usize = 256;
 /// How many waits `status` shows.
 pub const MAX_SHOWN_WAITS: usize = 32;
 
-/// The descriptors of an agent: each rank's socket and two output pipes, and its own links, segments and strangers.
+/// The descriptors of an agent: each rank's socket, lifeline and two output pipes, and its own links, segments and
+/// strangers.
 pub fn open_files_needed(ranks: u32) -> u64 {
-    3 * u64::from(ranks) + 256
+    4 * u64::from(ranks) + 256
 }
 
 /// The heartbeat for a timeout: several must fit in it, and a death must be named within 2 s.
@@ -167,6 +168,12 @@ pub const MAX_STARTERS: usize = 16;
 
 /// Descriptors below this, where shells put theirs, pass to a child as usual. Copying all would be quadratic.
 pub const INHERITED_FILES: i32 = 256;
+
+/// How often to look at a rank whose wrapper has ended, and which can therefore not be waited for.
+pub const ORPHAN_CHECK: Duration = Duration::from_millis(20);
+
+/// The most CPU time that a process keeps in hand under `ulimit -t`, to reach a safe point and commit.
+pub const CPU_WARNING_SECONDS: u64 = 60;
 
 /// A child's stack before `exec`, which holds little but a path.
 pub const SPAWN_STACK_BYTES: usize = 64 << 10;

@@ -30,6 +30,7 @@ pub use launcher::{run, serve_child};
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
 pub use sources::Sources;
 pub use system::free_memory_bytes;
+pub use system::{prepare_for_limits, stop_signals};
 
 /// Where a launch without a folder makes one: `$TMPDIR`, or else `/var/tmp`, since `/tmp` is often held in memory.
 pub fn default_parent_dir() -> PathBuf {

@@ -6,15 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 
 use hashferry_agent::{Event, Launch, Outcome, Pace, Placement};
-use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 
 use crate::args::Options;
 use crate::cluster::Cluster;
 use crate::display::{self, Monitor};
 use crate::error::{ErrorKind, Result, failed};
-
-/// The signals that stop a job.
-pub const STOP_SIGNALS: [i32; 3] = [SIGINT, SIGTERM, SIGUSR1];
 
 /// This binary, in one of its hidden roles.
 pub fn own_command(role: &str) -> Result<Vec<OsString>> {
@@ -27,7 +23,8 @@ pub fn own_command(role: &str) -> Result<Vec<OsString>> {
 fn stop_on_signals() -> Result<Arc<AtomicBool>> {
     const RESUMABLE: i32 = 75;
     let flag = Arc::new(AtomicBool::new(true));
-    for signal in STOP_SIGNALS {
+    hashferry_agent::prepare_for_limits();
+    for signal in hashferry_agent::stop_signals() {
         signal_hook::flag::register_conditional_shutdown(signal, RESUMABLE, flag.clone())
             .map_err(|error| failed(format!("cannot handle signals: {error}")))?;
     }

@@ -14,7 +14,7 @@ use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 
 use crate::adopt::AgentProcess;
 use crate::limits::HOLD_CHECK;
-use crate::{Error, Result};
+use crate::{Error, Result, signals};
 
 pub(crate) struct Agent {
     pub post: Post,
@@ -29,6 +29,7 @@ impl Agent {
     /// Says hello. Returns the terms of the attempt, and the job's payload.
     pub fn connect(name: &str, token: &str, rank: u32, fingerprint: [u8; 32]) -> Result<(Self, Welcome, File)> {
         let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name)?).map_err(gone)?;
+        signals::pass_cpu_warnings_to(&socket);
         let hello = ToAgent::Hello { version: PROTOCOL_VERSION, token: token.to_owned(), rank, fingerprint };
         write_all(&socket, &[&wire::encode(&hello)]).map_err(gone)?;
         let files = wire::receive_files(&socket).map_err(gone)?;

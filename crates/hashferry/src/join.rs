@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 use crate::agent::Agent;
 use crate::commit::{Commits, Journal};
 use crate::link::{Doorway, Links};
-use crate::{Budget, Error, Result, World, local};
+use crate::{Budget, Error, Result, World, local, signals};
 
 /// Where a rank finds its agent.
 #[derive(Clone, Debug)]
@@ -42,7 +42,10 @@ impl World {
     /// `fingerprint` is any bytes that tell this job from others. A state folder with another job is refused.
     pub fn join(fingerprint: impl AsRef<[u8]>) -> Result<Self> {
         match Invitation::from_environment()? {
-            Some(invitation) => Self::join_with(&invitation, fingerprint),
+            Some(invitation) => {
+                signals::outlive_warnings();
+                Self::join_with(&invitation, fingerprint)
+            }
             None => Ok(local::worlds(1, local::Options::default())?.remove(0)),
         }
     }

@@ -30,6 +30,7 @@ pub mod local;
 mod memory;
 mod owner;
 mod round;
+mod signals;
 mod table;
 mod vector;
 mod wave;

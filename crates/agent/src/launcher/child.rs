@@ -38,8 +38,9 @@ pub fn start(
         let run = || {
             let ((socket, far), null) = (UnixStream::pair()?, File::create("/dev/null")?);
             let mut to_child = socket.try_clone()?;
-            let pid = lifeline.spawn(&agent_command, &[], [far.as_fd(), null.as_fd(), io::stderr().as_fd()])?;
-            drop((far, null));
+            let (stderr, mut spare) = (io::stderr(), null.try_clone()?.into());
+            let pid = lifeline.spawn(&agent_command, &[], [far.as_fd(), null.as_fd(), stderr.as_fd()], &mut spare)?;
+            drop((far, null, spare));
             // A child that does not read has died, which the other thread finds out.
             mailbox::spawn("orders", move || {
                 let briefed = brief(&to_child, &[listener.as_fd()], &site);
@@ -61,6 +62,7 @@ pub fn start(
 
 /// Acts as an agent that another process has started, with its settings on standard input. Returns an exit status.
 pub fn serve_child() -> u8 {
+    system::prepare_for_limits();
     serve().unwrap_or_else(|error| {
         eprintln!("hashferry: an agent is started by a launcher, not by hand: {error}");
         2
@@ -75,13 +77,20 @@ fn serve() -> io::Result<u8> {
     system::make_room_for_files(open_files_needed(site.launch.processes.div_ceil(site.hosts.len() as u32)));
     let (orders, orders_read) = channel();
     let (signals, from_launcher, to_launcher) = (orders.clone(), socket.try_clone()?, Mutex::new(socket));
-    watch_signals(move |signal| drop(signals.send(signal)))?;
     mailbox::spawn("launcher", move || {
         drop(std::iter::from_fn(|| wire::receive(&from_launcher).ok()).try_for_each(|order| orders.send(order)))
     })?;
     // If the launcher is gone, the lifeline ends this process.
     let sink: Sink =
         Arc::new(move |up| drop(to_launcher.lock().map(|mut socket| socket.write_all(&wire::encode(&up)))));
+    // The kernel warns only this process, or its rank, of the limit of CPU time. Other signals reach the launcher too.
+    let notices = sink.clone();
+    let explain = move |signal| {
+        if signal == libc::SIGXCPU {
+            notices(Up::Event(system::explain_signal(signal)));
+        }
+    };
+    watch_signals(explain, move |signal| drop(signals.send(signal)))?;
     agent::serve(site, listeners, orders_read, &sink);
     Ok(0)
 }

@@ -5,11 +5,10 @@ use std::io::{self, Write};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 
 use crate::bounds::{FAREWELL, stop_patience};
-use crate::{Error, ErrorKind, mailbox};
+use crate::{Error, ErrorKind, mailbox, system};
 
 struct State {
     is_armed: bool,
@@ -31,7 +30,7 @@ pub fn arm(timeout: Duration) -> io::Result<()> {
     if std::mem::replace(&mut state.is_armed, true) {
         return Ok(());
     }
-    let mut signals = Signals::new([SIGINT, SIGTERM, SIGUSR1])?;
+    let mut signals = Signals::new(system::stop_signals())?;
     mailbox::spawn("last-resort", move || {
         if signals.forever().next().is_some() {
             exit_once_stuck(Instant::now())

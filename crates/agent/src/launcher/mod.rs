@@ -25,8 +25,8 @@ use crate::{Error, ErrorKind, Event, Launch, Outcome, Pace, Placement, default_p
 ///
 /// `requests` feeds rank 0 until its sender is dropped. Of several hosts, all or none must give one. Only machine 0's
 /// is read, so the job waits for that machine whenever rank 0 needs a request.
-/// This handles the process's SIGINT (stop now), SIGTERM and SIGUSR1 (commit, then stop). If the process is
-/// stuck after one of them, during this call or later, it exits with 75.
+/// This handles the process's [`stop_signals`](crate::stop_signals). If the process is stuck after one of them, during
+/// this call or later, it exits with 75.
 pub fn run(
     launch: Launch,
     requests: Option<Receiver<Vec<u8>>>,

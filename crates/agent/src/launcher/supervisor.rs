@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::time::Instant;
 
 use hashferry_control::random_bytes;
-use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
+use signal_hook::consts::SIGINT;
 use signal_hook::iterator::{Handle, Signals};
 
 use super::{child, last_resort};
@@ -28,11 +28,20 @@ pub enum Message {
     Signal(Down),
 }
 
-/// Passes on this process's signals until the handle is closed.
-pub fn watch_signals(pass_on: impl Fn(Down) + Send + 'static) -> io::Result<Handle> {
-    let mut signals = Signals::new([SIGINT, SIGTERM, SIGUSR1])?;
+/// Passes on this process's signals until the handle is closed. `explain` hears of the first that asks for a commit.
+pub fn watch_signals(
+    explain: impl FnOnce(i32) + Send + 'static,
+    pass_on: impl Fn(Down) + Send + 'static,
+) -> io::Result<Handle> {
+    let (mut signals, mut explain) = (Signals::new(system::stop_signals())?, Some(explain));
     let handle = signals.handle();
-    let meaning = |signal| if signal == SIGINT { Down::Interrupt } else { Down::Stop };
+    let meaning = move |signal| {
+        if signal == SIGINT {
+            return Down::Interrupt;
+        }
+        explain.take().into_iter().for_each(|explain| explain(signal));
+        Down::Stop
+    };
     mailbox::spawn("signals", move || signals.forever().map(meaning).for_each(pass_on)).map(|()| handle)
 }
 
@@ -89,8 +98,10 @@ impl<'a> Supervisor<'a> {
         let failure = |error: io::Error| Error::new(ErrorKind::Failed, format!("cannot start an agent: {error}"));
         let (messages, inbox) = sync_channel(MAX_QUEUED_LINES);
         let (lifeline, keeps_them_alive) = Lifeline::new().map_err(failure)?;
-        let forward = messages.clone();
-        let signals = watch_signals(move |signal| drop(forward.send(Message::Signal(signal)))).map_err(failure)?;
+        let (forward, notices) = (messages.clone(), messages.clone());
+        let explain = move |signal| drop(notices.send(Message::Up(0, Up::Event(system::explain_signal(signal)))));
+        let signals =
+            watch_signals(explain, move |signal| drop(forward.send(Message::Signal(signal)))).map_err(failure)?;
         last_resort::note_life();
         let mut supervisor = Self {
             events,

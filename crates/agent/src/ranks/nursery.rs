@@ -5,6 +5,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, PipeWriter};
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::ExitStatusExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -14,6 +15,7 @@ use rustix::io::{DupFlags, dup3};
 
 use super::output::{Output, Trace};
 use super::{Hub, News};
+use crate::bounds::ORPHAN_CHECK;
 use crate::system::{self, Lifeline};
 use crate::{Error, ErrorKind};
 
@@ -32,18 +34,19 @@ pub struct Brood {
     pub unreaped: Vec<u32>,
 }
 
-/// The descriptors from which one thread's ranks get their standard three. They are taken before any rank's, since a
-/// start is cheap only if their numbers are low.
+/// The descriptors from which one thread's ranks get their standard three and their lifeline. They are taken before
+/// any rank's, since a start is cheap only if their numbers are low.
 pub struct Cradle {
     stdin: OwnedFd,
     stdout: OwnedFd,
     stderr: OwnedFd,
+    spare: OwnedFd,
 }
 
 impl Cradle {
     pub fn new() -> io::Result<Self> {
         let stdin = OwnedFd::from(File::open("/dev/null")?);
-        Ok(Self { stdout: stdin.try_clone()?, stderr: stdin.try_clone()?, stdin })
+        Ok(Self { stdout: stdin.try_clone()?, stderr: stdin.try_clone()?, spare: stdin.try_clone()?, stdin })
     }
 
     /// Makes the descriptor the writing end of a new pipe.
@@ -87,13 +90,26 @@ impl Nursery {
             children.insert(pid, post);
         }
         drop(cradle);
+        let mut orphans = Vec::new();
         while let Ok((pid, status)) = system::next_ended_child()
             && let Some(post) = children.remove(&pid)
         {
-            // Whatever the rank has started goes with it.
-            system::kill_group(pid);
+            // A batch system's SIGTERM ends a wrapper script, but the solver within it has yet to commit.
+            let solver = hub.pids[post].load(Relaxed);
+            let is_orphaned = status.signal() == Some(libc::SIGTERM) && solver != pid;
+            if !is_orphaned {
+                // Whatever the rank has started goes with it.
+                system::kill_group(pid);
+            }
             self.brood().iter_mut().for_each(|brood| brood.unreaped[post] = 0);
-            output.send(post, Trace::Ended(system::reap(pid).unwrap_or(status)));
+            let status = system::reap(pid).unwrap_or(status);
+            if is_orphaned { orphans.push((post, solver, status)) } else { output.send(post, Trace::Ended(status)) }
+        }
+        for (post, solver, status) in orphans {
+            while system::is_alive(solver) && self.brood().is_some() {
+                std::thread::sleep(ORPHAN_CHECK);
+            }
+            output.send(post, Trace::Ended(status));
         }
     }
 
@@ -103,7 +119,7 @@ impl Nursery {
             [(env::RANK, &*rank), (env::MACHINE, &machine), (env::AGENT, &self.door_name), (env::TOKEN, &hub.token)];
         let pipes = [Cradle::pipe_from(&mut cradle.stdout)?, Cradle::pipe_from(&mut cradle.stderr)?];
         let stdio = [&cradle.stdin, &cradle.stdout, &cradle.stderr].map(AsFd::as_fd);
-        Ok((self.lifeline.spawn(&self.command, &variables, stdio)?, pipes))
+        Ok((self.lifeline.spawn(&self.command, &variables, stdio, &mut cradle.spare)?, pipes))
     }
 
     fn explain(&self, error: &io::Error) -> Error {

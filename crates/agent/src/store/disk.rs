@@ -77,7 +77,11 @@ impl Disk for RealDisk {
     }
 
     fn sync_folder(&self, folder: &Path) -> io::Result<()> {
-        File::open(folder)?.sync_all()
+        // Some network and FUSE file systems cannot sync a folder, since their server has each name already.
+        File::open(folder)?.sync_all().or_else(|error| match error.raw_os_error() {
+            Some(libc::EINVAL | libc::EOPNOTSUPP | libc::ENOSYS) => Ok(()),
+            _ => Err(error),
+        })
     }
 }
 

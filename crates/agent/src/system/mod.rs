@@ -1,6 +1,7 @@
 //! What the agent asks of Linux about processes and memory.
 
 mod resends;
+mod signals;
 mod spawn;
 
 use std::fs;
@@ -11,6 +12,7 @@ use std::process::ExitStatus;
 
 pub use resends::resending_ends;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use signals::{explain_signal, prepare_for_limits, stop_signals};
 pub use spawn::{Lifeline, kill_group, next_ended_child, reap};
 
 /// Says how a process ended, as in "was killed by SIGKILL".
@@ -34,14 +36,23 @@ pub enum Activity {
 
 /// The process's first thread stands in if it has no such thread, as when it numbers them in a namespace of its own.
 pub fn activity(pid: u32, thread: u32) -> Activity {
+    match state(pid, thread) {
+        Some(b'R' | b'D') => Activity::Working,
+        Some(b'T' | b't') => Activity::Suspended,
+        _ => Activity::Asleep,
+    }
+}
+
+/// Whether a process exists and has not ended.
+pub fn is_alive(pid: u32) -> bool {
+    state(pid, pid).is_some_and(|state| !matches!(state, b'Z' | b'X'))
+}
+
+fn state(pid: u32, thread: u32) -> Option<u8> {
     let stat_of = |thread: u32| fs::read(format!("/proc/{pid}/task/{thread}/stat"));
     let stat = stat_of(thread).or_else(|_| stat_of(pid)).unwrap_or_default();
     // The state follows the program's name, which may itself hold brackets and any bytes.
-    match stat.rsplit(|byte| *byte == b')').next() {
-        Some([b' ', b'R' | b'D', ..]) => Activity::Working,
-        Some([b' ', b'T' | b't', ..]) => Activity::Suspended,
-        _ => Activity::Asleep,
-    }
+    stat.rsplit(|byte| *byte == b')').next()?.get(1).copied()
 }
 
 /// The number after a name in a file of lines such as `VmHWM: 12 kB`.

@@ -1,53 +1,83 @@
 //! Starts processes at a cost that does not grow with their parent, and waits for them.
 //!
-//! `fork` copies the parent's page tables and all its descriptors, and `exec` undoes both. An agent has three
+//! `fork` copies the parent's page tables and all its descriptors, and `exec` undoes both. An agent has four
 //! descriptors a rank, so that is quadratic. Here a child shares both, and then takes a copy of the lowest descriptors.
 #![allow(unsafe_code)]
 
+use std::collections::VecDeque;
 use std::ffi::{CString, OsString, c_char, c_int, c_void};
+use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter};
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
+use std::sync::{LazyLock, Mutex};
 use std::{mem, ptr};
 
 use hashferry_control::env;
-use rustix::io::retry_on_intr;
+use rustix::io::{DupFlags, dup3, retry_on_intr};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process_group, waitpid};
 
+use super::signals::IGNORED_BY_RANKS;
 use crate::bounds::{INHERITED_FILES, SPAWN_STACK_BYTES};
 
 /// A pipe that keeps processes alive. When its last writer closes, however that comes about, the kernel kills the
 /// process group of each, so not even a launcher that is killed leaves a rank or a rank's child behind.
 pub struct Lifeline {
     reader: PipeReader,
+    /// Each child's own description of the pipe. Before Linux 5.6, closing any one signals the owners of all others, so
+    /// they outlive the children. The newest is first, as in the list that the kernel searches when each is closed.
+    hooks: Mutex<VecDeque<File>>,
 }
+
+/// From Linux 5.9, unless a container forbids it.
+static HAS_CLOSE_RANGE: LazyLock<bool> = LazyLock::new(|| {
+    // SAFETY: no descriptor has this number.
+    unsafe { libc::syscall(libc::SYS_close_range, c_int::MAX, c_int::MAX, 0) == 0 }
+});
 
 impl Lifeline {
     pub fn new() -> io::Result<(Self, PipeWriter)> {
-        io::pipe().map(|(reader, writer)| (Self { reader }, writer))
+        io::pipe().map(|(reader, writer)| (Self { reader, hooks: Mutex::default() }, writer))
+    }
+
+    /// Opening the pipe again gives a description of its own, and so an owner of its own to signal.
+    fn put_new_hook_at(&self, spare: &mut OwnedFd) -> io::Result<()> {
+        let path = format!("/proc/self/fd/{}", self.reader.as_raw_fd());
+        let hook = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
+        let placed = dup3(&hook, spare, DupFlags::CLOEXEC);
+        self.hooks.lock().expect("no thread panics with the hooks locked").push_front(hook);
+        Ok(placed?)
     }
 
     /// Starts a process group that hangs on this line, and returns its id. The calling thread must outlive it.
     ///
-    /// `variables` are added to this process's own, less the secret. The cost follows the highest descriptor in `stdio`.
-    /// The child ignores SIGTERM and SIGUSR1, which batch systems send to every process to mean "commit and stop".
-    pub fn spawn(&self, command: &[OsString], variables: &[(&str, &str)], stdio: [BorrowedFd; 3]) -> io::Result<u32> {
+    /// `variables` are added to this process's own, less the secret. `spare` is any descriptor that may be replaced.
+    /// The cost follows the highest number among it and `stdio`.
+    pub fn spawn(
+        &self,
+        command: &[OsString],
+        variables: &[(&str, &str)],
+        stdio: [BorrowedFd; 3],
+        spare: &mut OwnedFd,
+    ) -> io::Result<u32> {
         if command.is_empty() {
             return Err(io::Error::other("the command is empty"));
         }
         let inherited =
             std::env::vars_os().filter(|(name, _)| name != env::SECRET && variables.iter().all(|(own, _)| name != own));
         let variables = inherited.chain(variables.iter().map(|(name, value)| (name.into(), value.into())));
-        let (stdio, line) = (stdio.map(|file| file.as_raw_fd()), self.reader.as_raw_fd());
+        self.put_new_hook_at(spare)?;
+        let (stdio, hook) = (stdio.map(|file| file.as_raw_fd()), spare.as_raw_fd());
+        let kept_files = stdio.into_iter().fold(hook + 1, |most, file| most.max(file + 1)).max(INHERITED_FILES);
         let mut birth = Birth {
             arguments: Strings::new(command.iter().cloned())?,
             variables: Strings::new(variables.map(|(name, value)| [name, value].join("=".as_ref())))?,
             stdio,
-            kept_files: stdio.into_iter().fold(line + 1, |most, file| most.max(file + 1)).max(INHERITED_FILES),
-            // Opening it again gives the child a description of its own, and so an owner of its own to signal.
-            line_path: CString::new(format!("/proc/self/fd/{line}"))?,
+            hook,
+            kept_files: HAS_CLOSE_RANGE.then_some(kept_files),
             error: None,
         };
         // The C library copies the arguments to the stack if the program is a script without a `#!` line.
@@ -59,7 +89,8 @@ impl Lifeline {
             let (mut all, mut before) = mem::zeroed();
             libc::sigfillset(&mut all);
             libc::pthread_sigmask(libc::SIG_SETMASK, &all, &mut before);
-            let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_FILES | libc::SIGCHLD;
+            let files = if birth.kept_files.is_some() { libc::CLONE_FILES } else { 0 };
+            let flags = libc::CLONE_VM | libc::CLONE_VFORK | files | libc::SIGCHLD;
             let pid = libc::clone(be_born, stack.as_mut_ptr().add(stack_units).cast(), flags, (&raw mut birth).cast());
             let pid = u32::try_from(pid).map_err(|_| io::Error::last_os_error());
             libc::pthread_sigmask(libc::SIG_SETMASK, &before, ptr::null_mut());
@@ -88,8 +119,9 @@ struct Birth {
     variables: Strings,
     /// Each is above 2, or in its place already.
     stdio: [RawFd; 3],
-    kept_files: RawFd,
-    line_path: CString,
+    hook: RawFd,
+    /// How many descriptors to copy from the table that it shares. `None` if it has a copy of all.
+    kept_files: Option<RawFd>,
     error: Option<io::Error>,
 }
 
@@ -107,24 +139,23 @@ impl Birth {
         let check = |result: c_int| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) };
         // SAFETY: plain system calls on valid C strings. No descriptor changes before the table is the child's own.
         unsafe {
-            // Before Linux 5.9 the whole table is copied.
-            if libc::syscall(libc::SYS_close_range, self.kept_files, c_int::MAX, libc::CLOSE_RANGE_UNSHARE) < 0 {
-                check(libc::unshare(libc::CLONE_FILES))?;
+            if let Some(kept) = self.kept_files {
+                check(libc::syscall(libc::SYS_close_range, kept, c_int::MAX, libc::CLOSE_RANGE_UNSHARE) as c_int)?;
             }
             for (standard, file) in (0..).zip(self.stdio).filter(|(standard, file)| standard != file) {
                 check(libc::dup2(file, standard))?;
             }
             check(libc::setpgid(0, 0))?;
-            let line = check(libc::open(self.line_path.as_ptr(), libc::O_RDONLY | libc::O_NONBLOCK))?;
-            check(libc::fcntl(line, libc::F_SETOWN, -libc::getpid()))?;
-            check(libc::fcntl(line, F_SETSIG, libc::SIGKILL))?;
-            check(libc::fcntl(line, libc::F_SETFL, libc::O_ASYNC | libc::O_NONBLOCK))?;
+            check(libc::fcntl(self.hook, libc::F_SETFD, 0))?;
+            check(libc::fcntl(self.hook, libc::F_SETOWN, -libc::getpid()))?;
+            check(libc::fcntl(self.hook, F_SETSIG, libc::SIGKILL))?;
+            check(libc::fcntl(self.hook, libc::F_SETFL, libc::O_ASYNC | libc::O_NONBLOCK))?;
             // For a program that closes every descriptor that it does not know.
             check(libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL))?;
-            libc::signal(libc::SIGTERM, libc::SIG_IGN);
-            libc::signal(libc::SIGUSR1, libc::SIG_IGN);
-            libc::signal(libc::SIGINT, libc::SIG_DFL);
-            libc::signal(libc::SIGPIPE, libc::SIG_DFL);
+            // No handler of the parent may run here once signals are let through.
+            for signal in (1..libc::SIGRTMIN()).filter(|signal| ![libc::SIGKILL, libc::SIGSTOP].contains(signal)) {
+                libc::signal(signal, if IGNORED_BY_RANKS.contains(&signal) { libc::SIG_IGN } else { libc::SIG_DFL });
+            }
             check(libc::sigprocmask(libc::SIG_SETMASK, &mem::zeroed(), ptr::null_mut()))?;
             let (arguments, variables) = (&self.arguments.pointers, &self.variables.pointers);
             check(libc::execvpe(arguments[0], arguments.as_ptr(), variables.as_ptr())).map(drop)
@@ -164,15 +195,22 @@ pub fn kill_group(pid: u32) {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::File;
     use std::os::fd::AsFd;
+
+    use rustix::fs::inotify;
 
     use super::*;
 
     fn output_of(command: &[&str], variables: &[(&str, &str)]) -> io::Result<String> {
-        let ((lifeline, _keeps_it_alive), (reader, writer)) = (Lifeline::new()?, io::pipe()?);
+        let (lifeline, _keeps_it_alive) = Lifeline::new()?;
+        output_on(&lifeline, command, variables)
+    }
+
+    fn output_on(lifeline: &Lifeline, command: &[&str], variables: &[(&str, &str)]) -> io::Result<String> {
+        let (reader, writer) = io::pipe()?;
         let (null, command) = (File::open("/dev/null")?, command.iter().map(OsString::from).collect::<Vec<_>>());
-        let pid = lifeline.spawn(&command, variables, [null.as_fd(), writer.as_fd(), writer.as_fd()])?;
+        let stdio = [null.as_fd(), writer.as_fd(), writer.as_fd()];
+        let pid = lifeline.spawn(&command, variables, stdio, &mut null.try_clone()?.into())?;
         drop(writer);
         let text = io::read_to_string(reader)?;
         assert!(reap(pid)?.success(), "{text}");
@@ -180,7 +218,30 @@ mod tests {
     }
 
     #[test]
+    fn a_child_that_ends_closes_no_description_of_the_line() {
+        let (lifeline, _keeps_it_alive) = Lifeline::new().unwrap();
+        let path = format!("/proc/self/fd/{}", lifeline.reader.as_raw_fd());
+        let closes = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC).unwrap();
+        inotify::add_watch(&closes, &path, inotify::WatchFlags::CLOSE).unwrap();
+        let saw_a_close = || rustix::io::read(&closes, &mut [0; 256]).is_ok();
+        output_on(&lifeline, &["true"], &[]).unwrap();
+        output_on(&lifeline, &["no-such-program"], &[]).unwrap_err();
+        assert!(!saw_a_close(), "before Linux 5.6, that kills every other child");
+        drop(File::open(&path).unwrap());
+        assert!((0..1000).any(|_| saw_a_close() || sleep_briefly()), "closes cannot be seen");
+    }
+
+    /// A child of another test may hold a copy of a descriptor until its `exec`.
+    fn sleep_briefly() -> bool {
+        std::thread::sleep(std::time::Duration::from_millis(5));
+        false
+    }
+
+    #[test]
     fn a_child_does_not_get_a_copy_of_a_large_descriptor_table() {
+        if !*HAS_CLOSE_RANGE {
+            return eprintln!("skipped: this kernel has no close_range");
+        }
         let high = rustix::io::fcntl_dupfd_cloexec(io::stderr(), 900).unwrap();
         let table = output_of(&["grep", "FDSize", "/proc/self/status"], &[]).unwrap();
         assert!(table.split_whitespace().nth(1).unwrap().parse::<u32>().unwrap() < 900, "{table}");
@@ -188,13 +249,13 @@ mod tests {
     }
 
     #[test]
-    fn variables_replace_inherited_ones_and_only_the_stop_signals_are_ignored() {
+    fn variables_replace_inherited_ones_and_only_warning_signals_are_ignored() {
         assert_eq!(output_of(&["printenv", "PATH"], &[("PATH", "/x")]).unwrap(), "/x\n");
         let masks = output_of(&["grep", "-E", "Sig(Blk|Ign)", "/proc/self/status"], &[]).unwrap();
         let mask = |line: &str| u64::from_str_radix(&line[8..], 16).unwrap();
         let bit = |signal: c_int| 1 << (signal - 1);
-        let (stops, others) = (bit(libc::SIGTERM) | bit(libc::SIGUSR1), bit(libc::SIGINT) | bit(libc::SIGPIPE));
-        assert_eq!(masks.lines().map(|line| mask(line) & (stops | others)).collect::<Vec<_>>(), [0, stops]);
+        let warnings = bit(libc::SIGUSR1) | bit(libc::SIGUSR2) | bit(libc::SIGHUP) | bit(libc::SIGXCPU);
+        assert_eq!(masks.lines().map(|line| mask(line) & (bit(32) - 1)).collect::<Vec<_>>(), [0, warnings]);
     }
 
     #[test]

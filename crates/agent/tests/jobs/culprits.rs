@@ -135,7 +135,7 @@ fn a_signal_to_one_machine_commits_and_stops_all() {
 }
 
 fn a_signal_to_a_rank_changes_nothing() {
-    assert_eq!(Job::new(2, 0).always(1, 3, Trick::Raise(libc::SIGTERM)).run().unwrap().restarts, 0);
+    assert_eq!(Job::new(2, 0).always(1, 3, Trick::Raise(libc::SIGUSR1)).run().unwrap().restarts, 0);
 }
 
 /// Returns the sender, without which no more requests can come.

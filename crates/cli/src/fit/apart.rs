@@ -36,7 +36,7 @@ impl Fit {
 #[inline(never)]
 pub fn serve_launcher() -> ExitCode {
     // A batch system sends these to every process. What they mean is for the launcher to say.
-    for signal in launch::STOP_SIGNALS {
+    for signal in hashferry_agent::stop_signals() {
         let _ = signal_hook::flag::register(signal, Default::default());
     }
     let Ok((job, setting)) = wire::receive::<(Job, Setting)>(io::stdin()) else {

@@ -98,7 +98,7 @@ fn free_memory_disk_and_file_descriptors_are_budgets_too() {
     let mut few_files = scratch.command_after("ulimit -n 20", "solve scatter.json -n 64");
     Running::start(&mut few_files).finish().expect(3, &["file descriptors", "the limit is 20"]);
     let mut few_for_agent = scratch.command_after("ulimit -n 400", "plan scatter.json -n 64");
-    Running::start(&mut few_for_agent).finish().expect(3, &["an agent needs 448", "the limit is 400"]);
+    Running::start(&mut few_for_agent).finish().expect(3, &["an agent needs 512", "the limit is 400"]);
     Running::start(few_for_agent.args(["--machines", "2"])).finish().expect(0, &[]);
 }
 

@@ -14,6 +14,7 @@ mod memory;
 mod own_solvers;
 mod pagerank;
 mod pauli_stops;
+mod platform;
 mod points;
 mod safe_defaults;
 mod saved_state;

@@ -24,7 +24,8 @@ fn commits_and_resumes(signal: Signal, options: &str, hits_every_process: bool) 
         creep();
         run.has_ended().then_some(())
     });
-    let log = run.finish().expect(75, &["stopped on a signal, with round ", "to resume"]).stderr;
+    let name = signal_hook::low_level::signal_name(signal.as_raw()).unwrap();
+    let log = run.finish().expect(75, &[name, "stopped on a signal, with round ", "to resume"]).stderr;
     assert!(Log(&log).restarts().is_empty(), "{log}");
     assert_resumed(scratch.run(&command), Log(&log).committed_round());
 }
@@ -37,6 +38,14 @@ fn sigterm_to_the_launcher_commits_and_the_same_command_resumes() {
 #[test]
 fn sigusr1_to_the_launcher_commits_and_the_same_command_resumes() {
     commits_and_resumes(Signal::USR1, "--machines 3", false);
+}
+
+#[test]
+fn the_warnings_of_other_batch_systems_and_a_hangup_commit_too() {
+    commits_and_resumes(Signal::USR2, "--machines 2", true);
+    commits_and_resumes(Signal::XCPU, "", true);
+    commits_and_resumes(Signal::HUP, "", true);
+    commits_and_resumes(Signal::ALARM, "", false);
 }
 
 #[test]
