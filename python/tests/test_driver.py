@@ -1,9 +1,11 @@
 """`PauliJob`, on native ranks."""
 
+import contextlib
 import json
 import multiprocessing
 import os
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -187,3 +189,22 @@ def test_a_killed_driver_leaves_no_process(
 def test_the_example_finds_a_minimum() -> None:
     example = [sys.executable, ROOT / "examples/python/minimize.py", ROOT / "examples/jobs/three-qubits.json", "2"]
     assert "the least value is -" in subprocess.run(example, capture_output=True, text=True, check=True).stdout
+
+
+def test_a_driver_whose_host_is_paused_gets_its_answer(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("HASHFERRY_SECRET", "a secret of the tests")
+    with socket.create_server(("127.0.255.1", 0)) as claim, contextlib.ExitStack() as stack:
+        cluster = ["--hosts=127.0.0.[31-33]", f"--port={claim.getsockname()[1]}", "--timeout=1s", "--max-restarts=100"]
+        solve = [str(hashferry.executable()), "solve", str(RING_JOB), "-n3", "--points=-", *cluster]
+        others = [subprocess.Popen([*solve, f"--machine={k}"], stderr=subprocess.PIPE, text=True) for k in (1, 2)]
+        for other in others:
+            stack.enter_context(other)
+            stack.callback(other.kill)
+        with PauliJob(RING_JOB, 3, options=[*cluster, "--machine=0"]) as job:
+            value, _ = job([0.1, 0.2])
+            os.kill(job.pid, signal.SIGSTOP)
+            has_waited = any("reads the points" in line for line in others[0].stderr or ())
+            os.kill(job.pid, signal.SIGCONT)
+            assert job([0.1, 0.2])[0] == value
+        assert has_waited
+        assert [other.wait() for other in others] == [0, 0]

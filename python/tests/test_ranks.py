@@ -79,7 +79,11 @@ def test_a_job_grows_with_its_state_and_layers(tmp_path: Path) -> None:
         return ended.stdout.split()
 
     run(f"-n 2 --dir {tmp_path}/state", 3)
-    assert run(f"-n 5 --dir {tmp_path}/state --resize", 7) == [run("-n 1 --no-commit", 7)[0], "from", "2"]
+    assert run(f"-n 5 --dir {tmp_path}/state --resize --accept-changes", 7) == [
+        run("-n 1 --no-commit", 7)[0],
+        "from",
+        "2",
+    ]
 
 
 def test_ranks_under_mpirun_join_and_resume(tmp_path: Path) -> None:
