@@ -127,11 +127,6 @@ impl World {
         }
     }
 
-    /// Hands the job's result to the launcher. Call it on rank 0, after a [`commit`](Self::commit) that covers it.
-    pub fn publish(&mut self, result: &[u8]) -> Result<()> {
-        self.with_agent(|agent| agent.tell(&ToAgent::Publish(result.to_vec()), &[]))
-    }
-
     /// Waits for the launcher's oldest unanswered request: its id and bytes, or `None` when no more will come.
     ///
     /// Call it on rank 0, and broadcast what the others need.
@@ -171,6 +166,7 @@ impl World {
     pub fn finish(mut self) -> Result<()> {
         self.links.check_no_round_is_unfinished()?;
         self.release_scratch();
+        self.publish_earlier_result()?;
         let stats = self.stats()?;
         self.is_finished = true;
         match &mut self.links.agent {

@@ -1,8 +1,9 @@
-//! What only the first of several hosts does: it reads the points, and prints the result in a shared log.
+//! What only the first of several hosts does: it reads the points, is given the result, and prints it in a shared log.
 
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::own_solvers::example;
 use crate::support::{Port, Running, Scratch, result_bits};
 
 const SECRET: &str = "export HASHFERRY_SECRET='a secret of the tests'";
@@ -81,4 +82,15 @@ fn another_host_prints_the_result_in_a_shared_log_when_the_first_is_gone() {
     let [second, third] = [1, 2].map(task);
     assert_eq!(result_bits(&second.finish().json()), bits);
     assert_eq!(third.finish().expect(0, &[]).stdout, "");
+}
+
+#[test]
+fn a_result_outlasts_the_agent_that_was_given_it() {
+    let (scratch, solver) = (Scratch::new(), example("publishing"));
+    let run = |options: &str| scratch.run(&format!("run {options} --dir state --machines 2 -- {solver}"));
+    scratch.write("crash", "");
+    run("-n 2 --max-restarts 0").expect(1, &["rank 0"]);
+    for options in ["-n 2", "-n 2", "-n 3 --resize", "-n 3"] {
+        assert_eq!(run(options).expect(0, &[]).stdout, "the answer of 2 ranks\n", "{options}");
+    }
 }

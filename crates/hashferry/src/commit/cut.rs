@@ -8,7 +8,7 @@ use super::blocks::{self, Piece};
 use super::by_stream::ByStream;
 use super::image::{Counters, Stored, WorldImage};
 use super::save::Region;
-use super::{Commits, JOURNAL_STREAM, LAYERS_STREAM, Save, WORLD_STREAM, region_name};
+use super::{Commits, JOURNAL_STREAM, LAYERS_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
 use crate::agent::Agent;
 use crate::error::require;
 use crate::limits::{
@@ -130,6 +130,7 @@ impl World {
 
     fn cut_image(&mut self, save: Save<'_>, occasion: Occasion) -> Result<()> {
         self.commits.note_kept(&save)?;
+        let result = self.commits.take_unsaved_result();
         let (regions, mut changes) = self.commits.compare(&save, occasion);
         let (handles, kept_layers, new_layers) = self.arena.image(save.omits_layers);
         let counters = Counters {
@@ -142,6 +143,7 @@ impl World {
         let world = image.encode();
         self.commits.regions = image.regions;
         changes.extend([(WORLD_STREAM, vec![(0..0, &world[..])]), (LAYERS_STREAM, vec![(kept_layers, new_layers)])]);
+        changes.push((RESULT_STREAM, vec![self.commits.result_piece(result.as_deref())]));
         // The journal is among these.
         let is_unnamed = |stream: &&String| changes.iter().all(|change| change.0 != *stream);
         let dropped: Vec<String> =

@@ -12,6 +12,7 @@ mod image;
 mod inherit;
 mod journal;
 mod restore;
+mod result;
 mod save;
 mod saved;
 
@@ -23,12 +24,14 @@ use self::by_stream::ByStream;
 pub use self::contents::Untyped;
 use self::image::Stored;
 pub(crate) use self::journal::Journal;
+use self::result::Publication;
 pub use self::save::Save;
 pub use self::saved::Saved;
 
 const WORLD_STREAM: &str = "world";
 const LAYERS_STREAM: &str = "layers";
 const JOURNAL_STREAM: &str = "journal";
+const RESULT_STREAM: &str = "result";
 const REGION_PREFIX: &str = "region ";
 
 /// Where this rank stands with its commits.
@@ -55,6 +58,7 @@ pub(crate) struct Commits {
     restored_kinds: Vec<&'static str>,
     /// Whether this attempt has passed a safe point.
     is_under_way: bool,
+    publication: Publication,
     image_time: Instant,
     /// What the last image cost, in bytes written, for each kind of safe point.
     image_bytes: [u64; 3],
@@ -81,6 +85,7 @@ impl Commits {
             missing_value: None,
             restored_kinds: Vec::new(),
             is_under_way: false,
+            publication: Publication::Earlier,
             image_time: Instant::now(),
             image_bytes: [0; 3],
             checked_time: None,

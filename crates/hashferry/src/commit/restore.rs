@@ -57,7 +57,7 @@ impl World {
     /// Brings back the world's own part of the image, and readies the journal.
     pub(crate) fn resume(&mut self) -> Result<()> {
         if !self.is_resumed() {
-            return Ok(());
+            return self.publish_inherited_result();
         }
         let WorldImage { counters, regions, unsent_waves } = self.saved().world_image()?;
         (self.round, self.direct_shifts) = (counters.round, counters.direct_shifts);
