@@ -45,7 +45,8 @@ weighed, not built, but for the last.
 Order alone misjudges a job that updates a file. Two rules mend the usual forms: a change within 1 s of the first read and
 before the next commit is the job's (a counter), and so is one while a rank has the file open for writing (a database).
 The window ends at a commit, so that no commit is ever followed by an edit that goes unseen. A job that reads a file and
-replaces it much later is still refused, which is the safe side, and the message names the flag.
+replaces it much later is still refused, which is the safe side, and the message names the flag. So is one whose
+old output a user looks at before the job first writes it, unless that file was empty.
 
 Programs and scripts are never taken for output, so they need no inotify queue. A user has 128 of those by default.
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stamp {
     pub inode: (u64, u64),
-    bytes: u64,
+    pub bytes: u64,
     modified: i128,
     /// Unlike `modified`, no program can set this. It also moves with the file's mode and links.
     changed: i128,

@@ -57,7 +57,8 @@ impl Tracker {
         if touched.opened || touched.read {
             self.usage = self.usage.max(Usage::Opened);
         }
-        if touched.read && self.usage < Usage::Read {
+        // Whoever reads an empty file is waiting for it to be written.
+        if touched.read && self.usage < Usage::Read && known.bytes > 0 {
             self.first_read.get_or_insert_with(Instant::now);
         }
         if self.first_read.take_if(|since| is_committing || since.elapsed() >= UPDATE_WINDOW).is_some() {

@@ -108,13 +108,13 @@ fn files_that_the_job_writes_never_block_a_resume() {
 }
 
 #[test]
-fn a_file_that_a_rank_holds_open_for_writing_is_the_jobs_own() {
-    let scratch = scratch_with(
-        "exec 3<> table; read head <&3; (until [ -e go ]; do sleep 0.01; done; echo $$ >&3) &",
-        "plodding",
-    );
-    let command = "run --commit-every 5 -n 1 --dir state -- sh solver.sh table";
+fn a_late_write_is_the_jobs_own_if_the_file_was_empty_or_is_held_open() {
+    let writes = "exec 3<> table; read head <&3; cat log
+        (until [ -e go ]; do sleep 0.01; done; echo $$ >> log; echo $$ >&3) &";
+    let scratch = scratch_with(writes, "plodding");
+    let command = "run --commit-every 5 -n 1 --dir state -- sh solver.sh table log";
     scratch.write("table", "head\n");
+    scratch.write("log", "");
     let mut run = scratch.start(command);
     await_commit(&mut run);
     scratch.write("go", "");
