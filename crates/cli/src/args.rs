@@ -29,6 +29,8 @@ pub enum Command {
     Solve(Solve),
     /// Run your own solver on P processes
     Run(Run),
+    /// Check that your solver saves all it needs, by restarting it at every safe point
+    TestResume(TestResume),
     /// Solve a job file in one plain process, to check results against
     Reference(Reference),
     /// Predict a job's memory, disk and links, and say whether it fits
@@ -61,6 +63,19 @@ pub struct Run {
     pub accept_changes: bool,
     #[command(flatten)]
     pub options: Options,
+}
+
+#[derive(Args)]
+pub struct TestResume {
+    /// The solver and its arguments
+    #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
+    pub command: Vec<OsString>,
+    /// The number of processes
+    #[arg(short = 'n', long, value_name = "P", value_parser = value_parser!(u32).range(1..=i64::from(MAX_PROCESSES)))]
+    pub processes: u32,
+    /// Restart only at every Nth safe point
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u64).range(1..))]
+    pub every: u64,
 }
 
 #[derive(Args)]

@@ -40,6 +40,7 @@ fn command_line() -> ExitCode {
     let done = match args::Arguments::parse().command {
         Command::Solve(arguments) => commands::solve(&arguments),
         Command::Run(arguments) => commands::run(&arguments),
+        Command::TestResume(arguments) => commands::test_resume(&arguments),
         Command::Reference(arguments) => commands::reference(&arguments),
         Command::Plan(arguments) => commands::plan(&arguments),
         Command::Status(arguments) => commands::status(&arguments),

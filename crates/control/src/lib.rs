@@ -24,6 +24,9 @@ pub const PROTOCOL_VERSION: u32 = 3;
 /// The most processes in one job.
 pub const MAX_PROCESSES: u32 = 1 << 20;
 
+/// The file that rank 0 makes in the folder of [`env::REHEARSAL`] when the solver stops to be resumed.
+pub const REHEARSAL_STOP: &str = "stopped";
+
 /// The environment that an agent gives each rank.
 pub mod env {
     /// The process's rank.
@@ -34,6 +37,8 @@ pub mod env {
     pub const AGENT: &str = "HASHFERRY_AGENT";
     /// What the rank shows in its hello. It is new for each attempt, which shuts out ranks of older ones.
     pub const TOKEN: &str = "HASHFERRY_TOKEN";
+    /// Set by `hashferry test-resume`: the safe points after which to stop or 0, a space, and a folder for traces.
+    pub const REHEARSAL: &str = "HASHFERRY_REHEARSAL";
     /// Where a user may put the job's secret. Ranks do not inherit it, since a solver may log its environment.
     pub const SECRET: &str = "HASHFERRY_SECRET";
 }

@@ -60,6 +60,8 @@ pub enum ToAgent {
     Failed(Failure),
     /// The solver has finished. Answered by `Release` once every rank's has.
     Done(Stats),
+    /// A sentence for the job's log.
+    Notice(String),
 }
 
 /// From an agent to one of its ranks.

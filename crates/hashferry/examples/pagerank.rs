@@ -5,7 +5,7 @@
 
 use std::process::ExitCode;
 
-use hashferry::{Buffer, Combine, Direction, Ends, Error, Records, Result, Sizes, Table, Traffic, World, mixing_hash};
+use hashferry::{Buffer, Combine, Direction, Ends, Error, Keys, Result, Sizes, Table, Traffic, World, mixing_hash};
 
 const DAMPING: f64 = 0.85;
 const MOST_LINKS: u64 = 16;
@@ -72,20 +72,17 @@ fn sizes(pages: u64) -> Sizes {
 }
 
 /// Routes the links of one batch of this rank's pages, and retains them as a layer.
-fn build_batch(world: &mut World, table: &mut Table, pages: u64, batch: u64) -> Result<()> {
-    let budget = world.budget().clone();
-    let (mut sources, mut keys, mut targets) = (Buffer::new(&budget), Buffer::new(&budget), Buffer::new(&budget));
+fn build_batch(world: &mut World, table: &Keys, pages: u64, batch: u64) -> Result<()> {
+    let (mut sources, mut keys) = (Buffer::new(world.budget()), Buffer::new(world.budget()));
     let [first, end] = [batch, batch + 1].map(|batch| (table.len() as u64 * batch / BATCHES) as u32);
-    for slot in first..end {
-        for to in links(table.key(slot)[0], pages) {
+    for (slot, &page) in (first..end).zip(&table.table().keys()[first as usize..]) {
+        for to in links(page, pages) {
             sources.push(slot)?;
             keys.push(to)?;
         }
     }
-    let hashes = Buffer::collect(&budget, keys.iter().map(|&key| hash(key)))?;
     // Without combining, the owner of a hub would hold an entry for each link to it, however large P is.
-    let records = Records::fixed(&hashes, &keys, 1);
-    let route = world.open_round(records, Combine::Equal, |arrived| table.find(arrived.elements(), &mut targets))?;
+    let (route, targets) = table.send(world, &keys, Combine::Equal)?;
     world.retain(&route, Ends::new(&sources), Ends::new(&targets)).map(drop)
 }
 
@@ -108,36 +105,30 @@ fn iterate(world: &mut World, pages: u64, degrees: &[u8], scores: &mut [f64], sh
 
 fn solve(world: &mut World, pages: u64, iterations: u64) -> Result<()> {
     world.declare(&sizes(pages))?;
-    let budget = world.budget().clone();
-    let (mut keys, mut scores) = (world.restore::<u64>("pages")?, world.restore::<f64>("scores")?);
-    if !world.is_resumed() {
-        (0..pages).filter(|&page| world.owner(hash(page)) == world.rank()).try_for_each(|page| keys.push(page))?;
-        scores.resize(keys.len(), 1.0 / pages as f64)?;
-    }
-    let degrees = Buffer::collect(&budget, keys.iter().map(|&page| links(page, pages).len() as u8))?;
-    let mut shares = Buffer::zeroed(&budget, keys.len())?;
-    let mut table = Table::from_keys(&budget, 1, keys);
-
-    // The batches are the first steps, and the iterations the rest.
-    let steps = BATCHES + iterations;
-    for step in world.restore_value("steps")?.unwrap_or(0)..steps {
-        if step < BATCHES {
-            build_batch(world, &mut table, pages, step)?;
-        } else {
-            table.drop_index();
-            iterate(world, pages, &degrees, &mut scores, &mut shares)?;
-        }
-        world.show_progress(table.len() as u64, step + 1, steps);
-        world.safe_point(|save| {
-            save.value("steps", &(step + 1)).append("pages", table.keys()).rewrite("scores", &scores);
-        })?;
-    }
-
-    let mut sums = sum_figures(table.keys().iter().copied().zip(scores.iter().copied()));
-    world.reduce(&mut sums, |a, b| a + b)?;
-    world.commit(|save| {
-        save.value("steps", &steps).append("pages", table.keys()).rewrite("scores", &scores);
+    let table = Keys::declare(world, "pages", 1)?;
+    let scores = table.column(world, "scores", 1.0 / pages as f64)?;
+    let (degrees, shares) = (table.column(world, "degrees", 0)?, table.scratch(&[0.0])?);
+    world.once(|world| {
+        table.insert_own(world, 0..pages)?;
+        let (table, mut degrees) = (table.table(), degrees.write());
+        degrees.iter_mut().zip(table.keys()).for_each(|(degree, &page)| *degree = links(page, pages).len() as u8);
+        Ok(())
     })?;
+
+    let show = |world: &World, done| world.show_progress(table.len() as u64, done, BATCHES + iterations);
+    world.build(|world| {
+        world.steps(BATCHES, |world, batch| build_batch(world, &table, pages, batch).map(|()| show(world, batch + 1)))
+    })?;
+    table.drop_index()?;
+    world.steps(iterations, |world, iteration| {
+        iterate(world, pages, &degrees.read(), &mut scores.write(), &mut shares.write())?;
+        show(world, BATCHES + iteration + 1);
+        Ok(())
+    })?;
+
+    world.checkpoint()?;
+    let mut sums = sum_figures(table.table().keys().iter().copied().zip(scores.read().iter().copied()));
+    world.reduce(&mut sums, |a, b| a + b)?;
     if world.rank() == 0 {
         world.publish(format!("{sums:?}").as_bytes())?;
     }

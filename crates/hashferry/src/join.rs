@@ -44,7 +44,8 @@ impl World {
         match Invitation::from_environment()? {
             Some(invitation) => {
                 signals::outlive_warnings();
-                Self::join_with(&invitation, fingerprint)
+                let mut world = Self::join_with(&invitation, fingerprint)?;
+                world.join_rehearsal().map(|()| world)
             }
             None => Ok(local::worlds(1, local::Options::default())?.remove(0)),
         }

@@ -5,10 +5,11 @@
 //! | --- | --- |
 //! | [`World`] | this process's rank, P, its links, its memory budget and the round counter |
 //! | [`owner`] | a pure function from a key's hash to a rank |
-//! | [`Table`] | this process's keys, each with a slot; the solver keeps its values in arrays by slot |
+//! | [`Keys`] | this process's keys, each with a slot; the solver keeps its values in [columns](Keys::column) by slot |
 //! | round | one exchange, [open](World::open_round) or by a [shift](World::shift_round), which leaves a [`Route`] |
 //! | [`Layer`] | a round that was [retained](World::retain), and [replays](World::begin) with values only |
-//! | commit | the last [safe point](World::safe_point) that is durable everywhere; a restart carries on from it |
+//! | [step](World::steps) | a piece of work that ends in a safe point, where all declared state may be saved |
+//! | commit | the last safe point that is durable everywhere; a restart carries on from it |
 //!
 //! Ownership, slot order, routes and the order of arithmetic depend only on the job and P.
 //!
@@ -31,6 +32,7 @@ mod memory;
 mod owner;
 mod round;
 mod signals;
+mod state;
 mod table;
 mod vector;
 mod wave;
@@ -44,6 +46,7 @@ pub use layer::{Ends, Entries, Home, Layer, OpenLayer, Replay, Suspended};
 pub use memory::{Budget, Buffer, Plain, Prediction, Reservation, Sizes, Traffic};
 pub use owner::{LinearHash, first_hash, mixing_hash, owner};
 pub use round::{Arrivals, Combine, Direction, Records, RoundKind, Route, Value};
+pub use state::{Cells, Column, Declared, Keys, Part, Section, Variable};
 pub use table::Table;
 pub use vector::prefetch;
 pub use wave::{Carry, Deferral, WaveBuilder};

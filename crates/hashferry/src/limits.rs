@@ -114,6 +114,13 @@ pub const UNSETTLING_IMAGE_BYTES: u64 = 4 << 20;
 /// Taking the checksums of so many bytes costs about as much as storing one.
 pub const CHECKED_PER_WRITTEN: usize = 16;
 
+/// After a resize, a rank moves one part in so many of a new rank's keys in a round, which then takes less memory than
+/// their index will. It fixes the order of the new slots.
+pub const MOVED_ONE_IN: u64 = 32;
+
+/// The range of those keys' bytes. Fewer would take too many rounds, and more would not be faster.
+pub const MOVED_BYTES: std::ops::RangeInclusive<u64> = 8 << 10..=512 << 10;
+
 /// An array that starts at this size gets huge pages, which spare random access its page-table misses.
 pub const HUGE_FROM_START_BYTES: usize = 4 << 20;
 

@@ -79,7 +79,7 @@ impl Table {
         self.keys.is_empty()
     }
 
-    /// All keys, in slot order. They only grow at the end, so they can be saved as an append-only region.
+    /// All keys, in slot order.
     pub fn keys(&self) -> &[u64] {
         &self.keys
     }
@@ -220,7 +220,7 @@ impl Table {
         (self.lines.len() * KEYS_PER_LINE).min(Self::MAX_KEYS)
     }
 
-    fn check_width(&self, keys: &[u64]) -> Result<()> {
+    pub(crate) fn check_width(&self, keys: &[u64]) -> Result<()> {
         require!(keys.len().is_multiple_of(self.words), "{} words are not keys of {} words", keys.len(), self.words);
         Ok(())
     }

@@ -12,6 +12,7 @@ use crate::limits::{MAX_RADIX, default_radix};
 use crate::link::Links;
 use crate::memory::{Budget, Reservation};
 use crate::round::{BuildScratch, DirectShifts, Grid, Mover};
+use crate::state::State;
 use crate::wave::UnsentWaves;
 use crate::{Error, Result};
 
@@ -29,6 +30,7 @@ pub struct World {
     pub(crate) build: BuildScratch,
     pub(crate) mover: Mover,
     pub(crate) replay: ReplayScratch,
+    pub(crate) state: State,
     pub(crate) unsent_waves: UnsentWaves,
     payload: File,
     /// What the process held when it joined, and what its links will take.
@@ -46,6 +48,7 @@ impl World {
             build: BuildScratch::new(&budget),
             mover: Mover::new(&budget),
             replay: ReplayScratch::new(links.rank, &budget),
+            state: State::default(),
             unsent_waves: UnsentWaves::default(),
             floor: budget.empty("the process itself"),
             links,
@@ -164,6 +167,13 @@ impl World {
 
     /// Leaves the job in good order, once every rank has finished.
     pub fn finish(mut self) -> Result<()> {
+        match self.check_has_arrived().and_then(|()| self.report_what_was_read()) {
+            Ok(()) => self.leave(),
+            Err(error) => Err(self.fail(error)),
+        }
+    }
+
+    pub(crate) fn leave(&mut self) -> Result<()> {
         self.links.check_no_round_is_unfinished()?;
         self.release_scratch();
         self.publish_earlier_result()?;

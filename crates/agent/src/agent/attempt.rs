@@ -140,6 +140,7 @@ impl Attempt {
     ) -> Option<News> {
         let up = match self.tally.note(&self.crew, post, news, view, now)? {
             News::Published(result) => Up::Event(Event::Published(fixtures.result.insert(Arc::new(result)).to_vec())),
+            News::Notice(notice) => Up::Event(Event::Notice(notice)),
             News::Answered(id, bytes) => Up::Answer(*fixtures.last_answered.insert(id), bytes),
             News::WantsRequest => {
                 (view.is_idle, view.lacks_requests) = (true, fixtures.site.lacks_requests());

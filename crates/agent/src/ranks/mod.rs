@@ -47,6 +47,7 @@ pub enum News {
     /// The agent could not serve it.
     Broke(io::Error),
     Published(Vec<u8>),
+    Notice(String),
     WantsRequest,
     Answered(u64, Vec<u8>),
     CutsAreReady,

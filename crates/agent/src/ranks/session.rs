@@ -222,6 +222,7 @@ impl Session {
             (ToAgent::Listening { port }, _) => News::Listening(port),
             (ToAgent::Publish(result), _) => News::Published(result),
             (ToAgent::Answer { id, bytes }, _) => News::Answered(id, bytes),
+            (ToAgent::Notice(notice), _) => News::Notice(notice),
             (ToAgent::Done(stats), _) => News::Done(stats),
         };
         self.hub.tell(post, news);

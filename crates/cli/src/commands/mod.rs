@@ -7,6 +7,7 @@ mod reference;
 mod run;
 mod solve;
 mod status;
+mod test_resume;
 
 pub use example::example;
 pub use plan::plan;
@@ -14,3 +15,4 @@ pub use reference::reference;
 pub use run::run;
 pub use solve::solve;
 pub use status::status;
+pub use test_resume::test_resume;

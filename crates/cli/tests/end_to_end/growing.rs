@@ -32,7 +32,7 @@ fn grow(scratch: &Scratch, job: &str, stop_after_round: u64) {
 }
 
 #[test]
-fn lone_layers_are_split_and_the_job_goes_on_from_where_it_stopped() {
+fn lone_layers_are_built_again() {
     let scratch = Scratch::new();
     for pattern in ["xor", "zipf"] {
         let job = json!({"kind": "synthetic", "pattern": pattern, "values": "u64", "terms": 40_000, "layers": 300,
@@ -43,6 +43,38 @@ fn lone_layers_are_split_and_the_job_goes_on_from_where_it_stopped() {
             grow(&scratch, "job.json", round);
         }
     }
+}
+
+#[test]
+fn a_resize_fits_the_budget_that_plan_gives_and_says_what_it_kept() {
+    let scratch = Scratch::new();
+    let job = json!({"kind": "synthetic", "pattern": "xor", "values": "u64", "terms": 2_000_000, "layers": 100,
+        "one_in": 12, "evaluations": 12});
+    scratch.write("job.json", job.to_string());
+    let right = scratch.json("solve job.json -n 2 --no-commit");
+    for (old, new) in [(2, 32), (32, 3)] {
+        let mut run = scratch.start(&format!("solve job.json -n {old} --dir from-{old} --commit-every 50"));
+        run.hold_after_commit(400);
+        run.kill_all();
+        let need = scratch.json(&format!("plan job.json -n {new}"))["peak_rss_bytes"].as_u64().unwrap();
+        let resize = |memory| {
+            scratch.run(&format!("solve job.json -n {new} --dir from-{old} --resize --json --memory {memory}"))
+        };
+        resize(need / 2).expect(3, &[]);
+        let said = format!("resized from {old} to {new} processes, and kept ");
+        let finished = resize(need).expect(0, &[&said, " of 12 evaluations; the layers are built again"]);
+        assert!(!finished.stderr.contains("resumed") && !finished.stderr.contains("kept 0"), "{}", finished.stderr);
+        assert_close(&job, &right, &finished.json());
+    }
+}
+
+#[test]
+fn a_solver_that_ignores_a_resize_is_said_to_start_again() {
+    let (scratch, solver) = (Scratch::new(), crate::own_solvers::example("saving"));
+    scratch.run(&format!("run -n 2 --dir state -- {solver} keep")).expect(0, &[]);
+    let log = scratch.run(&format!("run -n 3 --dir state --resize -- {solver} keep")).expect(0, &[]).stderr;
+    let (before, _) = log.split_once("resized from 2 to 3 processes, and kept nothing").expect(&log);
+    assert!(!before.contains("resumed"), "{log}");
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod bad_input;
 mod budget;
 mod changed_input;
 mod cluster;
+mod declared_state;
 mod determinism;
 mod faults;
 mod first_host;

@@ -21,35 +21,31 @@ type Change<'a> = (&'a str, Vec<Piece<'a>>);
 
 /// The kinds of safe point. Images at one kind are alike in size.
 #[derive(Clone, Copy, PartialEq)]
-enum Occasion {
+pub(crate) enum Occasion {
     Ordinary,
     Cheap,
     Awaited,
 }
 
 impl World {
-    /// Marks a place from which the solver can resume. All ranks must pass the same safe points.
+    /// Marks a place from which the solver can resume, in a solver that keeps its place itself and has no
+    /// [`steps`](Self::steps). All ranks must pass the same safe points.
     ///
     /// `save` names all that the solver needs to go on. It runs if a commit cuts here, and otherwise only to learn
     /// what is [kept](Save::keep): after a [`commit`](Self::commit), and from then on while it keeps something. Without
     /// it, this costs a few nanoseconds. The rank waits for a commit only if it has run for 9.5 s past the last one.
     pub fn safe_point<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        self.pass(Occasion::Ordinary, save)
+        self.pass_own(Occasion::Ordinary, save)
     }
 
     /// A [`safe_point`](Self::safe_point) at which the state is small, so that commits prefer it.
     pub fn cheap_safe_point<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        self.pass(Occasion::Cheap, save)
+        self.pass_own(Occasion::Cheap, save)
     }
 
     /// Commits here, and returns once that is durable everywhere. All ranks must call it.
     pub fn commit<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        if self.reach_safe_point(Occasion::Awaited)?.is_none() {
-            return Ok(());
-        }
-        // A wait for a partner can be named if it never ends, and a wait for the agent cannot.
-        self.barrier()?;
-        self.cut_image(Save::of(save), Occasion::Awaited)
+        self.pass_own(Occasion::Awaited, save)
     }
 
     /// Whether commits are on. Without them, nothing is saved or restored.
@@ -62,13 +58,36 @@ impl World {
         self.commits.folder_is_kept
     }
 
-    fn pass<'a>(&mut self, occasion: Occasion, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        let is_due = self.image_is_due(occasion)?;
-        if !is_due && !self.commits.regions.0.iter().any(|(_, stored)| stored.is_settled) {
-            return Ok(());
+    fn pass_own<'a>(&mut self, occasion: Occasion, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
+        require!(!self.state.is_used, "a solver with steps or declared state cannot have safe points of its own");
+        self.pass(occasion, |_, regions| save(regions))
+    }
+
+    pub(crate) fn pass<'a>(&mut self, occasion: Occasion, save: impl FnOnce(&Self, &mut Save<'a>)) -> Result<()> {
+        match self.need_for_regions(occasion)? {
+            Some(is_due) => self.take_regions(Save::of(|regions| save(self, regions)), occasion, is_due),
+            None => Ok(()),
         }
-        let save = Save::of(save);
-        if is_due { self.cut_image(save, occasion) } else { self.commits.note_kept(&save) }
+    }
+
+    /// Passes a safe point. If its regions must be looked at, returns whether they must be stored too.
+    fn need_for_regions(&mut self, occasion: Occasion) -> Result<Option<bool>> {
+        if occasion == Occasion::Awaited {
+            // A wait for a partner can be named if it never ends, and a wait for the agent cannot.
+            return self.reach_safe_point(occasion)?.map(|_| self.barrier().map(|()| true)).transpose();
+        }
+        let (is_due, commits) = (self.image_is_due(occasion)?, &self.commits);
+        let is_watched = commits.rehearsal.is_some() || commits.regions.0.iter().any(|(_, stored)| stored.is_settled);
+        Ok((is_due || is_watched).then_some(is_due))
+    }
+
+    fn take_regions(&mut self, save: Save<'_>, occasion: Occasion, is_due: bool) -> Result<()> {
+        self.commits.note_kept(&save)?;
+        let stops = self.rehearse(&save)?;
+        if is_due || stops {
+            self.cut_image(save, occasion, stops || occasion == Occasion::Awaited)?;
+        }
+        if stops { self.stop_rehearsal() } else { Ok(()) }
     }
 
     /// Returns whether the agents order a cut here, or `None` if none can be made.
@@ -77,6 +96,7 @@ impl World {
         let is_first = !std::mem::replace(&mut self.commits.is_under_way, true);
         if is_first {
             self.commits.check_values_were_found()?;
+            self.report_what_was_read()?;
         }
         let Some(agent) = &mut self.links.agent else { return Ok(None) };
         let (commits, now) = (&mut self.commits, Instant::now());
@@ -128,8 +148,7 @@ impl World {
         Ok(false)
     }
 
-    fn cut_image(&mut self, save: Save<'_>, occasion: Occasion) -> Result<()> {
-        self.commits.note_kept(&save)?;
+    fn cut_image(&mut self, save: Save<'_>, occasion: Occasion, is_awaited: bool) -> Result<()> {
         let result = self.commits.take_unsaved_result();
         let (regions, mut changes) = self.commits.compare(&save, occasion);
         let (handles, kept_layers, new_layers) = self.arena.image(save.omits_layers);
@@ -151,7 +170,7 @@ impl World {
         changes.extend(dropped.iter().map(|stream| (stream.as_str(), vec![(0..0, &[][..])])));
 
         let agent = self.links.agent.as_mut().expect("commits are on");
-        self.commits.send(agent, self.round, &changes, occasion == Occasion::Awaited)?;
+        self.commits.send(agent, self.round, &changes, is_awaited)?;
         self.commits.image_time = Instant::now();
         let written_bytes: usize = changes.iter().flat_map(|change| &change.1).map(|piece| piece.1.len()).sum();
         self.commits.image_bytes[occasion as usize] = (written_bytes + save.given_bytes() / CHECKED_PER_WRITTEN) as u64;

@@ -11,6 +11,8 @@ mod cut;
 mod image;
 mod inherit;
 mod journal;
+mod kept;
+mod rehearsal;
 mod restore;
 mod result;
 mod save;
@@ -22,8 +24,10 @@ use hashferry_control::{Exposure, Resume, Welcome};
 
 use self::by_stream::ByStream;
 pub use self::contents::Untyped;
+pub(crate) use self::cut::Occasion;
 use self::image::Stored;
 pub(crate) use self::journal::Journal;
+use self::rehearsal::Rehearsal;
 use self::result::Publication;
 pub use self::save::Save;
 pub use self::saved::Saved;
@@ -43,6 +47,11 @@ pub(crate) struct Commits {
     resumed_round: Option<u64>,
     /// The old P and this rank's share of the old ranks, until the first cut after a resize.
     inherited: Option<(u32, Vec<(u32, Resume)>)>,
+    /// The regions of old ranks that the solver has read.
+    inherited_names: Vec<String>,
+    pub has_moved_layers: bool,
+    has_reported_kept: bool,
+    rehearsal: Option<Rehearsal>,
     safe_point: u64,
     last_cut_round: u64,
     obeyed_order: u64,
@@ -57,7 +66,7 @@ pub(crate) struct Commits {
     /// The parts of the library that have taken their regions.
     restored_kinds: Vec<&'static str>,
     /// Whether this attempt has passed a safe point.
-    is_under_way: bool,
+    pub is_under_way: bool,
     publication: Publication,
     image_time: Instant,
     /// What the last image cost, in bytes written, for each kind of safe point.
@@ -77,6 +86,10 @@ impl Commits {
             safe_point: resume.map_or(0, |resume| resume.safe_point),
             last_cut_round: resume.map_or(0, |resume| resume.round),
             inherited: welcome.and_then(|welcome| welcome.inherited.clone()),
+            inherited_names: Vec::new(),
+            has_moved_layers: false,
+            has_reported_kept: false,
+            rehearsal: None,
             obeyed_order: 0,
             exposure: Exposure::default(),
             join_time: Instant::now(),

@@ -65,6 +65,7 @@ impl World {
         self.set_radix(counters.radix)?;
         let layers = self.saved().whole_stream(LAYERS_STREAM, "the retained layers")?;
         self.arena = Arena::restore(counters.handles, layers)?;
+        self.mark_between_steps();
         self.links.journal.replay(self.commits.streams.length(JOURNAL_STREAM));
         Ok(())
     }

@@ -20,7 +20,8 @@ impl World {
     ///
     /// Later commits hold it, so a solver that resumes from one need not publish it again.
     pub fn publish(&mut self, result: &[u8]) -> Result<()> {
-        self.hand_over(result.to_vec())
+        // The commit that the solver is catching up with holds what it published here the first time.
+        if self.state.is_catching_up() { Ok(()) } else { self.hand_over(result.to_vec()) }
     }
 
     fn hand_over(&mut self, result: Vec<u8>) -> Result<()> {

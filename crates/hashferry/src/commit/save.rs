@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use super::contents::Contents;
@@ -54,10 +55,18 @@ impl<'a> Save<'a> {
         self
     }
 
-    pub(super) fn of(save: impl FnOnce(&mut Self)) -> Self {
+    pub(crate) fn of(save: impl FnOnce(&mut Self)) -> Self {
         let mut regions = Self::default();
         save(&mut regions);
         regions
+    }
+
+    /// The stream of each region that is given, and a hash of its bytes.
+    pub(crate) fn digests(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.regions.iter().filter_map(|(stream, region)| match region {
+            Region::Given(_, bytes) => Some((stream.as_str(), xxh3_64(bytes))),
+            Region::Kept => None,
+        })
     }
 
     pub(super) fn given_bytes(&self) -> usize {

@@ -142,6 +142,10 @@ impl Saved<'_> {
 
     pub(super) fn read_stream(&mut self, stream: &str, from: u64, into: &mut [u8]) -> Result<()> {
         let old_rank = if let Source::OldRank { rank, .. } = self.source { Some(rank) } else { None };
+        let (names, name) = (&mut self.world.commits.inherited_names, region_name(stream));
+        if old_rank.is_some() && name != stream && !into.is_empty() && names.iter().all(|read| read != name) {
+            names.push(name.to_owned());
+        }
         self.world.links.agent.as_mut().map_or(Ok(()), |agent| agent.read(old_rank, stream, from, into))
     }
 }

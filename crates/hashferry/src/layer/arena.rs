@@ -25,7 +25,7 @@ pub(crate) struct Handles {
 }
 
 impl Handles {
-    pub(super) fn next(&self) -> Layer {
+    pub fn next(&self) -> Layer {
         Layer(self.last_given + 1)
     }
 

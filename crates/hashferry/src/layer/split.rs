@@ -5,10 +5,10 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{Ends, Layer, OpenLayer};
+use super::{Ends, Layer, OpenLayer, record};
 use crate::error::require;
 use crate::memory::Buffer;
-use crate::{Arrivals, Combine, Records, Result, RoundKind, World};
+use crate::{Arrivals, Combine, Records, Result, RoundKind, Route, World};
 
 /// Where a key lives at the new P.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
@@ -50,7 +50,18 @@ impl World {
             }
         }
         self.arena.skip_to(handles.next());
+        (self.commits.has_moved_layers, self.state.lacks_layers) = (true, false);
         Ok(())
+    }
+
+    /// The entries that all ranks send in the layers from `first` on, which is the same at any P.
+    pub(crate) fn count_sources(&mut self, first: Layer) -> Result<u64> {
+        let (mut route, mut sources) = (Route::new(self.rank(), &self.budget), [0]);
+        for (_, bytes) in self.arena.records().filter(|(layer, _)| *layer >= first) {
+            record::read(bytes, self.size(), &mut route, &mut Vec::new())?;
+            sources[0] += route.sent() as u64;
+        }
+        self.all_reduce(&mut sources, u64::wrapping_add).map(|()| sources[0])
     }
 
     fn split(&mut self, open: &OpenLayer, homes: &[Home], kind: RoundKind) -> Result<Layer> {

@@ -113,8 +113,8 @@ impl<N: Number> Solver<N> {
             waves: None,
             carry: Carry::restore(world)?,
         };
-        if let Some(old_size) = world.inherited_size() {
-            solver.inherit(world, old_size)?;
+        if world.inherited_size().is_some() {
+            solver.inherit(world)?;
         }
         Ok(solver)
     }

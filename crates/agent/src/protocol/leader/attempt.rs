@@ -230,8 +230,13 @@ impl Attempt {
             Phase::Adopt(record, ref lineage) if have(Stage::Adopted) => {
                 self.lineage = lineage.clone();
                 self.resumed_from_round = record.commit.map_or(0, |commit| commit.round);
-                (directive.progress.round, directive.progress.committed_round) =
-                    (self.resumed_from_round, self.resumed_from_round);
+                let mut round = self.resumed_from_round;
+                // Rounds count from 0 at a new P, and only the solver knows how much of its work it keeps.
+                if let Some(old) = record.commit.filter(|commit| commit.processes != self.config.processes) {
+                    directive.notices.push(format!("resizing from round {round} of {} processes", old.processes));
+                    round = 0;
+                }
+                (directive.progress.round, directive.progress.committed_round) = (round, round);
                 Phase::Prepare(self.sources.clone())
             }
             Phase::Prepare(_) if have(Stage::Prepared) => Phase::Welcome,

@@ -1,0 +1,73 @@
+//! State that is declared once resumes and moves by itself, and `test-resume` finds what was not declared.
+
+use crate::own_solvers::example;
+use crate::support::{Running, Scratch};
+
+/// Leaves a folder with the commit at which the solver can be asked to stop.
+fn stop(scratch: &Scratch, options: &str, solver: &str) {
+    let mut command = scratch.command(&format!("run {options} -- {solver}"));
+    Running::start(command.env("STOP", "1")).finish().expect(1, &["stopped as asked"]);
+}
+
+#[test]
+fn a_restart_at_every_safe_point_changes_nothing() {
+    let scratch = Scratch::new();
+    for (solver, restarts) in [("everything", 20), ("own-place", 3)] {
+        let finished = scratch.run(&format!("test-resume -n 3 -- {} {solver}", example("stepping"))).expect(0, &[]);
+        assert_eq!(finished.stdout, format!("the result is the same after {restarts} restarts\n"));
+        assert!(!finished.stderr.contains("differs"), "{}", finished.stderr);
+    }
+    scratch.run(&format!("test-resume -n 2 --every 40 -- {}", example("collatz"))).expect(0, &[]);
+}
+
+#[test]
+fn a_forgotten_variable_is_found() {
+    let said = ["does not save", "\"total\" first differs on rank 0, before step 3", "through: 40", "restarts:    20"];
+    Scratch::new().run(&format!("test-resume -n 2 -- {} forgetful", example("stepping"))).expect(1, &said);
+}
+
+#[test]
+fn state_moves_to_any_number_of_processes_and_builds_run_again() {
+    let (scratch, solver) = (Scratch::new(), format!("{} everything", example("stepping")));
+    let right = scratch.run(&format!("run -n 1 --no-commit -- {solver}")).expect(0, &[]).stdout;
+    for (old, new) in [(3, 17), (12, 5), (4, 1), (1, 2)] {
+        stop(&scratch, &format!("-n {old} --dir from-{old}"), &solver);
+        let kept = "and its state [\"keys\", \"pairs\", \"trail\", \"sums\"]; the layers were built again";
+        let resized = scratch.run(&format!("run -n {new} --dir from-{old} --resize -- {solver}")).expect(0, &[kept]);
+        assert_eq!(resized.stdout, right);
+    }
+}
+
+#[test]
+fn a_resize_takes_no_more_memory_than_a_new_job_and_is_refused_if_it_cannot_fit() {
+    let (scratch, solver) = (Scratch::new(), format!("{} large", example("stepping")));
+    for (old, new) in [(1, 16), (16, 2)] {
+        let run = |options: &str| scratch.run(&format!("run -n {new} --json {options} -- {solver}"));
+        let fresh = run("").json()["peak_rss_bytes"]["max"].as_u64().unwrap();
+        stop(&scratch, &format!("-n {old} --dir from-{old}"), &solver);
+        let too_little = fresh - 16 * 2_000_000 / new;
+        run(&format!("--dir from-{old} --resize --memory {too_little}")).expect(3, &["out of budget"]);
+        let resized = run(&format!("--dir from-{old} --resize")).json();
+        assert_eq!(resized["result"], "2000000");
+        let peak = resized["peak_rss_bytes"]["max"].as_u64().unwrap();
+        assert!(peak <= fresh + (512 << 10), "{peak} bytes, and {fresh} in a new job");
+    }
+}
+
+#[test]
+fn what_cannot_move_is_refused_and_the_folder_still_resumes() {
+    let scratch = Scratch::new();
+    for (what, reason) in [
+        ("array", "\"own\" cannot move to another number of processes"),
+        ("variable", "\"variable\" cannot move"),
+        ("result", "the result of a step cannot move"),
+        ("layer", "some were retained outside a `build`"),
+        ("stale-build", "made 100 entries makes 101"),
+        ("misplaced", "not placed by the hash"),
+    ] {
+        let solver = format!("{} {what}", example("stepping"));
+        stop(&scratch, &format!("-n 2 --dir {what}-state"), &solver);
+        scratch.run(&format!("run -n 3 --dir {what}-state --resize -- {solver}")).expect(2, &[reason]);
+        scratch.run(&format!("run -n 2 --dir {what}-state -- {solver}")).expect(0, &["resumed"]);
+    }
+}

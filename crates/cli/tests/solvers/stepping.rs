@@ -1,0 +1,136 @@
+//! Solvers with declared state. The one argument says which. `STOP` in the environment ends one after its first phase.
+
+use hashferry::{Buffer, Combine, Declared, Direction, Ends, Error, Keys, Layer, Result, Variable, World};
+
+fn publish(world: &mut World, own: u64) -> Result<()> {
+    let mut sum = [own];
+    world.reduce(&mut sum, u64::wrapping_add)?;
+    if world.rank() == 0 { world.publish(sum[0].to_string().as_bytes()) } else { Ok(()) }
+}
+
+fn stop_if_asked(world: &mut World) -> Result<()> {
+    world.checkpoint()?;
+    if std::env::var_os("STOP").is_some() { Err(Error::Solver("stopped as asked".to_owned())) } else { Ok(()) }
+}
+
+/// Links each key to the one at a third of it.
+fn retain_thirds(world: &mut World, keys: &Keys) -> Result<Layer> {
+    let thirds: Vec<u64> = keys.table().keys().chunks(2).flat_map(|key| [key[0] / 3, 7]).collect();
+    let (route, targets) = keys.send(world, &thirds, Combine::Equal)?;
+    world.retain(&route, Ends::new(&(0..keys.len() as u32).collect::<Vec<_>>()), Ends::new(&targets))
+}
+
+/// Uses every kind of state and section. Its arithmetic wraps, so its answer is the same at every P.
+fn everything(world: &mut World) -> Result<()> {
+    let keys = Keys::declare(world, "keys", 2)?;
+    let pairs = keys.wide_column(world, "pairs", &[1u64, 2])?;
+    let trail = Variable::declare(world, "trail", Vec::<u64>::new())?;
+    keys.insert_own(world, (0..20).flat_map(|key| [key, 7]))?;
+    world.steps(4, |world, _| {
+        let next: Vec<u64> =
+            keys.table().keys().chunks(2).flat_map(|key| [0, 1].map(|bit| [2 * key[0] + bit, 7])).flatten().collect();
+        keys.send(world, &next, Combine::No).map(drop)
+    })?;
+    let (thirds, own_keys) = world.build(|world| Ok((retain_thirds(world, &keys)?, keys.len())))?;
+    assert_eq!(own_keys, keys.len());
+    let sums = keys.column(world, "sums", 0u64)?;
+    world.steps_while(|world, sweep| {
+        let scale = world.once(|world| {
+            let mut total = [pairs.read().iter().fold(0, |sum: u64, value| sum.wrapping_add(*value))];
+            world.all_reduce(&mut total, u64::wrapping_add).map(|()| total[0] | 1)
+        })?;
+        sums.write().fill(sweep);
+        world.steps(3, |world, step| {
+            let (mut pairs, mut sums) = (pairs.write(), sums.write());
+            let replay = world.begin_wide(thirds, Direction::Forward, 2, |from, sent| from.read(2, &pairs, sent))?;
+            replay.finish(|to, arrived| to.add(2, arrived, &mut pairs))?;
+            sums.iter_mut()
+                .zip(pairs.chunks(2))
+                .for_each(|(sum, pair)| *sum = sum.wrapping_mul(scale) ^ pair[1] ^ step);
+            Ok(())
+        })?;
+        if sweep == 1 {
+            stop_if_asked(world)?;
+        }
+        let mut total = [sums.read().iter().fold(0, |all, sum| all ^ sum)];
+        world.all_reduce(&mut total, |a, b| a ^ b)?;
+        trail.update(|trail| trail.push(total[0]));
+        Ok(trail.get().len() < 3)
+    })?;
+    let trail =
+        if world.rank() == 0 { trail.get().iter().fold(0, |all: u64, one| all.rotate_left(9) ^ one) } else { 0 };
+    let own = keys
+        .table()
+        .keys()
+        .iter()
+        .zip(pairs.read().iter())
+        .fold(trail, |all, (key, value)| all.wrapping_add(key ^ value));
+    publish(world, own)
+}
+
+/// A table and a column of 16 MB each.
+fn large(world: &mut World) -> Result<()> {
+    let keys = Keys::declare(world, "keys", 1)?;
+    let values = keys.column(world, "values", 0u64)?;
+    world.once(|world| {
+        keys.insert_own(world, 0..2_000_000)?;
+        values.write().iter_mut().zip(keys.table().keys()).for_each(|(value, key)| *value = key * key);
+        Ok(())
+    })?;
+    stop_if_asked(world)?;
+    let right =
+        keys.table().keys().iter().zip(values.read().iter()).filter(|(key, value)| *key * *key == **value).count();
+    publish(world, right as u64)
+}
+
+fn forget_a_variable(world: &mut World) -> Result<()> {
+    let (total, mut momentum) = (Variable::declare(world, "total", 0u64)?, 0);
+    world.steps(5, |_, step| {
+        momentum += step;
+        total.set(total.get() + momentum);
+        Ok(())
+    })?;
+    publish(world, total.get())
+}
+
+fn keep_own_place(world: &mut World) -> Result<()> {
+    let (first, mut total) = world.restore_value("state")?.unwrap_or((0u64, 0u64));
+    for step in first..4 {
+        world.safe_point(|save| _ = save.value("state", &(step, total)))?;
+        world.open_round(hashferry::Records::fixed::<u64>(&[], &[], 1), Combine::No, |_| Ok(()))?;
+        total += step;
+    }
+    publish(world, total)
+}
+
+/// Holds one thing that cannot move to another P.
+fn immovable(world: &mut World, what: &str) -> Result<()> {
+    let keys = Keys::declare(world, "keys", 2)?;
+    let own = Declared::new(world, "own", Buffer::<u8>::new(world.budget()))?;
+    let variable = Variable::declare(world, "variable", 0)?;
+    world.once(|world| keys.insert_own(world, (0..100).flat_map(|key| [key, 7])))?;
+    world.build(|world| retain_thirds(world, &keys))?;
+    world.once(|world| {
+        match what {
+            "array" => own.write().push(1)?,
+            "variable" => variable.set(world.rank()),
+            "layer" => _ = retain_thirds(world, &keys)?,
+            "stale-build" => keys.insert_own(world, [100, 7])?,
+            "misplaced" => keys.insert(&[0, 7], &mut Buffer::new(world.budget()))?,
+            _ => return Ok(world.rank()),
+        }
+        Ok(0)
+    })?;
+    stop_if_asked(world)
+}
+
+fn main() -> std::process::ExitCode {
+    let mode = std::env::args().nth(1).expect("a mode");
+    hashferry::run("stepping", |world| match mode.as_str() {
+        "everything" => everything(world),
+        "large" => large(world),
+        "forgetful" => forget_a_variable(world),
+        "own-place" => keep_own_place(world),
+        what => immovable(world, what),
+    })
+}

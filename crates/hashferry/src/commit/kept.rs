@@ -1,0 +1,28 @@
+//! Telling the user what a resize has kept.
+
+use hashferry_control::ToAgent;
+
+use crate::{Result, World};
+
+impl World {
+    /// After a resize, puts a line into the log that goes on from "kept", such as "3 results; the build starts again".
+    /// Only rank 0's first counts. Without one, the log names the regions that rank 0 has read.
+    pub fn report_kept(&mut self, what: &str) -> Result<()> {
+        let Some(old_size) = self.inherited_size().filter(|_| self.rank() == 0) else { return Ok(()) };
+        let notice = ToAgent::Notice(format!("resized from {old_size} to {} processes, and kept {what}", self.size()));
+        match (std::mem::replace(&mut self.commits.has_reported_kept, true), &mut self.links.agent) {
+            (false, Some(agent)) => agent.tell(&notice, &[]),
+            _ => Ok(()),
+        }
+    }
+
+    /// Says what a solver that has said nothing itself has taken from the old ranks.
+    pub(crate) fn report_what_was_read(&mut self) -> Result<()> {
+        let what = match (&self.commits.inherited_names[..], self.commits.has_moved_layers) {
+            ([], false) => "nothing, since the solver read none of the old state: it starts again".to_owned(),
+            (names, true) => format!("the layers and {names:?}"),
+            (names, false) => format!("only {names:?}; any layers are built again"),
+        };
+        self.report_kept(&what)
+    }
+}

@@ -1,0 +1,56 @@
+//! A rank's part in `hashferry test-resume`: it notes what each safe point names, and stops at some.
+
+use std::fs::{File, OpenOptions};
+use std::io::Write;
+use std::path::PathBuf;
+
+use hashferry_control::{REHEARSAL_STOP, env as names};
+
+use super::{Save, region_name};
+use crate::{Error, Result, World};
+
+/// A resumed solver with its own safe points may pass a few again before it does any work.
+const IDLE_SAFE_POINTS: u64 = 2;
+
+pub(crate) struct Rehearsal {
+    /// The safe points after which an attempt stops, or 0 to run straight through.
+    every: u64,
+    passed: u64,
+    first_round: u64,
+    trace: File,
+    folder: PathBuf,
+}
+
+impl World {
+    /// Takes part in a rehearsal, if the environment says that this is one.
+    pub(crate) fn join_rehearsal(&mut self) -> Result<()> {
+        let Ok(setting) = std::env::var(names::REHEARSAL) else { return Ok(()) };
+        let parsed = setting.split_once(' ').and_then(|(every, folder)| Some((every.parse().ok()?, folder)));
+        let (every, folder) = parsed.ok_or_else(|| Error::Usage(format!("{} is malformed", names::REHEARSAL)))?;
+        let folder = PathBuf::from(folder);
+        let trace = OpenOptions::new().create(true).append(true).open(folder.join(self.rank().to_string()))?;
+        self.commits.rehearsal = Some(Rehearsal { every, passed: 0, first_round: self.round, trace, folder });
+        Ok(())
+    }
+
+    /// Writes a line for this safe point, with its place and the digest of each region. Returns whether to stop here.
+    pub(super) fn rehearse(&mut self, save: &Save<'_>) -> Result<bool> {
+        let Some(rehearsal) = &mut self.commits.rehearsal else { return Ok(false) };
+        let (round, place) = (self.round, self.state.describe_place());
+        let mut line = place.clone().unwrap_or_else(|| format!("after round {round}"));
+        line.extend(save.digests().map(|(stream, digest)| format!("\t{:?} {digest:x}", region_name(stream))));
+        rehearsal.trace.write_all((line + "\n").as_bytes())?;
+        rehearsal.passed += 1;
+        let has_advanced = place.is_some() || round > rehearsal.first_round || rehearsal.passed > IDLE_SAFE_POINTS;
+        Ok(has_advanced && (1..=rehearsal.passed).contains(&rehearsal.every))
+    }
+
+    /// Ends the process after a commit, so that all is forgotten that the commit lacks.
+    pub(super) fn stop_rehearsal(&mut self) -> Result<()> {
+        if let (0, Some(rehearsal)) = (self.rank(), &self.commits.rehearsal) {
+            File::create(rehearsal.folder.join(REHEARSAL_STOP))?;
+        }
+        self.leave()?;
+        std::process::exit(0)
+    }
+}

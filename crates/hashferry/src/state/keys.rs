@@ -1,0 +1,222 @@
+//! A table that is declared as state, and knows its owner hash and its columns.
+
+use std::ops::Deref;
+use std::sync::{Arc, RwLock, RwLockReadGuard, Weak};
+
+use zerocopy::IntoBytes;
+
+use super::column::Rows;
+use super::moving::{Shape, cannot_move};
+use super::part::borrowed;
+use super::{Cells, Column, Declared, Part};
+use crate::error::require;
+use crate::limits::BLOCK;
+use crate::memory::{Buffer, Plain};
+use crate::{Budget, Combine, Home, Layer, Records, Result, RoundKind, Route, Save, Saved, Table, World, mixing_hash};
+
+/// This rank's keys, as declared state. Its [columns](Self::column) grow with it, and move with it when P changes.
+#[derive(Clone)]
+pub struct Keys(Declared<KeysPart>);
+
+struct KeysPart {
+    shape: Shape,
+    budget: Budget,
+    table: Table,
+    columns: Vec<(String, Weak<RwLock<dyn Rows>>)>,
+}
+
+impl Keys {
+    /// Declares a table for keys of `words` words, owned by the [`mixing_hash`] of their bytes. All ranks must call it.
+    pub fn declare(world: &mut World, name: &str, words: usize) -> Result<Self> {
+        Self::declare_with_hash(world, name, words, |key| mixing_hash(key.as_bytes()))
+    }
+
+    /// Like [`declare`](Self::declare), with another owner hash, such as a [`LinearHash`](crate::LinearHash).
+    pub fn declare_with_hash(
+        world: &mut World,
+        name: &str,
+        words: usize,
+        hash: impl Fn(&[u64]) -> u32 + Send + Sync + 'static,
+    ) -> Result<Self> {
+        require!(words > 0, "a key needs at least one word");
+        let (shape, budget) = (Shape { name: name.to_owned(), words, hash: Arc::new(hash) }, world.budget().clone());
+        let part = KeysPart { shape, table: Table::new(&budget, words), budget, columns: Vec::new() };
+        Declared::new(world, name, part).map(Self)
+    }
+
+    /// Declares an array with a value for each key, which is `fill` for a new one. All ranks must call it.
+    pub fn column<T: Plain + Send + Sync>(&self, world: &mut World, name: &str, fill: T) -> Result<Column<T>> {
+        self.wide_column(world, name, &[fill])
+    }
+
+    /// Like [`column`](Self::column), with a row of values for each key.
+    pub fn wide_column<T: Plain + Send + Sync>(&self, world: &mut World, name: &str, fill: &[T]) -> Result<Column<T>> {
+        let column = Declared::new(world, name, self.cells(name, fill)?)?;
+        self.attach(name, column)
+    }
+
+    /// A column that is never saved, for values that last no longer than a step.
+    pub fn scratch<T: Plain + Send + Sync>(&self, fill: &[T]) -> Result<Column<T>> {
+        self.attach("scratch", Declared(Arc::new(RwLock::new(self.cells("scratch", fill)?))))
+    }
+
+    /// The number of keys.
+    pub fn len(&self) -> usize {
+        self.table().len()
+    }
+
+    /// Whether there is no key.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Borrows the keys. None can be added or searched for meanwhile.
+    pub fn table(&self) -> impl Deref<Target = Table> {
+        TableGuard(self.0.read())
+    }
+
+    /// The owner hash of each key.
+    pub fn hashes(&self, keys: &[u64]) -> Result<Buffer<u32>> {
+        let KeysPart { shape, budget, table, .. } = &*self.0.try_read()?;
+        table.check_width(keys)?;
+        Buffer::collect(budget, keys.chunks(shape.words).map(|key| (shape.hash)(key)))
+    }
+
+    /// Appends the slot of each key to `slots`. Missing keys are added, with a row in each column.
+    pub fn insert(&self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
+        let mut part = self.0.try_write()?;
+        let inserted = part.table.insert(keys, slots);
+        inserted.and(part.fit_columns())
+    }
+
+    /// Appends the slot of each key to `slots`, or [`Table::ABSENT`].
+    pub fn find(&self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
+        self.0.try_write()?.table.find(keys, slots)
+    }
+
+    /// Adds those keys that this rank owns. `words` are those of all keys, back to back.
+    pub fn insert_own(&self, world: &World, words: impl IntoIterator<Item = u64>) -> Result<()> {
+        let Shape { words: width, hash, .. } = self.0.try_read()?.shape.clone();
+        let (mut words, mut own, mut slots) = (words.into_iter().peekable(), Vec::new(), Buffer::new(world.budget()));
+        while words.peek().is_some() {
+            let block: Vec<u64> = words.by_ref().take(BLOCK * width).collect();
+            self.table().check_width(&block)?;
+            own.clear();
+            own.extend(block.chunks(width).filter(|key| world.owner(hash(key)) == world.rank()).flatten());
+            slots.clear();
+            self.insert(&own, &mut slots)?;
+        }
+        Ok(())
+    }
+
+    /// Sends keys to their owners in an open round, where they are [inserted](Self::insert). Returns the route, and
+    /// the slots of the keys that arrived here. All ranks must call it.
+    pub fn send(&self, world: &mut World, keys: &[u64], combine: Combine) -> Result<(Route, Buffer<u32>)> {
+        let (hashes, words, mut slots) = (self.hashes(keys)?, self.table().words(), Buffer::new(world.budget()));
+        let records = Records::fixed(&hashes, keys, words);
+        let route = world.open_round(records, combine, |arrived| self.insert(arrived.elements(), &mut slots))?;
+        Ok((route, slots))
+    }
+
+    /// Removes all keys, and empties the columns.
+    pub fn clear(&self) -> Result<()> {
+        let part = &mut *self.0.try_write()?;
+        part.table = Table::new(&part.budget, part.shape.words);
+        part.fit_columns()
+    }
+
+    /// Frees the index. The next search builds it again.
+    pub fn drop_index(&self) -> Result<()> {
+        self.0.try_write().map(|mut part| part.table.drop_index())
+    }
+
+    /// Says that the slots of all layers are this table's, so that after a resize to more processes they are
+    /// [split](World::split_inherited_layers). Otherwise it does nothing. All ranks must call it, before any step.
+    ///
+    /// It is for layers that no [`build`](World::build) could make again, since building is faster and smaller.
+    pub fn carry_layers(&self, world: &mut World, kind_of: impl Fn(Layer) -> RoundKind) -> Result<()> {
+        if !world.state.lacks_layers {
+            return Ok(());
+        }
+        if world.state.place.will_rebuild() || world.inherited_size() > Some(world.size()) {
+            return Err(cannot_move(
+                "the layers",
+                "they can be split only among more processes, and without a `build`",
+            ));
+        }
+        let (shape, budget) = (self.0.try_read()?.shape.clone(), world.budget().clone());
+        let (mut homes, mut replies, mut next) = (Buffer::new(&budget), Buffer::<u32>::new(&budget), 0);
+        world.apart_from_steps(|world| {
+            shape.each_share(world, 0, &mut |world, share| {
+                let slots = next..next + share.route.arrived() as u32;
+                next = slots.end;
+                world.backward(share.route, 1, &Buffer::collect(&budget, slots)?, &mut replies)?;
+                share.hashes.iter().zip(replies.iter()).try_for_each(|(&hash, &slot)| homes.push(Home { hash, slot }))
+            })?;
+            world.split_inherited_layers(&homes, kind_of)
+        })
+    }
+
+    fn cells<T: Plain + Send + Sync>(&self, name: &str, fill: &[T]) -> Result<Cells<T>> {
+        let part = self.0.try_read()?;
+        Cells::new(&part.budget, name, part.shape.clone(), fill)
+    }
+
+    fn attach<T: Plain + Send + Sync>(&self, name: &str, column: Column<T>) -> Result<Column<T>> {
+        let (mut part, rows): (_, Arc<RwLock<dyn Rows>>) = (self.0.try_write()?, column.0.clone());
+        let mut cells = column.try_write()?;
+        cells.set_rows(part.table.len())?;
+        drop(cells);
+        part.columns.retain(|(_, column)| column.strong_count() > 0);
+        part.columns.push((name.to_owned(), Arc::downgrade(&rows)));
+        Ok(column)
+    }
+}
+
+struct TableGuard<'a>(RwLockReadGuard<'a, KeysPart>);
+
+impl Deref for TableGuard<'_> {
+    type Target = Table;
+
+    fn deref(&self) -> &Table {
+        &self.0.table
+    }
+}
+
+impl KeysPart {
+    fn fit_columns(&self) -> Result<()> {
+        let mut live = self.columns.iter().filter_map(|(name, column)| Some((name, column.upgrade()?)));
+        live.try_for_each(|(name, column)| borrowed(name, column.try_write())?.set_rows(self.table.len()))
+    }
+
+    fn replace_keys(&mut self, read: impl FnOnce(&Shape, &mut Buffer<u64>) -> Result<()>) -> Result<()> {
+        let empty = Table::new(&self.budget, self.shape.words);
+        let mut keys = std::mem::replace(&mut self.table, empty).into_keys();
+        keys.clear();
+        read(&self.shape, &mut keys)?;
+        self.table = Table::from_keys(&self.budget, self.shape.words, keys);
+        self.fit_columns()
+    }
+}
+
+impl Part for KeysPart {
+    fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
+        save.rewrite(name, self.table.keys());
+    }
+
+    fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
+        self.replace_keys(|shape, keys| shape.saved_keys(saved).and_then(|_| keys.restore(name, saved)))
+    }
+
+    fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
+        if !self.table.is_empty() && world.layers().next().is_some() && !world.commits.has_moved_layers {
+            return Err(cannot_move(
+                &format!("{name:?}"),
+                "its keys are changed between steps, and a `build` has used them",
+            ));
+        }
+        self.replace_keys(|shape, keys| {
+            shape.each_share(world, 8 * shape.words, &mut |_, share| keys.extend_from_slice(share.arrived))
+        })
+    }
+}

@@ -1,0 +1,55 @@
+//! State that is declared once, and steps that resume by themselves.
+//!
+//! The world knows every declared [`Part`] and the solver's *place* among its steps, and saves both at the safe point
+//! after each step. A resumed program runs from its top, *catches up* by skipping the steps that are done, and
+//! *arrives* at the place of the commit. Parts are read back as they are declared, so that the code between steps can
+//! look at them, and again on arrival if that code has changed them.
+
+mod column;
+mod keys;
+mod moving;
+mod part;
+mod place;
+mod steps;
+mod variable;
+
+pub use self::column::{Cells, Column};
+pub use self::keys::Keys;
+use self::part::Parts;
+pub use self::part::{Declared, Part};
+use self::place::Place;
+pub use self::place::Section;
+pub use self::variable::Variable;
+
+/// The region that holds a [`Bookmark`](place::Bookmark).
+const PLACE_REGION: &str = "the solver's place";
+
+/// What a world keeps for a solver that declares its state.
+#[derive(Default)]
+pub(crate) struct State {
+    /// The solver has declared a part or begun a step.
+    pub is_used: bool,
+    parts: Parts,
+    place: Place,
+    /// The parts of the commit that the solver is catching up with.
+    expected_parts: Vec<String>,
+    /// That commit has layers that no build would bring back at another P, and they have not been moved.
+    pub lacks_layers: bool,
+    /// The rounds run and the layers retained when the present stretch between steps began.
+    between_since: (u64, u64),
+    /// What the parts held when each build that is under way began.
+    builds: Vec<Vec<(String, u64)>>,
+    /// A step has failed, so the place is unknown.
+    has_failed: bool,
+}
+
+impl State {
+    pub fn is_catching_up(&self) -> bool {
+        self.place.is_catching_up()
+    }
+
+    /// The place in words, if the solver has steps.
+    pub fn describe_place(&self) -> Option<String> {
+        self.is_used.then(|| self.place.to_string())
+    }
+}

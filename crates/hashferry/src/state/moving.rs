@@ -1,0 +1,118 @@
+//! Moving declared state to the ranks of another P, a bounded share at a time.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::error::require;
+use crate::limits::{MOVED_BYTES, MOVED_ONE_IN};
+use crate::memory::Buffer;
+use crate::{Combine, Error, Records, Result, Route, Saved, World, owner};
+
+pub(super) type Hasher = Arc<dyn Fn(&[u64]) -> u32 + Send + Sync>;
+
+pub(super) fn cannot_move(what: &str, reason: &str) -> Error {
+    Error::Input(format!(
+        "{what} cannot move to another number of processes, since {reason}; \
+         the folder is unchanged, and carries on at the old number"
+    ))
+}
+
+/// Gives every rank what all old ranks hold alike.
+pub(super) fn agreed<T: Serialize + DeserializeOwned>(
+    world: &mut World,
+    what: &str,
+    read: impl Fn(&mut Saved<'_>) -> Result<T>,
+) -> Result<T> {
+    let (mut first, mut digests) = (None, [[u64::MAX, 0]]);
+    let widen = |[least, most]: [u64; 2], other: [u64; 2]| [least.min(other[0]), most.max(other[1])];
+    for old_rank in world.inherited_ranks() {
+        let value = read(&mut world.inherited(old_rank)?)?;
+        digests[0] = widen(digests[0], [xxh3_64(&postcard::to_stdvec(&value).unwrap_or_default()); 2]);
+        first.get_or_insert(value);
+    }
+    world.all_reduce(&mut digests, widen)?;
+    if digests[0][0] != digests[0][1] {
+        return Err(cannot_move(what, "it differs between the ranks"));
+    }
+    Ok(world.broadcast_value(&first)?.expect("rank 0 reads old rank 0"))
+}
+
+/// What a table is, apart from its keys.
+#[derive(Clone)]
+pub(super) struct Shape {
+    pub name: String,
+    pub words: usize,
+    pub hash: Hasher,
+}
+
+/// Some keys of an old rank, which have been sent to their new owners.
+pub(super) struct Share<'a> {
+    /// The old rank and the slot there of the first, unless this rank has sent all of its own.
+    pub from: Option<(u32, u64)>,
+    pub hashes: &'a [u32],
+    pub route: &'a Route,
+    /// Those that came to this rank. They get the next slots.
+    pub arrived: &'a [u64],
+}
+
+impl Shape {
+    pub fn saved_keys(&self, saved: &mut Saved<'_>) -> Result<u64> {
+        let (Self { name, words, .. }, len) = (self, saved.len::<u64>(&self.name)?);
+        require!(len.is_multiple_of(*words as u64), "the saved keys of {name:?} do not have {words} words each");
+        Ok(len / *words as u64)
+    }
+
+    /// Sends every old key to its new owner, and hands each share to `take`, in the same order every time.
+    ///
+    /// First it refuses a budget that cannot hold even the mean share of keys, at `bytes_per_key` more than now.
+    pub fn each_share(
+        &self,
+        world: &mut World,
+        bytes_per_key: usize,
+        take: &mut dyn FnMut(&mut World, Share<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let (budget, old_size) = (world.budget().clone(), world.inherited_size().expect("the job is being resized"));
+        let mut counts = Vec::new();
+        for old_rank in world.inherited_ranks() {
+            counts.push((old_rank, self.saved_keys(&mut world.inherited(old_rank)?)?));
+        }
+        let mut total = [counts.iter().map(|&(_, count)| count).sum::<u64>()];
+        world.all_reduce(&mut total, u64::saturating_add)?;
+        let mean = total[0] / u64::from(world.size());
+        budget.empty("the keys and columns of the old ranks").resize(mean.saturating_mul(bytes_per_key as u64))?;
+
+        let key_bytes = 8 * self.words as u64;
+        let most =
+            (mean * key_bytes / MOVED_ONE_IN).clamp(*MOVED_BYTES.start(), *MOVED_BYTES.end()).div_ceil(key_bytes);
+        let mut rounds = [counts.iter().map(|(_, count)| count.div_ceil(most)).sum::<u64>()];
+        world.all_reduce(&mut rounds, u64::max)?;
+        let mut shares = counts.iter().flat_map(|&(old_rank, count)| {
+            (0..count).step_by(most as usize).map(move |first| ((old_rank, first), most.min(count - first) as usize))
+        });
+        let (mut keys, mut hashes, mut arrived) = (Buffer::new(&budget), Buffer::new(&budget), Buffer::new(&budget));
+        for _ in 0..rounds[0] {
+            let (from, count) = shares.next().map_or((None, 0), |(from, count)| (Some(from), count));
+            keys.set_len(count * self.words)?;
+            hashes.set_len(count)?;
+            if let Some((old_rank, first)) = from {
+                world.inherited(old_rank)?.read_into(&self.name, first * self.words as u64, &mut keys)?;
+                hashes.iter_mut().zip(keys.chunks(self.words)).for_each(|(hash, key)| *hash = (self.hash)(key));
+                if hashes.iter().any(|&hash| owner(hash, old_size) != old_rank) {
+                    return Err(cannot_move(
+                        &format!("{:?}", self.name),
+                        "its keys were not placed by the hash that it was declared with",
+                    ));
+                }
+            }
+            arrived.clear();
+            let records = Records::fixed(&hashes, &keys, self.words);
+            let route = world.open_round(records, Combine::No, |new| arrived.extend_from_slice(new.elements()))?;
+            take(world, Share { from, hashes: &hashes, route: &route, arrived: &arrived })?;
+        }
+        world.release_scratch();
+        Ok(())
+    }
+}

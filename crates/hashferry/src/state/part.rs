@@ -1,0 +1,181 @@
+//! The parts of a solver's state, and the world's list of them.
+
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard, TryLockError, TryLockResult, Weak};
+
+use super::moving::cannot_move;
+use super::{PLACE_REGION, State};
+use crate::error::require;
+use crate::memory::{Buffer, Plain};
+use crate::{Error, Result, Save, Saved, World};
+
+/// Something that can be [declared](Declared::new) as state.
+pub trait Part: Send + Sync + 'static {
+    /// Adds all that it holds to a cut, as regions whose names start with `name`.
+    fn save<'a>(&'a self, name: &str, save: &mut Save<'a>);
+
+    /// Replaces all that it holds with what [`save`](Self::save) stored.
+    fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()>;
+
+    /// Like `restore` after a resize, from the [old ranks](World::inherited). All ranks call it, so it may run rounds.
+    fn inherit(&mut self, name: &str, _world: &mut World) -> Result<()> {
+        Err(cannot_move(&format!("{name:?}"), "it belongs to one rank"))
+    }
+}
+
+/// A rank's own array. Nothing says where its elements belong at another P, so only an empty one allows a resize.
+impl<T: Plain + Send + Sync> Part for Buffer<T> {
+    fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
+        save.rewrite(name, self);
+    }
+
+    fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
+        self.set_len(saved.len::<T>(name)? as usize)?;
+        saved.read_into(name, 0, self)
+    }
+
+    fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
+        for old_rank in world.inherited_ranks() {
+            if world.inherited(old_rank)?.len::<T>(name)? > 0 {
+                return Err(cannot_move(&format!("{name:?}"), "it is an array that belongs to no table"));
+            }
+        }
+        self.clear();
+        Ok(())
+    }
+}
+
+/// A part that is saved after every step, for as long as a clone of this lives.
+///
+/// Its borrows are checked as the program runs, like a `RefCell`'s. None may be held for writing when a step ends.
+pub struct Declared<P>(pub(super) Arc<RwLock<P>>);
+
+impl<P> Clone for Declared<P> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<P: Part> Declared<P> {
+    /// Declares a part, which a resumed job replaces with the saved one. All ranks must call it.
+    pub fn new(world: &mut World, name: &str, part: P) -> Result<Self> {
+        let part = Arc::new(RwLock::new(part));
+        world.add_part(name, part.clone())?;
+        Ok(Self(part))
+    }
+}
+
+impl<P> Declared<P> {
+    /// Borrows it.
+    ///
+    /// # Panics
+    /// If it is borrowed for writing.
+    #[track_caller]
+    pub fn read(&self) -> RwLockReadGuard<'_, P> {
+        self.try_read().expect("declared state cannot be read while it is being written")
+    }
+
+    /// Borrows it for writing.
+    ///
+    /// # Panics
+    /// If it is borrowed.
+    #[track_caller]
+    pub fn write(&self) -> RwLockWriteGuard<'_, P> {
+        self.try_write().expect("declared state cannot be written while it is borrowed")
+    }
+
+    /// Like [`read`](Self::read), with an error in place of the panic.
+    pub fn try_read(&self) -> Result<RwLockReadGuard<'_, P>> {
+        borrowed("declared state", self.0.try_read())
+    }
+
+    /// Like [`write`](Self::write), with an error in place of the panic.
+    pub fn try_write(&self) -> Result<RwLockWriteGuard<'_, P>> {
+        borrowed("declared state", self.0.try_write())
+    }
+}
+
+pub(super) fn borrowed<G>(name: &str, attempt: TryLockResult<G>) -> Result<G> {
+    match attempt {
+        Ok(guard) => Ok(guard),
+        Err(TryLockError::Poisoned(poisoned)) => Ok(poisoned.into_inner()),
+        Err(TryLockError::WouldBlock) => Err(Error::Usage(format!("{name:?} is still borrowed"))),
+    }
+}
+
+pub(super) type Shared = Arc<RwLock<dyn Part>>;
+
+struct Entry {
+    name: String,
+    part: Weak<RwLock<dyn Part>>,
+    /// Of what it held when it had been read back, while the solver is catching up.
+    digest: Option<u64>,
+}
+
+/// In order of declaring, which puts a table before its columns.
+#[derive(Default)]
+pub(super) struct Parts(Vec<Entry>);
+
+impl Parts {
+    pub fn live(&self) -> impl Iterator<Item = (&str, Shared)> {
+        self.0.iter().filter_map(|entry| Some((entry.name.as_str(), entry.part.upgrade()?)))
+    }
+
+    pub fn digests(&self) -> Result<Vec<(String, u64)>> {
+        self.live()
+            .map(|(name, part)| Ok((name.to_owned(), digest(name, &*borrowed(name, part.try_read())?))))
+            .collect()
+    }
+}
+
+impl World {
+    fn add_part(&mut self, name: &str, part: Shared) -> Result<()> {
+        self.use_state()?;
+        let State { parts, place, expected_parts, .. } = &mut self.state;
+        parts.0.retain(|entry| entry.part.strong_count() > 0);
+        require!(name != PLACE_REGION && parts.0.iter().all(|entry| entry.name != name), "{name:?} is declared twice");
+        let is_saved = place.is_catching_up() && expected_parts.iter().any(|expected| expected == name);
+        let digest = is_saved.then(|| self.read_back(name, &part)).transpose()?;
+        self.state.parts.0.push(Entry { name: name.to_owned(), part: Arc::downgrade(&part), digest });
+        Ok(())
+    }
+
+    /// Returns the digest of what it then holds.
+    fn read_back(&mut self, name: &str, part: &Shared) -> Result<u64> {
+        let mut part = borrowed(name, part.try_write())?;
+        if self.inherited_size().is_some() {
+            self.apart_from_steps(|world| part.inherit(name, world))?;
+        } else {
+            part.restore(name, &mut self.saved())?;
+        }
+        Ok(digest(name, &*part))
+    }
+
+    /// Undoes whatever the code between steps has done to the parts since they were read back.
+    pub(super) fn settle_parts(&mut self) -> Result<()> {
+        let entries = self.state.parts.0.iter_mut();
+        let live = entries.filter_map(|entry| Some((entry.name.clone(), entry.part.upgrade()?, entry.digest.take())));
+        let (live, expected): (Vec<_>, _) = (live.collect(), std::mem::take(&mut self.state.expected_parts));
+        if let Some((name, ..)) = live.iter().find(|(.., digest)| digest.is_none()) {
+            return Err(Error::Usage(format!("{name:?} was never saved: the commit has {expected:?}")));
+        }
+        if let Some(name) = expected.iter().find(|name| live.iter().all(|part| part.0 != **name)) {
+            return Err(Error::Usage(format!(
+                "the commit has {name:?}, which was not declared again; declare it outside the steps that are skipped"
+            )));
+        }
+        for (name, part, before) in &live {
+            let mut has_changed = [u8::from(Some(digest(name, &*borrowed(name, part.try_read())?)) != *before)];
+            if self.inherited_size().is_some() {
+                self.all_reduce(&mut has_changed, u8::max)?;
+            }
+            if has_changed != [0] {
+                self.read_back(name, part)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn digest(name: &str, part: &dyn Part) -> u64 {
+    Save::of(|save| part.save(name, save)).digests().fold(0, |all, (_, one)| all.rotate_left(1) ^ one)
+}

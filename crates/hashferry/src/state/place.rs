@@ -1,0 +1,314 @@
+//! Where a solver stands among its steps, and finding the way back there. It touches no data and no link.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::moving::cannot_move;
+use crate::error::require;
+use crate::{Error, Result};
+
+/// A stretch of a solver that a resumed run skips once it is done. Sections nest.
+///
+/// In Rust, use [`World::steps`](crate::World::steps) and its kin. This is their form without a closure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Section {
+    /// At most so many steps, with a safe point after each.
+    Steps(u64),
+    /// One step, whose result is saved.
+    Once,
+    /// Like `Once`, and run again after a resize.
+    Build,
+    /// Like `Once`, and its end waits for a commit.
+    Commit,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Done {
+    section: Section,
+    result: Vec<u8>,
+    /// The handles of the layers that it retained.
+    layers: Range<u64>,
+    /// For a build, the entries of those layers on all ranks.
+    sources: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Running {
+    section: Section,
+    /// The step under way, or the next one.
+    step: u64,
+    first_layer: u64,
+    /// It is being skipped, and this is how it ended.
+    #[serde(skip)]
+    skipped: Option<Done>,
+}
+
+/// The sections of the program itself, or of one step. While a step is under way, a level for it comes next.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Level {
+    done: Vec<Done>,
+    running: Option<Running>,
+}
+
+/// A place as a commit holds it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Bookmark {
+    levels: Vec<Level>,
+    pub parts: Vec<String>,
+    pub has_layers_outside_builds: bool,
+}
+
+impl Bookmark {
+    /// Builds run again at another P, so what each rank got from them does not matter.
+    pub fn without_results_of_builds(mut self) -> Self {
+        let done = self.levels.iter_mut().flat_map(|level| &mut level.done);
+        done.filter(|done| done.section == Section::Build).for_each(|done| done.result.clear());
+        self
+    }
+}
+
+pub(super) struct Place {
+    levels: Vec<Level>,
+    /// The place of the commit, while the solver is catching up with it.
+    target: Option<Vec<Level>>,
+    is_resized: bool,
+    /// The level of the finished build that is running again. The target knows nothing of what lies below.
+    rebuilding: Option<usize>,
+}
+
+impl Default for Place {
+    fn default() -> Self {
+        Self { levels: vec![Level::default()], target: None, is_resized: false, rebuilding: None }
+    }
+}
+
+impl Place {
+    pub fn head_for(&mut self, bookmark: Bookmark, is_resized: bool) {
+        (self.target, self.is_resized) = (Some(bookmark.levels), is_resized);
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.target.is_some()
+    }
+
+    pub fn will_rebuild(&self) -> bool {
+        self.is_resized && self.target.as_deref().is_some_and(|target| builds(target).next().is_some())
+    }
+
+    pub fn bookmark(&self, parts: Vec<String>, mut layers: impl Iterator<Item = u64>) -> Bookmark {
+        let built: Vec<_> = builds(&self.levels).collect();
+        let has_layers_outside_builds = layers.any(|layer| !built.iter().any(|range| range.contains(&layer)));
+        Bookmark { levels: self.levels.clone(), parts, has_layers_outside_builds }
+    }
+
+    pub fn begin(&mut self, section: Section, first_layer: u64) -> Result<()> {
+        let depth = self.levels.len() - 1;
+        let level = &self.levels[depth];
+        require!(level.running.is_none(), "a section can begin only within a step, or once the last has ended");
+        let mut running = Running { section, step: 0, first_layer, skipped: None };
+        if let (Some(target), None) = (&self.target, self.rebuilding) {
+            let goal = target.get(depth).ok_or_else(another_way)?;
+            let done = goal.done.get(level.done.len());
+            let before = done.map(|done| done.section).or(goal.running.as_ref().map(|running| running.section));
+            let before = before.ok_or_else(another_way)?;
+            require!(before == section, "the commit was made by a program that had {before} where this has {section}");
+            match (done, &goal.running) {
+                (Some(_), _) if self.is_resized && section == Section::Build => self.rebuilding = Some(depth),
+                (Some(done), _) => running.skipped = Some(done.clone()),
+                (None, Some(goal)) if !self.is_resized || section != Section::Build => {
+                    (running.step, running.first_layer) = (goal.step, goal.first_layer);
+                    self.target = self.target.take().filter(|target| target.len() > depth + 1);
+                }
+                // A build that was cut short starts again at the new P.
+                (None, _) => self.target = None,
+            }
+        }
+        self.levels[depth].running = Some(running);
+        Ok(())
+    }
+
+    /// Ends the step under way, if there is one. Returns whether a safe point follows.
+    pub fn end_step(&mut self) -> Result<bool> {
+        if self.levels.last().is_some_and(|level| level.running.is_some()) {
+            return Ok(false);
+        }
+        require!(self.levels.len() > 1, "no section has begun");
+        if self.target.is_some() && self.rebuilding.is_none() {
+            return Err(another_way());
+        }
+        self.levels.pop();
+        let running = self.running();
+        running.step += 1;
+        Ok(matches!(running.section, Section::Steps(_)) && self.target.is_none())
+    }
+
+    /// Begins the next step of the innermost section, if it has one. No step of it may be under way.
+    pub fn begin_step(&mut self) -> Option<u64> {
+        let running = self.running();
+        let count = if let Section::Steps(count) = running.section { count } else { 1 };
+        let step = Some(running.step).filter(|&step| step < count && running.skipped.is_none())?;
+        self.levels.push(Level::default());
+        Some(step)
+    }
+
+    /// Ends the innermost section. Returns its result, and the section itself if a safe point follows.
+    pub fn end(&mut self, result: Vec<u8>, next_layer: u64, sources: u64) -> Result<(Vec<u8>, Option<Section>)> {
+        self.end_step()?;
+        let (depth, has_run) = (self.levels.len() - 1, self.target.is_none());
+        let level = &mut self.levels[depth];
+        let Running { section, first_layer, skipped, .. } = level.running.take().expect("its step has ended");
+        let done = skipped.unwrap_or(Done { section, result, layers: first_layer..next_layer, sources });
+        let result = done.result.clone();
+        level.done.push(done);
+        if let (Some(_), Some(target)) = (self.rebuilding.take_if(|rebuilding| *rebuilding == depth), &self.target) {
+            let before = target[depth].done[level.done.len() - 1].sources;
+            if before != sources {
+                let reason = format!("a `build` that made {before} entries makes {sources} from the present state");
+                return Err(cannot_move("the layers", &reason));
+            }
+        }
+        if self.rebuilding.is_none() {
+            let is_reached = |goal: &Level| goal.running.is_none() && goal.done.len() == level.done.len();
+            self.target.take_if(|target| target.get(depth).is_some_and(is_reached));
+        }
+        Ok((result, (has_run && !matches!(section, Section::Steps(_))).then_some(section)))
+    }
+
+    /// The first layer of the innermost section, if that is a build and is not being skipped.
+    pub fn running_build(&self) -> Option<u64> {
+        let running = self.levels.iter().rev().find_map(|level| level.running.as_ref())?;
+        (running.section == Section::Build && running.skipped.is_none()).then_some(running.first_layer)
+    }
+
+    pub fn check_has_arrived(&self) -> Result<()> {
+        if self.target.is_some() { Err(another_way()) } else { Ok(()) }
+    }
+
+    fn running(&mut self) -> &mut Running {
+        self.levels.last_mut().and_then(|level| level.running.as_mut()).expect("a section is between its steps")
+    }
+}
+
+/// The layers of the builds that a resumed run would come by.
+fn builds(levels: &[Level]) -> impl Iterator<Item = Range<u64>> {
+    let done = levels.iter().flat_map(|level| &level.done).filter(|done| done.section == Section::Build);
+    let running = levels.iter().flat_map(|level| &level.running).filter(|running| running.section == Section::Build);
+    done.map(|done| done.layers.clone()).chain(running.map(|running| running.first_layer..u64::MAX))
+}
+
+fn another_way() -> Error {
+    Error::Usage(
+        "the resumed program did not come to the step at which its commit was made; \
+         what decides which steps run must be a step's result, or never change"
+            .to_owned(),
+    )
+}
+
+impl fmt::Display for Section {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Steps(u64::MAX) => write!(f, "a loop without a count"),
+            Self::Steps(count) => write!(f, "a loop of {count} steps"),
+            Self::Once => write!(f, "a single step"),
+            Self::Build => write!(f, "a build"),
+            Self::Commit => write!(f, "a checkpoint"),
+        }
+    }
+}
+
+impl fmt::Display for Place {
+    /// From the innermost level outward, such as `before step 3 of section 1, in step 0 of section 2`.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (outward, level) in self.levels.iter().rev().enumerate() {
+            let section = level.done.len() + 1;
+            match &level.running {
+                None => write!(f, "after section {}", section - 1)?,
+                Some(Running { step, .. }) if outward == 0 => write!(f, "before step {step} of section {section}")?,
+                Some(Running { step, .. }) => write!(f, ", in step {step} of section {section}")?,
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    /// A section, the step after which it breaks off, and the sections within each of its steps.
+    #[derive(Clone, Debug)]
+    struct Node(Section, u64, Vec<Node>);
+
+    fn programs() -> impl Strategy<Value = Vec<Node>> {
+        let section = || prop_oneof![(0..4u64).prop_map(Section::Steps), Just(Section::Once), Just(Section::Build)];
+        let node =
+            move |within| (section(), 0..5u64, within).prop_map(|(section, last, within)| Node(section, last, within));
+        let leaf = node(Just(Vec::new()).boxed());
+        let tree = leaf.prop_recursive(3, 12, 3, move |inner| node(prop::collection::vec(inner, 0..3).boxed()));
+        prop::collection::vec(tree, 1..4)
+    }
+
+    /// The path of each step that has ended, and each safe point with the number of steps before it.
+    #[derive(Default)]
+    struct Run {
+        place: Place,
+        work: Vec<Vec<u64>>,
+        safe_points: Vec<(usize, Vec<u8>)>,
+    }
+
+    impl Run {
+        fn note_safe_point(&mut self) {
+            let bookmark = self.place.bookmark(Vec::new(), std::iter::empty());
+            self.safe_points.push((self.work.len(), postcard::to_stdvec(&bookmark).unwrap()));
+        }
+
+        fn sections(&mut self, nodes: &[Node], path: &[u64]) {
+            for (index, Node(section, last, within)) in (0..).zip(nodes) {
+                self.place.begin(*section, 0).unwrap();
+                let mut result = Vec::new();
+                while let Some(step) = self.place.begin_step() {
+                    let path = [path, &[index, step]].concat();
+                    self.sections(within, &path);
+                    self.work.extend((!self.place.is_catching_up()).then_some(path));
+                    result = vec![index as u8];
+                    if step == *last {
+                        break;
+                    }
+                    if self.place.end_step().unwrap() {
+                        self.note_safe_point();
+                    }
+                }
+                let (result, safe_point) = self.place.end(result, 0, 0).unwrap();
+                assert!(matches!(section, Section::Steps(_)) || result == [index as u8]);
+                safe_point.into_iter().for_each(|_| self.note_safe_point());
+            }
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(6), cases: 500, ..Default::default() })]
+
+        #[test]
+        fn a_run_from_any_safe_point_does_exactly_the_work_that_followed_it(program in programs()) {
+            let mut straight = Run::default();
+            straight.sections(&program, &[]);
+            for (done, bookmark) in &straight.safe_points {
+                for is_resized in [false, true] {
+                    let mut resumed = Run::default();
+                    resumed.place.head_for(postcard::from_bytes(bookmark).unwrap(), is_resized);
+                    let is_in_build = resumed.place.target.as_deref().is_some_and(|target| builds(target).any(|layers| layers.end > 0));
+                    resumed.sections(&program, &[]);
+                    resumed.place.check_has_arrived().unwrap();
+                    let rest = &straight.work[*done..];
+                    let is_right = if is_resized && is_in_build { resumed.work.ends_with(rest) } else { resumed.work == rest };
+                    prop_assert!(is_right, "{:?} is not {rest:?}", resumed.work);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! Steps, and the safe points after them.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::moving::{agreed, cannot_move};
+use super::part::borrowed;
+use super::place::Bookmark;
+use super::{PLACE_REGION, Section};
+use crate::commit::Occasion;
+use crate::error::require;
+use crate::{Error, Layer, Result, Saved, World};
+
+impl World {
+    /// Runs `step` for each number below `count`, with a safe point after each. All ranks must call it.
+    ///
+    /// A safe point saves all [declared](crate::Declared) state, the layers and the solver's place. A resumed program
+    /// runs from its top and skips the steps that are done, so it needs no logic for that. Steps may hold further steps.
+    ///
+    /// Code *between* steps, which is any that further steps follow at its level, runs again on resuming. It may run
+    /// no round, its changes to declared state are undone, and it sees that state as it was at the commit. So whatever
+    /// is worked out from state that later steps change must be the result of a [`once`](Self::once).
+    pub fn steps(&mut self, count: u64, mut step: impl FnMut(&mut Self, u64) -> Result<()>) -> Result<()> {
+        self.run_section(Section::Steps(count), &mut |world, number| step(world, number).map(|()| true))?;
+        Section::end(self, Vec::new()).map(drop)
+    }
+
+    /// Like [`steps`](Self::steps), until `step` returns false, which it must do on all ranks at once.
+    pub fn steps_while(&mut self, mut step: impl FnMut(&mut Self, u64) -> Result<bool>) -> Result<()> {
+        self.run_section(Section::Steps(u64::MAX), &mut step)?;
+        Section::end(self, Vec::new()).map(drop)
+    }
+
+    /// A single [step](Self::steps). A resumed run that skips it gets its saved result. All ranks must call it.
+    ///
+    /// The job can change its P only if the result is the same on all ranks.
+    pub fn once<T: Serialize + DeserializeOwned>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.run_once(Section::Once, step)
+    }
+
+    /// A [`once`](Self::once) that retains layers. Those belong to one P, so after a resize it runs again, on the
+    /// state that has moved. So it must change no declared state, and follow only from state that later
+    /// steps leave alone, such as keys.
+    pub fn build<T: Serialize + DeserializeOwned>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.run_once(Section::Build, step)
+    }
+
+    /// Commits the declared state, and returns once that is durable everywhere. All ranks must call it, between steps.
+    pub fn checkpoint(&mut self) -> Result<()> {
+        self.run_once(Section::Commit, |_| Ok(()))
+    }
+
+    fn run_once<T: Serialize + DeserializeOwned>(
+        &mut self,
+        section: Section,
+        step: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let unfit =
+            |error: postcard::Error| Error::Usage(format!("a step's result cannot be saved and read back: {error}"));
+        let (mut step, mut bytes) = (Some(step), Vec::new());
+        self.run_section(section, &mut |world, _| {
+            bytes = postcard::to_stdvec(&step.take().expect("it has one step")(world)?).map_err(unfit)?;
+            Ok(false)
+        })?;
+        // A result takes the same way in every run, so a type that cannot be read back fails in the first.
+        postcard::from_bytes(&Section::end(self, bytes)?).map_err(unfit)
+    }
+
+    fn run_section(&mut self, section: Section, step: &mut dyn FnMut(&mut Self, u64) -> Result<bool>) -> Result<()> {
+        section.begin(self)?;
+        while let Some(number) = Section::next_step(self)? {
+            if !step(self, number).inspect_err(|_| self.state.has_failed = true)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// On first use, finds the place that the solver must catch up with.
+    pub(super) fn use_state(&mut self) -> Result<()> {
+        require!(!self.state.has_failed, "a step has failed, so the solver cannot go on");
+        if self.state.is_used {
+            return Ok(());
+        }
+        require!(!self.commits.is_under_way, "a solver that has its own safe points cannot also have steps");
+        self.state.is_used = true;
+        let read = |saved: &mut Saved<'_>| {
+            let foreign = || Error::Input("the commit was made by a program with its own safe points".to_owned());
+            saved.value::<Bookmark>(PLACE_REGION)?.ok_or_else(foreign)
+        };
+        let is_resized = self.inherited_size().is_some();
+        let bookmark = match (is_resized, self.is_resumed()) {
+            (true, _) => agreed(self, "the result of a step", |old| Ok(read(old)?.without_results_of_builds()))?,
+            (_, true) => read(&mut self.saved())?,
+            _ => return Ok(()),
+        };
+        self.state.expected_parts = bookmark.parts.clone();
+        self.state.lacks_layers = is_resized && bookmark.has_layers_outside_builds;
+        self.state.place.head_for(bookmark, is_resized);
+        Ok(())
+    }
+
+    /// The stretch between steps begins here.
+    pub(crate) fn mark_between_steps(&mut self) {
+        self.state.between_since = self.counters();
+    }
+
+    /// Runs the library's own rounds, which do not count as the solver's.
+    pub(super) fn apart_from_steps(&mut self, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.check_no_round_between_steps()?;
+        work(self).map(|()| self.mark_between_steps())
+    }
+
+    pub(crate) fn check_has_arrived(&self) -> Result<()> {
+        self.state.place.check_has_arrived()
+    }
+
+    fn counters(&self) -> (u64, u64) {
+        (self.round, self.arena.handles().next().0 - 1)
+    }
+
+    fn check_no_round_between_steps(&self) -> Result<()> {
+        require!(
+            self.state.between_since == self.counters(),
+            "a round was run or retained between steps, where a resumed job would repeat it; make that a step, with `once`"
+        );
+        Ok(())
+    }
+
+    fn check_build_changed_nothing(&mut self) -> Result<()> {
+        let (before, now) = (self.state.builds.pop().unwrap_or_default(), self.state.parts.digests()?);
+        for (name, digest) in before {
+            require!(
+                now.iter().all(|part| part.0 != name || part.1 == digest),
+                "a `build` has changed {name:?}, which it would do again after a resize; use `once` for that"
+            );
+        }
+        Ok(())
+    }
+
+    /// Changes the place, and readies the state if that was the arrival at the commit's.
+    fn move_place<T>(&mut self, change: impl FnOnce(&mut super::Place, u64) -> Result<T>) -> Result<T> {
+        let (was_catching_up, next_layer) = (self.state.place.is_catching_up(), self.arena.handles().next().0);
+        let outcome = change(&mut self.state.place, next_layer)?;
+        self.mark_between_steps();
+        if was_catching_up && !self.state.place.is_catching_up() {
+            self.arrive()?;
+        }
+        Ok(outcome)
+    }
+
+    fn arrive(&mut self) -> Result<()> {
+        if self.state.lacks_layers {
+            return Err(cannot_move("the layers", "some were retained outside a `build`"));
+        }
+        let parts = format!("{:?}", self.state.expected_parts);
+        self.settle_parts()?;
+        // Builds that are under way are held to the state as it now is.
+        let digests = if self.state.builds.is_empty() { Vec::new() } else { self.state.parts.digests()? };
+        self.state.builds.fill(digests);
+        let layers = match (self.commits.has_moved_layers, self.layers().next()) {
+            (true, _) => ", and the layers",
+            (_, Some(_)) => "; the layers were built again",
+            _ => "",
+        };
+        self.report_kept(&format!("the solver's place, {}, and its state {parts}{layers}", self.state.place))
+    }
+
+    fn pass_with_state(&mut self, occasion: Occasion) -> Result<()> {
+        let parts: Vec<_> = self.state.parts.live().map(|(name, part)| (name.to_owned(), part)).collect();
+        // A borrow that is still held must fail wherever it is, and not only where a cut falls.
+        let guards = parts.iter().map(|(name, part)| borrowed(name, part.try_read())).collect::<Result<Vec<_>>>()?;
+        self.pass(occasion, |world, save| {
+            let names = parts.iter().map(|(name, _)| name.clone()).collect();
+            let layers = world.layers().map(|layer| layer.0);
+            save.value(PLACE_REGION, &world.state.place.bookmark(names, layers));
+            parts.iter().zip(&guards).for_each(|((name, _), part)| part.save(name, save));
+        })
+    }
+}
+
+impl Section {
+    /// Begins it. Call [`next_step`](Self::next_step) before each step, and then [`end`](Self::end).
+    pub fn begin(self, world: &mut World) -> Result<()> {
+        world.use_state()?;
+        world.check_no_round_between_steps()?;
+        world.move_place(|place, next_layer| place.begin(self, next_layer))?;
+        if world.state.place.running_build().is_some() {
+            let digests = world.state.parts.digests()?;
+            world.state.builds.push(digests);
+        }
+        Ok(())
+    }
+
+    /// Ends the step under way in the innermost section, and returns the number of the next, if it has one to run.
+    pub fn next_step(world: &mut World) -> Result<Option<u64>> {
+        world.use_state()?;
+        if world.state.place.end_step()? {
+            world.pass_with_state(Occasion::Ordinary)?;
+        }
+        world.mark_between_steps();
+        Ok(world.state.place.begin_step())
+    }
+
+    /// Ends the innermost section, even within a step. Returns `result`, or the saved one if the section was skipped.
+    pub fn end(world: &mut World, result: Vec<u8>) -> Result<Vec<u8>> {
+        world.use_state()?;
+        let mut sources = 0;
+        if let Some(first_layer) = world.state.place.running_build() {
+            world.check_build_changed_nothing()?;
+            sources = world.count_sources(Layer(first_layer))?;
+        }
+        let (result, safe_point) = world.move_place(|place, next_layer| place.end(result, next_layer, sources))?;
+        match safe_point {
+            Some(Self::Commit) => world.pass_with_state(Occasion::Awaited)?,
+            Some(_) => world.pass_with_state(Occasion::Ordinary)?,
+            None => {}
+        }
+        Ok(result)
+    }
+}

@@ -1,0 +1,57 @@
+//! A small value that is declared as state.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::moving::agreed;
+use super::{Declared, Part};
+use crate::{Error, Result, Save, Saved, World};
+
+struct Serialised<T>(T);
+
+/// A small value that is saved after every step. The job can change its P only if it is the same on all ranks, and
+/// every new rank then gets it, so reduce a partial sum before storing it here.
+pub struct Variable<T>(Declared<Serialised<T>>);
+
+impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Variable<T> {
+    /// Declares it, with the value that it has in a new job. All ranks must call it.
+    pub fn declare(world: &mut World, name: &str, initial: T) -> Result<Self> {
+        Declared::new(world, name, Serialised(initial)).map(Self)
+    }
+
+    /// A copy of its value.
+    pub fn get(&self) -> T
+    where
+        T: Clone,
+    {
+        self.0.read().0.clone()
+    }
+
+    /// Replaces its value.
+    pub fn set(&self, value: T) {
+        self.0.write().0 = value;
+    }
+
+    /// Lends it to `change`.
+    pub fn update<R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
+        change(&mut self.0.write().0)
+    }
+}
+
+impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Part for Serialised<T> {
+    fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
+        save.value(name, &self.0);
+    }
+
+    fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
+        read(name, saved).map(|value| self.0 = value)
+    }
+
+    fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
+        agreed(world, &format!("{name:?}"), |old| read(name, old)).map(|value| self.0 = value)
+    }
+}
+
+fn read<T: DeserializeOwned>(name: &str, saved: &mut Saved<'_>) -> Result<T> {
+    saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))
+}
