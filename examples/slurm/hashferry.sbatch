@@ -24,13 +24,37 @@ most_requeues=${HASHFERRY_REQUEUES:-100}
 HASHFERRY_SECRET=$(head -c 32 /dev/urandom | base64)
 export HASHFERRY_SECRET
 
+hashferry=${HASHFERRY:-hashferry}
+
+seen() { "$hashferry" status --dir "$dir" --json 2> /dev/null || true; }
+committed_round() { seen | grep -o '"committed_round":[0-9]*' || echo '"committed_round":0'; }
+
+# Another allocation is no cure for a full disk, a quota, or whatever else stops a job before its next commit.
+has_room() {
+    local status=0
+    dd if=/dev/urandom of="$dir/probe" bs=1M count=4 conv=fsync status=none || status=$?
+    rm -f "$dir/probe"
+    return "$status"
+}
+was_getting_on() { [[ $(committed_round) != "$round_before" || $(seen) == *'stopped on a signal'* ]]; }
+
+round_before=$(committed_round)
+
 # Each node's one task starts that node's ranks, so it needs all of the cores. No task may be killed because another
 # has ended: they all have to finish the last commit.
 status=0
 srun --ntasks-per-node=1 --whole --cpu-bind=none --kill-on-bad-exit=0 --wait=0 \
-    "${HASHFERRY:-hashferry}" "${1:?give a command: solve or run}" --dir "$dir" --shared-storage "${@:2}" || status=$?
+    "$hashferry" "${1:?give a command: solve or run}" --dir "$dir" --shared-storage "${@:2}" || status=$?
 
-if ((status == 75 && ${SLURM_RESTART_COUNT:-0} < most_requeues)); then
+if ((status != 75)); then
+    exit "$status"
+elif ((${SLURM_RESTART_COUNT:-0} >= most_requeues)); then
+    echo "not requeueing: the limit of $most_requeues requeues is reached; the state is in $dir" >&2
+elif [[ -d $dir ]] && ! has_room; then
+    echo "not requeueing: $dir takes no more data; make room, and submit again with HASHFERRY_DIR=$dir" >&2
+elif ! was_getting_on && ((${SLURM_RESTART_COUNT:-0} > 0)); then
+    echo "not requeueing: this allocation committed nothing; mend the cause, and submit with HASHFERRY_DIR=$dir" >&2
+else
     echo "requeueing, to resume from $dir" >&2
     scontrol requeue "$SLURM_JOB_ID"
 fi

@@ -2,7 +2,7 @@
 # Checks hashferry and hashferry.sbatch on a real Slurm: one controller and four nodes, all on this machine.
 #
 #   apt-get install slurmctld slurmd slurm-client munge iproute2
-#   cargo build --release --bins --example collatz
+#   cargo build --release --bins --example collatz --example pagerank
 #   sudo examples/slurm/try-locally.sh target/release
 #
 # It runs in namespaces of its own, so the daemons see only loopback, change no file outside a scratch folder, and end
@@ -60,10 +60,12 @@ SlurmdSpoolDir=$scratch/%n
 SlurmdPidFile=$scratch/%n.pid
 SlurmdLogFile=$scratch/%n.log
 ProctrackType=proctrack/linuxproc
+SelectType=select/cons_tres
+SelectTypeParameters=CR_Core
 MailProg=/bin/true
 SlurmdParameters=config_overrides
 SchedulerParameters=batch_sched_delay=0,sched_interval=1
-NodeName=node[1-4] Port=[17001-17004] CPUs=2 RealMemory=1000
+NodeName=node[1-4] Port=[17001-17004] CPUs=4 RealMemory=1000
 PartitionName=all Nodes=ALL Default=YES
 END
     mkdir controller node{1..4}
@@ -99,6 +101,20 @@ for nodes in 1 3; do
     [[ -n $result && $result == "$alone" ]] || fail "the answer on $nodes nodes"
     grep -q "6 on $nodes machine" srun.log || fail "the number of machines"
 done
+
+echo "the manual's srun line gives each task its whole node"
+line=$(sed -n 's/^\(salloc .*\) \\$/\1/p' "$here/../../docs/cluster.md")
+cores=$(${line/nodes=32/nodes=2} printenv SLURM_CPUS_ON_NODE 2> cores.log | xargs)
+[[ $cores == "4 4" ]] || fail "the tasks have $cores cores"
+
+echo "a full disk is not requeued"
+mkdir small
+mount -t tmpfs -o size=256k none small
+job=$(HASHFERRY_DIR=$scratch/small/state sbatch --parsable --nodes=2 "$here/hashferry.sbatch" \
+    run -n 6 --commit-every 1 -- "$built/examples/pagerank" 200000 20)
+await in_state "$job" FAILED
+grep -q 'takes no more data' "slurm-$job.out" || fail "the reason for not requeueing"
+umount small
 
 echo "a signal in mid-run: commit, requeue, and resume on other nodes"
 job=$(sbatch --parsable --nodes=2 --nodelist='node[1-2]' "$here/hashferry.sbatch" solve long.json -n 6 --json)

@@ -157,6 +157,15 @@ pub const DIAL_COURTESY: Duration = Duration::from_millis(50);
 /// How long a folder's lock is retried: the agent of a launch that was just killed may not have ended yet.
 pub const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 
+/// How often a launch shows other hosts that it holds a folder. Some file systems keep times in whole seconds.
+pub const LEASE_BEAT: Duration = Duration::from_secs(1);
+
+/// After this long without a beat, another host may take the folder. A launch after a crash waits as long.
+pub const LEASE: Duration = Duration::from_secs(10);
+
+/// How many other machines' folders a machine looks into as it starts. On shared storage, all would be quadratic.
+pub const SIBLINGS_READ: usize = 4;
+
 /// How often the status file is rewritten while nothing but progress changes.
 pub const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 

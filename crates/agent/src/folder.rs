@@ -1,78 +1,20 @@
-//! A job's folder as people and other launches meet it: its locks and its status file.
+//! A job's folder as people and other launches meet it: whose it is, and its status file.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
-use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Site;
-use crate::bounds::{LOCK_PATIENCE, STATUS_INTERVAL};
+use crate::bounds::{SIBLINGS_READ, STATUS_INTERVAL};
 use crate::protocol::{Ending, Node};
-use crate::store::{Disk, Folder, Ledger, RealDisk, at};
-use crate::{Error, ErrorKind, Progress, State, Status};
+use crate::store::{Disk, Folder, Ledger, RealDisk};
+use crate::{Error, ErrorKind, Progress, State, Status, lock};
 
-const LOCK: &str = "lock";
 const STATUS: &str = "status.json";
-
-/// Makes a private folder if there is none, and locks it for as long as the file stays open.
-///
-/// # Errors
-/// `InvalidInput` if another launch holds it.
-pub fn lock(folder: &Path) -> io::Result<Lock> {
-    RealDisk::make_folder(folder).map_err(at(folder))?;
-    // A launch on several hosts holds only its machines' parts, and perhaps not the first.
-    let parts = Folder::machines_in(&RealDisk, folder)?;
-    parts.into_iter().try_for_each(|machine| take_lock(&Folder::path_of(folder, machine)).map(drop))?;
-    take_lock(folder)
-}
-
-/// The same for a machine's part of a job's folder, and for the parts that it inherits from a launch on more machines.
-/// The caller must sync the job's before it relies on that part.
-pub fn lock_parts(dir: &Path, machine: u16, machines: u16) -> io::Result<Vec<Lock>> {
-    RealDisk::make_folder(dir).map_err(at(dir))?;
-    let mut inherited = Folder::machines_in(&RealDisk, dir)?;
-    inherited.retain(|other| Folder::inherits(machine, machines, *other));
-    let locks = inherited.into_iter().map(|other| take_lock(&Folder::path_of(dir, other)));
-    let mut locks = locks.collect::<io::Result<Vec<_>>>()?;
-    let part = Folder::path_of(dir, machine);
-    DirBuilder::new().mode(0o700).recursive(true).create(&part).map_err(at(&part))?;
-    locks.push(take_lock(&part)?);
-    Ok(locks)
-}
-
-fn take_lock(folder: &Path) -> io::Result<Lock> {
-    let (path, deadline) = (folder.join(LOCK), Instant::now() + LOCK_PATIENCE);
-    let file =
-        OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path).map_err(at(&path))?;
-    loop {
-        match file.try_lock() {
-            Ok(()) => return Ok(Lock(file)),
-            Err(TryLockError::Error(error)) => return Err(at(&path)(error)),
-            Err(TryLockError::WouldBlock) if Instant::now() < deadline => std::thread::sleep(LOCK_PATIENCE / 50),
-            Err(TryLockError::WouldBlock) => {
-                return Err(io::Error::new(
-                    io::ErrorKind::InvalidInput,
-                    format!("{} is in use by another launch", folder.display()),
-                ));
-            }
-        }
-    }
-}
-
-/// Held until it is dropped.
-pub struct Lock(File);
-
-impl Drop for Lock {
-    /// Closing is not enough: a process that another thread is just starting shares the file until its `exec`.
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
-}
 
 /// The machines' folders within a job's.
 fn machine_folders(dir: &Path, identity: [u8; 32]) -> io::Result<Vec<Folder>> {
@@ -83,7 +25,8 @@ fn machine_folders(dir: &Path, identity: [u8; 32]) -> io::Result<Vec<Folder>> {
 /// Refuses a folder of another job, before anything is made in it. Returns whether it holds this one.
 pub fn check_job(dir: &Path, identity: [u8; 32]) -> io::Result<bool> {
     let folders = if dir.exists() { machine_folders(dir, identity)? } else { Vec::new() };
-    let mut ledgers = folders.iter().filter_map(|folder| Ledger::read(folder, &mut Vec::new()).transpose());
+    let mut ledgers =
+        folders.iter().take(SIBLINGS_READ).filter_map(|folder| Ledger::read(folder, &mut Vec::new()).transpose());
     Ok(ledgers.next().transpose()?.is_some())
 }
 
@@ -190,8 +133,19 @@ impl Scribe {
 
 /// Looks at a state folder, and changes nothing.
 pub fn status(dir: &Path) -> Result<Status, Error> {
+    read_status(dir, usize::MAX)
+}
+
+/// The same from the first few machines' parts, with the disk's use scaled up. Every machine of a launch may call it.
+pub fn glance(dir: &Path) -> Result<Status, Error> {
+    read_status(dir, SIBLINGS_READ)
+}
+
+fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     let unknown = |why: String| Error::new(ErrorKind::Usage, why);
-    let folders = machine_folders(dir, [0; 32]).map_err(|error| unknown(error.to_string()))?;
+    let mut folders = machine_folders(dir, [0; 32]).map_err(|error| unknown(error.to_string()))?;
+    let parts = folders.len() as u64;
+    folders.truncate(most_parts);
     let read = |folder: &Folder| {
         let path = folder.path.join(STATUS);
         Some((path.metadata().ok()?.modified().ok()?, serde_json::from_slice::<Sheet>(&fs::read(path).ok()?).ok()?))
@@ -200,11 +154,8 @@ pub fn status(dir: &Path) -> Result<Status, Error> {
     let Sheet { mut status, identity, .. } =
         newest.ok_or_else(|| unknown(format!("{} holds no job", dir.display())))?.1;
 
-    let is_locked = |folder: &Folder| {
-        File::open(folder.path.join(LOCK))
-            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
-    };
-    status.state = match (folders.iter().any(is_locked), status.state) {
+    let paths: Vec<_> = folders.iter().map(|folder| folder.path.clone()).collect();
+    status.state = match (lock::is_any_held(&paths), status.state) {
         (true, State::Stopped | State::Finished) => State::Running,
         (false, State::Running | State::Waiting) => State::Stopped,
         (_, state) => state,
@@ -220,5 +171,6 @@ pub fn status(dir: &Path) -> Result<Status, Error> {
         let files = fs::read_dir(&folder.path).into_iter().flatten().flatten();
         status.disk_bytes += files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum::<u64>();
     }
+    status.disk_bytes = (u128::from(status.disk_bytes) * u128::from(parts) / paths.len() as u128) as u64;
     Ok(status)
 }

@@ -9,6 +9,7 @@ mod folder;
 mod frames;
 mod launch;
 mod launcher;
+mod lock;
 mod mailbox;
 mod mutation;
 mod net;
@@ -24,13 +25,13 @@ mod system;
 use std::path::PathBuf;
 
 pub use bounds::open_files_needed;
-pub use folder::status;
+pub use folder::{glance, status};
 pub use launch::{Hosts, Launch, Pace, Placement};
 pub use launcher::{run, serve_child};
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
 pub use sources::Sources;
 pub use system::free_memory_bytes;
-pub use system::{prepare_for_limits, stop_signals};
+pub use system::{addresses_of, prepare_for_limits, stop_signals};
 
 /// Where a launch without a folder makes one: `$TMPDIR`, or else `/var/tmp`, since `/tmp` is often held in memory.
 pub fn default_parent_dir() -> PathBuf {

@@ -11,7 +11,7 @@ use super::{Fixtures, Input, Site, Up};
 use crate::bounds::{FLUSH_INTERVAL, stop_patience};
 use crate::sources::{Guard, Watch};
 use crate::store::{Disk, Epoch, Folder, Job, NoDisk, PulseWatch, RealDisk, Standing, Vault};
-use crate::{Event, Pace, folder};
+use crate::{Event, Pace};
 
 pub struct Clerk {
     jobs: Sender<(Epoch, Job)>,
@@ -36,7 +36,7 @@ impl Clerk {
     /// Locks and reads this machine's folder.
     pub fn start(fixtures: &Fixtures, life: u64) -> io::Result<(Self, Standing)> {
         let site = &fixtures.site;
-        let lock = site.dir.as_deref().map(|dir| folder::lock_parts(dir, site.machine, site.hosts.len() as u16));
+        let lock = site.dir.as_deref().map(|dir| crate::lock::parts(dir, site.machine, site.hosts.len() as u16));
         let lock = lock.transpose()?;
         let disk: Arc<dyn Disk> = if site.launch.pace == Pace::Never { Arc::new(NoDisk) } else { Arc::new(RealDisk) };
         let folder =

@@ -50,7 +50,7 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, Doorstep)> {
     let dir = launch.dir.as_deref().filter(|_| launch.pace != Pace::Never);
     dir.map(|dir| folder::check_job(dir, launch.identity)).transpose()?;
     // The launch takes this lock later, when the ranks could no longer be told why it failed.
-    dir.filter(|_| adoption.hosts.len() == 1).map(folder::lock).transpose()?;
+    dir.filter(|_| adoption.hosts.len() == 1).map(crate::lock::whole).transpose()?;
 
     let listener = super::listen((own_address(&adoption)?, 0).into())?;
     let Adoption { settings, secret, hosts, machine_of, machine, .. } = adoption;

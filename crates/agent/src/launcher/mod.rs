@@ -81,7 +81,7 @@ fn run_site(
     let dir = site.dir.clone();
     // Where other hosts may see the same folder, each locks only its own part.
     let is_ours_alone = site.hosts.len() == listeners.len();
-    let _lock = dir.as_deref().filter(|_| is_ours_alone).map(folder::lock).transpose().map_err(usage)?;
+    let _lock = dir.as_deref().filter(|_| is_ours_alone).map(crate::lock::whole).transpose().map_err(usage)?;
 
     let mut has_committed = false;
     let mut events = |event: Event| {

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
 use crate::bounds::{LOOKUP_INTERVAL, MAX_LOOKUPS};
-use crate::mailbox;
+use crate::{mailbox, system};
 
 /// Whether other hosts can call this address. A link-local one of IPv6 is nothing without its interface.
 pub fn is_routable(ip: IpAddr) -> bool {
@@ -17,8 +17,7 @@ pub fn is_routable(ip: IpAddr) -> bool {
 /// A name's addresses, best first. All hosts should agree on the best, so the resolver's order does not count.
 pub fn resolve(name: &str) -> io::Result<Vec<IpAddr>> {
     let unknown = |why: String| io::Error::other(format!("cannot find the address of host {name:?}: {why}"));
-    let found = (name, 0).to_socket_addrs().map_err(|error| unknown(error.to_string()))?;
-    let mut ips: Vec<_> = found.map(|address| address.ip()).collect();
+    let mut ips = system::addresses_of(name).map_err(|error| unknown(error.to_string()))?;
     ips.sort_by_key(|ip| (!is_routable(*ip), ip.is_ipv6(), *ip));
     ips.dedup();
     if ips.is_empty() { Err(unknown("it has none".into())) } else { Ok(ips) }

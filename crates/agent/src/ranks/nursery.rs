@@ -106,7 +106,7 @@ impl Nursery {
             if is_orphaned { orphans.push((post, solver, status)) } else { output.send(post, Trace::Ended(status)) }
         }
         for (post, solver, status) in orphans {
-            while system::is_alive(solver) && self.brood().is_some() {
+            while system::birth(solver).is_some() && self.brood().is_some() {
                 std::thread::sleep(ORPHAN_CHECK);
             }
             output.send(post, Trace::Ended(status));

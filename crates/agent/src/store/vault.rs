@@ -15,7 +15,7 @@ use super::lineage::Lineage;
 use super::live::{Point, Store};
 use super::origin::Origin;
 use super::shelf::Shelf;
-use crate::bounds::EARLY_FLUSH_BYTES;
+use crate::bounds::{EARLY_FLUSH_BYTES, SIBLINGS_READ};
 use crate::mutation::Mutation;
 
 /// A step of an attempt that needs the disk. They come in this order, the last three many times.
@@ -104,11 +104,12 @@ impl Vault {
             lost_history = Some(format!("{} is missing or damaged", folder.path.join(LEDGER).display()));
         }
         let mut orphans = BTreeMap::new();
-        for other in folder.visible_machines()? {
+        for (place, other) in folder.visible_machines()?.into_iter().enumerate() {
             let sibling = folder.sibling(other);
             if Folder::inherits(machine, machines, other) {
                 orphans.extend(Ledger::read(&sibling, &mut damage)?.map(|ledger| (other, ledger)));
             } else if ledger.is_none()
+                && place < SIBLINGS_READ
                 && lost_history.is_none()
                 && Ledger::read(&sibling, &mut Vec::new())?.is_some_and(|ledger| ledger.record.is_some())
             {

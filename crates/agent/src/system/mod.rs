@@ -1,5 +1,6 @@
 //! What the agent asks of Linux about processes and memory.
 
+mod lookup;
 mod resends;
 mod signals;
 mod spawn;
@@ -10,6 +11,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::ExitStatus;
 
+pub use lookup::addresses_of;
 pub use resends::resending_ends;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use signals::{explain_signal, prepare_for_limits, stop_signals};
@@ -36,23 +38,28 @@ pub enum Activity {
 
 /// The process's first thread stands in if it has no such thread, as when it numbers them in a namespace of its own.
 pub fn activity(pid: u32, thread: u32) -> Activity {
-    match state(pid, thread) {
+    match stat_field(pid, thread, STATE).and_then(|state| state.bytes().next()) {
         Some(b'R' | b'D') => Activity::Working,
         Some(b'T' | b't') => Activity::Suspended,
         _ => Activity::Asleep,
     }
 }
 
-/// Whether a process exists and has not ended.
-pub fn is_alive(pid: u32) -> bool {
-    state(pid, pid).is_some_and(|state| !matches!(state, b'Z' | b'X'))
+/// When a process started, which tells it from a later one with its id. `None` once it has ended.
+pub fn birth(pid: u32) -> Option<u64> {
+    stat_field(pid, pid, STATE).filter(|state| state != "Z" && state != "X")?;
+    stat_field(pid, pid, START_TIME)?.parse().ok()
 }
 
-fn state(pid: u32, thread: u32) -> Option<u8> {
+// The fields of `/proc/PID/stat`, counted from after the program's name.
+const STATE: usize = 0;
+const START_TIME: usize = 19;
+
+fn stat_field(pid: u32, thread: u32, index: usize) -> Option<String> {
     let stat_of = |thread: u32| fs::read(format!("/proc/{pid}/task/{thread}/stat"));
     let stat = stat_of(thread).or_else(|_| stat_of(pid)).unwrap_or_default();
-    // The state follows the program's name, which may itself hold brackets and any bytes.
-    stat.rsplit(|byte| *byte == b')').next()?.get(1).copied()
+    // The program's name may itself hold brackets and any bytes.
+    String::from_utf8_lossy(&stat).rsplit(')').next()?.split_whitespace().nth(index).map(String::from)
 }
 
 /// The number after a name in a file of lines such as `VmHWM: 12 kB`.

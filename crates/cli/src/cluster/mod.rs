@@ -1,12 +1,13 @@
 //! Which machines a job runs on, which of them this is, and the secret that they share.
 
+mod host_file;
 mod names;
 mod starter;
 
 use std::net::{IpAddr, UdpSocket};
 use std::os::unix::ffi::OsStringExt;
 
-use hashferry_agent::{Hosts, Placement};
+use hashferry_agent::{Hosts, Placement, addresses_of};
 use hashferry_control::Secret;
 use hashferry_control::env::SECRET as SECRET_VARIABLE;
 
@@ -35,7 +36,7 @@ impl<'a> Cluster<'a> {
         } else if let Some(path) = &given.hostfile {
             let text = String::from_utf8(input::small_file(path)?);
             let text = text.map_err(|_| "the text is not UTF-8; save it in that encoding".to_string());
-            text.and_then(|text| names::from_file(&text))
+            text.and_then(|text| host_file::hosts(&text))
                 .map_err(|cause| usage(format!("{}: {cause}", path.display())))?
         } else if let Some((list, number)) = task.as_ref().and_then(Task::nodes) {
             node = Some(number);
@@ -98,7 +99,8 @@ impl<'a> Cluster<'a> {
         let own_name = rustix::system::uname().nodename().to_string_lossy().to_ascii_lowercase();
         let by_name = || self.only(|name| name == own_name).or_else(|| self.only(|name| same_host(name, &own_name)));
         // Only an address of this host can be bound. Nothing is sent.
-        let by_address = || self.only(|name| UdpSocket::bind((name, 0)).is_ok());
+        let is_own = |ip| UdpSocket::bind((ip, 0)).is_ok();
+        let by_address = || self.only(|name| addresses_of(name).is_ok_and(|ips| ips.into_iter().any(is_own)));
         let by_task = || self.task.as_ref().map(|task| task.number);
         let given = self.options.cluster.machine.map(usize::from).or(self.node);
         given.or_else(by_name).or_else(by_task).or_else(by_address).ok_or_else(|| {

@@ -1,4 +1,4 @@
-//! Lists of hosts, as they are typed, kept in files and compressed by Slurm.
+//! Lists of hosts, as they are typed and compressed by Slurm.
 
 use std::collections::HashSet;
 use std::net::IpAddr;
@@ -17,33 +17,11 @@ pub fn from_list(list: &str) -> Result<Vec<String>, String> {
     }
 }
 
-/// Reads a host file. So that MPI's and PBS's serve as they are, slot counts and repeats are passed over.
-pub fn from_file(text: &str) -> Result<Vec<String>, String> {
-    let (mut names, mut seen) = (Vec::new(), HashSet::new());
-    for (line, number) in text.replace("\r\n", "\n").split(['\n', '\r']).zip(1..) {
-        let is_slot_count =
-            |word: &&str| ["slots=", "max_slots=", "max-slots="].iter().any(|key| word.starts_with(key));
-        let words = line.split('#').next().unwrap_or_default().split_whitespace();
-        let list = words.filter(|word| !is_slot_count(word)).collect::<Vec<_>>().join(" ");
-        // Read as two hosts, a line of /etc/hosts or a title would start a job that waits for nobody.
-        if list.replace(", ", ",").contains(' ') {
-            return Err(format!("line {number}: expected one host, found {list:?}"));
-        }
-        let mut listed = Vec::new();
-        add_list(&list, &mut listed).map_err(|cause| format!("line {number}: {cause}"))?;
-        names.extend(listed.into_iter().filter(|name| seen.insert(name.clone())));
-        if names.len() > limits::MACHINES {
-            return Err(too_many());
-        }
-    }
-    if names.is_empty() { Err("no host is named".into()) } else { Ok(names) }
-}
-
-fn too_many() -> String {
+pub fn too_many() -> String {
     format!("there are more hosts than the limit of {}", limits::MACHINES)
 }
 
-fn add_list(list: &str, names: &mut Vec<String>) -> Result<(), String> {
+pub fn add_list(list: &str, names: &mut Vec<String>) -> Result<(), String> {
     let mut in_brackets = false;
     let entries = list.split(|character: char| {
         in_brackets = character == '[' || in_brackets && character != ']';
@@ -127,13 +105,6 @@ mod tests {
         }
     }
 
-    #[test]
-    fn other_launchers_host_files_read_as_plain_ones() {
-        let file = "# rack 1\r\n\r\n  Alpha slots=16 max_slots=32\r\nalpha\rbeta # spare\nn[1-2]\t\n";
-        assert_eq!(from_file(file).unwrap(), ["alpha", "beta", "n1", "n2"]);
-        assert!(from_file("a\n10.0.0.2 b\n").unwrap_err().starts_with("line 2: expected one host"));
-    }
-
     proptest! {
         #![proptest_config(ProptestConfig { cases: 2048, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
@@ -141,7 +112,7 @@ mod tests {
         fn an_expanded_list_reads_back_as_itself(list in "(n|[0-9]|\\[[0-9]-|\\[|\\]|[0-9]\\]|,| |é){0,8}") {
             if let Ok(names) = from_list(&list) {
                 prop_assert_eq!(&from_list(&names.join(",")).unwrap(), &names);
-                prop_assert_eq!(&from_file(&names.join("\n")).unwrap(), &names);
+                prop_assert_eq!(&super::super::host_file::hosts(&names.join("\n")).unwrap(), &names);
             }
         }
     }

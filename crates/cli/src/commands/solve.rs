@@ -74,7 +74,7 @@ pub fn solve(arguments: &Solve) -> Result<()> {
 /// launch, its ranks say so as they load it.
 fn is_finished(options: &Options) -> bool {
     let dir = options.commits.dir.as_deref().filter(|_| !options.commits.no_commit);
-    let status = dir.and_then(|dir| hashferry_agent::status(dir).ok());
+    let status = dir.and_then(|dir| hashferry_agent::glance(dir).ok());
     status.is_some_and(|status| status.state == State::Finished && status.processes == options.processes)
 }
 

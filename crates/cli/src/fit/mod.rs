@@ -199,7 +199,7 @@ fn disk_shortage(need_bytes: u64, dir: Option<&Path>) -> Option<String> {
     // The folder may not exist yet. If it cannot be made, the agent says why.
     let disk = folder.ancestors().find_map(|path| rustix::fs::statvfs(path).ok())?;
     let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
-    let held_bytes = || dir.and_then(|dir| hashferry_agent::status(dir).ok()).map_or(0, |status| status.disk_bytes);
+    let held_bytes = || dir.and_then(|dir| hashferry_agent::glance(dir).ok()).map_or(0, |status| status.disk_bytes);
     (need_bytes > free_bytes && need_bytes - free_bytes > held_bytes()).then(|| {
         let (need, folder, free) = (ByteSize(need_bytes), folder.display(), ByteSize(free_bytes));
         format!("too little disk: commits need {need} in {folder}, which has {free} free; choose another --dir")

@@ -21,7 +21,7 @@ fn a_bad_job_is_named_with_its_place_and_cause() {
 #[test]
 fn bad_usage_is_explained() {
     let scratch = Scratch::new();
-    scratch.write("hosts", "alpha\nbeta:16\n");
+    scratch.write("hosts", "alpha\nbeta:many\n");
     for (arguments, cause) in [
         ("solve absent.json -n 2", "cannot read absent.json"),
         ("solve . -n 2", "cannot read ."),
@@ -33,7 +33,7 @@ fn bad_usage_is_explained() {
         ("solve shifts.json -n 2 --commit-every 3 --no-commit", "cannot be used with"),
         ("solve shifts.json -n 2 --machines 3", "without a process"),
         ("solve shifts.json -n 2 --machine 1", "--machine 1 is out of range"),
-        ("solve shifts.json -n 2 --hostfile hosts", "hosts: line 2: \"beta:16\" is not a host name"),
+        ("solve shifts.json -n 2 --hostfile hosts", "hosts: line 2: \"beta:many\" is not a host name"),
         ("solve shifts.json -n 2 --points -", "--points needs a pauli job"),
         ("solve three-qubits.json -n 2 --points absent", "cannot read absent"),
         ("run -n 2 -- ./absent-solver", "absent-solver"),

@@ -1,7 +1,9 @@
 //! Clusters as they are: old kernels, batch systems' limits, and file systems that lack calls.
 
 mod limits;
+mod locks;
 mod missing_calls;
 mod seccomp;
+mod shared_storage;
 
 const JOB: &str = "solve shifts.json -n 4 --json";

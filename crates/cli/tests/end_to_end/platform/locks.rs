@@ -1,0 +1,50 @@
+//! File systems whose `flock` fails, or succeeds without keeping anyone out.
+
+use rustix::process::Signal;
+
+use super::seccomp::{Calls, fail_calls};
+use crate::support::{Running, Scratch};
+
+/// NFS has an error of its own. With none, the call claims to work, as one does that reaches no other host.
+const ERRORS: [i32; 4] = [libc::ENOSYS, libc::ENOLCK, 524, 0];
+
+const SERVER: &str = "solve three-qubits.json -n 2 --dir state --points -";
+
+fn start(scratch: &Scratch, errno: i32, arguments: &str) -> Running {
+    Running::start(fail_calls(&mut scratch.command(arguments), Calls::Only(libc::SYS_flock), errno))
+}
+
+#[test]
+fn a_job_runs_and_keeps_a_second_launch_out_until_it_is_killed() {
+    for (errno, options) in ERRORS.into_iter().zip(["", "--machines 2"].iter().cycle()) {
+        let (scratch, server) = (Scratch::new(), format!("{SERVER} {options}"));
+        let state = || start(&scratch, errno, "status --dir state --json").finish().json()["state"].clone();
+        let mut first = start(&scratch, errno, &server);
+        first.next_json();
+        assert_eq!(state(), "running");
+        start(&scratch, errno, &server).finish().expect(2, &["in use by another launch"]);
+        first.send_line("[0.1, 0.2]");
+        assert!(first.next_json()["value"].is_number());
+        first.kill_all();
+        assert_eq!(state(), "stopped");
+        start(&scratch, errno, &server).finish().expect(0, &["resumed from round"]);
+        assert!(claims(&scratch).is_empty());
+    }
+}
+
+fn claims(scratch: &Scratch) -> Vec<std::path::PathBuf> {
+    scratch.tree("state").into_iter().filter(|path| path.to_string_lossy().contains("held-by")).collect()
+}
+
+#[test]
+fn a_launch_that_lost_its_lease_while_it_was_held_up_stops() {
+    let scratch = Scratch::new();
+    let mut run = start(&scratch, libc::ENOSYS, SERVER);
+    run.next_json();
+    run.launcher().signal(Signal::STOP);
+    // As a launch on another host does, once they have been silent for a whole lease.
+    claims(&scratch).into_iter().for_each(|claim| std::fs::remove_file(claim).unwrap());
+    run.launcher().signal(Signal::CONT);
+    run.wait_for_log("another launch took");
+    run.finish().expect(75, &[]);
+}
