@@ -142,8 +142,27 @@ pub const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
 pub const MAX_EXPLAINED_MACHINES: usize = 3;
 
 /// An agent that queues for a core can be silent for seconds. So a silence is mentioned only after this long, or after
-/// a third of the timeout if that is less.
+/// a third of the timeout or half of the time to a take-over, if that is less.
 pub const NOTABLE_SILENCE: Duration = Duration::from_secs(5);
+
+/// The least silence after which others take over a machine's ranks. It outlasts three losses of one packet in a row,
+/// and leaves a restart 6 of the 10 s that a lost machine may cost.
+pub const LEAST_PATIENCE: Duration = Duration::from_secs(4);
+
+/// After a silence that has ended by itself, one must be this many times as long to end an attempt.
+pub const LAPSE_MARGIN: u32 = 2;
+
+/// How soon such a silence is half forgotten.
+pub const LAPSE_HALF_LIFE: Duration = Duration::from_secs(120);
+
+/// A restart checks a machine's state, copies it and reads it back.
+pub const RESTART_PASSES: f64 = 3.0;
+
+/// The first cut after a failure comes this soon, and twice as soon after each further one without progress.
+pub const FIRST_CUT_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+/// A resumed solver may pass so many safe points again, as one does that commits its result and then crashes.
+pub const REPEATED_SAFE_POINTS: u64 = 4;
 
 /// How many motionless ranks are looked up in /proc at a beat, at some 10 µs each.
 pub const MAX_PROCESS_CHECKS: usize = 2048;

@@ -15,6 +15,7 @@ mod mutation;
 mod net;
 mod protocol;
 mod ranks;
+mod renumber;
 mod report;
 #[cfg(test)]
 mod simulation;

@@ -143,10 +143,10 @@ pub struct CommitOptions {
     /// Store nothing
     #[arg(long, conflicts_with_all = ["commit_every", "accept_loss", "resize"])]
     pub no_commit: bool,
-    /// How long a partner may be unreachable before the attempt fails, such as 5s [default: 30s]
+    /// The longest that a partner may be unreachable before the attempt fails, such as 5s [default: 30s]
     #[arg(long, value_name = "TIME", value_parser = time)]
     pub timeout: Option<Duration>,
-    /// How often to resume before giving up; 0 gives up at the first failure [default: 10]
+    /// How often to resume without progress before giving up; 0 gives up at the first failure [default: 10]
     #[arg(long, value_name = "N")]
     pub max_restarts: Option<u32>,
     /// If both copies of part of the last commit are lost, go further back, to the start if need be

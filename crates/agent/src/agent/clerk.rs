@@ -11,7 +11,7 @@ use super::{Fixtures, Input, Site, Up};
 use crate::bounds::{FLUSH_INTERVAL, stop_patience};
 use crate::sources::{Guard, Watch};
 use crate::store::{Disk, Epoch, Folder, Job, NoDisk, PulseWatch, RealDisk, Standing, Vault};
-use crate::{Event, Pace};
+use crate::{Event, Pace, renumber};
 
 pub struct Clerk {
     jobs: Sender<(Epoch, Job)>,
@@ -36,6 +36,7 @@ impl Clerk {
     /// Locks and reads this machine's folder.
     pub fn start(fixtures: &Fixtures, life: u64) -> io::Result<(Self, Standing)> {
         let site = &fixtures.site;
+        let (renumbered, note_host) = (renumber::reclaim_folder(site)?, renumber::note_host(site));
         let lock = site.dir.as_deref().map(|dir| crate::lock::parts(dir, site.machine, site.hosts.len() as u16));
         let lock = lock.transpose()?;
         let disk: Arc<dyn Disk> = if site.launch.pace == Pace::Never { Arc::new(NoDisk) } else { Arc::new(RealDisk) };
@@ -46,7 +47,7 @@ impl Clerk {
         if site.has_committed {
             vault.expect_history();
         }
-        for what in damage {
+        for what in renumbered.into_iter().chain(damage) {
             let _ = fixtures
                 .outbox
                 .send(Up::Event(Event::Notice(format!("on {}, {what}", site.hosts[usize::from(site.machine)]))));
@@ -71,6 +72,9 @@ impl Clerk {
                             && folder.visible_machines()?.len() == 1
                         {
                             let _ = outbox.send(Up::Event(Event::Notice(warning)));
+                        }
+                        if matches!(job, Job::Open { .. }) {
+                            note_host();
                         }
                         let done = vault.execute(epoch, job)?;
                         inbox.send(Input::Disk { life, result: Ok((epoch, done, vault.standing())) });

@@ -71,6 +71,7 @@ impl Site {
             accept_loss,
             resize,
             placed,
+            reader: (self.takes_requests && !self.shares_launcher()).then_some(0),
         }
     }
 
@@ -98,7 +99,7 @@ impl Site {
             release,
             identity,
             processes,
-            self.hosts.len(),
+            &self.hosts,
             timeout,
             pace,
             shared_storage,

@@ -50,6 +50,7 @@ struct Ward {
     /// `None` once it is no more.
     orders: Option<Sender<Down>>,
     has_spoken_last: bool,
+    /// Since the last commit.
     deaths: u32,
 }
 
@@ -231,6 +232,9 @@ impl<'a> Supervisor<'a> {
     }
 
     fn pass_on(&mut self, event: Event) {
+        if matches!(event, Event::Committed { .. }) {
+            self.wards.iter_mut().for_each(|ward| ward.deaths = 0);
+        }
         if self.awaited.is_repeat(&event) {
             return;
         }

@@ -34,6 +34,8 @@ pub struct Scene<'a> {
     pub works: &'a [(&'a Report, &'a Work)],
     pub layout: &'a Layout,
     pub round: u64,
+    /// How long a machine may be silent if the others can do without it.
+    pub patience: Duration,
     pub now: Duration,
 }
 
@@ -86,6 +88,8 @@ pub struct Inquest {
     last_silent: Option<u16>,
     /// When this leader last heard only a minority.
     last_isolated: Option<Duration>,
+    /// When the machines that it heard last could not have gone on by themselves.
+    last_short_handed: Duration,
     /// The machine that looks cut off, and since when it has been that one.
     cut_off: Option<(u16, Duration)>,
     /// How many ranks had joined, and since when.
@@ -101,6 +105,7 @@ impl Inquest {
             symptom_since: None,
             last_silent: None,
             last_isolated: None,
+            last_short_handed: now,
             cut_off: None,
             joined: (0, now),
             finished: BTreeMap::new(),
@@ -117,6 +122,14 @@ impl Inquest {
             }
         }
         let silent = self.silent_machine(scene);
+        if let Some((culprit, silence)) = &silent {
+            // As a cut heals, most machines may be heard a moment before the rest.
+            if !scene.can_do_without_the_silent() {
+                self.last_short_handed = scene.now;
+            } else if *silence >= scene.patience && scene.now - self.last_short_handed > scene.config.lull() {
+                return Some(Finding::Guilty(culprit.clone(), false));
+            }
+        }
         let suspects = [silent, scene.stopped_rank(), scene.cut_pair(self.last_silent), self.absent_rank(scene)];
         if let Some((culprit, age)) = suspects.into_iter().flatten().reduce(|first, next| {
             if first.1 < scene.config.timeout && next.1 >= scene.config.timeout { next } else { first }
@@ -125,7 +138,7 @@ impl Inquest {
             if age >= scene.config.timeout {
                 return Some(Finding::Guilty(culprit, false));
             }
-            let is_notable = culprit.fault != Fault::CutOff || age > scene.config.notable_silence();
+            let is_notable = culprit.fault != Fault::CutOff || age > scene.config.notable_silence(scene.patience);
             return (self.has_settled(&culprit, scene) && is_notable).then_some(Finding::Suspect(culprit));
         }
         self.cut_off = None;
@@ -203,6 +216,12 @@ impl Scene<'_> {
         let seen = self.works.iter().find(|(report, _)| report.from.machine == machine);
         let round = seen.and_then(|(_, work)| work.crew.progress).map_or(0, |progress| progress.round);
         self.config.lost_machine(self.layout, machine, round.max(self.round), fault)
+    }
+
+    fn can_do_without_the_silent(&self) -> bool {
+        let is_silent = |machine: &u16| self.roll.silence(*machine, self.now) > self.config.lull();
+        let silent: Vec<_> = self.layout.members.iter().copied().filter(is_silent).collect();
+        self.config.can_do_without(self.layout, &silent)
     }
 
     fn death(&self) -> Option<Finding> {

@@ -41,7 +41,16 @@ impl Leader {
         }
         let Self { config, roll, inquest, now, doubted } = self;
         let (works, layout): (Vec<_>, _) = (roll.works(&members, Epoch::default()).collect(), Layout::home(config));
-        let scene = Scene { config, roll, members: &members, works: &works, layout: &layout, round: 0, now: *now };
+        let scene = Scene {
+            config,
+            roll,
+            members: &members,
+            works: &works,
+            layout: &layout,
+            round: 0,
+            patience: config.timeout,
+            now: *now,
+        };
         *doubted = inquest.doubted_waits(&scene);
         inquest.look(&scene, true).map(|(Finding::Guilty(culprit, _) | Finding::Suspect(culprit))| culprit.detail)
     }

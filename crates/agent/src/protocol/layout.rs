@@ -40,6 +40,11 @@ impl Layout {
         Self::new(config, (0..config.machines()).collect())
     }
 
+    /// Those of so many machines that are no members.
+    pub fn away(&self, machines: u16) -> Vec<u16> {
+        (0..machines).filter(|machine| self.members.binary_search(machine).is_err()).collect()
+    }
+
     pub fn ranks_of(&self, machine: u16) -> Vec<u32> {
         self.ranks_where(|runner| runner == machine)
     }

@@ -69,6 +69,11 @@ impl Member {
         self.current(epoch).map(|(_, work)| &mut work.crew)
     }
 
+    /// That of the attempt that it is in.
+    pub fn layout(&self) -> Option<&Layout> {
+        self.attempt.as_ref().map(|attempt| &*attempt.layout)
+    }
+
     pub fn obey(&mut self, directive: &Directive, actions: &mut Vec<Action>) {
         let count = |setback: &Option<Setback>| setback.as_ref().map(|setback| setback.count);
         let goes_on_without_us = directive.epoch.is_some() && directive.epoch != self.entered;
@@ -90,6 +95,9 @@ impl Member {
             && members.contains(&self.report.from)
         {
             self.enter(epoch, members, actions);
+        }
+        if self.attempt.is_some() {
+            self.report.experience = directive.experience;
         }
         let config = self.config.clone();
         if let Some((attempt, work)) = self.current(epoch) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use hashferry_control::{Order, Stats};
 use serde::{Deserialize, Serialize};
 
+use super::Config;
 use crate::store::{Commit, Epoch, Lineage, Point, Record, Standing};
 use crate::{Culprit, Error, Outcome, Progress};
 
@@ -49,6 +50,15 @@ pub struct Setback {
     pub is_crash: bool,
 }
 
+/// What a launch has learnt. Reports echo it, so that it outlives a leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Experience {
+    /// How many attempts had failed when the job last made progress.
+    pub forgiven: u32,
+    /// How long a machine may be silent if the others can do without it. `None` stands for the timeout.
+    pub patience: Option<Duration>,
+}
+
 /// Everything that the leader wants and knows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
@@ -65,6 +75,7 @@ pub struct Directive {
     pub phase: Phase,
     pub commits: Commits,
     pub setback: Option<Setback>,
+    pub experience: Experience,
     pub waiting: Option<Culprit>,
     /// Of this attempt.
     pub notices: Vec<String>,
@@ -72,6 +83,17 @@ pub struct Directive {
     pub waits: Vec<(u32, u32)>,
     /// Waits between machines, each a rank and the one that it waits for, which are about to be called a deadlock.
     pub doubted: Vec<(u32, u32)>,
+}
+
+impl Directive {
+    pub fn patience(&self, config: &Config) -> Duration {
+        self.experience.patience.unwrap_or(config.timeout)
+    }
+
+    /// How many attempts have failed since the job last made progress.
+    pub fn failures_in_a_row(&self) -> u32 {
+        self.setback.as_ref().map_or(0, |setback| setback.count.saturating_sub(self.experience.forgiven))
+    }
 }
 
 /// The steps of an attempt, in order. The leader moves on only when every member has finished a step.
@@ -128,6 +150,8 @@ pub struct Report {
     pub heard: (Ident, u64),
     pub standing: Standing,
     pub setback: Option<Setback>,
+    /// As of its last attempt.
+    pub experience: Experience,
     /// The counter of the last epoch that it entered.
     pub last_epoch: u64,
     /// A signal has asked for a commit and a stop.

@@ -15,6 +15,7 @@ mod message;
 mod news;
 mod node;
 mod pace;
+mod patience;
 mod recovery;
 mod roll;
 #[cfg(test)]
@@ -48,6 +49,8 @@ pub struct Config {
     pub resize: bool,
     /// Each rank's machine, if another launcher has placed them.
     pub placed: Option<Vec<u16>>,
+    /// The machine that alone can pass requests on to rank 0.
+    pub reader: Option<u16>,
 }
 
 impl Config {
@@ -64,9 +67,9 @@ impl Config {
         3 * self.beat()
     }
 
-    /// One that is worth mentioning.
-    fn notable_silence(&self) -> Duration {
-        (self.timeout / 3).min(bounds::NOTABLE_SILENCE).max(self.lull())
+    /// One that is worth mentioning, if one of `patience` may end the attempt.
+    fn notable_silence(&self, patience: Duration) -> Duration {
+        (self.timeout / 3).min(patience / 2).min(bounds::NOTABLE_SILENCE).max(self.lull())
     }
 
     fn is_majority(&self, count: usize) -> bool {

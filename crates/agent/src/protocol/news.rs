@@ -36,7 +36,6 @@ impl News {
         }
         if let Some(setback) = &directive.setback
             && setback.count > self.restarts
-            && setback.count <= config.max_restarts
             && !matches!(directive.phase, Phase::End(_))
         {
             self.restarts = setback.count;

@@ -22,6 +22,8 @@ pub struct Node {
     news: News,
     /// While no better leader is heard.
     leader: Option<Leader>,
+    /// Until then it leads in silence, since a lower machine should speak up.
+    defers_until: Duration,
     directive: Arc<Directive>,
     /// The neighbour that brought the directive first, and when. Reports go that way, so the tree mends itself.
     parent: (u16, Duration),
@@ -35,6 +37,8 @@ pub struct Node {
     /// When each linked machine was last heard.
     heard: BTreeMap<u16, Duration>,
     is_leader_late: bool,
+    /// When it last missed the leader, and half of its other neighbours too.
+    last_isolated: Duration,
     last_step: Duration,
     next_beat: Duration,
     actions: Vec<Action>,
@@ -48,6 +52,7 @@ impl Node {
             member: Member::new(config.clone(), me, standing, setback),
             news: News::new(now),
             leader: Some(Leader::new(config.clone(), me, now)),
+            defers_until: now,
             directive: Arc::default(),
             parent: (me.machine, now),
             report: Arc::default(),
@@ -58,6 +63,7 @@ impl Node {
             links: BTreeSet::new(),
             heard: BTreeMap::new(),
             is_leader_late: false,
+            last_isolated: now,
             last_step: now,
             next_beat: now,
             actions: Vec::new(),
@@ -181,6 +187,10 @@ impl Node {
                 if self.leader.is_none() && new.machine == old.machine && new != old {
                     self.lose_leader(Fault::Dead, now);
                 }
+                // Others notice the leader's loss up to a beat sooner, and their news of it should not be turned away.
+                if new != old && directive.authority == 0 && self.has_missed_leader(2 * self.config.beat(), now) {
+                    self.lose_leader(Fault::CutOff, now);
+                }
                 let claim = |authority: u64, leader: Ident| (authority, Reverse(leader.machine));
                 let ours = self
                     .leader
@@ -207,7 +217,13 @@ impl Node {
     /// Acts on all that has happened since the last step.
     pub fn step(&mut self, now: Duration) -> Vec<Action> {
         self.notice_pause(now);
-        if self.leader.is_none() && now - self.parent.1 >= self.config.timeout {
+        if self.leader.is_none()
+            && now - self.parent.1 > self.config.lull()
+            && 2 * self.audible(now).count() < neighbours(self.config.machine, self.config.machines()).len()
+        {
+            self.last_isolated = now;
+        }
+        if self.has_missed_leader(Duration::ZERO, now) {
             self.lose_leader(Fault::CutOff, now);
         }
         self.watch_leader(now);
@@ -216,7 +232,7 @@ impl Node {
             self.next_beat = now + self.config.beat();
             self.member.look_for_silence(now);
             // Directives and reports show the same, if they are flowing.
-            if self.leader.is_none() && now - self.parent.1 > self.config.beat() {
+            if (self.leader.is_none() || now < self.defers_until) && now - self.parent.1 > self.config.beat() {
                 self.flood(&Gossip::Beat, None);
             }
         }
@@ -224,7 +240,7 @@ impl Node {
         loop {
             self.member.obey(&self.directive, &mut self.actions);
             self.send_report(is_beat, now);
-            let Some(leader) = &mut self.leader else { break };
+            let Some(leader) = self.leader.as_mut().filter(|_| now >= self.defers_until) else { break };
             leader.step(now, is_beat, self.serial + 1);
             if !std::mem::take(&mut is_beat) && leader.directive == *self.directive {
                 break;
@@ -272,14 +288,11 @@ impl Node {
     }
 
     fn watch_leader(&mut self, now: Duration) {
-        let (config, lull) = (&*self.config, self.config.lull());
+        let config = &*self.config;
         // A machine that is cut off misses its leader too. By a beat past the lull, it has missed the others as well.
-        let is_notable = now - self.parent.1 > config.notable_silence() + config.beat();
+        let is_notable = now - self.parent.1 > config.notable_silence(self.directive.patience(config)) + config.beat();
         let is_late = self.leader.is_none() && self.directive.has_quorum && is_notable;
-        let hears_half = || {
-            let heard = self.heard.values().filter(|heard| now - **heard <= lull).count();
-            2 * (heard + 1) > neighbours(config.machine, config.machines()).len()
-        };
+        let hears_half = || 2 * (self.audible(now).count() + 1) > neighbours(config.machine, config.machines()).len();
         // Only the first look counts: as a cut heals, the others may be heard a moment before the leader.
         if is_late && !self.is_leader_late && hears_half() {
             let (machine, round) = (self.directive.leader.machine, self.directive.progress.round);
@@ -289,16 +302,41 @@ impl Node {
         self.is_leader_late = is_late;
     }
 
+    /// The linked machines that have been heard lately.
+    fn audible(&self, now: Duration) -> impl Iterator<Item = u16> {
+        self.heard.iter().filter(move |(_, heard)| now - **heard <= self.config.lull()).map(|(machine, _)| *machine)
+    }
+
+    /// Whether the leader's silence is, or within `margin` will be, too long. It may be the whole timeout if this machine
+    /// is the one that is cut off, or if the others could not go on.
+    fn has_missed_leader(&self, margin: Duration, now: Duration) -> bool {
+        let (config, silence) = (&*self.config, now - self.parent.1 + margin);
+        let can_act = || {
+            let lost = [self.directive.leader.machine];
+            // As a cut heals, the others may be heard a moment before the leader.
+            now - self.last_isolated > config.lull()
+                && self.member.layout().is_none_or(|layout| config.can_do_without(layout, &lost))
+        };
+        let is_past_patience = self.directive.experience.patience.is_some_and(|limit| silence >= limit && can_act());
+        self.leader.is_none() && (silence >= config.timeout || is_past_patience)
+    }
+
     fn lose_leader(&mut self, fault: Fault, now: Duration) {
+        let away = self.member.layout().map_or_else(Vec::new, |layout| layout.away(self.config.machines()));
         self.member.blame_leader(&self.directive, fault, &mut self.actions);
+        // If all claimed the lead at once, each claim would flood until it met a better one.
+        let is_better = |machine: u16| machine < self.me.machine && machine != self.directive.leader.machine;
+        self.defers_until = if self.audible(now).any(is_better) { now + self.config.lull() } else { now };
         let leader = self.leader.insert(Leader::new(self.config.clone(), self.me, now));
-        leader.directive.progress = self.directive.progress;
+        leader.succeed(&self.directive, self.parent.1, away);
         self.directive = Arc::default();
     }
 
     /// Time that this agent slept through says nothing about the others.
     fn notice_pause(&mut self, now: Duration) {
-        if now - std::mem::replace(&mut self.last_step, now) > self.config.timeout / 2 {
+        let pause = now - std::mem::replace(&mut self.last_step, now);
+        self.leader.iter_mut().for_each(|leader| leader.roll.lapse = leader.roll.lapse.max(pause));
+        if pause > self.directive.patience(&self.config) / 2 {
             self.parent.1 = now;
             self.member.forgive_silence(now);
             self.leader.iter_mut().for_each(|leader| leader.roll.forgive_silence(now));

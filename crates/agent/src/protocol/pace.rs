@@ -6,7 +6,7 @@ use hashferry_control::MAX_EXPOSURE;
 
 use super::message::{Commits, CrewView};
 use super::waiver::Waiver;
-use crate::bounds::{ASSUMED_BYTES_PER_SECOND, LOSS_TARGET, RUN_PER_STALL};
+use crate::bounds::{ASSUMED_BYTES_PER_SECOND, FIRST_CUT_AFTER_FAILURE, LOSS_TARGET, RUN_PER_STALL};
 use crate::{Pace, Progress};
 
 pub struct Pacer {
@@ -37,6 +37,8 @@ pub struct Pacer {
     /// The part of the ranks' waiting that was for a rank or a machine, and says nothing of what commits cost.
     excused: Stopwatch,
     began: Duration,
+    /// After a failure, how soon the first cut is due.
+    first_interval: Option<Duration>,
     waiver: Waiver,
 }
 
@@ -76,8 +78,14 @@ impl Pacer {
             idle: Stopwatch::default(),
             excused: Stopwatch::default(),
             began: now,
+            first_interval: None,
             waiver: Waiver::default(),
         }
+    }
+
+    /// A job that has been hit may be hit again, so it commits soon, and then at intervals that double.
+    pub fn hurry(&mut self, failures_in_a_row: u32) {
+        self.first_interval = Some(FIRST_CUT_AFTER_FAILURE / 2_u32.saturating_pow(failures_in_a_row.saturating_sub(1)));
     }
 
     /// How long the job has waited for requests.
@@ -108,7 +116,8 @@ impl Pacer {
 
     /// Whether the job is set to end before it has more to lose than a crash may cost. Its last commit is then enough.
     fn is_short_job(&self, now: Duration) -> bool {
-        let Some([(first, since), (last, until)]) = self.progress.filter(|_| self.committed == 0) else { return false };
+        let is_fresh = self.committed == 0 && self.first_interval.is_none();
+        let Some([(first, since), (last, until)]) = self.progress.filter(|_| is_fresh) else { return false };
         let (done, left) = (last.work_done - first.work_done, last.work_total.saturating_sub(last.work_done));
         let left = Duration::try_from_secs_f64((until - since).as_secs_f64() * left as f64 / done as f64);
         left.is_ok_and(|left| until.saturating_add(left).max(now) - self.safe_since < LOSS_TARGET)
@@ -124,6 +133,8 @@ impl Pacer {
         let guess = Duration::from_secs_f64(grown_bytes as f64 / ASSUMED_BYTES_PER_SECOND);
         let interval =
             LOSS_TARGET.saturating_sub(self.latency.max(self.forced_latency).max(guess)).max(LOSS_TARGET / 4);
+        let interval =
+            self.first_interval.map_or(interval, |first| interval.min(first.max(self.safe_since - self.began)));
         let (least, least_if_cheap) = self.least_runs();
         let is_timed = self.pace == Pace::Timed && !self.is_cutting() && !self.is_short_job(now);
         let is_due = |after, least| is_timed && now - self.safe_since >= after && now - self.running_since >= least;
@@ -196,6 +207,6 @@ impl Pacer {
     }
 }
 
-fn fullest_bytes(crews: &[&CrewView]) -> u64 {
+pub fn fullest_bytes(crews: &[&CrewView]) -> u64 {
     crews.iter().map(|crew| crew.private_bytes).max().unwrap_or(0)
 }

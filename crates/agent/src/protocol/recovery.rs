@@ -36,7 +36,7 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
             _ => Ruling::Found,
         };
     };
-    let Census { sound, copies, blank } = Census::take(record, reports);
+    let Census { sound, copies, blank } = Census::take(config, record, reports);
     let machines = usize::from(record.machines);
     if !are_all_here {
         let has_majority = record.machines == config.machines() && 2 * sound > machines;
@@ -66,12 +66,13 @@ struct Census {
 }
 
 impl Census {
-    fn take(record: Record, reports: &[&Report]) -> Self {
+    fn take(config: &Config, record: Record, reports: &[&Report]) -> Self {
         let vouched: BTreeSet<_> = reports.iter().flat_map(|report| &report.standing.vouches_for).collect();
         let copied: BTreeSet<_> = reports.iter().flat_map(|report| &report.standing.copies).collect();
         let unsound = (0..record.machines).filter(|machine| !vouched.contains(machine));
         let (copies, blank): (Vec<_>, Vec<_>) = unsound.partition(|machine| copied.contains(machine));
-        Self { sound: usize::from(record.machines) - copies.len() - blank.len(), copies, blank }
+        // A list that has grown may give a folder one of the new numbers.
+        Self { sound: vouched.range::<&u16, _>(..&record.machines.max(config.machines())).count(), copies, blank }
     }
 }
 
@@ -85,7 +86,7 @@ fn name_copies(config: &Config, copies: &[u16]) -> String {
 
 /// Why machines that would be a majority are none, if that is for copies among their folders.
 pub fn uncounted_copies(config: &Config, reports: &[&Report]) -> Option<String> {
-    let copies = Census::take(newest_record(reports)?, reports).copies;
+    let copies = Census::take(config, newest_record(reports)?, reports).copies;
     (!copies.is_empty())
         .then(|| format!("{}, so the machines away may hold a newer commit", name_copies(config, &copies)))
 }
@@ -94,7 +95,7 @@ pub fn uncounted_copies(config: &Config, reports: &[&Report]) -> Option<String> 
 pub fn doubt(config: &Config, reports: &[&Report]) -> Option<String> {
     let record = newest_record(reports)?;
     let (Census { sound, copies, .. }, round) =
-        (Census::take(record, reports), record.commit.map_or(0, |commit| commit.round));
+        (Census::take(config, record, reports), record.commit.map_or(0, |commit| commit.round));
     (!copies.is_empty() && 2 * sound < usize::from(record.machines)).then(|| {
         format!("{}; if the job had committed beyond round {round}, that is undone", name_copies(config, &copies))
     })

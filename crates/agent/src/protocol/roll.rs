@@ -20,15 +20,36 @@ pub struct Roll {
     since: Duration,
     /// When this leader itself last woke from a pause.
     pub woke: Option<Duration>,
+    /// The leader before this one, and when it was last heard.
+    pub predecessor: Option<(Ident, Duration)>,
+    /// When a machine was last heard for the first time.
+    pub last_arrival: Duration,
+    /// The longest silence that has ended since this was last cleared.
+    pub lapse: Duration,
 }
 
 impl Roll {
     pub fn new(now: Duration) -> Self {
-        Self { entries: BTreeMap::new(), since: now, woke: None }
+        Self {
+            entries: BTreeMap::new(),
+            since: now,
+            woke: None,
+            predecessor: None,
+            last_arrival: now,
+            lapse: Duration::ZERO,
+        }
     }
 
     pub fn hear(&mut self, report: Arc<Report>, now: Duration) {
-        self.entries.insert(report.from.machine, Entry { report, heard: now, is_gone: false });
+        let agent = report.from;
+        let before = self.entries.insert(agent.machine, Entry { report, heard: now, is_gone: false });
+        if before.is_none() {
+            self.last_arrival = now;
+        }
+        let before = before.map(|entry| (entry.report.from, entry.heard)).or(self.predecessor);
+        if let Some((_, heard)) = before.filter(|(earlier, _)| *earlier == agent) {
+            self.lapse = self.lapse.max(now - heard);
+        }
     }
 
     pub fn mourn(&mut self, agent: Ident) {
@@ -43,7 +64,9 @@ impl Roll {
     }
 
     pub fn silence(&self, machine: u16, now: Duration) -> Duration {
-        now - self.entries.get(&machine).map_or(self.since, |entry| entry.heard)
+        let unheard =
+            self.predecessor.filter(|(agent, _)| agent.machine == machine).map_or(self.since, |(_, heard)| heard);
+        now - self.entries.get(&machine).map_or(unheard, |entry| entry.heard)
     }
 
     /// The reports that are no older than `lull`, from agents that live.

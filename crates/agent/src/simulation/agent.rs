@@ -138,7 +138,7 @@ impl World {
                 let luck = self.rng.u8(..100);
                 let copies = if luck < self.loss_percent { 0 } else { 1 + u8::from(luck < 2 * self.loss_percent) };
                 if !self.cuts.contains(&(machine, to)) {
-                    (0..copies).for_each(|_| self.soon(to, Due::Gossip(machine, gossip.clone())));
+                    (0..copies).for_each(|_| self.deliver(to, Due::Gossip(machine, gossip.clone())));
                 }
             }
             Action::Disk(epoch, job) => {

@@ -77,10 +77,14 @@ impl World {
     }
 
     pub fn kill_rank(&mut self, machine: u16) {
+        self.end_rank(machine, false);
+    }
+
+    pub fn end_rank(&mut self, machine: u16, is_crash: bool) {
         let culprit = self.config.culprit(0, machine, 0, Fault::Dead, "it was killed");
         let Some(agent) = self.agent(machine) else { return };
         if let Some(view) = agent.crew.as_ref().and_then(|crew| agent.node.crew(crew.epoch)) {
-            view.dead = Some((culprit, false));
+            view.dead = Some((culprit, is_crash));
         }
     }
 

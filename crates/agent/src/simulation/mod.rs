@@ -7,6 +7,7 @@ mod backups;
 mod disk;
 mod faults;
 mod oracle;
+mod outages;
 mod ranks;
 mod rules;
 mod schedules;

@@ -40,6 +40,7 @@ pub fn config(machines: u16, processes: u32, pace: Pace) -> Config {
         accept_loss: false,
         resize: false,
         placed: None,
+        reader: None,
     }
 }
 
@@ -65,6 +66,8 @@ pub struct Agent {
     pub fuse_cuts_power: bool,
     pub crew: Option<Crew>,
     pub paused_until: Duration,
+    /// When it will have read all that has been sent to it.
+    pub busy_until: Duration,
     /// When its disk hangs.
     pub disk_hang: Range<Duration>,
     pub jobs: VecDeque<(Epoch, Job)>,
@@ -82,6 +85,9 @@ pub struct World {
     pub cuts: BTreeSet<(u16, u16)>,
     /// Of a hundred messages, how many are lost, and how many come twice or late.
     pub loss_percent: u8,
+    /// How long an agent is busy with each message.
+    pub message_cost: Duration,
+    pub messages: u64,
     pub oracle: Oracle,
     pub events: Vec<(Duration, u16, Event)>,
     pub endings: Vec<(u16, Ending)>,
@@ -106,6 +112,8 @@ impl World {
             agents: (0..machines).map(|_| None).collect(),
             cuts: BTreeSet::new(),
             loss_percent: 0,
+            message_cost: Duration::ZERO,
+            messages: 0,
             oracle: Oracle::default(),
             events: Vec::new(),
             endings: Vec::new(),
@@ -135,6 +143,20 @@ impl World {
         self.after(delay, machine, due);
     }
 
+    /// A message waits its turn with those before it.
+    pub fn deliver(&mut self, machine: u16, due: Due) {
+        let (now, cost) = (self.now, self.message_cost);
+        self.messages += 1;
+        match self.agent(machine).filter(|_| !cost.is_zero()) {
+            Some(agent) => {
+                agent.busy_until = agent.busy_until.max(now) + cost;
+                let delay = agent.busy_until - now;
+                self.after(delay, machine, due);
+            }
+            None => self.soon(machine, due),
+        }
+    }
+
     pub fn boot(&mut self, machine: u16) {
         if self.agent(machine).is_some() {
             return;
@@ -157,6 +179,7 @@ impl World {
             fuse_cuts_power: true,
             crew: None,
             paused_until: self.now,
+            busy_until: self.now,
             disk_hang: Range::default(),
             jobs,
             has_failed: false,

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::index::INDEX;
+use super::ledger::LEDGER;
 use super::pulse::Pulse;
 use super::shares::in_shares;
 use crate::bounds::{MAX_PORTERS, SLOW_REMOVAL_BYTES};
@@ -225,6 +227,11 @@ impl Folder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
             names => names,
         }
+    }
+
+    /// Whether a machine has ever given its word here.
+    pub fn has_history(&self) -> io::Result<bool> {
+        Ok(self.list()?.iter().any(|name| name == LEDGER || name == INDEX))
     }
 
     pub fn create(&self, name: &str) -> io::Result<NamedFile> {

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use serde::{Deserialize, Serialize};
 
 use super::disk::Folder;
-use super::index::{INDEX, IndexWriter};
+use super::index::IndexWriter;
 use super::ledger::{Commit, Epoch, LEDGER, Ledger, Record};
 use super::lineage::Lineage;
 use super::live::{Point, Store};
@@ -100,7 +100,7 @@ impl Vault {
         let mut damage = Vec::new();
         let ledger = Ledger::read(&folder, &mut damage)?;
         let mut lost_history = None;
-        if ledger.is_none() && folder.list()?.iter().any(|name| name == LEDGER || name == INDEX) {
+        if ledger.is_none() && folder.has_history()? {
             lost_history = Some(format!("{} is missing or damaged", folder.path.join(LEDGER).display()));
         }
         let mut orphans = BTreeMap::new();

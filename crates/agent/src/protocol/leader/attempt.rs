@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use super::summary;
 use crate::bounds::stop_patience;
+use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES};
 use crate::protocol::Config;
 use crate::protocol::blame::{self, Finding, Inquest, Scene};
 use crate::protocol::layout::Layout;
 use crate::protocol::message::{CrewStage, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
-use crate::protocol::pace::Pacer;
+use crate::protocol::pace::{Pacer, fullest_bytes};
 use crate::protocol::recovery::{self, Ruling};
 use crate::protocol::roll::Roll;
 use crate::store::{Commit, Epoch, Lineage, Point, Record, uneven_safe_points};
@@ -45,6 +46,12 @@ pub struct Attempt {
     /// Where each rank of the adopted commit can be had.
     sources: Arc<Vec<u16>>,
     resumed_from_round: u64,
+    resumed_from_safe_point: u64,
+    /// An earlier attempt or launch has been cut short, or at least has run.
+    is_restart: bool,
+    /// How long it took to get the ranks running, and what its state would add to that.
+    start_time: Option<Duration>,
+    restore_time: Duration,
     /// Once it has adopted a commit.
     lineage: Lineage,
     inquest: Inquest,
@@ -65,6 +72,10 @@ impl Attempt {
             fingerprint: [0; 32],
             sources: Arc::default(),
             resumed_from_round: 0,
+            resumed_from_safe_point: 0,
+            is_restart: false,
+            start_time: None,
+            restore_time: Duration::ZERO,
             lineage: Lineage::default(),
             returned: None,
             stopping: None,
@@ -74,8 +85,19 @@ impl Attempt {
         }
     }
 
-    fn away(&self) -> Vec<u16> {
-        (0..self.config.machines()).filter(|machine| self.layout.members.binary_search(machine).is_err()).collect()
+    pub fn away(&self) -> Vec<u16> {
+        self.layout.away(self.config.machines())
+    }
+
+    /// What it would take to start another attempt, once this one runs.
+    pub fn restart_cost(&self) -> Option<Duration> {
+        self.start_time.map(|time| time.max(self.restore_time))
+    }
+
+    /// Whether it has committed more than a solver may do over again each time that it resumes.
+    pub fn has_surely_progressed(&self, directive: &Directive) -> bool {
+        let repeated = self.resumed_from_safe_point + REPEATED_SAFE_POINTS;
+        directive.commits.committed.is_some_and(|point| point.safe_point > repeated)
     }
 
     fn is_takeover(&self) -> bool {
@@ -167,7 +189,8 @@ impl Attempt {
         }
         let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;
         let round = directive.progress.round;
-        let scene = Scene { config, roll, members: &self.members, works, layout: &self.layout, round, now };
+        let patience = directive.patience(config);
+        let scene = Scene { config, roll, members: &self.members, works, layout: &self.layout, round, patience, now };
         if is_beat {
             directive.doubted = self.inquest.doubted_waits(&scene);
         }
@@ -207,7 +230,9 @@ impl Attempt {
             }
             Phase::Muster(_) if crews_are(CrewStage::Joined) => {
                 self.fingerprint = summary::fingerprint(&self.config, works).map_err(|error| Turn::End(Err(error)))?;
-                Phase::Promise { founding: self.newest_record(works)?.is_none() }
+                let founding = self.newest_record(works)?.is_none();
+                self.is_restart = !founding || restarts > 0;
+                Phase::Promise { founding }
             }
             Phase::Promise { .. } if have(Stage::Promised) => {
                 let commit = self.newest_record(works)?.and_then(|record| record.commit);
@@ -229,6 +254,8 @@ impl Attempt {
             }
             Phase::Adopt(record, ref lineage) if have(Stage::Adopted) => {
                 self.lineage = lineage.clone();
+                let continued = record.commit.filter(|commit| commit.processes == self.config.processes);
+                self.resumed_from_safe_point = continued.map_or(0, |commit| commit.safe_point);
                 self.resumed_from_round = record.commit.map_or(0, |commit| commit.round);
                 let mut round = self.resumed_from_round;
                 // Rounds count from 0 at a new P, and only the solver knows how much of its work it keeps.
@@ -244,7 +271,10 @@ impl Attempt {
                 Phase::Start(summary::ports(&self.layout, works))
             }
             Phase::Start(_) if have(Stage::Started) => {
-                self.pacer = Pacer::new(self.config.pace, now);
+                (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
+                if self.is_restart {
+                    self.pacer.hurry(directive.failures_in_a_row());
+                }
                 Phase::Run
             }
             Phase::Finish if crews_are(CrewStage::Exited) => {
@@ -346,6 +376,8 @@ impl Attempt {
         self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
         if is_beat {
             directive.commits.idle_time = self.pacer.idle_time();
+            let bytes = RESTART_PASSES * fullest_bytes(&crews) as f64;
+            self.restore_time = Duration::from_secs_f64(bytes / ASSUMED_BYTES_PER_SECOND);
         }
         const WAIVING: &str = "commits are slow, and keeping up with them would cost over a tenth of the run";
         if directive.commits.is_waived && !directive.notices.iter().any(|notice| notice.starts_with(WAIVING)) {
@@ -376,6 +408,7 @@ impl Attempt {
         }
         commits.committed = commits.proposed;
         if let Some(point) = commits.committed {
+            directive.experience.forgiven = directive.setback.as_ref().map_or(0, |setback| setback.count);
             let progress = &mut directive.progress;
             (progress.committed_round, progress.round) = (point.round, progress.round.max(point.round));
         }

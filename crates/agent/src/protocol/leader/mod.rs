@@ -10,6 +10,7 @@ use attempt::{Attempt, Turn};
 
 use super::layout::Layout;
 use super::message::{Commits, Directive, Ident, Phase, Report, Setback, Verdict};
+use super::patience::Patience;
 use super::recovery::{self, Ruling};
 use super::roll::Roll;
 use super::{Config, blame};
@@ -27,12 +28,35 @@ pub struct Leader {
     last_counter: u64,
     /// Machines that proved too few, and why. No attempt starts until there are others.
     too_few: Option<(Vec<u16>, String)>,
+    /// The machines that the last attempt did without, or lost.
+    missed: Vec<u16>,
+    patience: Patience,
+    /// The failures that had been forgiven when this attempt began.
+    forgiven_before: u32,
 }
 
 impl Leader {
     pub fn new(config: Arc<Config>, me: Ident, now: Duration) -> Self {
         let (roll, directive) = (Roll::new(now), Directive { leader: me, ..Directive::default() });
-        Self { config, roll, directive, attempt: None, since: now, last_counter: 0, too_few: None }
+        Self {
+            config,
+            roll,
+            directive,
+            attempt: None,
+            since: now,
+            last_counter: 0,
+            too_few: None,
+            missed: Vec::new(),
+            patience: Patience::default(),
+            forgiven_before: 0,
+        }
+    }
+
+    /// Takes the place of the leader of `last`, who was last heard at `heard`, and did without the machines `away`.
+    pub fn succeed(&mut self, last: &Directive, heard: Duration, away: Vec<u16>) {
+        self.directive.progress = last.progress;
+        self.roll.predecessor = Some((last.leader, heard));
+        self.missed = away;
     }
 
     /// `serial` is the one that the directive will carry if it changes.
@@ -44,6 +68,7 @@ impl Leader {
             self.directive.first_serial = serial;
         }
         self.directive.has_quorum = 2 * self.roll.fresh(now, self.config.lull()).count() >= self.config.hosts.len();
+        self.learn(now, is_beat);
         let reports = || self.roll.entries.values().map(|entry| &*entry.report);
         if let Some(error) = reports().find_map(|report| report.fatal.clone()) {
             return self.end(Err(error));
@@ -67,7 +92,10 @@ impl Leader {
             Turn::TooFew(members, why) => self.too_few = Some((members, why)),
             Turn::Regroup => {}
         }
-        (self.attempt, self.directive.first_serial, self.since) = (None, serial, now);
+        if let Some(attempt) = self.attempt.take() {
+            self.missed = attempt.away();
+        }
+        (self.directive.first_serial, self.since) = (serial, now);
         let directive = &mut self.directive;
         (directive.epoch, directive.phase, directive.commits) = (None, Phase::Gather, Commits::default());
         (directive.waiting, directive.notices, directive.waits) = (None, Vec::new(), Vec::new());
@@ -78,9 +106,38 @@ impl Leader {
         self.directive.setback.as_ref().map_or(0, |setback| setback.count)
     }
 
+    fn restarts_left(&self) -> u32 {
+        self.config.max_restarts.saturating_sub(self.directive.failures_in_a_row())
+    }
+
+    fn learn(&mut self, now: Duration, is_beat: bool) {
+        let experience = &mut self.directive.experience;
+        if self.last_counter == 0 {
+            for earlier in self.roll.entries.values().map(|entry| entry.report.experience) {
+                experience.forgiven = experience.forgiven.max(earlier.forgiven);
+                earlier.patience.inspect(|limit| self.patience.inherit(*limit, now));
+            }
+        }
+        self.attempt.as_ref().and_then(Attempt::restart_cost).inspect(|cost| self.patience.note_restart_cost(*cost));
+        self.patience.note_lapse(std::mem::take(&mut self.roll.lapse), now);
+        // With no restart left, ending an attempt ends the job.
+        let may_act = self.attempt.is_none() || self.restarts_left() > 0;
+        let limit = self.patience.limit(now).filter(|limit| may_act && *limit < self.config.timeout);
+        // Each change floods every link, and is echoed by every machine.
+        if is_beat || self.directive.experience.patience.is_none() {
+            let rounded = |limit: Duration| Duration::from_millis(limit.as_millis().next_multiple_of(100) as u64);
+            self.directive.experience.patience = limit.map(|limit| rounded(limit).min(self.config.timeout));
+        }
+    }
+
     /// Counts a failed attempt, and returns whether it was the last.
     fn suffer(&mut self, setback: Setback) -> bool {
-        let is_last = setback.count > self.config.max_restarts;
+        if setback.is_crash
+            && self.attempt.as_ref().is_some_and(|attempt| !attempt.has_surely_progressed(&self.directive))
+        {
+            self.directive.experience.forgiven = self.forgiven_before;
+        }
+        let is_last = setback.count.saturating_sub(self.directive.experience.forgiven) > self.config.max_restarts;
         if is_last {
             let kind = if setback.is_crash { ErrorKind::Failed } else { ErrorKind::Resumable };
             let message = match self.config.max_restarts {
@@ -111,7 +168,7 @@ impl Leader {
         let directive = &mut self.directive;
         (directive.epoch, directive.waiting) = (Some(attempt.epoch), None);
         directive.phase = Phase::Muster(attempt.members.clone());
-        self.last_counter = attempt.epoch.counter;
+        (self.last_counter, self.forgiven_before) = (attempt.epoch.counter, directive.experience.forgiven);
         (self.attempt, self.directive.first_serial, self.since, self.too_few) = (Some(attempt), serial, now, None);
     }
 
@@ -128,7 +185,11 @@ impl Leader {
             return Turn::Stay;
         }
         if let Some(setback) = self.unannounced_setback(&here) {
-            return Turn::Fail(setback);
+            return if self.directive.has_quorum || self.is_surely_in_a_minority(now) {
+                Turn::Fail(setback)
+            } else {
+                Turn::Stay
+            };
         }
         let mut cut_off = Vec::new();
         let suspect = self.directive.setback.as_ref().map(|setback| setback.culprit.machine);
@@ -138,9 +199,14 @@ impl Leader {
         }
         let machines: Vec<_> = here.iter().map(|report| report.from.machine).collect();
         let away: Vec<_> = (0..config.machines()).filter(|machine| machines.binary_search(machine).is_err()).collect();
+        let limit = self.directive.patience(config);
         let is_given_up = |machine: &u16| match cut_off.contains(machine) {
             true => now - self.since >= config.timeout,
-            false => has_settled && self.roll.silence(*machine, now) >= config.timeout,
+            false if self.missed.contains(machine) && !self.roll.entries.contains_key(machine) => true,
+            false => {
+                let was_missed = Some(*machine) == suspect || self.missed.contains(machine);
+                (has_settled || was_missed) && self.roll.silence(*machine, now) >= limit
+            }
         };
         let too_few = self.too_few.as_ref().filter(|(tried, _)| machines.iter().all(|machine| tried.contains(machine)));
         if let Some(Err(error)) = recovery::newest_record(&here)
@@ -163,13 +229,18 @@ impl Leader {
         let why = too_few.map(|(_, why)| why.clone()).or_else(|| recovery::uncounted_copies(config, &here));
         let culprit = self.first_away(&away, why.as_ref());
         // Each timeout spent waiting stands for a restart that is not made.
-        let patience =
-            config.timeout.saturating_mul(config.max_restarts.saturating_sub(self.restarts()).saturating_add(1));
+        let patience = config.timeout.saturating_mul(self.restarts_left().saturating_add(1));
         if now - self.since.max(self.roll.woke.unwrap_or_default()) >= patience {
             return Turn::End(Err(Error::new(ErrorKind::Resumable, format!("giving up waiting: {culprit}"))));
         }
         self.directive.waiting = Some(culprit);
         Turn::Stay
+    }
+
+    /// On a large cluster it can take seconds for all to hear of a new leader.
+    fn is_surely_in_a_minority(&self, now: Duration) -> bool {
+        let has_waited = self.roll.predecessor.is_none_or(|(_, heard)| now - heard >= self.config.timeout);
+        has_waited && now - self.roll.last_arrival > self.config.lull()
     }
 
     /// A failure that some machine counted while it had no leader, or another one.

@@ -197,6 +197,49 @@ fn a_launch_into_the_shared_folder_of_a_live_job_is_refused() {
 }
 
 #[test]
+fn the_others_take_over_long_before_the_timeout() {
+    for (victim, signal, culprit) in
+        [(0, Signal::STOP, "rank 0 on 127.0.1.1 is cut off"), (1, Signal::KILL, "rank 3 on 127.0.1.2 is dead")]
+    {
+        let mut cluster = Cluster::start(3, "--timeout 1000s");
+        let run = cluster.runs[victim].take().unwrap();
+        signal_all(&run.processes(), signal);
+        wait_for_attempt(cluster.witness(), 2);
+        Log(&cluster.assert_unharmed()).assert_blames_only(culprit);
+        kill_everything(run);
+    }
+}
+
+#[test]
+fn hosts_keep_their_folders_in_another_order() {
+    let mut cluster = Cluster::start(3, "");
+    let reported = Log(&kill_everything(cluster.runs[0].take().unwrap())).committed_round();
+    (1..3).for_each(|machine| cluster.kill(machine));
+    // The list grows too, and no host keeps its number.
+    let order = [2, 3, 0, 1];
+    let hosts = order.map(|host| format!("127.0.1.{}", host + 1)).join(",");
+    let command = cluster.command.replace("127.0.1.[1-3]", &hosts);
+    let start = |(machine, host)| cluster.scratch.start(&format!("{command} --machine {machine} --dir disk-{host}"));
+    let runs: Vec<_> = order.into_iter().enumerate().map(start).collect();
+    runs.into_iter().for_each(|run| assert_resumed(run.finish(), reported));
+}
+
+#[test]
+fn a_host_with_the_list_in_another_order_is_refused_and_nobody_is_called_dead() {
+    let mut cluster = Cluster::start(3, "");
+    (0..3).for_each(|machine| cluster.kill(machine));
+    [0, 2].into_iter().for_each(|machine| cluster.boot(machine, ""));
+    let swapped = cluster.command.replace("127.0.1.[1-3]", "127.0.1.2,127.0.1.1,127.0.1.3");
+    cluster.runs[1] = Some(cluster.scratch.start(&format!("{swapped} --machine 0 --dir disk-1")));
+    for finished in cluster.finish() {
+        let log = finished.expect(2, &["give every host the same command"]).stderr;
+        assert!(!log.contains("dead"), "{log}");
+    }
+    (0..3).for_each(|machine| cluster.boot(machine, ""));
+    cluster.assert_unharmed();
+}
+
+#[test]
 fn the_loss_of_both_copies_is_told_and_going_back_takes_a_flag() {
     let (scratch, options) = (scratch(), "--machines 4 --dir state");
     kill_everything(start_load(&scratch, options));

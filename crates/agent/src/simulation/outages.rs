@@ -1,0 +1,203 @@
+//! What a lost machine costs with the default timeout, and whom it is blamed on.
+
+use std::time::Duration;
+
+use super::world::{World, millis};
+use crate::bounds::LEAST_PATIENCE;
+use crate::{ErrorKind, Event, Fault, Pace};
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn with_defaults(seed: u64, machines: u16, adjust: impl FnOnce(&mut World)) -> World {
+    let mut world = World::new(seed, machines, machines.into(), Pace::Timed);
+    (world.config.timeout, world.config.max_restarts) = (seconds(30), 10);
+    adjust(&mut world);
+    world.boot_all();
+    world.time_to_start();
+    world.wait(millis(1000)).unwrap();
+    world
+}
+
+impl World {
+    /// Runs until an attempt starts its ranks.
+    fn time_to_start(&mut self) -> Duration {
+        let (since, mut told) = (self.now, self.events.len());
+        while !self.events[told..].iter().any(|(.., event)| matches!(event, Event::Started { .. })) {
+            assert!(self.now - since < seconds(100), "no attempt starts");
+            told = self.events.len();
+            self.wait(millis(20)).unwrap();
+        }
+        self.now - since
+    }
+
+    /// Every machine that any user has been told is at fault.
+    fn blamed(&self) -> Vec<(u16, Fault)> {
+        let mut blamed: Vec<_> = self
+            .all()
+            .flat_map(|listener| self.restarts_told(listener))
+            .map(|(_, culprit)| (culprit.machine, culprit.fault))
+            .collect();
+        blamed.dedup();
+        blamed
+    }
+}
+
+/// What the leader takes to notice, and the few round trips of a restart.
+const SLACK: Duration = Duration::from_millis(1200);
+
+#[test]
+fn a_lost_machine_costs_seconds_whether_or_not_it_leads() {
+    for (machines, victim) in [(3, 0), (3, 2), (4, 0), (4, 1), (32, 0), (32, 9), (256, 0), (256, 64), (1000, 0)] {
+        let mut world = with_defaults(1, machines, |world| world.message_cost = Duration::from_micros(100));
+        world.destroy(victim);
+        let time = world.time_to_start();
+        assert!(time < LEAST_PATIENCE + SLACK, "{machines} machines, {victim} lost: {time:?}");
+        assert_eq!(world.blamed(), [(victim, Fault::CutOff)]);
+    }
+}
+
+#[test]
+fn so_does_one_that_is_frozen_or_cut_off_or_whose_agent_stays_dead() {
+    let faults: [fn(&mut World, u16); 3] =
+        [|world, victim| world.pause(victim, seconds(60)), |world, victim| world.partition(&[victim]), World::kill];
+    for (seed, fault) in (0..60).zip(faults.into_iter().cycle()) {
+        let (machines, victim) = ([3, 5, 20][seed as usize / 3 % 3], seed as u16 / 9 % 3);
+        let mut world = with_defaults(seed, machines, |_| {});
+        fault(&mut world, victim);
+        let time = world.time_to_start();
+        assert!(time < LEAST_PATIENCE + SLACK, "{seed}: {time:?}");
+        assert!(matches!(world.blamed()[..], [(machine, _)] if machine == victim), "{seed}: {:?}", world.blamed());
+    }
+}
+
+#[test]
+fn one_leader_after_another_costs_no_more() {
+    let mut world = with_defaults(1, 7, |_| {});
+    for victim in 0..3 {
+        world.destroy(victim);
+        assert!(world.time_to_start() < LEAST_PATIENCE + SLACK, "{victim}");
+        world.wait(millis(500)).unwrap();
+    }
+}
+
+#[test]
+fn a_new_leader_that_is_slow_to_be_heard_does_not_blame_itself() {
+    let mut world = with_defaults(1, 256, |_| {});
+    world.destroy(0);
+    assert!(world.run_until(seconds(40), |world| world.agents[1].as_ref().unwrap().crew.is_none()).unwrap());
+    (80..256).for_each(|machine| world.pause(machine, millis(1900)));
+    world.time_to_start();
+    assert_eq!(world.blamed(), [(0, Fault::CutOff)]);
+    assert!(world.was_told("take over the ranks of host0") && !world.was_told("host0, "));
+}
+
+#[test]
+fn a_brief_silence_is_waited_out() {
+    for seed in 0..40 {
+        let (mut world, victim) = (with_defaults(seed, 5, |_| {}), seed as u16 % 5);
+        if seed % 2 == 0 {
+            world.pause(victim, seconds(3))
+        } else {
+            world.partition(&[victim])
+        }
+        world.wait(seconds(3)).unwrap();
+        world.cuts.clear();
+        assert_eq!(world.succeed(None).restarts, 0, "{seed}");
+    }
+}
+
+#[test]
+fn a_machine_that_grows_slower_is_given_longer() {
+    for victim in [0, 2] {
+        let mut world = with_defaults(1, 4, |_| {});
+        for silence in [2500, 4500, 8000].map(millis) {
+            world.pause(victim, silence);
+            world.wait(silence + millis(1000)).unwrap();
+        }
+        assert_eq!(world.succeed(None).restarts, 0);
+    }
+}
+
+#[test]
+fn a_needless_take_over_is_not_repeated() {
+    for victim in [0, 2] {
+        let mut world = with_defaults(1, 4, |_| {});
+        for machine in [victim, 3, 1] {
+            world.pause(machine, seconds(6));
+            world.wait(seconds(7)).unwrap();
+        }
+        assert_eq!(world.succeed(None).restarts, 1);
+    }
+}
+
+#[test]
+fn a_silence_that_the_others_cannot_carry_is_waited_out_for_the_timeout() {
+    type Adjust = fn(&mut World);
+    let cases: [(u16, &[u16], Adjust); 7] = [
+        (2, &[0], |_| {}),
+        (2, &[1], |_| {}),
+        (4, &[1, 2], |_| {}),
+        (5, &[2, 3], |_| {}),
+        (3, &[0], |world| world.config.reader = Some(0)),
+        (3, &[0], |world| world.config.max_restarts = 0),
+        (3, &[2], |world| world.config.placed = Some(vec![0, 1, 2])),
+    ];
+    for (machines, side, adjust) in cases {
+        let mut world = with_defaults(1, machines, adjust);
+        world.partition(side);
+        world.wait(seconds(20)).unwrap();
+        world.cuts.clear();
+        assert_eq!(world.succeed(None).restarts, 0, "{side:?} of {machines}");
+    }
+}
+
+#[test]
+fn a_job_that_is_hit_every_three_seconds_ends_well() {
+    for seed in 0..20 {
+        let mut world = with_defaults(seed, 3, |world| world.config.max_restarts = 5);
+        while world.endings.is_empty() {
+            assert!(world.now < seconds(200), "{seed}: it makes no progress");
+            if seed % 2 == 0 {
+                world.kill_rank(1);
+            } else {
+                // The leader's successor must know of the progress too.
+                let leader = world.agent(2).unwrap().node.directive().leader.machine;
+                world.kill(leader);
+                world.boot(leader);
+            }
+            world.wait(seconds(3)).unwrap();
+        }
+        assert!(world.succeed(None).restarts > 5, "{seed}");
+    }
+}
+
+#[test]
+fn failures_without_progress_still_end_the_job() {
+    let mut world = with_defaults(1, 3, |_| {});
+    while world.endings.is_empty() {
+        world.kill_rank(1);
+        world.wait(millis(10)).unwrap();
+    }
+    world.fail(ErrorKind::Resumable, &["giving up after 10 restarts"]);
+}
+
+/// It may commit the same state each time, as when the crash comes in writing out a committed result.
+#[test]
+fn a_solver_that_crashes_after_its_first_commit_each_time_is_given_up() {
+    let mut world = World::new(1, 1, 1, Pace::EveryRounds(1));
+    world.config.max_restarts = 2;
+    world.boot_all();
+    for _ in 0..3 {
+        let reported = world.oracle.reported;
+        world.run_until(seconds(5), |world| world.oracle.reported > reported).unwrap();
+        world.end_rank(0, true);
+        world
+            .run_until(seconds(5), |world| {
+                world.agents[0].as_ref().is_none_or(|agent| agent.node.directive().commits.committed.is_none())
+            })
+            .unwrap();
+    }
+    world.fail(ErrorKind::Failed, &["giving up after 2 restarts"]);
+}
