@@ -15,7 +15,7 @@ SECTIONS {
     *libhashferry_agent*.rlib:*(.text.*) *libclap*.rlib:*(.text.*) *libindicatif*.rlib:*(.text.*)
     *(.text.*hashferry_agent* .text.*clap* .text.*indicatif* .text.*console* .text.*serde_json* .text.*signal_hook*)
     *(.text.*hashferry_workloads3job* .text.*hashferry_workloads..job* .text.*hashferry_workloads*reference*)
-    *(.text.*hashferry_workloads*estimate* .text.*hashferry_workloads*census* .text.*hashferry5local*)
+    *(.text.*hashferry_workloads5pauli4need* .text.*hashferry_workloads*sizer* .text.*hashferry5local*)
     *(.text.*hashferry_workloads5pauli7circuit4pack*)
     *(.text.*hashferry*command_line* .text.*hashferry*commands* .text.*hashferry*args* .text.*hashferry*cluster*)
     *(.text.*hashferry*display* .text.*hashferry3fit* .text.*hashferry*launch* .text.*hashferry5input*)

@@ -26,7 +26,7 @@ pub struct Launch {
     pub payload: Vec<u8>,
     /// Where commits go. `None` makes a new folder, which is removed on success.
     pub dir: Option<PathBuf>,
-    /// Each rank's budget. `None` shares out [`free_memory_bytes`](crate::free_memory_bytes).
+    /// Each rank's budget. `None` shares out the host's [`Room`](crate::Room).
     pub memory_bytes: Option<u64>,
     /// How long a rank or a machine may be unreachable before the attempt fails.
     pub timeout: Duration,

@@ -23,18 +23,11 @@ mod sources;
 mod store;
 mod system;
 
-use std::path::PathBuf;
-
 pub use bounds::open_files_needed;
 pub use folder::{glance, status};
 pub use launch::{Hosts, Launch, Pace, Placement};
 pub use launcher::{run, serve_child};
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
 pub use sources::Sources;
-pub use system::free_memory_bytes;
+pub use system::{Room, default_parent_dir, free_memory_bytes, mappable_bytes};
 pub use system::{addresses_of, prepare_for_limits, stop_signals};
-
-/// Where a launch without a folder makes one: `$TMPDIR`, or else `/var/tmp`, since `/tmp` is often held in memory.
-pub fn default_parent_dir() -> PathBuf {
-    std::env::var_os("TMPDIR").filter(|dir| !dir.is_empty()).unwrap_or_else(|| "/var/tmp".into()).into()
-}

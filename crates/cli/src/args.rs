@@ -49,6 +49,9 @@ pub struct Solve {
     /// Build a pauli job, then answer each line of FILE (- for standard input), a JSON list of parameters
     #[arg(long, value_name = "FILE")]
     pub points: Option<PathBuf>,
+    /// Keep a pauli job's exact size in FILE, so that later launches at any P need not count it again
+    #[arg(long, value_name = "FILE")]
+    pub count: Option<PathBuf>,
     #[command(flatten)]
     pub options: Options,
 }
@@ -93,6 +96,9 @@ pub struct Plan {
     /// The job file, or - for standard input
     #[arg(value_name = "JOB.json")]
     pub job: PathBuf,
+    /// Keep a pauli job's exact size in FILE, so that later launches at any P need not count it again
+    #[arg(long, value_name = "FILE")]
+    pub count: Option<PathBuf>,
     #[command(flatten)]
     pub options: Options,
 }

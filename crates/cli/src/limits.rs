@@ -34,7 +34,3 @@ pub const COMMITS_ON_DISK: u64 = 2;
 
 /// How often `--points -` checks that somebody still reads its output.
 pub const DRIVER_CHECK: Duration = Duration::from_millis(500);
-
-/// The most memory that each host of a cluster spends on counting a job. One core fills it in a few seconds. A job that
-/// is too large for that, and does not fit by a wide margin, goes on trial, where all ranks reach one verdict.
-pub const CLUSTER_COUNT_BYTES: u64 = 256 << 20;

@@ -20,15 +20,12 @@ use args::Command;
 const RANK_ROLE: &str = "rank";
 /// The first argument of an agent of `--machines`.
 const AGENT_ROLE: &str = "agent";
-/// The first argument of the process that finds a job's size for `solve`.
-const FIT_ROLE: &str = "fit";
 
 fn main() -> ExitCode {
     // Every page of code that a rank touches counts against it, so it leaves before the command line is parsed.
     match std::env::args_os().nth(1) {
         Some(role) if role == RANK_ROLE => hashferry_workloads::run_rank(),
         Some(role) if role == AGENT_ROLE => hashferry_agent::serve_child().into(),
-        Some(role) if role == FIT_ROLE => fit::serve_launcher(),
         _ => command_line(),
     }
 }

@@ -3,6 +3,7 @@
 //! They share a Unix socket, which carries [`ToAgent`] and [`ToRank`] messages, and a [`Board`] in shared memory,
 //! which carries what changes in every round. Solver traffic uses neither.
 
+mod address_space;
 mod adopt;
 mod board;
 mod exposure;
@@ -11,10 +12,11 @@ mod secret;
 mod shared;
 pub mod wire;
 
+pub use address_space::address_space_bytes;
 pub use adopt::{Adoption, Doorstep, Settings};
 pub use board::{Board, Order, Post, Reading, Wait};
 pub use exposure::{Exposure, MAX_EXPOSURE};
-pub use message::{Addresses, Cut, Edit, Failure, Resume, Stats, ToAgent, ToRank, Welcome};
+pub use message::{Addresses, Cut, Edit, Failure, Resume, Sizing, Stats, ToAgent, ToRank, Welcome};
 pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
 

@@ -62,6 +62,24 @@ pub enum ToAgent {
     Done(Stats),
     /// A sentence for the job's log.
     Notice(String),
+    /// From rank 0.
+    Sizing(Sizing),
+}
+
+/// What is known of a job's size.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Sizing {
+    /// The solver has begun its rounds without saying.
+    Undeclared,
+    /// The ranks build in order to find out, and make no cut meanwhile.
+    OnTrial,
+    /// What they found, in the solver's own form.
+    Counted(Vec<u8>),
+    /// The trial is over, and the job fits.
+    Admitted {
+        /// What the worst process needs.
+        need_bytes: u64,
+    },
 }
 
 /// From an agent to one of its ranks.
@@ -100,6 +118,10 @@ pub struct Welcome {
     pub own_core: bool,
     /// The most that this process may hold.
     pub memory_bytes: u64,
+    /// What its machine has for each of its ranks.
+    pub share_bytes: u64,
+    /// From the last [`Sizing::Admitted`] that this agent has heard.
+    pub admitted_bytes: Option<u64>,
     /// False under `--no-commit`: the rank then sends no cuts.
     pub commits: bool,
     /// Whether the state folder outlives a successful run.

@@ -67,6 +67,8 @@ impl World {
         let budget = Budget::new(welcome.memory_bytes);
         let links = Links::new(doorway, Some(agent), Journal::new(&budget));
         let mut world = Self::new(links, budget, Commits::new(Some(&welcome)), payload);
+        world.admission.share_bytes = Some(welcome.share_bytes);
+        world.admission.earlier_need_bytes = welcome.admitted_bytes;
         match world.charge_floor().and_then(|()| world.resume()) {
             Ok(()) => Ok(world),
             Err(error) => Err(world.fail(error)),

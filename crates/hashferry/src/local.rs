@@ -1,4 +1,4 @@
-//! A job inside one process, with real links but no agent and no commits. It suits tests and pilot runs.
+//! A job inside one process, with real links but no agent and no commits. It suits tests.
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::os::unix::fs::FileExt;

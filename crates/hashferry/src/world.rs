@@ -10,7 +10,7 @@ use crate::error::require;
 use crate::layer::{Arena, ReplayScratch};
 use crate::limits::{MAX_RADIX, default_radix};
 use crate::link::Links;
-use crate::memory::{Budget, Reservation};
+use crate::memory::{Admission, Budget, Reservation};
 use crate::round::{BuildScratch, DirectShifts, Grid, Mover};
 use crate::state::State;
 use crate::wave::UnsentWaves;
@@ -35,6 +35,7 @@ pub struct World {
     payload: File,
     /// What the process held when it joined, and what its links will take.
     pub(crate) floor: Reservation,
+    pub(crate) admission: Admission,
     is_finished: bool,
 }
 
@@ -51,6 +52,7 @@ impl World {
             state: State::default(),
             unsent_waves: UnsentWaves::default(),
             floor: budget.empty("the process itself"),
+            admission: Admission::default(),
             links,
             budget,
             commits,
@@ -85,6 +87,7 @@ impl World {
     }
 
     pub(crate) fn next_round(&mut self) -> u64 {
+        self.warn_if_undeclared();
         self.round += 1;
         if let Some(agent) = &self.links.agent {
             agent.post.show_round(self.round);

@@ -4,59 +4,70 @@ pub mod answer;
 pub mod job;
 pub mod pauli;
 pub mod reference;
+mod sizer;
 pub mod synthetic;
 
 use std::os::unix::fs::FileExt;
 use std::process::ExitCode;
 
-use hashferry::{Error, Prediction, World};
+use hashferry::{Error, World};
+use serde::{Deserialize, Serialize};
 
 pub use answer::Answer;
 pub use job::Job;
-pub use pauli::{Effort, Mode, Question, Spare};
+pub use pauli::{COUNT_FORMAT, Count};
+pub use sizer::{Basis, Sizer};
 
-/// A payload opens with its kind. The workload's own bytes follow.
-pub const PAYLOAD_HEADER_BYTES: u64 = 1;
+/// A payload opens with its kind and [`Mode::need_bytes`], or 0. The workload's own bytes follow.
+pub const PAYLOAD_HEADER_BYTES: u64 = 9;
 const SYNTHETIC: u8 = b's';
 const PAULI: u8 = b'p';
 
 /// Names the layout of what the workloads commit. The launcher names the job, by [`Job::fingerprint`].
 const STATE_FORMAT: &str = "hashferry workloads 2";
 
-/// What every rank of a job is given. Only a `pauli` job has modes.
+/// What one launch asks of a job. It may differ between the launches that share a state folder, and between hosts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Mode {
+    /// Answer requests in place of the job's own points.
+    pub serve: bool,
+    /// The need at which the launcher has accepted the job. Without one, a `pauli` job goes on trial.
+    pub need_bytes: Option<u64>,
+    /// A trial refuses a job whose commits are larger than this.
+    pub disk_room_bytes: Option<u64>,
+    /// End once a trial has reported its count.
+    pub only_counts: bool,
+}
+
+/// What every rank of a job is given.
 pub fn payload(job: &Job, mode: Mode) -> Vec<u8> {
-    let (kind, mut payload) = match job {
+    let (kind, payload) = match job {
         Job::Synthetic(job) => (SYNTHETIC, synthetic::payload(job)),
         Job::Pauli(job) => (PAULI, pauli::payload(job, mode)),
     };
-    payload.insert(0, kind);
-    payload
-}
-
-/// A job's need at any P.
-pub type Predictor<'a> = Box<dyn Fn(u32) -> Prediction + 'a>;
-
-/// What is costly to find out is found once, as far as the question needs. The [`Effort`] is for the job's [`Mode`].
-pub fn predictor<'a>(job: &'a Job, question: Question<'_>) -> hashferry::Result<(Predictor<'a>, Effort)> {
-    Ok(match job {
-        Job::Synthetic(job) => (Box::new(synthetic::plan(job)), Effort::default()),
-        Job::Pauli(job) => {
-            let estimate = pauli::estimate(job, question)?;
-            let effort = estimate.effort(question.processes);
-            (Box::new(move |processes| estimate.predict(processes)), effort)
-        }
-    })
+    [&[kind][..], &mode.need_bytes.unwrap_or(0).to_le_bytes(), &payload].concat()
 }
 
 /// A rank's program, in a world that was given a [`payload`].
 pub fn run(world: &mut World) -> hashferry::Result<()> {
-    let mut kind = [0];
-    world.payload().read_exact_at(&mut kind, 0)?;
-    match kind[0] {
-        SYNTHETIC => synthetic::run(world),
-        PAULI => pauli::run(world),
+    let mut header = [0; PAYLOAD_HEADER_BYTES as usize];
+    world.payload().read_exact_at(&mut header, 0)?;
+    let [kind, need_bytes @ ..] = header;
+    let need_bytes = u64::from_le_bytes(need_bytes);
+    match kind {
+        SYNTHETIC => world.admit(need_bytes).and_then(|()| synthetic::run(world)),
+        PAULI => admit_or_try(world, need_bytes).and_then(|()| pauli::run(world)),
         _ => Err(Error::Malformed("the payload is of no known workload".into())),
     }
+}
+
+/// Hosts differ in what they know and in what they have free. One host's figure serves all, if all have room for it.
+fn admit_or_try(world: &mut World, own_need_bytes: u64) -> hashferry::Result<()> {
+    let mut need_bytes = [own_need_bytes.max(world.earlier_need_bytes().unwrap_or(0))];
+    world.all_reduce(&mut need_bytes, u64::max)?;
+    let mut is_in_doubt = [u8::from(need_bytes[0] == 0 || !world.has_room_for(need_bytes[0]))];
+    world.all_reduce(&mut is_in_doubt, u8::max)?;
+    if is_in_doubt == [0] { world.admit(need_bytes[0]) } else { world.begin_trial() }
 }
 
 /// The whole life of a rank's process.

@@ -142,6 +142,7 @@ impl Attempt {
             News::Published(result) => Up::Event(Event::Published(fixtures.result.insert(Arc::new(result)).to_vec())),
             News::Notice(notice) => Up::Event(Event::Notice(notice)),
             News::Answered(id, bytes) => Up::Answer(*fixtures.last_answered.insert(id), bytes),
+            News::Sizing(sizing) => Up::Event(super::sizing::note(sizing, view, &mut fixtures.site)?),
             News::WantsRequest => {
                 (view.is_idle, view.lacks_requests) = (true, fixtures.site.lacks_requests());
                 Up::WantsRequest

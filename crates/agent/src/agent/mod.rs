@@ -4,6 +4,7 @@ mod attempt;
 mod clerk;
 mod event_loop;
 mod site;
+mod sizing;
 
 use std::io;
 use std::net::TcpListener;

@@ -25,6 +25,8 @@ pub struct Site {
     pub dir: Option<PathBuf>,
     /// What this machine's ranks may take together.
     pub memory_bytes: u64,
+    /// The need at which a trial of this launch has ended.
+    pub admitted_bytes: Option<u64>,
     pub host_cores: usize,
     /// Each rank's machine, if another launcher has placed and started them.
     pub placed: Option<Vec<u16>>,
@@ -40,14 +42,15 @@ impl Site {
     /// A job on this machine alone, as yet without a folder.
     pub fn alone(launch: Launch) -> Self {
         Self {
+            memory_bytes: crate::Room::of(&launch).ranks_bytes,
             launch,
             machine: 0,
             hosts: vec![rustix::system::uname().nodename().to_string_lossy().into_owned()],
             addresses: vec![Some((Ipv4Addr::LOCALHOST, 0).into())],
             secret: Secret::random(),
             dir: None,
-            memory_bytes: crate::free_memory_bytes(),
             host_cores: std::thread::available_parallelism().map_or(1, NonZero::get),
+            admitted_bytes: None,
             placed: None,
             setback: None,
             has_committed: false,
@@ -130,6 +133,7 @@ impl Site {
         let share_bytes = self.memory_bytes / local_ranks.max(1) as u64;
         // A budget that the user chose was meant for the machine's own ranks, not for those that it takes over.
         let most_bytes = if layout.members.len() < self.hosts.len() { share_bytes } else { u64::MAX };
+        let most_bytes = most_bytes.min(crate::mappable_bytes().unwrap_or(u64::MAX));
         Welcome {
             size: launch.processes,
             post: 0,
@@ -138,6 +142,8 @@ impl Site {
             tcp_only: launch.tcp_only,
             own_core: layout.machine_of.iter().filter(is_on_this_host).count() <= self.host_cores,
             memory_bytes: launch.memory_bytes.unwrap_or(share_bytes).min(most_bytes),
+            share_bytes,
+            admitted_bytes: self.admitted_bytes,
             commits: launch.pace != Pace::Never,
             folder_is_kept: launch.dir.is_some(),
             commit_every: if let Pace::EveryRounds(rounds) = launch.pace { Some(rounds) } else { None },

@@ -247,6 +247,8 @@ pub struct CrewView {
     pub is_idle: bool,
     /// None can come, since rank 0 runs away from the host that reads them.
     pub lacks_requests: bool,
+    /// The ranks make no cut until they know that the job fits.
+    pub is_on_trial: bool,
     pub progress: Option<Progress>,
     pub stuck: Arc<Vec<Stuck>>,
     /// Those of the directive's doubted waits on whose link this machine's data goes unacknowledged.

@@ -20,7 +20,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 pub use door::Door;
-use hashferry_control::{Board, Failure, Order, Stats, ToRank, wire};
+use hashferry_control::{Board, Failure, Order, Sizing, Stats, ToRank, wire};
 use nursery::{Brood, Cradle, Nursery};
 use output::Output;
 pub use porter::Terms;
@@ -48,6 +48,7 @@ pub enum News {
     Broke(io::Error),
     Published(Vec<u8>),
     Notice(String),
+    Sizing(Sizing),
     WantsRequest,
     Answered(u64, Vec<u8>),
     CutsAreReady,

@@ -223,6 +223,7 @@ impl Session {
             (ToAgent::Publish(result), _) => News::Published(result),
             (ToAgent::Answer { id, bytes }, _) => News::Answered(id, bytes),
             (ToAgent::Notice(notice), _) => News::Notice(notice),
+            (ToAgent::Sizing(sizing), _) => News::Sizing(sizing),
             (ToAgent::Done(stats), _) => News::Done(stats),
         };
         self.hub.tell(post, news);

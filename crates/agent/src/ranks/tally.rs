@@ -26,6 +26,7 @@ pub struct Tally {
     /// A rank that has closed its socket too soon, and when. Its exit status should follow and say more.
     hung_up: Option<(usize, Duration)>,
     is_released: bool,
+    kernel_kills: system::KernelKills,
 }
 
 impl Tally {
@@ -41,6 +42,7 @@ impl Tally {
             bystander: None,
             hung_up: None,
             is_released: false,
+            kernel_kills: system::KernelKills::watch(),
         }
     }
 
@@ -145,7 +147,15 @@ impl Tally {
         if is_crash && !last_words.is_empty() {
             detail += &format!(", after writing: {last_words}");
         }
+        let starved = (status.signal() == Some(libc::SIGKILL)).then(|| self.kernel_kills.attempts_hit()).flatten();
+        if starved.is_some() {
+            detail = "the kernel killed it, because its machine or its cgroup ran out of memory".into();
+        }
         let culprit = self.culprit(crew, post, Fault::Dead, detail);
+        // Once may have been another program's doing.
+        if starved > Some(1) {
+            view.failure.get_or_insert(Error::new(ErrorKind::Budget, format!("{culprit}, and not for the first time")));
+        }
         if is_crash && self.is_released {
             view.failure.get_or_insert(Error::new(ErrorKind::Failed, culprit.to_string()));
         }

@@ -1,6 +1,7 @@
 //! What the agent asks of Linux about processes and memory.
 
 mod lookup;
+mod memory;
 mod resends;
 mod signals;
 mod spawn;
@@ -12,6 +13,7 @@ use std::path::Path;
 use std::process::ExitStatus;
 
 pub use lookup::addresses_of;
+pub use memory::{KernelKills, Room, default_parent_dir, free_memory_bytes, mappable_bytes};
 pub use resends::resending_ends;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use signals::{explain_signal, prepare_for_limits, stop_signals};
@@ -78,30 +80,6 @@ pub fn private_bytes(pid: u32) -> u64 {
     field(format!("/proc/{pid}/status"), "RssAnon:").unwrap_or(0) << 10
 }
 
-/// The memory that new processes can take on this machine, within its cgroup's limit.
-pub fn free_memory_bytes() -> u64 {
-    let available = field("/proc/meminfo", "MemAvailable:").map_or(u64::MAX, |kib| kib << 10);
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    groups.lines().filter_map(|line| cgroup_room_bytes(Path::new("/sys/fs/cgroup"), line)).fold(available, u64::min)
-}
-
-/// The least room under a limit in a cgroup or above it. The page cache does not count, since it gives way.
-fn cgroup_room_bytes(mount: &Path, line: &str) -> Option<u64> {
-    let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
-    let (mount, limit, used) = match controllers {
-        "" => (mount.to_owned(), "memory.max", "anon "),
-        "memory" => (mount.join("memory"), "memory.limit_in_bytes", "total_rss "),
-        _ => return None,
-    };
-    let room = |group: &Path| {
-        let folder = mount.join(group);
-        // Version 1 writes "no limit" as a number near the largest, and the statistics are slow to read.
-        let limit = field(folder.join(limit), "").filter(|bytes| *bytes < 1 << 62)?;
-        Some(limit.saturating_sub(field(folder.join("memory.stat"), used).unwrap_or(0)))
-    };
-    Path::new(group).ancestors().filter_map(room).min()
-}
-
 /// Raises the soft limit on open files to the hard one, for this process and its ranks, and returns it.
 pub fn raise_file_limit() -> u64 {
     let most = getrlimit(Resource::Nofile).maximum;
@@ -139,21 +117,5 @@ mod tests {
     fn room_for_files_is_made_at_once_and_within_the_limit() {
         make_room_for_files(3000);
         assert!(field("/proc/self/status", "FDSize:").unwrap() >= raise_file_limit().min(3000));
-    }
-
-    #[test]
-    fn the_tightest_cgroup_above_a_process_is_its_limit() {
-        let mount = tempfile::tempdir().unwrap();
-        fs::create_dir_all(mount.path().join("job/step")).unwrap();
-        for (file, text) in [
-            ("job/memory.max", "1000\n"),
-            ("job/memory.stat", "anon 100\nfile 800\n"),
-            ("job/step/memory.max", "max\n"),
-        ] {
-            fs::write(mount.path().join(file), text).unwrap();
-        }
-        assert_eq!(cgroup_room_bytes(mount.path(), "0::/job/step"), Some(900));
-        assert_eq!(cgroup_room_bytes(mount.path(), "0::/"), None);
-        assert_eq!(cgroup_room_bytes(mount.path(), "3:cpu:/job"), None);
     }
 }

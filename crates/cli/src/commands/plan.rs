@@ -7,14 +7,15 @@ use crate::args::Plan;
 use crate::cluster::Cluster;
 use crate::display::{Table, json, print};
 use crate::error::Result;
-use crate::fit::{Fit, Setting};
+use crate::fit::{Certainty, Fit, SavedCount, Setting, count_and_judge};
 use crate::input;
 
 #[derive(Serialize)]
 struct Planned<'a> {
     processes: u32,
-    fits: bool,
+    fits: Option<bool>,
     peak_rss_bytes: u64,
+    basis: Certainty,
     is_lower_bound: bool,
     parts: Vec<Part<'a>>,
     budget_bytes: u64,
@@ -30,15 +31,17 @@ struct Part<'a> {
     bytes: u64,
 }
 
-pub fn plan(Plan { job, options }: &Plan) -> Result<()> {
-    let fit = Fit::new(&input::job(job)?, &Setting::new(options, &Cluster::new(options)?, true))?;
+pub fn plan(Plan { job, count, options }: &Plan) -> Result<()> {
+    let (job, setting) = (input::job(job)?, Setting::new(options, &Cluster::new(options)?));
+    let fit = count_and_judge(&job, &setting, &SavedCount::new(&job, count.as_deref(), options), options)?;
     let prediction = &fit.prediction;
     if options.json {
         print(json(&Planned {
             processes: options.processes,
-            fits: fit.verdict().is_ok(),
+            fits: fit.fits(),
             peak_rss_bytes: prediction.peak_bytes(),
-            is_lower_bound: prediction.is_lower_bound,
+            basis: fit.certainty,
+            is_lower_bound: fit.certainty == Certainty::LowerBound,
             parts: prediction.parts.iter().map(|(name, bytes)| Part { name, bytes: *bytes }).collect(),
             budget_bytes: fit.budget_bytes,
             smallest_processes: fit.smallest_processes,
@@ -64,6 +67,6 @@ fn table(fit: &Fit, processes: u32) -> Table {
     table.row("disk", format_args!("{bound}{} a host", ByteSize(fit.disk_bytes)));
     table.row("links", format_args!("at most {} a process", fit.prediction.links));
     table.row("open files", format_args!("at most {} an agent", fit.agent_files));
-    table.row("fits", if fit.verdict().is_ok() { "yes" } else { "no" });
+    table.row("fits", fit.fits().map_or("not known", |fits| if fits { "yes" } else { "no" }));
     table
 }

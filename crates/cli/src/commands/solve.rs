@@ -2,16 +2,16 @@
 
 use std::time::Instant;
 
-use hashferry_agent::{Event, State};
+use hashferry_agent::Event;
 use hashferry_workloads::{Answer, Mode};
 use serde::Serialize;
 
 use super::points::Server;
-use crate::args::{Options, Solve};
+use crate::args::Solve;
 use crate::cluster::Cluster;
 use crate::display::{Report, Results, Seconds, Table, Usage, print, say};
 use crate::error::{Result, failed};
-use crate::fit::{Fit, Setting};
+use crate::fit::{Admission, SavedCount, Setting};
 use crate::launch::{self, Launcher};
 use crate::{RANK_ROLE, input};
 
@@ -38,14 +38,9 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let cluster = Cluster::new(options)?;
     let mut launcher = Launcher::new(options, &cluster, launch::own_command(RANK_ROLE)?, job.fingerprint())?;
     let (server, requests) = Server::start(arguments, &job, launcher.machine)?.unzip();
-    let mut mode = Mode { serve: arguments.points.is_some(), ..Mode::default() };
-    if !is_finished(options) {
-        let fit = Fit::apart(&job, &Setting::new(options, &cluster, false))?;
-        fit.verdict()?;
-        (mode.is_on_trial, mode.effort) = (fit.prediction.is_lower_bound, fit.effort);
-    }
-    launcher.launch.payload = hashferry_workloads::payload(&job, mode);
-    drop(job);
+    let mode = Mode { serve: arguments.points.is_some(), ..Mode::default() };
+    let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
+    let mut admission = Admission::begin(job, mode, Setting::new(options, &cluster), saved, &mut launcher.launch)?;
 
     let mut loading = None;
     let outcome = launcher.run(requests, |event| {
@@ -53,7 +48,9 @@ pub fn solve(arguments: &Solve) -> Result<()> {
             loading.get_or_insert(launched.elapsed().as_secs_f64());
         }
         server.iter().for_each(|server| server.observe(event));
-    })?;
+        admission.observe(event);
+    });
+    let outcome = outcome.map_err(|error| admission.explain(error))?;
     server.map_or(Ok(()), Server::finish)?;
     let Some(outcome) = outcome else { return Ok(()) };
 
@@ -68,14 +65,6 @@ pub fn solve(arguments: &Solve) -> Result<()> {
         return Ok(());
     }
     print(solved.text(options.json))
-}
-
-/// Sizing a job can cost as much as building it. One that is already built grows no more, and if it does not fit this
-/// launch, its ranks say so as they load it.
-fn is_finished(options: &Options) -> bool {
-    let dir = options.commits.dir.as_deref().filter(|_| !options.commits.no_commit);
-    let status = dir.and_then(|dir| hashferry_agent::glance(dir).ok());
-    status.is_some_and(|status| status.state == State::Finished && status.processes == options.processes)
 }
 
 /// What rank 0 published.

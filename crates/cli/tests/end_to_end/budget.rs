@@ -1,9 +1,8 @@
 //! `plan`, and refusals at start-up.
 
-use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Running, Scratch, eventually};
+use crate::support::{Running, Scratch};
 
 fn number_after(text: &str, label: &str) -> u64 {
     let digits = text.split_once(label).unwrap().1.split(|character: char| !character.is_ascii_digit()).next();
@@ -43,14 +42,6 @@ fn the_prediction_is_not_below_the_peak() {
 }
 
 #[test]
-fn a_pauli_job_that_cannot_fit_commits_nothing() {
-    let scratch = Scratch::new();
-    scratch.write("job.json", scratch.run("example ising-10m").stdout);
-    scratch.run("solve job.json -n 2 --memory 8MiB --dir state").expect(3, &["its budget: 8.0 MiB", "smallest P"]);
-    assert!(!scratch.path("state").exists());
-}
-
-#[test]
 fn counting_a_pauli_job_leaves_the_agent_small() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-1m").stdout);
@@ -58,25 +49,6 @@ fn counting_a_pauli_job_leaves_the_agent_small() {
     let budget_bytes = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
     let result = scratch.json(&format!("solve job.json -n 2 --no-commit --memory {}", budget_bytes * 21 / 20));
     assert!(budget_bytes > 32 << 20 && result["agent_peak_rss_bytes"].as_u64().unwrap() < 16 << 20, "{result}");
-}
-
-#[test]
-fn a_count_ends_with_its_launcher() {
-    let scratch = Scratch::new();
-    scratch.write("job.json", scratch.run("example ising-10m").stdout);
-    let mut run = scratch.start("solve job.json -n 2 --memory 8MiB");
-    let launcher = run.launcher();
-    let counter = run.wait_for("the count", |run| run.family().into_iter().find(|other| *other != launcher));
-    // It has its job once it watches the launcher, in a second thread.
-    let proc = format!("/proc/{}", counter.pid);
-    eventually("the count to begin", || std::fs::read_dir(format!("{proc}/task")).unwrap().flatten().nth(1));
-    launcher.signal(Signal::KILL);
-    eventually("the count to end", || {
-        let resident = std::fs::read_to_string(format!("{proc}/statm")).unwrap_or_default();
-        let pages: u64 = resident.split(' ').nth(1).map_or(0, |pages| pages.parse().unwrap());
-        assert!(pages * 4096 < 256 << 20, "the count goes on without its launcher");
-        run.processes().is_empty().then_some(())
-    });
 }
 
 #[test]

@@ -19,14 +19,15 @@ fn every_pass_resumes_with_the_same_bits() {
     let scratch = Scratch::new();
     // Clifford gates leave most coefficients 0, and the build stores those differently.
     scratch.vary("ising-ring.json", "job.json", json!({"parameters": [0.6, FRAC_PI_2], "evaluate_at": [[0.7, 1.4]]}));
-    let whole = scratch.json("solve job.json -n 3");
+    // A build commits only once the job has been counted.
+    let whole = scratch.json("solve job.json -n 3 --count count");
     let (rounds, evaluation_seconds) = (whole["rounds"].as_u64().unwrap(), &whole["seconds"]["evaluations"][1]);
     let longest_run = Duration::from_secs_f64(evaluation_seconds.as_f64().unwrap());
 
     let (mut stopped_in, mut stops) = (BTreeSet::new(), 0);
     eventually("a stop in every stretch", || {
         loop {
-            let mut run = scratch.start("solve job.json -n 3 --dir state --json");
+            let mut run = scratch.start("solve job.json -n 3 --dir state --count count --json");
             run.wait_for_log("s] ");
             stops += 1;
             sleep(longest_run.mul_f64(f64::from(stops % 8) / 8.0));

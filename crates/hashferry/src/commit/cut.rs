@@ -73,6 +73,7 @@ impl World {
     /// Passes a safe point. If its regions must be looked at, returns whether they must be stored too.
     fn need_for_regions(&mut self, occasion: Occasion) -> Result<Option<bool>> {
         if occasion == Occasion::Awaited {
+            require!(!self.is_on_trial(), "a job on trial cannot commit; call `admit` first");
             // A wait for a partner can be named if it never ends, and a wait for the agent cannot.
             return self.reach_safe_point(occasion)?.map(|_| self.barrier().map(|()| true)).transpose();
         }
@@ -113,7 +114,7 @@ impl World {
             }
         }
         // Rounds that a journal repeats are committed already.
-        if !commits.enabled || self.round < commits.last_cut_round {
+        if !commits.enabled || self.admission.is_on_trial || self.round < commits.last_cut_round {
             return Ok(None);
         }
         let order = commits.reach(agent, occasion, now)?;

@@ -75,6 +75,11 @@ pub(crate) struct Commits {
 }
 
 impl Commits {
+    /// The safe points so far were a trial's, and the solver begins again.
+    pub fn start_over(&mut self) {
+        self.is_under_way = false;
+    }
+
     /// Without a welcome there is no agent, and nothing is stored.
     pub fn new(welcome: Option<&Welcome>) -> Self {
         let resume = welcome.and_then(|welcome| welcome.resume.as_ref());

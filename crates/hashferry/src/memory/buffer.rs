@@ -1,16 +1,17 @@
 //! A growable array whose resident pages are what it charges.
 
-use std::fmt;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
+use std::{fmt, io};
 
+use hashferry_control::address_space_bytes;
 use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::pages::Pages;
 use super::{Budget, Reservation};
-use crate::Result;
 use crate::limits::{HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES};
+use crate::{Error, Result};
 
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
@@ -144,12 +145,16 @@ impl<T: Plain> Buffer<T> {
         let Some(exact) = exact else { return Err(self.charge.budget().refuse("an array", u64::MAX)) };
         let need = exact.next_multiple_of(page_size());
         let old = self.pages.bytes();
-        let mapped = if need > old { need.max(2 * old) } else { old };
+        // Address space is free unless it has a limit.
+        let roomy = || old + if address_space_bytes().is_some() { old / 16 / page_size() * page_size() } else { old };
+        let mapped = if need > old { need.max(roomy()) } else { old };
         let huge = if old == 0 { need >= HUGE_FROM_START_BYTES } else { self.huge || need >= HUGE_WHEN_GROWN_BYTES };
+        // Beside larger pages a huge one is up to 512 MiB, which no budget allows for.
+        let huge = huge && page_size() * (page_size() / 8) == HUGE_PAGE_BYTES;
         // The huge page that holds the last element may reach well past it.
         self.charge.resize(mapped.min(need + if huge { HUGE_PAGE_BYTES } else { 0 }) as u64)?;
         if mapped > old {
-            self.pages.resize(mapped)?;
+            self.pages.resize(mapped).map_err(|error| unmappable(mapped, error))?;
         }
         // Some systems hand out huge pages unasked, so a mapping with room for one always states its wish.
         if mapped >= HUGE_PAGE_BYTES && (mapped > old || huge != self.huge) {
@@ -159,6 +164,15 @@ impl<T: Plain> Buffer<T> {
         self.paid_len = need / size_of::<T>();
         Ok(())
     }
+}
+
+#[cold]
+fn unmappable(bytes: usize, error: io::Error) -> Error {
+    if error.kind() != io::ErrorKind::OutOfMemory {
+        return error.into();
+    }
+    let size = bytesize::ByteSize(bytes as u64);
+    Error::Budget(format!("out of memory: the system refuses to map {size}; see ulimit -v and vm.overcommit_memory"))
 }
 
 impl Buffer<u8> {
@@ -200,7 +214,6 @@ impl<T: Plain + fmt::Debug> fmt::Debug for Buffer<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Error;
 
     #[test]
     fn a_buffer_pays_for_its_pages_and_stops_at_the_limit() {

@@ -1,18 +1,34 @@
-//! What a world charges for itself, and its verdict on a solver's sizes.
+//! What a world charges for itself, and its verdict on a solver's need.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytesize::ByteSize;
-use hashferry_control::MAX_PROCESSES;
+use hashferry_control::{MAX_PROCESSES, Sizing, ToAgent};
 
-use super::predict::{PROCESS_BYTES, address_bytes};
-use super::{Prediction, Sizes};
+use super::predict::{address_bytes, process_bytes};
+use super::{Prediction, Sizes, process};
+use crate::layer::Arena;
 use crate::limits::{LATER_CODE_BYTES, PROCESS_SPREAD_BYTES};
 use crate::link::ring_total_bytes;
 use crate::{Error, Result, World};
 
+/// Whether the job is known to fit.
+#[derive(Default)]
+pub(crate) struct Admission {
+    /// The solver has spoken of its size, or the user has been told that it has not.
+    is_addressed: AtomicBool,
+    /// The solver is finding out, and nothing may be committed.
+    pub is_on_trial: bool,
+    /// What the machine has for each of its ranks, if an agent has said.
+    pub share_bytes: Option<u64>,
+    /// The need at which a trial ended in an earlier attempt.
+    pub earlier_need_bytes: Option<u64>,
+}
+
 impl World {
     /// A floor over the budget is refused at the next charge, so that `declare` can first say what the job needs.
     pub(crate) fn charge_floor(&mut self) -> Result<()> {
-        let process_bytes = PROCESS_BYTES.max(self.budget.resident()?.now_bytes + LATER_CODE_BYTES);
+        let process_bytes = process_bytes().max(self.budget.resident()?.now_bytes + LATER_CODE_BYTES);
         self.floor.insist_on(process_bytes + self.link_bytes());
         Ok(())
     }
@@ -21,31 +37,129 @@ impl World {
         address_bytes(self.size()) + if self.links.has_rings() { ring_total_bytes(self.size()) as u64 } else { 0 }
     }
 
-    /// Predicts the worst process's peak, and fails with [`Error::Budget`] if that does not fit.
+    /// An interpreter or an MPI library makes a process larger than a bare one.
+    fn extra_floor_bytes(&self) -> u64 {
+        self.floor.bytes().saturating_sub(process_bytes() + self.link_bytes())
+    }
+
+    /// A need with the parts that this launch has: rings if its ranks share memory, and a journal if it keeps one.
+    pub fn as_launched(&self, need: Prediction) -> Prediction {
+        let need = if self.links.has_rings() { need } else { need.without_rings() };
+        if self.commits.every_rounds.is_some() { need.with_journal() } else { need }
+    }
+
+    /// Predicts the worst process's peak, and fails with [`Error::Budget`] if that does not fit the budget, or if the
+    /// machine cannot hold all of its ranks.
     ///
-    /// Call it before the first round. It sends nothing.
+    /// Call it before the first round. It sends nothing. The user is warned of a solver that does not.
     pub fn declare(&self, sizes: &Sizes) -> Result<Prediction> {
-        // An interpreter or an MPI library makes a process larger than a bare one.
-        let extra_bytes = self.floor.bytes().saturating_sub(PROCESS_BYTES + self.link_bytes());
-        let sizes = Sizes { fixed_bytes: sizes.fixed_bytes.saturating_add(extra_bytes), ..sizes.clone() };
-        let predict = |processes| {
-            let need = sizes.predict(processes);
-            let need = if self.links.has_rings() { need } else { need.without_rings() };
-            if self.commits.every_rounds.is_some() { need.with_journal() } else { need }
-        };
+        self.admission.is_addressed.store(true, Relaxed);
+        let sizes = Sizes { fixed_bytes: sizes.fixed_bytes.saturating_add(self.extra_floor_bytes()), ..sizes.clone() };
+        let predict = |processes| self.as_launched(sizes.predict(processes));
         let (prediction, limit_bytes) = (predict(self.size()), self.budget.limit_bytes());
-        if prediction.peak_bytes() <= limit_bytes {
-            return Ok(prediction);
+        if prediction.peak_bytes() > limit_bytes {
+            let enough_bytes = |processes| predict(processes).peak_bytes().saturating_add(PROCESS_SPREAD_BYTES);
+            let enough = (self.size()..=MAX_PROCESSES).find(|&processes| enough_bytes(processes) <= limit_bytes);
+            let remedy = match enough {
+                Some(processes) => format!("or {processes} processes"),
+                None => "since no number of processes would do".to_owned(),
+            };
+            return Err(Error::Budget(format!(
+                "each process needs {prediction}, and the budget is {}; use --memory {}, {remedy}",
+                ByteSize(limit_bytes),
+                enough_bytes(self.size())
+            )));
         }
-        let enough_bytes = |processes| predict(processes).peak_bytes().saturating_add(PROCESS_SPREAD_BYTES);
-        let remedy = match (self.size()..=MAX_PROCESSES).find(|&processes| enough_bytes(processes) <= limit_bytes) {
-            Some(processes) => format!("or {processes} processes"),
-            None => "since no number of processes would do".to_owned(),
-        };
-        Err(Error::Budget(format!(
-            "each process needs {prediction}, and the budget is {}; use --memory {}, {remedy}",
-            ByteSize(limit_bytes),
-            enough_bytes(self.size())
-        )))
+        let typical = self.as_launched(sizes.without_skew().predict(self.size()));
+        if let Some(share_bytes) = self.admission.share_bytes.filter(|&bytes| typical.peak_bytes() > bytes) {
+            return Err(Error::Budget(format!(
+                "each process needs {typical}, and its machine has free memory for {} each, whatever --memory says; \
+                 use more machines, or larger ones",
+                ByteSize(share_bytes)
+            )));
+        }
+        Ok(prediction)
+    }
+
+    /// Whether [`admit`](Self::admit) would accept this need.
+    pub fn has_room_for(&self, need_bytes: u64) -> bool {
+        self.with_measured_floor(need_bytes) <= self.room_bytes()
+    }
+
+    /// Like [`declare`](Self::declare), for a solver that predicts its own peak, [as launched](Self::as_launched) and
+    /// [with its libraries](Prediction::with_libraries). It also ends a [trial](Self::begin_trial).
+    pub fn admit(&mut self, need_bytes: u64) -> Result<()> {
+        if self.has_room_for(need_bytes) {
+            self.admission.is_addressed.store(true, Relaxed);
+            let was_on_trial = std::mem::take(&mut self.admission.is_on_trial);
+            return if was_on_trial { self.tell_sizing(Sizing::Admitted { need_bytes }) } else { Ok(()) };
+        }
+        let (need, room) = (ByteSize(self.with_measured_floor(need_bytes)), ByteSize(self.room_bytes()));
+        Err(Error::Budget(format!("the job does not fit in memory: a process needs {need}, and may have {room}")))
+    }
+
+    fn room_bytes(&self) -> u64 {
+        self.budget.limit_bytes().min(self.admission.share_bytes.unwrap_or(u64::MAX))
+    }
+
+    fn with_measured_floor(&self, need_bytes: u64) -> u64 {
+        match self.extra_floor_bytes() {
+            0 => need_bytes,
+            extra_bytes => need_bytes.saturating_add(extra_bytes.saturating_sub(process::library_bytes())),
+        }
+    }
+
+    /// Lets a solver build in order to learn its size. All ranks must call it, before their first safe point.
+    ///
+    /// Until it calls [`admit`](Self::admit), safe points commit nothing and
+    /// [`commit`](Self::commit) is an error. So a job that outgrows its budget is still refused before it commits.
+    pub fn begin_trial(&mut self) -> Result<()> {
+        (self.admission.is_addressed, self.admission.is_on_trial) = (true.into(), true);
+        self.tell_sizing(Sizing::OnTrial)
+    }
+
+    /// The need at which an earlier attempt of this launch ended its trial. Only ranks on rank 0's machine know it.
+    pub fn earlier_need_bytes(&self) -> Option<u64> {
+        self.admission.earlier_need_bytes
+    }
+
+    /// Says whether the build of a trial that has just ended must be made again, and if so forgets its rounds and
+    /// layers. All ranks must call it.
+    ///
+    /// That is so under `--commit-every`, which asks for commits of the build's own rounds.
+    pub fn start_over_if_due(&mut self) -> Result<bool> {
+        if self.commits.every_rounds.is_none() || self.is_resumed() {
+            return Ok(false);
+        }
+        self.barrier()?;
+        self.release_scratch();
+        (self.round, self.arena, self.direct_shifts) = (0, Arena::new(&self.budget), Default::default());
+        self.commits.start_over();
+        Ok(true)
+    }
+
+    /// Whether the job is between [`begin_trial`](Self::begin_trial) and its verdict.
+    pub fn is_on_trial(&self) -> bool {
+        self.admission.is_on_trial
+    }
+
+    /// Hands the launcher what a trial has counted, so that it can spare later launches theirs. Call it on rank 0.
+    pub fn report_count(&mut self, count: Vec<u8>) -> Result<()> {
+        self.tell_sizing(Sizing::Counted(count))
+    }
+
+    /// Warns the user if the solver begins its first round without a word about its size.
+    #[inline]
+    pub(crate) fn warn_if_undeclared(&mut self) {
+        if !std::mem::replace(self.admission.is_addressed.get_mut(), true) {
+            // If the agent has gone, the round finds that out.
+            let _ = self.tell_sizing(Sizing::Undeclared);
+        }
+    }
+
+    #[cold]
+    fn tell_sizing(&mut self, news: Sizing) -> Result<()> {
+        let agent = self.links.agent.as_mut().filter(|_| self.links.rank == 0);
+        agent.map_or(Ok(()), |agent| agent.tell(&ToAgent::Sizing(news), &[]))
     }
 }

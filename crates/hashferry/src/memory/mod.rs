@@ -9,4 +9,5 @@ mod process;
 
 pub use budget::{Budget, Reservation};
 pub use buffer::{Buffer, Plain};
+pub(crate) use declare::Admission;
 pub use predict::{Prediction, Sizes, Traffic};

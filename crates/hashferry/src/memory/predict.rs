@@ -3,6 +3,7 @@
 use std::fmt;
 
 use bytesize::ByteSize;
+use rustix::param::page_size;
 use serde::{Deserialize, Serialize};
 
 use super::buffer::HUGE_PAGE_BYTES;
@@ -15,12 +16,17 @@ use crate::round::Grid;
 
 /// The code, stack and fixed tables of a statically linked rank. How much of its file is resident varies by
 /// half a megabyte with how the file was written, and this allows for the most.
-pub(crate) const PROCESS_BYTES: u64 = 2816 << 10;
+const PROCESS_BYTES: u64 = 2816 << 10;
 
 const RINGS: &str = "shared memory";
 
-/// The unused ends of the last pages of the library's buffers.
-const PAGE_ENDS_BYTES: f64 = 96.0 * 1024.0;
+/// The mappings of such a rank, each of which ends in a page that it may hardly use. The figure above is for pages of
+/// the smallest size.
+const PROCESS_MAPPINGS: u64 = 16;
+const SMALLEST_PAGE_BYTES: u64 = 4096;
+
+/// The library's own buffers.
+const BUFFERS: u64 = 24;
 
 /// A layer's framing, index entry and counts on one rank, and what each of its hops adds.
 const LAYER_HEADER_BITS: f64 = 56.0;
@@ -90,11 +96,29 @@ pub struct Prediction {
     pub links: u64,
     /// What the journal may take as well, when commits come every few rounds. See [`Self::with_journal`].
     pub journal_bytes: u64,
-    /// The job's size could not be found, and it needs at least this much.
-    pub is_lower_bound: bool,
 }
 
 impl Prediction {
+    /// The name of the part that rounds and replays take as they run.
+    pub const ROUNDS: &str = "rounds";
+
+    /// The size of one part, or 0.
+    pub fn part_bytes(&self, name: &str) -> u64 {
+        self.parts.iter().find(|part| part.0 == name).map_or(0, |part| part.1)
+    }
+
+    /// The need of a program that loads the shared libraries that this one has, if any.
+    pub fn with_libraries(mut self) -> Self {
+        let bytes = super::process::library_bytes();
+        self.parts.extend((bytes > 0).then(|| ("shared libraries".to_owned(), bytes)));
+        self
+    }
+
+    /// What so many [`Buffer`](crate::Buffer)s may leave unused of their last pages, on this machine.
+    pub fn page_ends_bytes(buffers: u64) -> u64 {
+        buffers * page_size() as u64
+    }
+
     /// The peak resident size.
     pub fn peak_bytes(&self) -> u64 {
         self.parts.iter().fold(0, |sum, (_, bytes)| sum.saturating_add(*bytes))
@@ -120,7 +144,7 @@ impl Prediction {
 
     /// The part that every job has: the process itself, with its addresses and rings.
     pub fn floor_bytes(processes: u32) -> u64 {
-        PROCESS_BYTES + address_bytes(processes) + ring_total_bytes(processes) as u64
+        process_bytes() + address_bytes(processes) + ring_total_bytes(processes) as u64
     }
 
     /// What the fullest of `processes` ranks gets when a hash deals out `total` items.
@@ -131,6 +155,11 @@ impl Prediction {
     }
 }
 
+/// A bare rank on this machine.
+pub(crate) fn process_bytes() -> u64 {
+    PROCESS_BYTES + PROCESS_MAPPINGS * (page_size() as u64 - SMALLEST_PAGE_BYTES)
+}
+
 /// Every rank's address, and the counters of an open round.
 pub(crate) fn address_bytes(processes: u32) -> u64 {
     8 * u64::from(processes)
@@ -138,10 +167,9 @@ pub(crate) fn address_bytes(processes: u32) -> u64 {
 
 impl fmt::Display for Prediction {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bound = if self.is_lower_bound { "at least " } else { "" };
         let parts: Vec<String> =
             self.parts.iter().map(|(name, bytes)| format!("{name} {}", ByteSize(*bytes))).collect();
-        write!(f, "{bound}{} ({})", ByteSize(self.peak_bytes()), parts.join(", "))
+        write!(f, "{} ({})", ByteSize(self.peak_bytes()), parts.join(", "))
     }
 }
 
@@ -150,24 +178,28 @@ impl Sizes {
     pub fn predict(&self, processes: u32) -> Prediction {
         let keys = Prediction::fullest_share(self.keys, processes);
         let (state, layers) = (keys.saturating_mul(self.bytes_per_key), self.layer_bytes(processes));
-        // Skew burdens a few ranks, and adds nothing to the total.
-        let traffic = if matches!(self.traffic, Traffic::Shifts { .. }) { self.traffic } else { Traffic::Open };
-        let typical = Self { traffic, ..self.clone() };
         let parts = [
-            ("process", (PROCESS_BYTES + address_bytes(processes)).saturating_add(self.fixed_bytes)),
+            ("process", (process_bytes() + address_bytes(processes)).saturating_add(self.fixed_bytes)),
             (RINGS, ring_total_bytes(processes) as u64),
             ("keys and values", Prediction::grown(state)),
             ("layers", Prediction::grown(layers)),
-            ("rounds", self.round_bytes(processes)),
+            (Prediction::ROUNDS, self.round_bytes(processes)),
         ];
         Prediction {
             parts: parts.into_iter().map(|(name, bytes)| (name.to_owned(), bytes)).collect(),
-            disk_bytes: state.saturating_add(typical.layer_bytes(processes)).saturating_mul(u64::from(processes)),
+            disk_bytes: state
+                .saturating_add(self.without_skew().layer_bytes(processes))
+                .saturating_mul(u64::from(processes)),
             links: self.links(processes),
             // Past half of what an image rewrites, the journal gives way to one.
             journal_bytes: state / 2,
-            is_lower_bound: false,
         }
+    }
+
+    /// Skew burdens a few ranks, and adds nothing to the total.
+    pub(super) fn without_skew(&self) -> Self {
+        let traffic = if matches!(self.traffic, Traffic::Shifts { .. }) { self.traffic } else { Traffic::Open };
+        Self { traffic, ..self.clone() }
     }
 
     fn grid(&self, processes: u32) -> Grid {
@@ -274,7 +306,7 @@ impl Sizes {
         }
         // The frames that go out, and those that come in.
         total += buffers(if processes > 1 || value > 0.0 { 2.0 } else { 1.0 }, frame);
-        (total * MARGIN + PAGE_ENDS_BYTES) as u64
+        (total * MARGIN + Prediction::page_ends_bytes(BUFFERS) as f64) as u64
     }
 
     fn links(&self, processes: u32) -> u64 {

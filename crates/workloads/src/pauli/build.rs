@@ -4,9 +4,9 @@ use hashferry::{Buffer, Ends, LinearHash, Records, Result, Route, Save, Table, W
 use serde::{Deserialize, Serialize};
 
 use super::circuit::Circuit;
-use super::effort::Effort;
+use super::count::LargestLayer;
 use super::lanes::LinearMap;
-use super::limits::{LANES, PAIRS_PER_SWEPT_TERM, WINDOW_GATES, most_wide_tables};
+use super::limits::{LANES, WINDOW_GATES, most_wide_tables};
 use super::operator::{Operator, Rules};
 use super::pace::Pace;
 
@@ -18,12 +18,8 @@ pub struct Built {
     pub born: Buffer<u32>,
     /// The pairs that this rank asked for.
     pub pairs: u64,
-    /// The most asks that it sent in one layer of this attempt.
-    pub most_asks: usize,
-    /// The most terms that it listed at one time.
-    pub most_listed: usize,
-    /// Of this attempt, in pairs.
-    pub effort: Effort,
+    /// In a trial: the asks, and the listed terms, of the largest layers of this attempt.
+    pub asks_and_listed: LargestLayer,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,42 +45,32 @@ struct Build {
 pub fn build(world: &mut World, circuit: &Circuit, pace: &Pace) -> Result<Built> {
     let point = circuit.point(0)?;
     let mut build = Build::restore(world, circuit, &point)?;
-    let (mut most_asks, mut most_listed, mut effort) = (0, 0, Effort::default());
+    let mut asks_and_listed = LargestLayer::default();
     for layer in build.position.layers_done..circuit.header.layers {
         if layer.is_multiple_of(WINDOW_GATES) {
             build.born.push(build.operator.table.len() as u32)?;
-            let awake: u32 = build.operator.awake.iter().map(|bits| bits.count_ones()).sum();
-            effort.add(layer, circuit.header.layers, PAIRS_PER_SWEPT_TERM * f64::from(awake));
             build.operator.enter(circuit.window(layer / WINDOW_GATES)?, &point)?;
             build.operator.widen(most_wide_tables(world.size()));
             let mut live_gates = [build.operator.listed_gates()];
             world.all_reduce(&mut live_gates, |a, b| a | b)?;
             [build.position.live_gates] = live_gates;
         }
+        build.hashes.clear();
         match layer % WINDOW_GATES {
             gate if build.position.live_gates >> gate & 1 == 0 => _ = world.retain_nothing()?,
-            gate => {
-                build.layer(world, gate)?;
-                effort.add(layer, circuit.header.layers, build.hashes.len() as f64);
-            }
+            gate => build.layer(world, gate)?,
         }
         build.position.layers_done += 1;
-        most_asks = most_asks.max(build.hashes.len());
-        most_listed = most_listed.max(build.operator.listed_slots.len());
+        if world.is_on_trial() {
+            asks_and_listed.add(world, [build.hashes.len(), build.operator.listed_slots.len()])?;
+        }
         let terms = build.operator.table.len();
         world.show_progress(terms as u64, circuit.header.work_built(layer + 1), circuit.header.work());
         pace.safe_point(world, |save| build.save(save))?;
         build.operator.unpack_cells()?;
     }
     world.release_scratch();
-    Ok(Built {
-        keys: build.operator.table.into_keys(),
-        born: build.born,
-        pairs: build.position.pairs,
-        most_asks,
-        most_listed,
-        effort,
-    })
+    Ok(Built { keys: build.operator.table.into_keys(), born: build.born, pairs: build.position.pairs, asks_and_listed })
 }
 
 impl Build {

@@ -12,13 +12,13 @@ use hashferry::LinearHash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::effort::Effort;
 use super::limits::{
     BUILD_WORK, BYTES_PER_PARAMETER, FIXED_TABLE_BYTES, OBSERVABLE_BLOCK, PRUNE_WORK, TABLE_BYTES_PER_WORD,
     WINDOW_GATES, most_wide_tables,
 };
 use super::strings::{WORD_QUBITS, conjugate, key_with, x_bit};
 use super::window::{Gates, Window};
+use crate::Mode;
 use crate::job::{Angle, Factor, PauliJob};
 
 /// The job's sizes and rules.
@@ -49,17 +49,6 @@ pub struct Header {
     pub mode: Mode,
 }
 
-/// What one launch asks of a job. It may differ between the launches that share a state folder.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Mode {
-    /// Answer requests in place of the job's own points.
-    pub serve: bool,
-    /// Nobody knows yet whether the job fits, so the ranks commit nothing until they have found out.
-    pub is_on_trial: bool,
-    /// For the progress bar.
-    pub effort: Effort,
-}
-
 impl Header {
     /// Windows of gates. The last may be short.
     pub fn windows(&self) -> usize {
@@ -73,7 +62,7 @@ impl Header {
 
     /// The work up to the end of so many layers of the build.
     pub fn work_built(&self, layers: usize) -> u64 {
-        ((BUILD_WORK * self.layers as u64) as f64 * self.mode.effort.share(layers, self.layers)) as u64
+        BUILD_WORK * layers as u64
     }
 
     /// The work up to where so many layers are left to prune.
@@ -83,7 +72,8 @@ impl Header {
 
     /// The work up to a point's evaluation, in units of one layer replayed one way.
     pub fn work_before(&self, point: usize) -> u64 {
-        self.layers as u64 * (BUILD_WORK + PRUNE_WORK + 2 * point as u64)
+        let evaluations = if self.mode.only_counts { 0 } else { point as u64 };
+        self.layers as u64 * (BUILD_WORK + PRUNE_WORK + 2 * evaluations)
     }
 
     /// The work of the whole job.

@@ -39,8 +39,8 @@ pub const NEGLIGIBLE_IN_REPLAY: f64 = 1e-60;
 /// What a rank holds outside its large arrays, whatever the job: mostly the blocks on its stack.
 pub const FIXED_TABLE_BYTES: u64 = 64 << 10;
 
-/// The unused end of the last page of each array, the library's included.
-pub const PAGE_ENDS_BYTES: u64 = 32 * 4096;
+/// A rank's arrays, each of which may leave the end of its last page unused.
+pub const ARRAYS: u64 = 32;
 
 /// The lookup tables for one word of a key, in the owner hash and in two windows, and what it takes to make them.
 pub const TABLE_BYTES_PER_WORD: u64 = 10 << 10;
@@ -58,51 +58,19 @@ pub const BYTES_PER_PARAMETER: u64 = 40;
 /// two of which grow by doubling.
 pub const ANSWER_COPIES: u64 = 5;
 
-/// A census counts by this many leading bits of the owner hash, so a rank has 16 buckets even at P = 4,096.
-pub const CENSUS_BUCKET_BITS: u32 = 16;
+/// A count lists every cell of so many leading bits of the owner hash, which takes 4 KiB.
+pub const COARSE_CELL_BITS: u32 = 8;
 
-/// A census that needs more memory than this starts again in several threads. It takes about 0.1 s to fill.
-pub const LONE_CENSUS_BYTES: u64 = 16 << 20;
+/// Of finer cells it keeps the fullest, down to these. A rank then has 16 even at P = 4,096.
+pub const FINEST_CELL_BITS: u32 = 16;
 
-/// The most threads of a census. More would spend their time waiting for each other.
-pub const CENSUS_THREADS: usize = 16;
+/// It stops before the mean cell has fewer terms than this, so the cells take a byte a term at most.
+pub const TERMS_IN_A_CELL: u64 = 16;
 
-/// The growth of smaller pilots says little about the job's.
-pub const SMALLEST_PILOT_TERMS: f64 = 2e3;
-
-/// From this size on, one step is enough to measure growth over, and a second would be costly.
-pub const STEADY_PILOT_TERMS: f64 = 5e4;
-
-/// Pilots stop at this share of the job's terms, since finer ones would cost a good part of an exact count.
-pub const LARGEST_PILOT_SHARE: f64 = 0.01;
-
-/// For a job that looks too large to count, they stop at this size, which takes a few seconds on one core.
-pub const LARGEST_PILOT_TERMS: f64 = 2e6;
-
-/// The most growth in a step that is taken to last. The sum of the squared coefficients never grows, so halving the
-/// threshold makes room for four times as many terms above it. Steeper growth is the onset of some kind of gate.
-pub const LASTING_GROWTH: f64 = 4.0;
-
-/// An extrapolation is believed only if this many times as much would fit too.
-pub const MARGIN: f64 = 1.5;
-
-/// The margin grows by this factor for each step that is extrapolated over.
-pub const MARGIN_PER_STEP: f64 = 1.1;
-
-/// Generations of terms that are fewer steps apart than this blur into steady growth.
-pub const SHORTEST_GENERATION_STEPS: f64 = 2.0;
+/// The layers whose sizes the ranks add up at a time.
+pub const LAYERS_IN_A_REDUCTION: usize = 256;
 
 /// What a layer of the build and of the pruning weigh in the progress bar, against one replayed one way. These are
 /// the ratios of their times on the named Ising jobs.
 pub const BUILD_WORK: u64 = 10;
 pub const PRUNE_WORK: u64 = 2;
-
-/// The parts of the layers that a pilot measures the work of.
-pub const EFFORT_PARTS: usize = 16;
-
-/// How far that measure is believed. A pilot's work comes earlier than the job's.
-pub const EFFORT_TRUST: f64 = 0.75;
-
-/// What the build takes for a term that it sweeps, and for a layer's messages on one machine, against a pair.
-pub const PAIRS_PER_SWEPT_TERM: f64 = 0.04;
-pub const PAIRS_PER_LAYER: f64 = 100.0;

@@ -35,8 +35,6 @@ pub struct Finished {
 /// How the layers before the first replay are committed.
 pub struct Pace {
     pub stopwatch: Stopwatch,
-    /// A job on trial may yet be refused, and must then have committed nothing.
-    pub is_on_trial: bool,
     pub finished: Finished,
 }
 
@@ -47,20 +45,15 @@ impl Pace {
             Some(_) if world.rank() == 0 => world.restore_inherited(0, "results")?,
             _ => world.restore("results")?,
         };
-        let mut agreed = [0, world.restore_value("inherited points")?.unwrap_or(0)];
+        let mut points = [world.restore_value("inherited points")?.unwrap_or(0)];
         if !world.is_resumed() {
-            // Each machine judges by its own free memory, and all ranks must pass the same safe points.
-            agreed = [header.mode.is_on_trial.into(), (results.len() / header.result_row()) as u64];
-            world.all_reduce(&mut agreed, u64::max)?;
+            points = [(results.len() / header.result_row()) as u64];
+            world.broadcast(0, &mut points)?;
         }
-        let finished = Finished { inherited_points: agreed[1] as usize, results };
-        Ok(Self { stopwatch, is_on_trial: agreed[0] != 0, finished })
+        Ok(Self { stopwatch, finished: Finished { inherited_points: points[0] as usize, results } })
     }
 
     pub fn safe_point<'a>(&'a self, world: &mut World, state: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        if self.is_on_trial {
-            return Ok(());
-        }
         world.safe_point(|save| {
             save.value("build seconds", &self.stopwatch.seconds())
                 .value("inherited points", &(self.finished.inherited_points as u64))

@@ -20,14 +20,13 @@ struct Run {
     most_charged_bytes: u64,
 }
 
-fn try_solve(job: &PauliJob, processes: u32, mode: Mode, memory_bytes: Option<u64>) -> Result<Run> {
-    let payload = crate::payload(&Job::Pauli(job.clone()), mode);
-    let ranks =
-        local::run_with(processes, Options { payload: &payload, memory_bytes, ..Options::default() }, |world| {
-            let circuit = Circuit::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
-            let session = run_circuit(world, &circuit)?;
-            Ok((session.finished(), world.budget().peak_bytes()))
-        })?;
+fn try_solve(job: &PauliJob, processes: u32) -> Result<Run> {
+    let payload = crate::payload(&Job::Pauli(job.clone()), Mode::default());
+    let ranks = local::run_with(processes, Options { payload: &payload, ..Options::default() }, |world| {
+        let circuit = Circuit::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
+        let session = run_circuit(world, &circuit)?.expect("it is not only counted");
+        Ok((session.finished(), world.budget().peak_bytes()))
+    })?;
     Ok(Run {
         own_terms: ranks.iter().map(|((_, terms), _)| *terms).collect(),
         most_charged_bytes: ranks.iter().fold(0, |most, (_, bytes)| most.max(*bytes)),
@@ -36,7 +35,7 @@ fn try_solve(job: &PauliJob, processes: u32, mode: Mode, memory_bytes: Option<u6
 }
 
 fn solve(job: &PauliJob, processes: u32) -> Run {
-    try_solve(job, processes, Mode::default(), None).unwrap()
+    try_solve(job, processes).unwrap()
 }
 
 fn results(answer: &Answer) -> (u64, u64, &[Expectation]) {
@@ -130,13 +129,23 @@ fn jobs(active: u32, most_gates: usize) -> impl Strategy<Value = PauliJob> {
         })
 }
 
-fn exact_question(processes: u32) -> Question<'static> {
-    Question { processes, accepts: &|_| true, spare: Spare { bytes: 1 << 30, cores: 2 }, is_for_plan: true }
+/// What a trial counts, and for each of its ranks the terms that it built and the ends of pairs that it kept.
+fn count_on(job: &PauliJob, processes: u32) -> (Count, Vec<[u64; 2]>) {
+    let payload = payload(job, Mode::default());
+    let ranks = local::run_with(processes, Options { payload: &payload, ..Options::default() }, |world| {
+        let (circuit, mut count) = (Circuit::open(world.payload().try_clone()?, 0)?, Count::default());
+        world.begin_trial()?;
+        let pace = Pace::restore(world, &circuit.header)?;
+        let summary = network(world, &circuit, &pace, None, &mut count)?.summary;
+        Ok((count, [summary.own_terms, summary.ends]))
+    });
+    let (mut counts, loads): (Vec<_>, _) = ranks.unwrap().into_iter().unzip();
+    (counts.swap_remove(0), loads)
 }
 
 /// The account leaves out the process itself in a threaded job, so the prediction's floor is taken off.
 fn assert_prediction_holds(job: &PauliJob, processes: u32) {
-    let prediction = estimate(job, exact_question(processes)).unwrap().predict(processes);
+    let prediction = Sizer::new(job).need(Basis::Count(&count_on(job, 2).0), processes);
     let real_bytes = solve(job, processes).most_charged_bytes + Prediction::floor_bytes(processes);
     let ratio = prediction.peak_bytes() as f64 / real_bytes as f64;
     assert!((1.0..=1.5).contains(&ratio), "{prediction} for {real_bytes} bytes at P = {processes}");
@@ -152,11 +161,9 @@ proptest! {
 
     #[test]
     fn no_job_outgrows_its_bound(job in jobs(6, 100)) {
-        let (header, payload) = circuit::pack(&job, Mode::default());
-        let bound = estimate::upper_bound(&job, &header);
-        let real = census::census(&payload, &header, false, Spare { bytes: 1 << 30, cores: 1 }).unwrap().unwrap();
-        prop_assert!(real.total.terms <= bound.total.terms && real.total.ends <= bound.total.ends);
-        prop_assert!(real.most_asks <= bound.most_asks, "{real:?} is above {bound:?}");
+        let (bound, real) = (Sizer::new(&job).bound, Share::of_count(&count_on(&job, 1).0, 1));
+        prop_assert!(real.terms <= bound.terms && real.ends <= bound.ends, "{real:?} is above {bound:?}");
+        prop_assert!(real.asks <= bound.asks, "{real:?} is above {bound:?}");
     }
 
     #[test]
@@ -219,19 +226,26 @@ fn a_job_with_no_terms_or_no_gates_has_an_answer() {
 #[test]
 fn pairs_that_only_create_a_dead_end_are_pruned() {
     let job = doubling_job(8);
-    let (header, payload) = circuit::pack(&job, Mode::default());
-    let counted = census::census(&payload, &header, false, Spare { bytes: 1 << 30, cores: 1 }).unwrap().unwrap();
-    assert_eq!((counted.total.ends, counted.total.kept_ends), (2.0 * 255.0, 0.0));
+    let count = count_on(&job, 1).0;
+    assert_eq!((count.built.total()[1], count.kept.total()[1]), (2 * 255, 0));
     assert_matches_reference(&job, 3);
 }
 
 #[test]
-fn a_coarse_threshold_settles_the_size_with_no_pilot() {
-    let job = PauliJob { min_coefficient: Some(0.01), ..named_job("ising-200k") };
-    let accepts = &|need: &Prediction| need.peak_bytes() <= 1 << 30;
-    let question = Question { processes: 4, accepts, spare: Spare { bytes: 0, cores: 1 }, is_for_plan: false };
-    assert!(!estimate(&job, question).unwrap().predict(4).is_lower_bound);
-    assert!(estimate(&named_job("ising-91m"), question).unwrap().predict(4).is_lower_bound);
+fn a_count_is_the_same_at_every_process_count_and_covers_the_fullest_rank() {
+    let (lattice, wide) = (named_job("ising-200k"), doubling_job(16));
+    assert_eq!(count_on(&lattice, 1).0.built.total(), [223_372, 2 * 1_957_922]);
+    for (job, processes) in [(&lattice, 3), (&lattice, 4), (&wide, 7), (&wide, 32), (&wide, 300)] {
+        let count = count_on(job, 1).0;
+        let (again, loads) = count_on(job, processes);
+        assert_eq!(again, count, "at P = {processes}");
+        let share = Share::of_count(&count, processes);
+        for (field, bound) in [share.terms, share.kept_ends].into_iter().enumerate() {
+            let fullest = loads.iter().map(|load| load[field]).max().unwrap() as f64;
+            let most = if processes.is_power_of_two() { fullest } else { 2.0 * fullest };
+            assert!((fullest..=most).contains(&bound), "{bound} for {fullest} at P = {processes}");
+        }
+    }
 }
 
 #[test]
@@ -247,53 +261,11 @@ fn the_prediction_holds_for_a_lattice_and_for_a_few_huge_layers() {
 }
 
 #[test]
-fn an_ample_budget_is_settled_by_pilots_that_are_far_smaller_than_the_job() {
-    // The job needs gigabytes, so no count of it could have run in what is spare.
-    let question = Question {
-        processes: 512,
-        accepts: &|need| need.peak_bytes() <= 1 << 30,
-        spare: Spare { bytes: 12 << 20, cores: 2 },
-        is_for_plan: false,
-    };
-    let prediction = estimate(&named_job("ising-91m"), question).unwrap().predict(512);
-    assert!(!prediction.is_lower_bound && (20 << 20..1 << 30).contains(&prediction.peak_bytes()), "{prediction}");
-}
-
-#[test]
-fn a_job_whose_terms_level_off_is_settled_without_a_pilot_of_its_size() {
-    // Two generations of terms, at any of these thresholds.
-    for least in [8e-5, 2e-5, 2e-6] {
-        let job = PauliJob { parameters: vec![0.01], min_coefficient: Some(least), ..doubling_job(600) };
-        let real_bytes = solve(&job, 1).most_charged_bytes;
-        let spare = Spare { bytes: real_bytes / 10, cores: 1 };
-        let question =
-            Question { processes: 1, accepts: &|need| need.peak_bytes() <= 4 << 30, spare, is_for_plan: false };
-        let prediction = estimate(&job, question).unwrap().predict(1);
-        assert!(!prediction.is_lower_bound && prediction.peak_bytes() >= real_bytes, "{prediction} at {least}");
-    }
-}
-
-#[test]
-fn a_steep_onset_in_the_pilots_does_not_keep_a_small_job_from_being_counted() {
-    // No entry asks until the threshold is below the sine, and then each asks at almost every gate.
+fn the_prediction_holds_for_a_large_observable_with_small_angles() {
     let all_but = |left_out| string((0..200).filter(|&qubit| qubit != left_out).map(|qubit| (qubit, Axis::Z)));
     let observable = (0..100).map(|qubit| Term { pauli: all_but(qubit), coefficient: 1.0 }).collect();
     let job = PauliJob { observable, parameters: vec![0.01], min_coefficient: Some(4e-4), ..doubling_job(200) };
     assert_prediction_holds(&job, 2);
-}
-
-#[test]
-fn a_job_too_large_to_count_has_a_lower_bound_and_is_refused_on_trial() {
-    let job = doubling_job(40);
-    let question = Question {
-        processes: 2,
-        accepts: &|need| need.peak_bytes() <= 8 << 20,
-        spare: Spare { bytes: 6 << 20, cores: 2 },
-        is_for_plan: false,
-    };
-    assert!(estimate(&job, question).unwrap().predict(2).is_lower_bound);
-    let refusal = try_solve(&job, 2, Mode { is_on_trial: true, ..Mode::default() }, Some(8 << 20)).err();
-    assert!(matches!(&refusal, Some(Error::Budget(why)) if why.contains("nothing was committed")), "{refusal:?}");
 }
 
 #[test]

@@ -36,9 +36,10 @@ const HOT_SHARE: f64 = 0.12;
 const MOST_HOT_LANES: f64 = 15.0;
 
 /// The need of the worst process at any P, from the job's fields alone.
-pub fn plan(job: &SyntheticJob) -> impl Fn(u32) -> Prediction {
-    let sends = Sends::of(job);
+pub fn plan(job: &SyntheticJob) -> impl Fn(u32) -> Prediction + use<> {
+    let (sends, job) = (Sends::of(job), *job);
     move |processes| {
+        let job = &job;
         let mut phases = vec![sorting(job, processes), loading(job, processes)];
         phases.extend(building_and_evaluating(job, &sends, processes));
         let most = |field: fn(&Prediction) -> u64| phases.iter().map(field).max().unwrap_or(0);

@@ -161,7 +161,9 @@ impl Attempt {
         let stored = (works.iter().map(|(_, work)| work.crew.disk_bytes).sum(), directive.commits.proposed);
         let since = self.stopping.filter(|(before, _)| *before == stored).map_or(now, |(_, since)| since);
         self.stopping = Some((stored, since));
-        now - since >= stop_patience(self.config.timeout)
+        // A trial that is nearly over is worth its commit.
+        let is_on_trial = works.iter().any(|(_, work)| work.crew.is_on_trial);
+        now - since >= if is_on_trial { crate::bounds::LOSS_TARGET } else { stop_patience(self.config.timeout) }
     }
 
     fn look_for_trouble(

@@ -60,6 +60,21 @@ fn all_z(qubits: impl Iterator<Item = u64>) -> String {
     qubits.map(|qubit| format!("Z{qubit}")).collect::<Vec<_>>().join(" ")
 }
 
+/// Its terms double with each of these qubits.
+pub fn doubling(qubits: u64) -> Value {
+    let kicks = (0..qubits).map(|qubit| json!({"pauli": format!("X{qubit}"), "parameter": 0}));
+    pauli(qubits, &all_z(0..qubits), kicks.collect(), 0.4)
+}
+
+/// A few large angles come first and many small ones after, so a coarser cut-off shows next to none of its terms.
+pub fn sudden() -> Value {
+    let mut job = doubling(10);
+    let small = (10..110).flat_map(|b| (0..10).map(move |a| json!({"pauli": format!("X{a} Z{b}"), "angle": 1e-3})));
+    job["gates"].as_array_mut().unwrap().splice(0..0, small);
+    (job["qubits"], job["parameters"], job["min_coefficient"]) = (110.into(), json!([0.7]), 1e-6.into());
+    job
+}
+
 /// Its 2^20 keys are 512 bits wide, and differ in only 20 of those.
 pub fn small_subspace() -> Value {
     let qubits = (0..20).map(|site| 6 * site);

@@ -3,7 +3,9 @@
 mod accepted;
 mod falling;
 mod jobs;
+mod machine;
 mod routing;
+mod trial;
 
 use serde_json::Value;
 

@@ -1,0 +1,98 @@
+//! A job's count on disk: in the file that `--count` names, and in the state folder.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use hashferry_workloads::{COUNT_FORMAT, Count, Job};
+
+use crate::args::Options;
+use crate::display::say;
+use crate::error::{Result, usage};
+use crate::input;
+
+/// A file is this line, a checksum that covers the job too, and the count.
+const FIRST_LINE: &[u8] = b"hashferry count\n";
+const NAME_IN_FOLDER: &str = "count";
+
+/// Where one job's count is kept.
+pub struct SavedCount {
+    named: Option<PathBuf>,
+    dir: Option<PathBuf>,
+    key: [u8; 32],
+}
+
+impl SavedCount {
+    pub fn new(job: &Job, named: Option<&Path>, options: &Options) -> Self {
+        let dir = options.commits.dir.clone().filter(|_| !options.commits.no_commit);
+        Self { named: named.map(PathBuf::from), dir, key: blake3::derive_key(COUNT_FORMAT, &job.fingerprint()) }
+    }
+
+    /// `None` if there is none, or only that of another job or release, or a damaged one. A new count replaces those.
+    pub fn load(&self) -> Result<Option<Count>> {
+        let named = self.named.as_deref().filter(|path| path.exists());
+        let named_bytes = named.map(input::small_file).transpose()?.unwrap_or_default();
+        if let Some(path) = named.filter(|_| !named_bytes.is_empty() && !named_bytes.starts_with(FIRST_LINE)) {
+            return Err(usage(format!("--count {} is not a file of counts; name a new file", path.display())));
+        }
+        let in_folder = || self.decode(&input::small_file(&self.dir.as_ref()?.join(NAME_IN_FOLDER)).ok()?);
+        Ok(self.decode(&named_bytes).or_else(in_folder))
+    }
+
+    fn decode(&self, bytes: &[u8]) -> Option<Count> {
+        let (checksum, count) = bytes.strip_prefix(FIRST_LINE)?.split_first_chunk()?;
+        (blake3::keyed_hash(&self.key, count) == *checksum).then(|| postcard::from_bytes(count).ok())?
+    }
+
+    fn encode(&self, count: &Count) -> Vec<u8> {
+        let count = postcard::to_stdvec(count).expect("plain numbers serialise");
+        [FIRST_LINE, blake3::keyed_hash(&self.key, &count).as_bytes(), &count].concat()
+    }
+
+    pub fn save_in_named_file(&self, count: &Count) {
+        self.named.iter().for_each(|path| self.save(path, count));
+    }
+
+    /// Only a launch that the folder has let in may call this.
+    pub fn save_in_folder(&self, count: &Count) {
+        self.dir.iter().for_each(|dir| self.save(&dir.join(NAME_IN_FOLDER), count));
+    }
+
+    /// A count that is lost costs only time, so the job goes on.
+    fn save(&self, path: &Path, count: &Count) {
+        let bytes = self.encode(count);
+        let write = || -> io::Result<()> {
+            let mut file = fs::File::create(path)?;
+            file.write_all(&bytes).and_then(|()| file.sync_all())
+        };
+        if input::small_file(path).ok().as_ref() != Some(&bytes)
+            && let Err(error) = write()
+        {
+            say(format_args!("cannot save the job's count in {}: {error}", path.display()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn only_the_whole_count_of_the_same_job_is_believed(at in any::<prop::sample::Index>(), change in 1..=u8::MAX) {
+            let of_job = |job| SavedCount { named: None, dir: None, key: [job; 32] };
+            let mut bytes = of_job(1).encode(&Count::default());
+            let at = at.index(bytes.len());
+            prop_assert_eq!(of_job(1).decode(&bytes), Some(Count::default()));
+            prop_assert_eq!(of_job(2).decode(&bytes), None);
+            prop_assert_eq!(of_job(1).decode(&bytes[..at]), None);
+            bytes[at] ^= change;
+            prop_assert_eq!(of_job(1).decode(&bytes), None);
+        }
+    }
+}

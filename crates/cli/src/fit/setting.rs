@@ -1,0 +1,125 @@
+//! What a launch has to fit into. This host stands for all of them.
+
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use hashferry::Prediction;
+use hashferry_agent::Room;
+
+use crate::args::Options;
+use crate::cluster::Cluster;
+use crate::limits;
+
+/// What the verdict depends on, besides the job. It is measured once, before the job has taken any of it.
+pub struct Setting {
+    pub(super) processes: u32,
+    pub(super) hosts: u32,
+    /// Agents, over all hosts.
+    pub(super) machines: u32,
+    memory_bytes: Option<u64>,
+    room: Room,
+    mappable_bytes: Option<u64>,
+    cores: usize,
+    is_tcp_only: bool,
+    has_journal: bool,
+    /// How many copies of a commit are stored, and over how many disks they are spread.
+    copies: u64,
+    disks: u32,
+    /// Where they go, and what that disk has for them. If the folder cannot be made, the agent says why.
+    disk: Option<(PathBuf, u64)>,
+}
+
+impl Setting {
+    pub fn new(options: &Options, cluster: &Cluster<'_>) -> Self {
+        let (commits, hosts, machines) = (&options.commits, cluster.hosts(), cluster.machines());
+        let (copies, disks) = if commits.no_commit {
+            (0, 1)
+        } else if commits.shared_storage || machines == 1 {
+            (1, 1)
+        } else {
+            (2, hosts)
+        };
+        let disk = || {
+            let folder =
+                std::path::absolute(commits.dir.clone().unwrap_or_else(hashferry_agent::default_parent_dir)).ok()?;
+            let disk = folder.ancestors().find_map(|path| rustix::fs::statvfs(path).ok())?;
+            let stored = commits.dir.as_deref().and_then(|dir| hashferry_agent::glance(dir).ok());
+            let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+            Some((folder, free_bytes.saturating_add(stored.map_or(0, |status| status.disk_bytes))))
+        };
+        Self {
+            processes: options.processes,
+            hosts,
+            machines,
+            memory_bytes: options.memory,
+            room: Room::measure(machines / hosts, copies, commits.dir.as_deref()),
+            mappable_bytes: hashferry_agent::mappable_bytes(),
+            cores: std::thread::available_parallelism().map_or(1, NonZero::get),
+            is_tcp_only: options.cluster.tcp,
+            has_journal: commits.commit_every.is_some(),
+            copies,
+            disks,
+            disk: (copies > 0).then(disk).flatten(),
+        }
+    }
+
+    /// A job's need, with the parts that a launch of so many processes has.
+    pub(super) fn as_launched(&self, need: Prediction, processes: u32) -> Prediction {
+        // Some hosts have a rank fewer than others.
+        let is_crowded = (processes / self.hosts) as usize > self.cores;
+        let need = if is_crowded || self.is_tcp_only { need.without_rings() } else { need };
+        if self.has_journal { need.with_journal() } else { need }
+    }
+
+    fn ranks_here(&self, processes: u32) -> u64 {
+        u64::from(processes.div_ceil(self.machines) * (self.machines / self.hosts))
+    }
+
+    /// What the user and the limits of a process allow each rank, however large the machine is.
+    pub(super) fn allowed_bytes(&self) -> Option<u64> {
+        self.memory_bytes.into_iter().chain(self.mappable_bytes).min()
+    }
+
+    /// What each of so many processes may hold.
+    pub(super) fn budget_bytes_at(&self, processes: u32) -> u64 {
+        (self.room.ranks_bytes / self.ranks_here(processes)).min(self.allowed_bytes().unwrap_or(u64::MAX))
+    }
+
+    pub fn budget_bytes(&self) -> u64 {
+        self.budget_bytes_at(self.processes)
+    }
+
+    /// Whether it is the machine that sets the budget.
+    pub(super) fn is_machine_bound(&self) -> bool {
+        Some(self.budget_bytes()) != self.allowed_bytes()
+    }
+
+    pub(super) fn budget_origin(&self) -> String {
+        if !self.is_machine_bound() {
+            let is_given = Some(self.budget_bytes()) == self.memory_bytes;
+            return if is_given { "from --memory" } else { "from the limit of ulimit -v or -d" }.into();
+        }
+        let (free, ranks) = (ByteSize(self.room.free_bytes), self.ranks_here(self.processes));
+        let folder = if self.room.holds_folder { " and a state folder that is held in memory" } else { "" };
+        let given = if self.memory_bytes.is_some() { ", whatever --memory says" } else { "" };
+        format!("{free} free, shared by {ranks}{folder}{given}")
+    }
+
+    /// What the state folder may grow to, on each host's disk or on the shared one.
+    pub(super) fn disk_bytes(&self, need: &Prediction) -> u64 {
+        need.disk_bytes.saturating_mul(limits::COMMITS_ON_DISK * self.copies) / u64::from(self.disks)
+    }
+
+    /// The largest commit that the disks have room for.
+    pub(super) fn disk_room_bytes(&self) -> Option<u64> {
+        let all_bytes = self.disk.as_ref()?.1.saturating_mul(self.disks.into());
+        Some(all_bytes / (limits::COMMITS_ON_DISK * self.copies))
+    }
+
+    pub(super) fn disk_shortage(&self, need: &Prediction) -> Option<String> {
+        let (folder, free_bytes) = self.disk.as_ref().filter(|_| Some(need.disk_bytes) > self.disk_room_bytes())?;
+        let (need, folder, free) = (ByteSize(self.disk_bytes(need)), folder.display(), ByteSize(*free_bytes));
+        Some(format!("too little disk: commits need {need} in {folder}, which has {free} free; choose another --dir"))
+    }
+}

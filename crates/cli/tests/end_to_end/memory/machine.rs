@@ -1,0 +1,152 @@
+//! A job is held against what its machine has: cgroups, folders in memory, and limits on the address space.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use super::jobs::{Random, doubling, synthetic};
+use super::{declaring, peak_bytes};
+use crate::support::{Finished, Running, Scratch};
+
+/// A memory cgroup below this process's own, so that the limits above it still hold.
+struct Cgroup(PathBuf);
+
+impl Cgroup {
+    fn new(limit_bytes: u64) -> Option<Self> {
+        let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+        let make = |(marker, mount, limit): (&str, &str, &str)| {
+            let own = Path::new(mount).join(groups.lines().find_map(|line| Some(line.split_once(marker)?.1))?);
+            let group = Self(tempfile::Builder::new().prefix("hashferry-test-").tempdir_in(own).ok()?.keep());
+            fs::OpenOptions::new().write(true).open(group.0.join(limit)).ok()?;
+            fs::write(group.0.join(limit), limit_bytes.to_string()).ok().map(|()| group)
+        };
+        let versions =
+            [(":memory:/", "/sys/fs/cgroup/memory", "memory.limit_in_bytes"), ("0::/", "/sys/fs/cgroup", "memory.max")];
+        let group = versions.into_iter().find_map(make);
+        if group.is_none() {
+            eprintln!("skipped: no memory cgroup can be made here");
+        }
+        group
+    }
+
+    fn run(&self, scratch: &Scratch, arguments: &str) -> Finished {
+        run_after(scratch, &format!("echo $$ > {}/cgroup.procs || exit", self.0.display()), arguments)
+    }
+}
+
+impl Drop for Cgroup {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir(&self.0);
+    }
+}
+
+fn run_after(scratch: &Scratch, shell: &str, arguments: &str) -> Finished {
+    Running::start(&mut scratch.command_after(shell, arguments)).finish()
+}
+
+fn folder_in_memory() -> Option<TempDir> {
+    let folder = TempDir::new_in("/dev/shm").ok();
+    if folder.is_none() {
+        eprintln!("skipped: there is no /dev/shm");
+    }
+    folder
+}
+
+#[track_caller]
+fn assert_not_killed(finished: &Finished) {
+    assert!(!finished.stderr.contains("restart") && !finished.stderr.contains("killed"), "{}", finished.stderr);
+}
+
+#[test]
+fn a_budget_is_no_more_than_the_machine_has() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", synthetic("uniform", 1 << 40, 10, 1000).to_string());
+    for command in ["plan", "solve"] {
+        let refused = scratch.run(&format!("{command} job.json -n 2 --no-commit --memory 900TiB"));
+        refused.expect(3, &["free, shared by 2, whatever --memory says"]);
+    }
+    let Some(cgroup) = Cgroup::new(64 << 20) else { return };
+    let declared = cgroup.run(&scratch, &declaring("-n 4 --memory 1GiB", "even 23 10 100000"));
+    assert_not_killed(&declared.expect(3, &["its machine has free memory for"]));
+}
+
+#[test]
+fn a_trial_runs_out_before_its_cgroup_does() {
+    let (scratch, Some(cgroup)) = (Scratch::new(), Cgroup::new(128 << 20)) else { return };
+    scratch.write("job.json", doubling(40).to_string());
+    for command in ["plan job.json -n 4", "solve job.json -n 4", "solve job.json -n 4 --memory 1GiB --machines 2"] {
+        assert_not_killed(&cgroup.run(&scratch, command).expect(3, &["does not fit", "committed nothing"]));
+    }
+}
+
+/// Finds the smallest cgroup in which `plan` accepts the job, to within a sixteenth, and runs it there.
+fn assert_survives_the_smallest_cgroup(job: &Value, options: &str) {
+    let scratch = Scratch::new();
+    scratch.write("job.json", job.to_string());
+    let command = format!("job.json {options} --count count --json");
+    scratch.run(&format!("plan {command}")).json();
+    let mut limit_bytes = 24 << 20;
+    while let Some(cgroup) = Cgroup::new(limit_bytes) {
+        if cgroup.run(&scratch, &format!("plan {command}")).status == Some(0) {
+            // What the launcher holds when it measures differs by a few pages.
+            let Some(cgroup) = Cgroup::new(limit_bytes + (1 << 20)) else { return };
+            return assert_not_killed(&cgroup.run(&scratch, &format!("solve {command}")).expect(0, &[]));
+        }
+        limit_bytes += limit_bytes / 16;
+        assert!(limit_bytes < 4 << 30, "no cgroup will do");
+    }
+}
+
+#[test]
+fn random_circuits_survive_the_smallest_cgroup_that_accepts_them() {
+    for seed in 170..174 {
+        let mut random = Random::new(seed);
+        let (qubits, length) = (random.between(20, 60), random.between(3, 8));
+        let job = random.circuit(qubits, length, 100 * qubits / length, 0.25, 2e-4);
+        let options = random.pick(&["", "--commit-every 100", "--machines 2"]);
+        assert_survives_the_smallest_cgroup(&job, &format!("-n {} {options}", random.between(2, 8)));
+    }
+}
+
+#[test]
+fn a_state_folder_in_memory_is_counted() {
+    let Some(folder) = folder_in_memory() else { return };
+    let mut job = synthetic("xor", 2_000_000, 100, 10);
+    job["evaluations"] = json!(3);
+    for (name, options) in [("alone", ""), ("copied", "--machines 2")] {
+        let dir = folder.path().join(name);
+        assert_survives_the_smallest_cgroup(&job, &format!("-n 2 --commit-every 20 --dir {} {options}", dir.display()));
+    }
+    let scratch = Scratch::new();
+    scratch.write("job.json", synthetic("uniform", 1 << 40, 10, 1000).to_string());
+    scratch.run(&format!("plan job.json -n 2 --dir {}", folder.path().display())).expect(3, &["held in memory"]);
+}
+
+#[test]
+fn no_folder_in_memory_is_chosen_by_default() {
+    let (scratch, Some(folder)) = (Scratch::new(), folder_in_memory()) else { return };
+    scratch.write("job.json", synthetic("uniform", 1 << 40, 10, 1000).to_string());
+    let plan = run_after(&scratch, &format!("export TMPDIR={}", folder.path().display()), "plan job.json -n 2");
+    let stderr = plan.expect(3, &["too little disk"]).stderr;
+    assert!(!stderr.contains("/dev/shm") && !stderr.contains("held in memory"), "{stderr}");
+}
+
+#[test]
+fn a_kill_by_the_kernel_is_named_and_not_repeated_for_ever() {
+    let (scratch, Some(cgroup)) = (Scratch::new(), Cgroup::new(64 << 20)) else { return };
+    let glutton = cgroup.run(&scratch, "run -n 1 --no-commit -- dd if=/dev/zero of=/dev/null bs=1G count=1");
+    let stderr = glutton.expect(3, &["restart 1: rank 0", "the kernel killed it", "ran out of memory"]).stderr;
+    assert!(!stderr.contains("restart 2"), "{stderr}");
+}
+
+#[test]
+fn a_limit_on_the_address_space_is_a_budget() {
+    let scratch = Scratch::new();
+    scratch.write("small.json", scratch.run("example ising-1m").stdout);
+    let limited = |arguments| run_after(&scratch, "ulimit -v 300000", arguments);
+    assert!(peak_bytes(&limited("solve small.json -n 2 --no-commit --memory 200MiB --json").json()) < 200 << 20);
+    scratch.write("large.json", doubling(40).to_string());
+    limited("solve large.json -n 2 --no-commit --memory 1GiB").expect(3, &["ulimit -v", "committed nothing"]);
+}

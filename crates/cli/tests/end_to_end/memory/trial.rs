@@ -1,0 +1,120 @@
+//! A `pauli` job commits only once a bound or an exact count has shown that it fits, and `plan` says the same.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use super::jobs::{Random, doubling, sudden};
+use super::{declaring, peak_bytes};
+use crate::own_solvers::example;
+use crate::support::{Finished, Scratch, result_bits};
+
+const ON_TRIAL: &str = "counting the job";
+
+fn scratch_with(job: &Value) -> Scratch {
+    let scratch = Scratch::new();
+    scratch.write("job.json", job.to_string());
+    scratch
+}
+
+/// What a refusal says, after the progress.
+#[track_caller]
+fn refusal(finished: Finished) -> String {
+    let stderr = finished.expect(3, &["does not fit"]).stderr;
+    assert!(!stderr.contains("committed round"), "{stderr}");
+    stderr.split_once("error: ").unwrap().1.into()
+}
+
+#[test]
+fn a_job_that_grows_suddenly_is_refused_before_any_commit() {
+    let scratch = scratch_with(&sudden());
+    for options in ["", "--commit-every 1", "--machines 2"] {
+        let refused = refusal(scratch.run(&format!("solve job.json -n 2 --memory 8MiB --dir state {options}")));
+        assert!(refused.contains("needs: more than 8.0 MiB") && refused.contains("layers built"), "{refused}");
+        assert_eq!(scratch.json("status --dir state")["committed_round"], 0);
+    }
+    // The folder is bound to no P yet.
+    scratch.json("solve job.json -n 3 --dir state");
+}
+
+#[test]
+fn plan_and_solve_agree_to_the_byte_on_random_circuits() {
+    for seed in 160..166 {
+        let mut random = Random::new(seed);
+        let (qubits, length) = (random.between(16, 60), random.between(2, 10));
+        let scratch = scratch_with(&random.circuit(qubits, length, 80 * qubits / length, 0.3, 4e-4));
+        let options = format!("job.json -n {} {}", random.between(1, 12), random.pick(&["", "--commit-every 50"]));
+        let need_bytes = scratch.json(&format!("plan {options}"))["peak_rss_bytes"].as_u64().unwrap();
+        let result = scratch.json(&format!("solve {options} --memory {need_bytes}"));
+        assert!(peak_bytes(&result) <= need_bytes, "{result} is over {need_bytes}");
+        let [planned, solved] = ["plan", "solve"]
+            .map(|command| refusal(scratch.run(&format!("{command} {options} --memory {}", need_bytes - 1))));
+        assert_eq!(planned, solved);
+    }
+}
+
+#[test]
+fn a_saved_count_serves_every_process_count() {
+    let scratch = scratch_with(&sudden());
+    scratch.run("plan job.json -n 2 --count count").expect(0, &[ON_TRIAL]);
+    for processes in [1, 5, 8] {
+        let plan = scratch.run(&format!("plan job.json -n {processes} --count count --json"));
+        assert_eq!(plan.stderr, "");
+        let need_bytes = plan.json()["peak_rss_bytes"].as_u64().unwrap();
+        let solve =
+            |bytes| scratch.run(&format!("solve job.json -n {processes} --count count --json --memory {bytes}"));
+        assert!(!solve(need_bytes - 1).expect(3, &["smallest P"]).stderr.contains("started"));
+        let solved = solve(need_bytes);
+        assert!(!solved.stderr.contains(ON_TRIAL) && peak_bytes(&solved.json()) <= need_bytes);
+    }
+    // Another job's count is replaced, and another kind of file is left alone.
+    scratch.run("plan ising-ring.json -n 2 --count count").expect(0, &[ON_TRIAL]);
+    scratch.run("plan ising-ring.json -n 2 --count job.json").expect(2, &["not a file of counts"]);
+    assert_eq!(scratch.read_json("job.json"), sudden());
+}
+
+#[test]
+fn a_folder_keeps_its_count() {
+    let scratch = scratch_with(&sudden());
+    scratch.run("solve job.json -n 2 --dir state").expect(0, &[ON_TRIAL]);
+    let plan = scratch.run("plan job.json -n 7 --dir state --json");
+    assert!(plan.stderr.is_empty() && plan.json()["basis"] == "count");
+    fs::remove_file(scratch.path("state/count")).unwrap();
+    scratch.run("solve job.json -n 2 --dir state").expect(0, &["resumed from round"]);
+}
+
+#[test]
+fn a_job_is_counted_once_in_a_launch_that_restarts() {
+    let scratch = Scratch::new();
+    let mut run = scratch.start("solve ising-ring.json -n 2 --commit-every 4 --json");
+    run.hold_after_commit(1).signal(Signal::KILL);
+    let finished = run.finish().expect(0, &["restart 1"]);
+    assert_eq!(finished.stderr.matches(ON_TRIAL).count(), 1, "{}", finished.stderr);
+    assert_eq!(result_bits(&finished.json()), result_bits(&scratch.json("solve ising-ring.json -n 2")));
+}
+
+#[test]
+fn plan_gives_no_guess_for_a_job_that_it_cannot_count() {
+    let scratch = scratch_with(&doubling(40));
+    let plan = scratch.run("plan job.json -n 4 --memory 16MiB --json").expect(3, &["more than 16.0 MiB"]);
+    let plan: Value = serde_json::from_str(&plan.stdout).unwrap();
+    assert!(plan["fits"] == false && plan["basis"] == "lower_bound" && plan["smallest_processes"].is_null(), "{plan}");
+    assert!(plan["peak_rss_bytes"].as_u64() > Some(16 << 20), "{plan}");
+
+    // Many hosts would have more memory than this one can count in.
+    let mut small_host = scratch.command_after("ulimit -d 200000", "plan job.json -n 512 --hosts n[1-32] --no-commit");
+    let plan = crate::support::Running::start(&mut small_host).finish().expect(3, &["not known whether"]);
+    assert!(plan.stdout.contains("at least") && plan.stdout.trim_end().ends_with("not known"), "{}", plan.stdout);
+}
+
+#[test]
+fn a_solver_that_declares_nothing_is_told_so_once() {
+    const WARNING: &str = "has not declared its sizes";
+    let scratch = Scratch::new();
+    let silent = scratch.run(&format!("run -n 3 -- {} 1000", example("collatz"))).expect(0, &[]);
+    assert_eq!(silent.stderr.matches(WARNING).count(), 1, "{}", silent.stderr);
+    for command in [&declaring("-n 2", "even 10 2 100"), "solve scatter.json -n 2", "solve three-qubits.json -n 2"] {
+        assert!(!scratch.run(command).expect(0, &[]).stderr.contains(WARNING), "{command}");
+    }
+}

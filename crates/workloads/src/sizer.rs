@@ -1,0 +1,47 @@
+//! A job's need at any P, from what is known of its size.
+
+use hashferry::Prediction;
+
+use crate::{Count, Job, pauli, synthetic};
+
+/// What is known of the size of a job that [wants a count](Sizer::wants_count).
+#[derive(Clone, Copy)]
+pub enum Basis<'a> {
+    /// What a trial reported.
+    Count(&'a Count),
+    /// The most that it could be.
+    UpperBound,
+    /// The least that it could be.
+    LowerBound,
+}
+
+/// Predicts one job's need. It does not hold the job.
+pub enum Sizer {
+    /// The job's fields give its size.
+    Formula(Box<dyn Fn(u32) -> Prediction>),
+    /// Only a build does.
+    Pauli(pauli::Sizer),
+}
+
+impl Sizer {
+    /// It builds nothing.
+    pub fn new(job: &Job) -> Self {
+        match job {
+            Job::Synthetic(job) => Self::Formula(Box::new(synthetic::plan(job))),
+            Job::Pauli(job) => Self::Pauli(pauli::Sizer::new(job)),
+        }
+    }
+
+    /// Whether the job's size is unknown until it has been built.
+    pub fn wants_count(&self) -> bool {
+        !matches!(self, Self::Formula(_))
+    }
+
+    /// The need of the worst of so many processes.
+    pub fn need(&self, basis: Basis<'_>, processes: u32) -> Prediction {
+        match self {
+            Self::Formula(need) => need(processes),
+            Self::Pauli(sizer) => sizer.need(basis, processes),
+        }
+    }
+}
