@@ -38,8 +38,6 @@ pub struct Agent<'a> {
     last_crew: Option<Wake>,
     /// A machine with other terms, and when it was met.
     mismatch: Option<(u16, Duration)>,
-    /// Since when it has wanted to stop and had no part in an attempt.
-    unheeded_since: Option<Duration>,
     born: Instant,
     exit: Option<Exit>,
 }
@@ -73,7 +71,6 @@ impl<'a> Agent<'a> {
             attempt: None,
             last_crew: None,
             mismatch: None,
-            unheeded_since: None,
             born: Instant::now(),
             exit: None,
             fixtures,
@@ -135,23 +132,20 @@ impl<'a> Agent<'a> {
         self.scribe.note(&self.node, now);
     }
 
-    /// Gives a deadline to the waits that the protocol cannot see, or that no leader may be left to end.
+    /// Gives a deadline to the waits that the protocol cannot see.
     fn watch_waits(&mut self, now: Duration) {
         let (config, silence) = (self.config.clone(), self.clerk.pulse.silence(now));
         self.node.note_disk_silence(silence);
         self.node.note_stalls(self.mesh.as_mut().map(|mesh| mesh.stalls(now)).unwrap_or_default());
-        if self.fixtures.is_stopping {
+        // Outside an attempt there is nothing to commit, and no leader may hear this machine.
+        if self.fixtures.is_stopping && self.attempt.is_some() {
             let _ = self.fixtures.outbox.send(Up::Stopping);
         }
-        let is_unheeded = self.fixtures.is_stopping && self.attempt.is_none();
-        self.unheeded_since = is_unheeded.then(|| self.unheeded_since.unwrap_or(now));
         let host = config.host(config.machine);
         if silence >= disk_patience(config.timeout) {
             let message =
                 format!("on {host}, the disk of {} has not answered for {} s", config.folder, silence.as_secs());
             self.quit(Error::new(ErrorKind::Resumable, message));
-        } else if self.unheeded_since.is_some_and(|since| now - since >= stop_patience(config.timeout)) {
-            self.quit(Error::new(ErrorKind::Resumable, format!("stopped on a signal, on {host} alone")));
         }
     }
 

@@ -32,7 +32,7 @@ pub enum Up {
     /// Rank 0 is here, and waits for a request.
     WantsRequest,
     Answer(u64, Vec<u8>),
-    /// It has been asked to stop, and is not stuck. It says so at each beat.
+    /// It has been asked to stop, and takes part in the last commit. It says so at each beat.
     Stopping,
     /// The last that it says.
     End(Ending),

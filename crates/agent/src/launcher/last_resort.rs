@@ -49,7 +49,9 @@ fn exit_once_stuck(signalled: Instant) -> ! {
         match last_life.map(|life| patience.saturating_sub(life.max(signalled).elapsed())) {
             None => break "stopped on a signal".into(),
             Some(Duration::ZERO) => {
-                break format!("stopped on a signal; this host's output or disk has been blocked for {patience:?}");
+                break format!(
+                    "stopped on a signal, after {patience:?} of waiting for this host's output, its disk or the other hosts"
+                );
             }
             Some(left) => std::thread::sleep(left),
         }

@@ -48,7 +48,8 @@ pub struct Link {
     pub dialled: Option<u16>,
     /// Where it did.
     pub address: Option<SocketAddr>,
-    /// Whether anything has come since the handshake.
+    /// Whether the other side's padding has begun to come. Until then only padding is sent, so that a link works both
+    /// ways or not at all: a leader that is heard and cannot hear would keep its followers from choosing another.
     pub has_spoken: bool,
     /// When it was opened, or last brought anything from a proved agent.
     pub heard: Duration,
@@ -100,6 +101,7 @@ impl Link {
     pub fn flush(&mut self) -> io::Result<bool> {
         loop {
             while self.sending.len() < BLOCK_BYTES
+                && self.waiting.front().is_some_and(|(topic, _)| self.has_spoken || *topic == Topic::Padding)
                 && let Some((_, frame)) = self.waiting.pop_front()
             {
                 self.sending.extend(&*frame);

@@ -321,6 +321,8 @@ impl Mesh {
             if link.peer().is_none() {
                 return false;
             }
+            // Last words go out whether or not the link has been seen to work.
+            link.has_spoken = true;
             let sent =
                 link.flush().and_then(|is_all| if is_all { link.stream.shutdown(Shutdown::Write) } else { Ok(()) });
             // Silence is judged after reading, or this agent's own stall would look like that of every other.

@@ -93,17 +93,37 @@ fn a_fetch_that_stalls_is_named() {
     assert!(logs.contains("hears 127.0.0.3, but waits for the ranks that it fetches"), "{logs}");
 }
 
-#[test]
-fn a_machine_that_gets_no_large_packets_is_named_and_left_out() {
-    let scratch = scratch();
+/// One machine of four gets no large packets, or sends none.
+fn assert_is_left_out(machine: usize, [own, others]: [&str; 2]) {
+    let (scratch, host) = (scratch(), format!("127.0.0.{}", machine + 1));
     let Some(network) = Namespace::new(&scratch) else { return };
     let mut hosts = start_hosts(&network, 4, TIMEOUT);
-    filter(&network, "ip daddr 127.0.0.3 ip saddr != 127.0.0.3 meta length > 1200 drop;");
-    wait_for_attempt(&mut hosts[0], 2);
-    hosts[2].wait_for_log("127.0.0.3 gets small packets from 127.0.0.1 at 127.0.0.1:7431, but no large ones");
-    let finished = hosts.swap_remove(0).finish().expect(0, &["take over the ranks of 127.0.0.3"]);
-    Log(&finished.stderr).assert_blames_only("rank 4 on 127.0.0.3 is cut off");
+    filter(&network, &format!("ip {own} {host} ip {others} != {host} meta length > 1200 drop;"));
+    wait_for_attempt(&mut hosts[1], 2);
+    hosts[if own == "daddr" { machine } else { 1 }].wait_for_log(":7431, but no large ones");
+    let finished = hosts.swap_remove(1).finish().expect(0, &[&format!("take over the ranks of {host}")]);
+    Log(&finished.stderr).assert_blames_only(&format!("rank {} on {host} is cut off", 2 * machine));
     assert_unharmed(finished);
+}
+
+#[test]
+fn a_machine_that_gets_no_large_packets_is_named_and_left_out() {
+    assert_is_left_out(2, ["daddr", "saddr"]);
+}
+
+#[test]
+fn a_leader_that_gets_no_large_packets_is_named_and_left_out() {
+    assert_is_left_out(0, ["daddr", "saddr"]);
+}
+
+#[test]
+fn a_machine_that_sends_no_large_packets_is_named_and_left_out() {
+    assert_is_left_out(2, ["saddr", "daddr"]);
+}
+
+#[test]
+fn a_leader_that_sends_no_large_packets_is_named_and_left_out() {
+    assert_is_left_out(0, ["saddr", "daddr"]);
 }
 
 #[test]

@@ -38,5 +38,5 @@ fn output_that_nobody_reads_does_not_hold_up_a_stop() {
         let room = rustix::event::poll(&mut [PollFd::new(&pipe, PollFlags::OUT)], Some(&Timespec::default()));
         (room == Ok(0)).then_some(())
     });
-    assert_stops(run, "output or disk has been blocked");
+    assert_stops(run, "waiting for this host's output");
 }
