@@ -152,7 +152,7 @@ impl<'a> Agent<'a> {
     /// Adds the addresses and the connections that this machine has seen fail, with one machine or with any.
     fn explain(&self, message: &mut String, machine: Option<u16>) {
         let machines = machine.map_or(0..self.config.machines(), |machine| machine..machine + 1);
-        let troubles = machines.filter_map(|machine| self.mesh.as_ref()?.explain(machine));
+        let troubles = machines.filter_map(|machine| self.mesh.as_ref()?.explain(machine, self.born.elapsed()));
         message.extend(troubles.take(MAX_EXPLAINED_MACHINES).map(|trouble| format!("; {trouble}")));
     }
 

@@ -36,8 +36,8 @@ struct Peer {
     heard: Duration,
     dial_after: Duration,
     failed_calls: FailedCalls,
-    /// The last link was proved, and then brought nothing, though the first thing on any link is padding.
-    is_mute: bool,
+    /// Since when links have been proved and have brought nothing, though the first thing on each is padding.
+    unspoken_since: Option<Duration>,
 }
 
 pub struct Mesh {
@@ -130,7 +130,6 @@ impl Mesh {
                 continue;
             }
             peer.dial_after = now + beat;
-            peer.is_mute = peer.link.is_some_and(|token| !self.links[&token].has_spoken);
             let address = self.keeper.directory.address_to_try(machine, peer.failed_calls.count);
             peer.failed_calls.note_call(&address);
             if let Ok(address) = address
@@ -149,7 +148,7 @@ impl Mesh {
     }
 
     fn is_heard(&self, machine: u16, now: Duration) -> bool {
-        let is_recent = |peer: &Peer| !peer.is_mute && now - peer.heard <= 3 * self.config.beat();
+        let is_recent = |peer: &Peer| peer.unspoken_since.is_none() && now - peer.heard <= 3 * self.config.beat();
         self.peers.get(&machine).is_some_and(|peer| peer.link.is_some() && is_recent(peer))
     }
 
@@ -161,17 +160,18 @@ impl Mesh {
     }
 
     /// What this machine has seen of its trouble with another, if it has any.
-    pub fn explain(&self, machine: u16) -> Option<String> {
+    pub fn explain(&self, machine: u16, now: Duration) -> Option<String> {
         let (peer, config) = (self.peers.get(&machine)?, &self.config);
         let (here, there) = (config.host(config.machine), config.host(machine));
-        if peer.is_mute {
+        // The first call may still be on its way.
+        let is_answering = peer.failed_calls.count <= 1;
+        if is_answering && peer.unspoken_since.is_some_and(|since| now - since > 2 * config.beat()) {
             let address = self.keeper.directory.address(machine)?;
             Some(format!("{here} gets small packets from {there} at {address}, but no large ones: check the MTU"))
         } else if let Some(what) = self.keeper.waits.overdue(machine, 3 * config.beat()) {
             Some(format!("{here} hears {there}, but waits for {what}"))
         } else {
-            // The first call may still be on its way.
-            (peer.failed_calls.count > 1).then(|| format!("{here} has called {there} {}", peer.failed_calls))
+            (!is_answering).then(|| format!("{here} has called {there} {}", peer.failed_calls))
         }
     }
 
@@ -263,7 +263,7 @@ impl Mesh {
                 let peer = self.peers.entry(machine).or_default();
                 peer.heard = peer.heard.max(link.heard);
                 if link.has_spoken && link.heard == now {
-                    (peer.is_mute, peer.failed_calls) = Default::default();
+                    (peer.unspoken_since, peer.failed_calls) = Default::default();
                 }
                 received.and_then(|()| link.flush()).map(drop)
             }
@@ -287,6 +287,7 @@ impl Mesh {
             }
             (peer.link, peer.heard, link.standing, link.heard) = (Some(token), now, Standing::Proved(card.from), now);
             peer.failed_calls = FailedCalls::default();
+            peer.unspoken_since.get_or_insert(now);
             self.keeper.directory.note_proof(machine, link.address.unwrap_or(card.address));
             self.links.insert(token, link);
             self.pad(token);
