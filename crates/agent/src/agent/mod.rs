@@ -116,7 +116,8 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<Down>, sink:
     payload.write_all_at(&std::mem::take(&mut site.launch.payload), 0)?;
     let (outbox, said) = channel();
     std::thread::scope(|scope| {
-        scope.spawn(|| said.into_iter().for_each(|up| sink(up)));
+        // A thread that hangs on the disk keeps the channel open.
+        scope.spawn(|| said.into_iter().take_while(|up| !matches!(up, Up::End(_))).for_each(|up| sink(up)));
         let (payload, written_bytes) = (Arc::new(payload), Arc::default());
         let mut fixtures = Fixtures {
             site,
@@ -144,6 +145,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<Down>, sink:
             let door = Door::around(listener, &Site::door_key(&site.secret, site.machine));
             let _ = door.and_then(|door| door.turn_away(ranks, &error.message));
         }
+        let _ = fixtures.outbox.send(Up::End(ending.clone()));
         Ok(ending)
     })
 }

@@ -1,9 +1,11 @@
 //! SIGTERM ends a job whatever it waits for.
 
+use std::io::Write;
+
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::Signal;
 
-use super::scratch;
+use super::{LOAD, scratch};
 use crate::own_solvers::example;
 use crate::support::Running;
 
@@ -39,4 +41,22 @@ fn output_that_nobody_reads_does_not_hold_up_a_stop() {
         (room == Ok(0)).then_some(())
     });
     assert_stops(run, "waiting for this host's output");
+}
+
+#[test]
+fn a_disk_that_hangs_is_named_and_does_not_hold_up_a_stop() {
+    let scratch = scratch();
+    let trace =
+        "strace -D -f --seccomp-bpf -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=600s:when=20+";
+    if !scratch.program("sh").args(["-c", &format!("{trace} true")]).output().unwrap().status.success() {
+        return drop(writeln!(std::io::stderr(), "SKIPPED: a disk that hangs, which needs strace"));
+    }
+    let shell = format!("set -- {trace} \"$@\"");
+    let mut run = Running::start(&mut scratch.command_after(&shell, &format!("{LOAD} --timeout 2s")));
+    run.wait_for_log("is stalled");
+    run.launcher().signal(Signal::TERM);
+    // The process lingers for as long as the call does, so only its last words can be awaited.
+    run.wait_for_log("stopped on a signal");
+    let log = run.stderr();
+    assert!(log.split_once("stopped on a signal").unwrap().1.contains("disk has not answered"), "{log}");
 }
