@@ -7,23 +7,23 @@ import hashferry
 KEYS, STEPS = 100_000, 200
 
 with hashferry.join(f"diffusion {KEYS} {STEPS}") as world:
-    table = world.restore("keys", hashferry.Table(world))
-    if not world.is_resumed:
-        keys = np.arange(KEYS, dtype=np.uint64)
-        keys = keys[world.owns(hashferry.mixing_hash(keys))]
-        slots = table.insert(keys)
+    table = hashferry.Keys(world, "keys")
+    heat = table.column("heat", 1.0)
+    world.once(lambda: table.insert_own(np.arange(KEYS)))
+
+    def retain_edges() -> int:
         # Each key has two neighbours, on whichever ranks own them.
-        neighbours = np.concatenate([keys // 2, (3 * keys + 1) % KEYS])
-        route, arrived = world.open_round(hashferry.mixing_hash(neighbours), neighbours, combine=True)
-        world.retain(route, np.tile(slots, 2), table.find(arrived))
+        keys = table.keys()
+        route, targets = table.send(np.concatenate([keys // 2, (3 * keys + 1) % KEYS]), combine=True)
+        return world.retain(route, np.tile(np.arange(len(keys)), 2), targets)
 
-    heat = world.restore("heat", np.ones(len(table)))
-    for step in range(world.restore("step", 0), STEPS):
-        moved = np.zeros_like(heat)
-        world.replay(world.layers(), heat, moved)
-        heat = moved / 2
-        world.safe_point({"step": step + 1, "heat": heat}, append={"keys": table})
+    edges = world.build(retain_edges)
+    for _ in world.steps(STEPS):
+        moved = np.zeros_like(heat.values)
+        world.replay(edges, heat.values, moved)
+        heat.values = moved / 2
 
-    hottest = world.all_reduce(heat.max(initial=0.0), "max")
+    world.checkpoint()
+    hottest = world.all_reduce(heat.values.max(initial=0.0), "max")
     if world.rank == 0:
         world.publish(f"the hottest key holds {hottest:.6f}")

@@ -4,18 +4,20 @@ Arrays are used where they lie, so they must be C-contiguous. Their first axis c
 marked *collective* must be made by all ranks, in the same order and with the same dtypes; they release the GIL.
 """
 
-from collections.abc import Callable, Iterable, Sequence
-from types import TracebackType
-from typing import Any, ClassVar, Literal, TypeAlias, TypeVar, final
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from types import GenericAlias, TracebackType
+from typing import Any, ClassVar, Generic, Literal, TypeAlias, TypeVar, final
 
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 __all__ = [
     "Budget",
     "BudgetError",
+    "Column",
     "Error",
     "InputError",
+    "Keys",
     "LinearHash",
     "OpenLayer",
     "PartnerLostError",
@@ -24,6 +26,7 @@ __all__ = [
     "Route",
     "Table",
     "UsageError",
+    "Variable",
     "World",
     "join",
     "join_gathered",
@@ -110,6 +113,65 @@ class Table:
         """Gives slot `s` the key that had slot `old_slots[s]`. Keys that are not named are removed."""
     def drop_index(self) -> None:
         """Frees the index. The next search builds it again."""
+
+@final
+class Keys:
+    """This rank's keys as declared state, which is saved after every step and comes back in a resumed job.
+
+    A key belongs to the owner of its `hash`, or else of its `mixing_hash`. Declaring is collective.
+    """
+
+    def __new__(cls, world: World, name: str, words: int = 1, *, hash: LinearHash | None = None) -> Keys: ...
+    @property
+    def words(self) -> int: ...
+    def __len__(self) -> int: ...
+    def column(self, name: str | None, fill: ArrayLike, dtype: DTypeLike | None = None) -> Column:
+        """Declares an array with a row for each key, which is `fill` for a new one. Collective.
+
+        Without a name it is never saved, and suits values that last no longer than a step.
+        """
+    def keys(self, slots: _Indices | None = None) -> NDArray[np.uint64]:
+        """As in `Table`."""
+    def hashes(self, keys: _Keys) -> _U32:
+        """The owner hash of each key."""
+    def insert(self, keys: _Keys) -> _U32:
+        """The slot of each key. Missing keys are added, with a row in each column."""
+    def insert_own(self, keys: _Keys) -> None:
+        """Adds those of the keys that this rank owns."""
+    def find(self, keys: _Keys) -> _U32:
+        """The slot of each key, or `Table.ABSENT`."""
+    def send(self, keys: _Keys, *, combine: bool = False) -> tuple[Route, _U32]:
+        """Sends keys to their owners, who insert them. Returns the route, and the slots of the arrivals. Collective."""
+    def clear(self) -> None:
+        """Removes all keys, and empties the columns."""
+    def drop_index(self) -> None:
+        """As in `Table`."""
+    def carry_layers(self, *, combine: bool = False, shifts: dict[int, int] | None = None) -> None:
+        """Says that all layers' slots are this table's, so that they are split when the job grows.
+
+        It is for layers that no `World.build` could make again. Collective, and before any step.
+        """
+
+@final
+class Column:
+    """An array that grows with its table, is charged to the budget, and moves with it when P changes."""
+
+    @property
+    def values(self) -> NDArray[Any]:
+        """A view of the rows, by slot. No key can be added while one lives, so ask for it each time."""
+    @values.setter
+    def values(self, values: ArrayLike) -> None: ...
+
+@final
+class Variable(Generic[_T]):
+    """Any object that can be pickled, as declared state. Declaring is collective.
+
+    The job can change its P only while it is the same on all ranks, and every new rank then gets it.
+    """
+
+    value: _T
+    def __new__(cls, world: World, name: str, initial: _T) -> Variable[_T]: ...
+    def __class_getitem__(cls, key: object) -> GenericAlias: ...
 
 @final
 class Route:
@@ -260,6 +322,18 @@ class World:
     def broadcast(self, values: NDArray[Any], root: int = 0) -> None:
         """Overwrites `values` with those of `root`. Collective."""
     def barrier(self) -> None: ...
+    def steps(self, count: int | None = None) -> Iterator[int]:
+        """A loop with a safe point after each step, which saves all declared state and the layers. Collective.
+
+        A resumed program runs from its top and skips the steps that are done. Steps nest, rounds may be run only within
+        them, and all ranks may `break` at once.
+        """
+    def once(self, step: Callable[[], _T]) -> _T:
+        """A single step. Its result is pickled, so that a resumed run that skips it gets the same. Collective."""
+    def build(self, step: Callable[[], _T]) -> _T:
+        """A `once` that retains layers, and runs again after a resize. It must change no declared state."""
+    def checkpoint(self) -> None:
+        """Commits the declared state, and returns once that is durable everywhere. Collective, and between steps."""
     def safe_point(
         self,
         state: dict[str, Any] | None = None,
@@ -267,7 +341,7 @@ class World:
         append: dict[str, Table | NDArray[Any]] | None = None,
         cheap: bool = False,
     ) -> None:
-        """Marks a place from which the solver can resume, and names all that it needs for that. Collective.
+        """Marks a place from which a solver without steps can resume, and names all that it needs. Collective.
 
         The state is written only if a commit cuts here: arrays and tables from where they lie, and anything else
         pickled. Only the blocks whose checksums have changed are written, so `append` is no different from `state`.

@@ -182,7 +182,17 @@ pub fn wrap<'py, T: Plain + Send + Sync>(
     dtype: Bound<'py, PyArrayDescr>,
     shape: &[usize],
 ) -> PyResult<Bound<'py, PyAny>> {
-    let (py, bytes) = (dtype.py(), buffer.as_mut_bytes());
+    lend(buffer.as_mut_bytes(), Box::new(buffer), dtype, shape)
+}
+
+/// An array over bytes that stay where they are for as long as `keeper` lives.
+pub fn lend<'py>(
+    bytes: *mut [u8],
+    keeper: Box<dyn Any + Send + Sync>,
+    dtype: Bound<'py, PyArrayDescr>,
+    shape: &[usize],
+) -> PyResult<Bound<'py, PyAny>> {
+    let py = dtype.py();
     ensure!(!dtype.has_object(), PyTypeError, "the elements of dtype {dtype} are not plain data");
     ensure!(
         dtype.itemsize() > 0 && size_bytes(&dtype, shape) == bytes.len(),
@@ -190,8 +200,7 @@ pub fn wrap<'py, T: Plain + Send + Sync>(
         "{} bytes are no array of dtype {dtype} and shape {shape:?}",
         bytes.len()
     );
-    let data = bytes.as_mut_ptr();
-    let memory = Bound::new(py, Memory { _buffer: Box::new(buffer) })?;
+    let memory = Bound::new(py, Memory { _buffer: keeper })?;
     let mut axes: Vec<npy_intp> = shape.iter().map(|&length| length as npy_intp).collect();
     // SAFETY: the pages match the shape, hold no objects, and stay where they are until the array's base is dropped.
     // Both calls take over the reference that they are given.
@@ -203,7 +212,7 @@ pub fn wrap<'py, T: Plain + Send + Sync>(
             axes.len() as c_int,
             axes.as_mut_ptr(),
             ptr::null_mut(),
-            data.cast(),
+            bytes.cast(),
             NPY_ARRAY_WRITEABLE,
             ptr::null_mut(),
         );

@@ -33,9 +33,9 @@ pub fn mixing_hash<'py>(keys: &Bound<'py, PyAny>) -> PyResult<Numbers<'py>> {
 
 #[pyclass(frozen, name = "LinearHash", module = "hashferry")]
 pub struct PyLinearHash {
-    hash: LinearHash,
+    pub hash: LinearHash,
     #[pyo3(get)]
-    words: usize,
+    pub words: usize,
 }
 
 #[pymethods]

@@ -6,13 +6,16 @@ mod collective;
 mod error;
 mod hash;
 mod join;
+mod keys;
 mod layer;
 mod number;
 mod replay;
 mod resize;
 mod round;
 mod state;
+mod steps;
 mod table;
+mod variable;
 mod world;
 
 use pyo3::prelude::*;
@@ -25,10 +28,12 @@ mod _native {
         error::{BudgetError, Error, InputError, PartnerLostError, UsageError},
         hash::{PyLinearHash, mixing_hash, owner},
         join::{join, join_gathered, local_worlds},
+        keys::{PyColumn, PyKeys},
         layer::PyOpenLayer,
         replay::PyReplay,
         round::PyRoute,
         table::PyTable,
+        variable::PyVariable,
         world::PyWorld,
     };
 }

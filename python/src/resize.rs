@@ -8,6 +8,13 @@ use pyo3::prelude::*;
 use crate::array::Array;
 use crate::world::PyWorld;
 
+/// The layers in `shifts` were shift rounds, and the others open ones.
+pub fn kind_of(combine: bool, shifts: Option<HashMap<u64, u32>>) -> impl Fn(Layer) -> RoundKind {
+    let (open, shifts) =
+        (RoundKind::Open(if combine { Combine::Equal } else { Combine::No }), shifts.unwrap_or_default());
+    move |layer| shifts.get(&layer.0).map_or(open, |&shift| RoundKind::Shift(shift))
+}
+
 #[pymethods]
 impl PyWorld {
     #[getter]
@@ -30,9 +37,7 @@ impl PyWorld {
     ) -> PyResult<()> {
         let (py, hashes, slots) = (hashes.py(), Array::hashes(hashes)?, Array::new("slots", slots)?);
         slots.check_rows(hashes.rows, "hash")?;
-        let (slots, shifts) = (slots.indices(py)?, shifts.unwrap_or_default());
-        let open = RoundKind::Open(if combine { Combine::Equal } else { Combine::No });
-        let kind_of = |layer: Layer| shifts.get(&layer.0).map_or(open, |&shift| RoundKind::Shift(shift));
+        let (slots, kind_of) = (slots.indices(py)?, kind_of(combine, shifts));
         self.call(py, |world| {
             let homes = hashes.elements().iter().zip(slots.iter()).map(|(&hash, &slot)| Home { hash, slot });
             world.split_inherited_layers(&Buffer::collect(world.budget(), homes)?, kind_of)

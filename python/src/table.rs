@@ -77,20 +77,9 @@ impl PyTable {
         self.slots(keys, Table::find)
     }
 
-    /// A copy, since the table's own memory moves as it grows.
     #[pyo3(signature = (slots=None))]
     fn keys<'py>(&self, py: Python<'py>, slots: Option<Bound<'py, PyAny>>) -> PyResult<Bound<'py, PyAny>> {
-        let (mut keys, count) = (Buffer::new(&self.budget), self.table.len());
-        if let Some(slots) = slots {
-            for &slot in Array::new("slots", &slots)?.indices(py)?.iter() {
-                ensure!((slot as usize) < count, PyIndexError, "slot {slot} is out of range for {count} keys");
-                keys.extend_from_slice(self.table.key(slot)).map_err(raise)?;
-            }
-        } else {
-            keys.extend_from_slice(self.table.keys()).map_err(raise)?;
-        }
-        let shape = [keys.len() / self.words(), self.words()];
-        array::wrap(keys, numpy::dtype::<u64>(py), &shape[..self.words().min(2)])
+        copy_keys(py, &self.table, &self.budget, slots)
     }
 
     fn reserve(&mut self, py: Python<'_>, keys: usize) -> PyResult<()> {
@@ -109,4 +98,24 @@ impl PyTable {
             Ok(())
         })
     }
+}
+
+/// A copy, since a table's own memory moves as it grows.
+pub fn copy_keys<'py>(
+    py: Python<'py>,
+    table: &Table,
+    budget: &Budget,
+    slots: Option<Bound<'py, PyAny>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let (mut keys, count) = (Buffer::new(budget), table.len());
+    if let Some(slots) = slots {
+        for &slot in Array::new("slots", &slots)?.indices(py)?.iter() {
+            ensure!((slot as usize) < count, PyIndexError, "slot {slot} is out of range for {count} keys");
+            keys.extend_from_slice(table.key(slot)).map_err(raise)?;
+        }
+    } else {
+        keys.extend_from_slice(table.keys()).map_err(raise)?;
+    }
+    let shape = [keys.len() / table.words(), table.words()];
+    array::wrap(keys, numpy::dtype::<u64>(py), &shape[..table.words().min(2)])
 }

@@ -31,6 +31,9 @@ pub struct Session {
     pub is_replaying: bool,
     pub has_passed_safe_point: bool,
     pub is_entered: bool,
+    /// The numbers of the sections that are under way, from the outermost.
+    pub open_sections: Vec<u64>,
+    pub sections_begun: u64,
 }
 
 impl Session {
@@ -71,6 +74,8 @@ impl PyWorld {
             is_replaying: false,
             has_passed_safe_point: false,
             is_entered: false,
+            open_sections: Vec::new(),
+            sections_begun: 0,
         };
         Self { rank, size, is_resumed, budget, session: Mutex::new(session) }
     }

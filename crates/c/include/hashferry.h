@@ -20,8 +20,18 @@
 // The `change` of an hf_region whose elements have this hf_type.
 #define HF_ARRAY_OF(type) ((hf_change)(type) << HF_TYPE_SHIFT)
 
+// What `hf_keys_find` gives for a key that is not there.
+#define HF_ABSENT 4294967295
+
 // Where `HF_ARRAY_OF` puts the type.
 #define HF_TYPE_SHIFT 8
+
+// A column, a variable or a rank's own array. It is charged to the budget, and saved until it is freed.
+typedef struct hf_array hf_array;
+
+// This rank's keys, as declared state. Slots count from 0 in order of insertion. The calls that take no world may be
+// made in a callback.
+typedef struct hf_keys hf_keys;
 
 // A hash with `hash(k ^ g) == hash(k) ^ hash(g)`. A round that moves every key by `g` is then a shift round.
 typedef struct hf_linear_hash hf_linear_hash;
@@ -162,6 +172,19 @@ typedef int (*hf_scatter)(void *context, const struct hf_entries *entries, const
 // How a reduction combines two numbers.
 typedef uint32_t hf_operation;
 
+// The round that made a layer.
+typedef struct hf_round_kind {
+    // Whether it was a shift round.
+    bool is_shift;
+    // If not, whether it combined.
+    bool combine;
+    // If so, its shift.
+    uint32_t shift;
+} hf_round_kind;
+
+// Fills in `kind`, which starts as an open round that does not combine.
+typedef int (*hf_describe)(void *context, hf_layer layer, struct hf_round_kind *kind);
+
 // What a region is. Use `HF_ARRAY_OF(type)` for numbers, so that they cannot be restored as anything else.
 //
 // Whatever it is, a cut finds its changes by the checksums of blocks of 64 KiB, and writes only those that differ.
@@ -194,19 +217,6 @@ typedef struct hf_home {
     // Its slot there.
     uint32_t slot;
 } hf_home;
-
-// The round that made a layer.
-typedef struct hf_round_kind {
-    // Whether it was a shift round.
-    bool is_shift;
-    // If not, whether it combined.
-    bool combine;
-    // If so, its shift.
-    uint32_t shift;
-} hf_round_kind;
-
-// Fills in `kind`, which starts as an open round that does not combine.
-typedef int (*hf_describe)(void *context, hf_layer layer, struct hf_round_kind *kind);
 
 // How a job's contributions travel.
 typedef uint32_t hf_traffic;
@@ -380,7 +390,7 @@ bool hf_is_resumed(const struct hf_world *world);
 hf_status hf_show_progress(struct hf_world *world, uint64_t keys, uint64_t work_done, uint64_t work_total);
 
 // Hands over the job's result, which is printed once, when the job has finished. Call it on rank 0, after an
-// `hf_commit` that covers it.
+// `hf_checkpoint` or `hf_commit` that covers it.
 hf_status hf_publish(struct hf_world *world, const void *result, size_t bytes);
 
 // Measures this rank. It reads every retained layer.
@@ -534,6 +544,117 @@ hf_status hf_broadcast(struct hf_world *world, uint32_t root, void *data, size_t
 
 // Returns once every rank has called it.
 hf_status hf_barrier(struct hf_world *world);
+
+// Declares a table for keys of `words` 64-bit words, which a resumed job gets back filled. Collective. A key belongs
+// to the owner of its `hash`, or of its `hf_mixing_hash` if that is NULL. It is saved until it is freed.
+hf_status hf_keys_declare(struct hf_world *world,
+                          const char *name,
+                          size_t words,
+                          const struct hf_linear_hash *hash,
+                          struct hf_keys **keys);
+
+// The number of keys. 0 if `keys` is NULL.
+size_t hf_keys_count(const struct hf_keys *keys);
+
+// All keys, in slot order. They lie there until a key is added.
+const uint64_t *hf_keys_data(const struct hf_keys *keys);
+
+// The owner hash of each of `count` keys that lie back to back.
+hf_status hf_keys_hash(const struct hf_keys *keys, const uint64_t *data, size_t count, uint32_t *hashes);
+
+// Fills in the slot of each key. Missing keys are added, with a row in each column.
+hf_status hf_keys_insert(struct hf_keys *keys, const uint64_t *data, size_t count, uint32_t *slots);
+
+// Fills in the slot of each key, or `HF_ABSENT`.
+hf_status hf_keys_find(struct hf_keys *keys, const uint64_t *data, size_t count, uint32_t *slots);
+
+// Adds those of the keys that this rank owns.
+hf_status hf_keys_insert_own(struct hf_world *world, struct hf_keys *keys, const uint64_t *data, size_t count);
+
+// Sends keys to their owners in an open round, where they are inserted. Collective. `slots` is set to those of the
+// `hf_route_arrived` keys that came here, and lasts until the next insertion or search.
+hf_status hf_keys_send(struct hf_world *world,
+                       struct hf_keys *keys,
+                       const uint64_t *data,
+                       size_t count,
+                       bool combine,
+                       struct hf_route **route,
+                       const uint32_t **slots);
+
+// Removes all keys, and empties the columns.
+hf_status hf_keys_clear(struct hf_keys *keys);
+
+// Frees the index. The next search builds it again.
+hf_status hf_keys_drop_index(struct hf_keys *keys);
+
+// Says that the slots of all layers are this table's, so that they are split after a resize to more processes. It is
+// for layers that no build could make again. Collective, and before any step. `describe` may be NULL.
+hf_status hf_keys_carry_layers(struct hf_world *world, struct hf_keys *keys, hf_describe describe, void *context);
+
+// Frees a table, or NULL. Free its columns first.
+void hf_keys_free(struct hf_keys *keys);
+
+// Declares an array with a row of `width` elements for each key. Collective. It grows with the table, where a new key
+// gets the row `fill`, or zeros if that is NULL, and moves with it when P changes. If `name` is NULL it is never
+// saved, and suits values that last no longer than a step.
+hf_status hf_column_declare(struct hf_world *world,
+                            struct hf_keys *keys,
+                            const char *name,
+                            hf_type type,
+                            size_t width,
+                            const void *fill,
+                            struct hf_array **array);
+
+// Declares `count` elements that start as `initial`, or as zeros if that is NULL, and never move in memory.
+// Collective. P can change only while they are the same on all ranks, and every new rank then gets them.
+hf_status hf_variable_declare(struct hf_world *world,
+                              const char *name,
+                              hf_type type,
+                              size_t count,
+                              const void *initial,
+                              struct hf_array **array);
+
+// Declares a rank's own array, which starts empty. Collective. P can change only while it is empty.
+hf_status hf_array_declare(struct hf_world *world, const char *name, hf_type type, struct hf_array **array);
+
+// The elements, which may be written. They lie there until the array grows. NULL if `array` is.
+void *hf_array_data(struct hf_array *array);
+
+// The number of elements. 0 if `array` is NULL.
+size_t hf_array_count(const struct hf_array *array);
+
+// Sets the number of elements of a rank's own array. New ones are zero.
+hf_status hf_array_resize(struct hf_array *array, size_t count);
+
+// Frees an array, or NULL.
+void hf_array_free(struct hf_array *array);
+
+// Begins a loop of at most `count` steps. Collective. Call `hf_next_step` before each, and then `hf_end_steps`.
+//
+// A safe point follows each step, and saves all declared state, the layers and the solver's place. A resumed program
+// runs from its top and skips what is done. Steps nest, and rounds may be run only within them.
+hf_status hf_begin_steps(struct hf_world *world, uint64_t count);
+
+// Whether the loop has another step to run. If so, `step` gets its number, unless it is NULL. Collective. A failure
+// gives false, and `hf_end_steps` returns it.
+bool hf_next_step(struct hf_world *world, uint64_t *step);
+
+// Ends the loop, which all ranks may also leave early. Collective.
+hf_status hf_end_steps(struct hf_world *world);
+
+// Begins a single step, and returns whether it has yet to be run. Collective. Either way, call `hf_end_once`, which
+// also returns any failure.
+bool hf_begin_once(struct hf_world *world);
+
+// Like `hf_begin_once`, for a step that retains layers and is run again after a resize. It must change no declared
+// state, and follow only from state that later steps leave alone.
+bool hf_begin_build(struct hf_world *world);
+
+// Ends a single step. Collective. `result` is saved if the step was run, and filled in if it was skipped.
+hf_status hf_end_once(struct hf_world *world, void *result, size_t bytes);
+
+// Commits the declared state, and returns once that is durable everywhere. Collective, and between steps.
+hf_status hf_checkpoint(struct hf_world *world);
 
 // Marks a place from which the solver can resume, given these regions and its layers. Collective, but it mostly
 // stores nothing, and waits for a commit only after running for 9.5 s past the last one. `prepare` may be NULL.

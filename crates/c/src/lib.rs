@@ -23,6 +23,12 @@ mod layer;
 mod replay;
 
 mod collective;
+
+mod keys;
+
+mod array;
+mod steps;
+
 mod commit;
 mod resize;
 

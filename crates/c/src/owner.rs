@@ -27,7 +27,7 @@ pub unsafe extern "C" fn hf_mixing_hash(key: *const c_void, bytes: usize) -> u32
 }
 
 /// A hash with `hash(k ^ g) == hash(k) ^ hash(g)`. A round that moves every key by `g` is then a shift round.
-pub struct hf_linear_hash(LinearHash);
+pub struct hf_linear_hash(pub(crate) LinearHash);
 
 /// Makes a linear hash of keys of `words` words, which spreads the span of `count` generators evenly over the ranks.
 #[unsafe(no_mangle)]

@@ -73,7 +73,14 @@ pub unsafe extern "C" fn hf_split_inherited_layers(
     context: *mut c_void,
 ) -> hf_status {
     const { assert!(size_of::<hf_home>() == size_of::<Home>()) };
-    let kind_of = |Layer(layer)| {
+    enter(world, |state| {
+        let homes = array(homes.cast::<Home>(), count, "homes")?;
+        state.exchange(|world| world.split_inherited_layers(homes, kind_of(describe, context)))
+    })
+}
+
+pub(crate) unsafe fn kind_of(describe: hf_describe, context: *mut c_void) -> impl Fn(Layer) -> RoundKind {
+    move |Layer(layer)| {
         let mut kind = hf_round_kind::default();
         escape_on_error(returned(describe.map_or(0, |describe| describe(context, layer, &raw mut kind)), "describe"));
         match kind {
@@ -81,9 +88,5 @@ pub unsafe extern "C" fn hf_split_inherited_layers(
             hf_round_kind { combine: true, .. } => RoundKind::Open(Combine::Equal),
             _ => RoundKind::Open(Combine::No),
         }
-    };
-    enter(world, |state| {
-        let homes = array(homes.cast::<Home>(), count, "homes")?;
-        state.exchange(|world| world.split_inherited_layers(homes, kind_of))
-    })
+    }
 }

@@ -26,7 +26,7 @@ pub(crate) struct State {
     /// A replay that has begun.
     pub replay: Option<Pending>,
     /// Stays set if an exchange is left halfway.
-    is_out_of_step: bool,
+    pub is_out_of_step: bool,
     /// What left it.
     pub failure: Option<Failure>,
 }
@@ -127,7 +127,7 @@ pub unsafe extern "C" fn hf_show_progress(
 }
 
 /// Hands over the job's result, which is printed once, when the job has finished. Call it on rank 0, after an
-/// `hf_commit` that covers it.
+/// `hf_checkpoint` or `hf_commit` that covers it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_publish(world: *mut hf_world, result: *const c_void, bytes: usize) -> hf_status {
     enter(world, |state| {

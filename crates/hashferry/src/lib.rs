@@ -46,7 +46,7 @@ pub use layer::{Ends, Entries, Home, Layer, OpenLayer, Replay, Suspended};
 pub use memory::{Budget, Buffer, Plain, Prediction, Reservation, Sizes, Traffic};
 pub use owner::{LinearHash, first_hash, mixing_hash, owner};
 pub use round::{Arrivals, Combine, Direction, Records, RoundKind, Route, Value};
-pub use state::{Cells, Column, Declared, Keys, Part, Section, Variable};
+pub use state::{Cells, Column, Declared, Keys, Part, Replicated, Section, Variable};
 pub use table::Table;
 pub use vector::prefetch;
 pub use wave::{Carry, Deferral, WaveBuilder};

@@ -29,6 +29,8 @@ pub struct Table {
     lines: Buffer<Line>,
     /// The low bits of an index word, which hold its slot plus one. Zero is an empty word.
     slot_mask: u32,
+    /// Keys that were handed over are checked when they are first indexed.
+    may_repeat: bool,
 }
 
 /// Where to look for a key, and the fingerprint to look for.
@@ -50,13 +52,20 @@ impl Table {
         Self::from_keys(budget, words, Buffer::named(budget, "the table's keys"))
     }
 
-    /// A table of these distinct keys, such as restored ones. It is indexed when it is first searched.
+    /// A table of these distinct keys, such as restored ones. It is indexed when it is first searched, which
+    /// fails if two are equal.
     ///
     /// # Panics
     /// If `words` is 0, or does not divide the buffer's length.
     pub fn from_keys(budget: &Budget, words: usize, keys: Buffer<u64>) -> Self {
         assert!(words > 0 && keys.len().is_multiple_of(words), "{} words are not keys of {words}", keys.len());
-        Self { words, keys, lines: Buffer::named(budget, "the table's index"), slot_mask: 0 }
+        Self {
+            may_repeat: !keys.is_empty(),
+            words,
+            keys,
+            lines: Buffer::named(budget, "the table's index"),
+            slot_mask: 0,
+        }
     }
 
     /// The most that a key costs in a table that grows by itself, index included.
@@ -114,9 +123,14 @@ impl Table {
             let end = self.len().min(first + BATCH);
             let probes = self.probes(&self.keys[first * self.words..end * self.words]);
             for (slot, probe) in (first..end).zip(probes) {
+                if self.may_repeat && self.search(self.key(slot as u32), probe) != Self::ABSENT {
+                    self.drop_index();
+                    return Err(Error::Usage(format!("the key in slot {slot} is in the table twice")));
+                }
                 self.index(probe, slot as u32);
             }
         }
+        self.may_repeat = false;
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 //!
 //! It needs `cc`, `c++`, `cmake`, `pkg-config` and Open MPI.
 
+mod declared;
 mod example;
 mod header;
 mod inside_mpi;

@@ -55,10 +55,15 @@ pub fn mpirun(processes: u32, program: &Path) -> Command {
 
 /// Builds one of `tests/programs` with the flags that pkg-config gives.
 pub fn compile(compiler: &str, name: &str) -> PathBuf {
-    let program = PREFIX.join("bin").join(name);
+    compile_file(compiler, &format!("tests/programs/{name}.c"))
+}
+
+/// The same for a path within this crate.
+pub fn compile_file(compiler: &str, path: &str) -> PathBuf {
+    let program = PREFIX.join("bin").join(Path::new(path).file_stem().unwrap());
     let line = r#"eval "\"\$@\" $(pkg-config --cflags --libs hashferry)""#;
     let strict = ["-std=c99", "-pedantic", "-O1", "-Wall", "-Wextra", "-Werror", "-o"];
-    let source = format!("{CRATE}/tests/programs/{name}.c");
+    let source = format!("{CRATE}/{path}");
     succeed(command("sh").args(["-c", line, "sh", compiler]).args(strict).arg(&program).arg(source));
     program
 }

@@ -82,11 +82,19 @@ impl Keys {
         Buffer::collect(budget, keys.chunks(shape.words).map(|key| (shape.hash)(key)))
     }
 
-    /// Appends the slot of each key to `slots`. Missing keys are added, with a row in each column.
+    /// Appends the slot of each key to `slots`. Missing keys are added, with a row in each column. If that fails,
+    /// none is.
     pub fn insert(&self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
         let mut part = self.0.try_write()?;
-        let inserted = part.table.insert(keys, slots);
-        inserted.and(part.fit_columns())
+        let (old_words, old_slots) = (part.table.keys().len(), slots.len());
+        part.table.insert(keys, slots).and_then(|()| part.fit_columns()).inspect_err(|_| {
+            slots.truncate(old_slots);
+            // A column that cannot shrink is one that could not grow.
+            let _ = part.change_keys(|_, keys| {
+                keys.truncate(old_words);
+                Ok(())
+            });
+        })
     }
 
     /// Appends the slot of each key to `slots`, or [`Table::ABSENT`].
@@ -189,11 +197,10 @@ impl KeysPart {
         live.try_for_each(|(name, column)| borrowed(name, column.try_write())?.set_rows(self.table.len()))
     }
 
-    fn replace_keys(&mut self, read: impl FnOnce(&Shape, &mut Buffer<u64>) -> Result<()>) -> Result<()> {
+    fn change_keys(&mut self, change: impl FnOnce(&Shape, &mut Buffer<u64>) -> Result<()>) -> Result<()> {
         let empty = Table::new(&self.budget, self.shape.words);
         let mut keys = std::mem::replace(&mut self.table, empty).into_keys();
-        keys.clear();
-        read(&self.shape, &mut keys)?;
+        change(&self.shape, &mut keys)?;
         self.table = Table::from_keys(&self.budget, self.shape.words, keys);
         self.fit_columns()
     }
@@ -205,7 +212,7 @@ impl Part for KeysPart {
     }
 
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
-        self.replace_keys(|shape, keys| shape.saved_keys(saved).and_then(|_| keys.restore(name, saved)))
+        self.change_keys(|shape, keys| shape.saved_keys(saved).and_then(|_| keys.restore(name, saved)))
     }
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
@@ -215,7 +222,8 @@ impl Part for KeysPart {
                 "its keys are changed between steps, and a `build` has used them",
             ));
         }
-        self.replace_keys(|shape, keys| {
+        self.change_keys(|shape, keys| {
+            keys.clear();
             shape.each_share(world, 8 * shape.words, &mut |_, share| keys.extend_from_slice(share.arrived))
         })
     }

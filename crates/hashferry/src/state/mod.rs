@@ -19,7 +19,7 @@ use self::part::Parts;
 pub use self::part::{Declared, Part};
 use self::place::Place;
 pub use self::place::Section;
-pub use self::variable::Variable;
+pub use self::variable::{Replicated, Variable};
 
 /// The region that holds a [`Bookmark`](place::Bookmark).
 const PLACE_REGION: &str = "the solver's place";

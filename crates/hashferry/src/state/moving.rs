@@ -24,7 +24,7 @@ pub(super) fn cannot_move(what: &str, reason: &str) -> Error {
 pub(super) fn agreed<T: Serialize + DeserializeOwned>(
     world: &mut World,
     what: &str,
-    read: impl Fn(&mut Saved<'_>) -> Result<T>,
+    mut read: impl FnMut(&mut Saved<'_>) -> Result<T>,
 ) -> Result<T> {
     let (mut first, mut digests) = (None, [[u64::MAX, 0]]);
     let widen = |[least, most]: [u64; 2], other: [u64; 2]| [least.min(other[0]), most.max(other[1])];

@@ -1,11 +1,17 @@
-//! A small value that is declared as state.
+//! Declared state that all ranks hold alike.
+
+use std::ops::{Deref, DerefMut};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+use zerocopy::IntoBytes;
 
 use super::moving::agreed;
 use super::{Declared, Part};
-use crate::{Error, Result, Save, Saved, World};
+use crate::error::require;
+use crate::memory::{Buffer, Plain};
+use crate::{Budget, Error, Result, Save, Saved, World};
 
 struct Serialised<T>(T);
 
@@ -49,6 +55,51 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Part for Serialise
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
         agreed(world, &format!("{name:?}"), |old| read(name, old)).map(|value| self.0 = value)
+    }
+}
+
+/// An array of fixed length, to be [declared](Declared::new). It moves to another P as a [`Variable`] does, but is
+/// charged to the budget, saved from where it lies, and restored in place.
+pub struct Replicated<T>(Buffer<T>);
+
+impl<T: Plain> Replicated<T> {
+    /// `len` zeroed elements.
+    pub fn zeroed(budget: &Budget, len: usize) -> Result<Self> {
+        Buffer::zeroed(budget, len).map(Self)
+    }
+}
+
+impl<T: Plain + Send + Sync> Part for Replicated<T> {
+    fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
+        save.rewrite(name, self);
+    }
+
+    fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
+        require!(
+            saved.len::<T>(name)? == self.len() as u64,
+            "the saved {name:?} does not have {} elements",
+            self.len()
+        );
+        saved.read_into(name, 0, self)
+    }
+
+    fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
+        agreed(world, &format!("{name:?}"), |old| self.restore(name, old).map(|()| xxh3_64(self.as_bytes())))?;
+        world.broadcast(0, self)
+    }
+}
+
+impl<T: Plain> Deref for Replicated<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        &self.0
+    }
+}
+
+impl<T: Plain> DerefMut for Replicated<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        &mut self.0
     }
 }
 

@@ -1,0 +1,194 @@
+//! A table of keys that is declared as state.
+
+use std::ffi::{c_char, c_void};
+use std::ptr;
+
+use hashferry::{Buffer, Combine, Keys, Result, Table};
+
+use crate::foreign::{array, array_mut, free, one, one_mut, out, out_handle, text};
+use crate::limits::MAX_KEY_WORDS;
+use crate::owner::hf_linear_hash;
+use crate::resize::{hf_describe, kind_of};
+use crate::round::hf_route;
+use crate::status::{guard, hf_status, require};
+use crate::world::{enter, hf_world};
+
+/// What `hf_keys_find` gives for a key that is not there.
+pub const HF_ABSENT: u32 = 0xFFFF_FFFF;
+
+/// This rank's keys, as declared state. Slots count from 0 in order of insertion. The calls that take no world may be
+/// made in a callback.
+pub struct hf_keys {
+    pub(crate) keys: Keys,
+    words: usize,
+    /// What the last search found.
+    slots: Buffer<u32>,
+}
+
+impl hf_keys {
+    unsafe fn read<'a>(&self, data: *const u64, count: usize) -> Result<&'a [u64]> {
+        array(data, count.saturating_mul(self.words), "data")
+    }
+}
+
+/// Declares a table for keys of `words` 64-bit words, which a resumed job gets back filled. Collective. A key belongs
+/// to the owner of its `hash`, or of its `hf_mixing_hash` if that is NULL. It is saved until it is freed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_declare(
+    world: *mut hf_world,
+    name: *const c_char,
+    words: usize,
+    hash: *const hf_linear_hash,
+    keys: *mut *mut hf_keys,
+) -> hf_status {
+    const { assert!(HF_ABSENT == Table::ABSENT) };
+    enter(world, |state| {
+        let (handle, name) = (out_handle(keys, "keys")?, text(name, "name")?);
+        require!((1..=MAX_KEY_WORDS).contains(&words), "a key has from 1 to {MAX_KEY_WORDS} words, not {words}");
+        let hash = hash.as_ref().map(|hash| hash.0.clone());
+        require!(hash.as_ref().is_none_or(|hash| hash.columns().len() == 64 * words), "`hash` is for other keys");
+        let keys = state.exchange(|world| match hash {
+            Some(hash) => Keys::declare_with_hash(world, name, words, move |key| hash.hash(key)),
+            None => Keys::declare(world, name, words),
+        })?;
+        *handle = Box::into_raw(Box::new(hf_keys { keys, words, slots: Buffer::new(state.world.budget()) }));
+        Ok(())
+    })
+}
+
+/// The number of keys. 0 if `keys` is NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_count(keys: *const hf_keys) -> usize {
+    keys.as_ref().map_or(0, |keys| keys.keys.len())
+}
+
+/// All keys, in slot order. They lie there until a key is added.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_data(keys: *const hf_keys) -> *const u64 {
+    keys.as_ref().map_or(ptr::null(), |keys| keys.keys.table().keys().as_ptr())
+}
+
+/// The owner hash of each of `count` keys that lie back to back.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_hash(
+    keys: *const hf_keys,
+    data: *const u64,
+    count: usize,
+    hashes: *mut u32,
+) -> hf_status {
+    guard(|| {
+        let keys = one(keys, "keys")?;
+        array_mut(hashes, count, "hashes")?.copy_from_slice(&keys.keys.hashes(keys.read(data, count)?)?);
+        Ok(())
+    })
+}
+
+unsafe fn search(
+    keys: *mut hf_keys,
+    (data, count): (*const u64, usize),
+    slots: *mut u32,
+    how: fn(&Keys, &[u64], &mut Buffer<u32>) -> Result<()>,
+) -> hf_status {
+    guard(|| {
+        let keys = one_mut(keys, "keys")?;
+        let (data, slots) = (keys.read(data, count)?, array_mut(slots, count, "slots")?);
+        keys.slots.clear();
+        how(&keys.keys, data, &mut keys.slots).map(|()| slots.copy_from_slice(&keys.slots))
+    })
+}
+
+/// Fills in the slot of each key. Missing keys are added, with a row in each column.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_insert(
+    keys: *mut hf_keys,
+    data: *const u64,
+    count: usize,
+    slots: *mut u32,
+) -> hf_status {
+    search(keys, (data, count), slots, Keys::insert)
+}
+
+/// Fills in the slot of each key, or `HF_ABSENT`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_find(
+    keys: *mut hf_keys,
+    data: *const u64,
+    count: usize,
+    slots: *mut u32,
+) -> hf_status {
+    search(keys, (data, count), slots, Keys::find)
+}
+
+/// Adds those of the keys that this rank owns.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_insert_own(
+    world: *mut hf_world,
+    keys: *mut hf_keys,
+    data: *const u64,
+    count: usize,
+) -> hf_status {
+    enter(world, |state| {
+        let keys = one(keys, "keys")?;
+        keys.keys.insert_own(&state.world, keys.read(data, count)?.iter().copied())
+    })
+}
+
+/// Sends keys to their owners in an open round, where they are inserted. Collective. `slots` is set to those of the
+/// `hf_route_arrived` keys that came here, and lasts until the next insertion or search.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_send(
+    world: *mut hf_world,
+    keys: *mut hf_keys,
+    data: *const u64,
+    count: usize,
+    combine: bool,
+    route: *mut *mut hf_route,
+    slots: *mut *const u32,
+) -> hf_status {
+    enter(world, |state| {
+        let (handle, slots, keys) = (out_handle(route, "route")?, out(slots, "slots")?, one_mut(keys, "keys")?);
+        let (data, combine) = (keys.read(data, count)?, if combine { Combine::Equal } else { Combine::No });
+        // The table's own keys would move while they are being sent.
+        let is_own = keys.keys.table().keys().as_ptr_range().contains(&data.as_ptr());
+        let copy = is_own.then(|| Buffer::collect(state.world.budget(), data.iter().copied())).transpose()?;
+        let route;
+        (route, keys.slots) =
+            state.exchange(|world| keys.keys.send(world, copy.as_deref().unwrap_or(data), combine))?;
+        *handle = Box::into_raw(Box::new(hf_route(route)));
+        slots.write(keys.slots.as_ptr());
+        Ok(())
+    })
+}
+
+/// Removes all keys, and empties the columns.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_clear(keys: *mut hf_keys) -> hf_status {
+    guard(|| one(keys, "keys")?.keys.clear())
+}
+
+/// Frees the index. The next search builds it again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_drop_index(keys: *mut hf_keys) -> hf_status {
+    guard(|| one_mut(keys, "keys").and_then(|keys| keys.keys.drop_index().map(|()| keys.slots.release())))
+}
+
+/// Says that the slots of all layers are this table's, so that they are split after a resize to more processes. It is
+/// for layers that no build could make again. Collective, and before any step. `describe` may be NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_carry_layers(
+    world: *mut hf_world,
+    keys: *mut hf_keys,
+    describe: hf_describe,
+    context: *mut c_void,
+) -> hf_status {
+    enter(world, |state| {
+        let keys = &one(keys, "keys")?.keys;
+        state.exchange(|world| keys.carry_layers(world, kind_of(describe, context)))
+    })
+}
+
+/// Frees a table, or NULL. Free its columns first.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_free(keys: *mut hf_keys) {
+    free(keys);
+}

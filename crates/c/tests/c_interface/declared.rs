@@ -1,0 +1,44 @@
+//! Declared state and steps, from C.
+
+use std::path::Path;
+use std::process::Command;
+
+use crate::support::*;
+
+fn launch(words: &str, folder: &Path, program: &Path) -> Command {
+    let mut launch = command("hashferry");
+    launch.current_dir(folder).args(words.split(' ')).arg("--").arg(program);
+    launch
+}
+
+#[test]
+fn every_kind_of_state_resumes_from_every_safe_point_and_moves() {
+    let (program, folder) = (compile("cc", "declared"), tempfile::tempdir().unwrap());
+    let launch = |words: &str| launch(words, folder.path(), &program);
+    assert_eq!(succeed(&mut launch("test-resume -n 3")), "the result is the same after 24 restarts\n");
+    let right = succeed(&mut launch("run -n 1 --no-commit"));
+    for (old, new) in [(2, 7), (5, 2)] {
+        assert!(fail(launch(&format!("run -n {old} --dir {old}")).env("STOP", "1")).1.contains("stopped as asked"));
+        assert_eq!(succeed(&mut launch(&format!("run -n {new} --dir {old} --resize"))), right);
+    }
+}
+
+#[test]
+fn the_heat_example_matches_a_plain_computation_and_resumes() {
+    const NODES: usize = 20_000;
+    let mut heat = vec![1.0; NODES];
+    for _ in 0..200 {
+        let before = std::mem::replace(&mut heat, vec![0.0; NODES]);
+        for (node, old) in before.into_iter().enumerate() {
+            for (to, share) in [(node, 0.98), (node / 2, 0.01), ((3 * node + 1) % NODES, 0.01)] {
+                heat[to] += share * old;
+            }
+        }
+    }
+    let right = format!("the hottest node has {:.9}\n", heat.into_iter().fold(0.0, f64::max));
+    let (program, folder) = (compile_file("cc", "../../examples/c/heat.c"), tempfile::tempdir().unwrap());
+    for words in ["run -n 3 --dir state", "run -n 5 --dir state --resize"] {
+        assert_eq!(succeed(&mut launch(words, folder.path(), &program)), right);
+    }
+    succeed(&mut launch("test-resume -n 2 --every 50", folder.path(), &program));
+}

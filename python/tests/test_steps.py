@@ -1,0 +1,71 @@
+"""Declared state, and steps that resume by themselves."""
+
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import hashferry
+from support import ROOT, command, run_ranks
+
+DECLARED = Path(__file__).parent / "solvers/declared.py"
+
+
+def test_a_restart_at_every_safe_point_changes_nothing() -> None:
+    tested = command("test-resume", "-n", 2, "--", sys.executable, DECLARED)
+    assert tested.stdout == "the result is the same after 14 restarts\n", tested.stderr
+
+
+def test_state_moves_to_another_size_and_keeps_its_dtype(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    right = run_ranks("-n 1 --no-commit", DECLARED).stdout
+    with monkeypatch.context() as changed:
+        changed.setenv("STOP", "1")
+        assert "stopped as asked" in run_ranks(f"-n 3 --dir {tmp_path}/state", DECLARED).stderr
+        changed.setenv("DTYPE", "int64")
+        assert '"rows: int64" was never saved' in run_ranks(f"-n 3 --dir {tmp_path}/state", DECLARED).stderr
+    resized = run_ranks(f"-n 2 --dir {tmp_path}/state --resize", DECLARED)
+    assert (resized.stdout, "kept the solver's place" in resized.stderr) == (right, True), resized.stderr
+
+
+def test_the_diffusion_example_builds_its_layer_again_after_a_resize(tmp_path: Path) -> None:
+    example = ROOT / "examples/python/diffusion.py"
+    first = run_ranks(f"-n 2 --dir {tmp_path}/state", example)
+    resized = run_ranks(f"-n 3 --dir {tmp_path}/state --resize", example)
+    assert (resized.stdout, "the layers were built again" in resized.stderr) == (first.stdout, True), resized.stderr
+
+
+def test_a_column_grows_with_its_table_unless_a_view_of_it_lives() -> None:
+    with hashferry.join("views") as world:
+        table = hashferry.Keys(world, "keys")
+        column, scratch = table.column("values", 0.5, np.float32), table.column(None, 3)
+        table.insert(np.arange(2))
+        view = column.values
+        view[1] = 7
+        assert table.insert(np.arange(2)).tolist() == [0, 1]
+        with pytest.raises(hashferry.UsageError, match="while a view of it lives"):
+            table.insert(np.arange(100_000))
+        assert (len(table), len(scratch.values)) == (2, 2)
+        del view
+        table.insert(np.arange(3))
+        assert (column.values.tolist(), column.values.dtype) == ([0.5, 7, 0.5], np.float32)
+        assert scratch.values.tolist() == [3, 3, 3]
+
+
+def test_an_outer_loop_ends_an_inner_one_that_was_left() -> None:
+    with hashferry.join("loops") as world:
+        left = []
+        for outer in world.steps(3):
+            inner = world.steps(9)
+            left.append((outer, next(inner), inner))
+        assert [(outer, first, list(inner)) for outer, first, inner in left] == [(0, 0, []), (1, 0, []), (2, 0, [])]
+
+
+def test_a_round_between_steps_and_a_step_that_raised_end_the_job() -> None:
+    with pytest.raises(hashferry.UsageError, match="between steps"), hashferry.join("round") as world:
+        hashferry.Keys(world, "keys").send(np.arange(3))
+        world.checkpoint()
+    with pytest.raises(hashferry.UsageError, match="ZeroDivisionError"), hashferry.join("raise") as world:
+        with pytest.raises(ZeroDivisionError):
+            world.once(lambda: 1 / 0)
+        world.checkpoint()
