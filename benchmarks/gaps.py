@@ -8,7 +8,6 @@ first of several real hosts, and only watches: start the same job on the others,
 from __future__ import annotations
 
 import argparse
-import json
 import os
 import re
 import signal
@@ -19,7 +18,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Sequence
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -152,14 +151,17 @@ def report(stream: Stream, moments: dict[float, str]) -> None:
 def measure(bench: Bench, arguments: argparse.Namespace) -> int:
     is_cut = not arguments.watch and any(fault.endswith("cut off") for fault in arguments.faults)
     placement = [] if arguments.watch else ["--machines", arguments.machines]
-    with private_network() if is_cut else nullcontext([]) as inside, bench.state() as state:
+    network: AbstractContextManager[list[str]] = private_network() if is_cut else nullcontext([])
+    with network as inside, bench.state() as state:
         options = [*placement, "--dir", state, "--points", "-", *arguments.options]
         with bench.solve(bench.job_file(), *options, inside=inside) as run:
             stream = Stream(run)
             threading.Thread(target=stream.ask, daemon=True).start()
             stream.await_answers(1 + DISTINCT_POINTS)
             print("the stream is steady", flush=True)
-            moments = watch(stream, arguments.watch) if arguments.watch else strike_all(stream, arguments, state, inside)
+            moments = (
+                watch(stream, arguments.watch) if arguments.watch else strike_all(stream, arguments, state, inside)
+            )
             stream.await_answers(2)
             stream.is_open = False
             stream.await_answers(1)
