@@ -19,7 +19,8 @@ long run. Each slip below was run before it was fixed (`end_to_end/slips.rs`, `l
 Hashing all of the old part would be a proof, but makes each cut cost as much as the region is long, which is what
 `append` exists to avoid. Writing the region again whenever samples differ would hide the slip in small tests, where
 the samples cover everything, and leave it for large runs, where they do not. So a cut hashes 64 windows of 256 bytes,
-and a difference is an error. These were weighed, not timed.
+and a difference is an error. These were weighed, not timed, and the choice was wrong: see
+[saved-state.md](saved-state.md).
 
 ## Suspicions that came to nothing
 
