@@ -94,10 +94,9 @@ impl Attempt {
         self.start_time.map(|time| time.max(self.restore_time))
     }
 
-    /// Whether it has committed more than a solver may do over again each time that it resumes.
-    pub fn has_surely_progressed(&self, directive: &Directive) -> bool {
-        let repeated = self.resumed_from_safe_point + REPEATED_SAFE_POINTS;
-        directive.commits.committed.is_some_and(|point| point.safe_point > repeated)
+    /// Whether a cut lies beyond all that a solver may do over again each time that it resumes.
+    pub fn is_surely_new(&self, point: Point) -> bool {
+        point.safe_point > self.resumed_from_safe_point + REPEATED_SAFE_POINTS
     }
 
     fn is_takeover(&self) -> bool {
@@ -410,7 +409,10 @@ impl Attempt {
         }
         commits.committed = commits.proposed;
         if let Some(point) = commits.committed {
-            directive.experience.forgiven = directive.setback.as_ref().map_or(0, |setback| setback.count);
+            // A solver may commit the state that it has resumed from.
+            if point.round > self.resumed_from_round || self.is_surely_new(point) {
+                directive.experience.forgiven = directive.setback.as_ref().map_or(0, |setback| setback.count);
+            }
             let progress = &mut directive.progress;
             (progress.committed_round, progress.round) = (point.round, progress.round.max(point.round));
         }

@@ -132,9 +132,8 @@ impl Leader {
 
     /// Counts a failed attempt, and returns whether it was the last.
     fn suffer(&mut self, setback: Setback) -> bool {
-        if setback.is_crash
-            && self.attempt.as_ref().is_some_and(|attempt| !attempt.has_surely_progressed(&self.directive))
-        {
+        let last_commit = self.attempt.as_ref().zip(self.directive.commits.committed);
+        if setback.is_crash && last_commit.is_some_and(|(attempt, point)| !attempt.is_surely_new(point)) {
             self.directive.experience.forgiven = self.forgiven_before;
         }
         let is_last = setback.count.saturating_sub(self.directive.experience.forgiven) > self.config.max_restarts;

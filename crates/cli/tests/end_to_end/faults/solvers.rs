@@ -81,6 +81,30 @@ fn a_solver_that_crashes_every_time_ends_the_job_with_its_own_error() {
     assert!(Log(&log).restarts().iter().all(|culprit| culprit.starts_with("rank 3 ")), "{log}");
 }
 
+fn be_killed() -> hashferry::Result<()> {
+    rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL).unwrap();
+    Ok(())
+}
+
+#[test]
+fn a_solver_that_is_killed_after_every_commit_gets_to_its_end() {
+    let program = solver("a_solver_that_is_killed_after_every_commit_gets_to_its_end", |world| {
+        let done = world.restore_value("done")?.unwrap_or(0_u64);
+        world.skip_to_round(done + 1);
+        world.commit(|save| _ = save.value("done", &(done + 1)))?;
+        if done < 15 { be_killed() } else { Ok(()) }
+    });
+    scratch().run(&format!("run -n 1 {program}")).expect(0, &["restart 15: "]);
+}
+
+#[test]
+fn committing_the_same_round_again_is_no_progress() {
+    let program = solver("committing_the_same_round_again_is_no_progress", |world| {
+        world.commit(|_| {}).and_then(|()| be_killed())
+    });
+    scratch().run(&format!("run -n 1 {program}")).expect(75, &["giving up after 10 restarts"]);
+}
+
 #[test]
 fn many_ranks_start_with_a_tiny_backlog_and_few_descriptors() {
     let (scratch, solve) = (scratch(), "solve scatter.json -n 128 --json");
