@@ -99,8 +99,8 @@ pub const MAX_QUEUED_LINES: usize = 64;
 /// How much of a dead rank's standard error is quoted on the other hosts.
 pub const LAST_WORDS_BYTES: usize = 300;
 
-/// How many links of a cycle of waits are checked for lost packets. Each is in every directive meanwhile.
-pub const MAX_DOUBTED_LINKS: usize = 256;
+/// Threads that open the routers' links. Each link takes three round trips.
+pub const MAX_ROUTE_CALLERS: usize = 8;
 
 /// How many waits `status` shows.
 pub const MAX_SHOWN_WAITS: usize = 32;

@@ -188,7 +188,7 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "M", value_parser = value_parser!(u16).range(1..))]
     #[arg(conflicts_with_all = ["hosts", "hostfile", "machine"])]
     pub machines: Option<u16>,
-    /// Use TCP between all processes, also within a machine
+    /// Send all traffic through routers that talk TCP, also within a machine
     #[arg(long)]
     pub tcp: bool,
 }

@@ -26,9 +26,6 @@ pub const HOST_NAME_BYTES: usize = 253;
 /// Bracketed ranges in one entry of a host list. Each is one level of recursion; real names have up to five.
 pub const RANGES_IN_A_NAME: usize = 8;
 
-/// A rank's open files besides its links: the standard three, its agent, listeners, the payload, and some to spare.
-pub const RANK_OTHER_FILES: u64 = 16;
-
 /// The last commit is deleted only once the next one is whole.
 pub const COMMITS_ON_DISK: u64 = 2;
 

@@ -57,8 +57,8 @@ pub enum Wait {
     Busy,
     /// Its agent: a hold, a commit, a request, the start or the end.
     Agent,
-    /// This rank, to open a link.
-    Link(u32),
+    /// All ranks, in a spread. Its router knows more.
+    Everyone,
     /// This rank, to send.
     Receive(u32),
     /// This rank, to take what was sent.
@@ -72,7 +72,7 @@ impl Wait {
         let (kind, rank) = match self {
             Self::Busy => (0, 0),
             Self::Agent => (1, 0),
-            Self::Link(rank) => (2, rank),
+            Self::Everyone => (2, 0),
             Self::Receive(rank) => (3, rank),
             Self::Send(rank) => (4, rank),
             Self::Commit => (5, 0),
@@ -83,7 +83,7 @@ impl Wait {
     fn decode(word: u64) -> Self {
         match (word >> 32, word as u32) {
             (1, _) => Self::Agent,
-            (2, rank) => Self::Link(rank),
+            (2, _) => Self::Everyone,
             (3, rank) => Self::Receive(rank),
             (4, rank) => Self::Send(rank),
             (5, _) => Self::Commit,

@@ -1,22 +1,20 @@
 //! The messages on the socket between a rank and its agent.
 //!
 //! The rank leads: every [`ToRank`] but `Abort` answers one [`ToAgent`]. An attempt opens with
-//! `Hello`, `Welcome`, `Listening`, `Start`, and closes with `Done`, `Release`.
+//! `Hello`, `Welcome`, `Ready`, `Start`, and closes with `Done`, `Release`.
 //!
 //! To the agent, a rank's durable state is a set of named *streams* of bytes. Images, journals and layers are the
 //! rank's business.
 
-use std::net::IpAddr;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Secret;
-
 /// From a rank to its agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToAgent {
-    /// Answered by [`wire::send_files`](crate::wire::send_files) with the board and the payload, then `Welcome`.
+    /// Answered by [`wire::send_files`](crate::wire::send_files) with the board, the payload and the two files of
+    /// the rank's port, then `Welcome`.
     /// To refuse, the agent passes no files and sends `Abort`.
     Hello {
         /// The rank's [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION).
@@ -28,11 +26,8 @@ pub enum ToAgent {
         /// The solver's name for the job. A folder that holds another job is refused.
         fingerprint: [u8; 32],
     },
-    /// The rank accepts links. Answered by `Start` once every rank of the job does.
-    Listening {
-        /// Its TCP port, or 0 if it needs none.
-        port: u16,
-    },
+    /// The rank has opened its port. Answered by `Start` once every rank of the job has.
+    Ready,
     /// The rank's part of a commit. The appended bytes of each edit follow raw, in order.
     Cut(Cut),
     /// Answered by `Data`. Reads see the commit that the attempt started from, or the newest one that this rank
@@ -87,15 +82,15 @@ pub enum Sizing {
 pub enum ToRank {
     /// The terms of this attempt.
     Welcome(Welcome),
-    /// Where everyone listens.
-    Start(Addresses),
+    /// The routers run.
+    Start,
     /// The cut that asked to be awaited is now part of a commit.
     Committed,
     /// The bytes that were asked for follow raw. The agent has verified their checksums.
     Data,
     /// A request's id and bytes, or `None` when no more will come. An id is never used twice in one state folder.
     Request(Option<(u64, Vec<u8>)>),
-    /// The job is over, and the rank may close its links.
+    /// The job is over, and the rank may exit.
     Release,
     /// The attempt is over, for this reason. It may come at any time between messages.
     Abort(String),
@@ -108,12 +103,6 @@ pub struct Welcome {
     pub size: u32,
     /// This rank's place on the board.
     pub post: u32,
-    /// Derived from the job's secret, its identity and the epoch, so no link can cross jobs or epochs.
-    pub link_key: Secret,
-    /// Where to accept TCP links, or `None` if no link of the job is TCP.
-    pub listen: Option<IpAddr>,
-    /// Use TCP even between the ranks of one machine.
-    pub tcp_only: bool,
     /// Whether every rank on this host has a core to itself, so that polling harms nobody.
     pub own_core: bool,
     /// The most that this process may hold.
@@ -144,17 +133,6 @@ pub struct Resume {
     pub round: u64,
     /// The name and length of each stream that is not empty.
     pub streams: Vec<(String, u64)>,
-}
-
-/// Where each rank accepts links.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Addresses {
-    /// Each machine's address, by machine number.
-    pub machines: Vec<IpAddr>,
-    /// Each rank's machine.
-    pub machine_of: Vec<u16>,
-    /// Each rank's TCP port. May be empty if no link of the job is TCP.
-    pub ports: Vec<u16>,
 }
 
 /// One rank's state at a safe point, as changes to its previous cut.
@@ -220,8 +198,10 @@ pub struct Stats {
     pub traffic_bytes: u64,
     /// Frames sent in this attempt.
     pub messages: u64,
-    /// Links opened in this attempt.
+    /// Rings to other ranks and to its router.
     pub links: u64,
+    /// Its share of the most that the kernel was seen to hold for the routers' sockets. The agent fills it in.
+    pub socket_bytes: u64,
     /// Rounds over the job's life.
     pub rounds: u64,
 }

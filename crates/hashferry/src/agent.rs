@@ -8,6 +8,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
 
 use hashferry_control::{Order, PROTOCOL_VERSION, Post, ToAgent, ToRank, Wait, Welcome, wire};
+use hashferry_router::Port;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
@@ -26,19 +27,19 @@ pub(crate) struct Agent {
 }
 
 impl Agent {
-    /// Says hello. Returns the terms of the attempt, and the job's payload.
-    pub fn connect(name: &str, token: &str, rank: u32, fingerprint: [u8; 32]) -> Result<(Self, Welcome, File)> {
+    /// Says hello. Returns the terms of the attempt, the job's payload and the rank's port.
+    pub fn connect(name: &str, token: &str, rank: u32, fingerprint: [u8; 32]) -> Result<(Self, Welcome, File, Port)> {
         let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name)?).map_err(gone)?;
         signals::pass_cpu_warnings_to(&socket);
         let hello = ToAgent::Hello { version: PROTOCOL_VERSION, token: token.to_owned(), rank, fingerprint };
         write_all(&socket, &[&wire::encode(&hello)]).map_err(gone)?;
         let files = wire::receive_files(&socket).map_err(gone)?;
-        match (wire::receive(&socket).map_err(gone)?, <[File; 2]>::try_from(files)) {
-            (ToRank::Welcome(welcome), Ok([board, payload])) => Ok((
-                Self { post: Post::open(&board, welcome.post)?, socket, ended: None, process: None },
-                welcome,
-                payload,
-            )),
+        match (wire::receive(&socket).map_err(gone)?, <[File; 4]>::try_from(files)) {
+            (ToRank::Welcome(welcome), Ok([board, payload, rings, doorbell])) => {
+                let (post, port) =
+                    (Post::open(&board, welcome.post)?, Port::open([rings, doorbell], welcome.post as usize)?);
+                Ok((Self { post, socket, ended: None, process: None }, welcome, payload, port))
+            }
             (ToRank::Abort(reason), _) => Err(Error::Aborted(reason)),
             _ => Err(out_of_turn()),
         }

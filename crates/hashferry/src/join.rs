@@ -4,12 +4,11 @@ use std::env;
 use std::process::ExitCode;
 
 use hashferry_control::{ToAgent, ToRank, env as names};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::agent::Agent;
 use crate::commit::{Commits, Journal};
-use crate::link::{Doorway, Links};
+use crate::link::Links;
 use crate::{Budget, Error, Result, World, local, signals};
 
 /// Where a rank finds its agent.
@@ -55,17 +54,13 @@ impl World {
     pub fn join_with(invitation: &Invitation, fingerprint: impl AsRef<[u8]>) -> Result<Self> {
         let Invitation { rank, agent, token } = invitation;
         let digest = [0, 1].map(|seed| xxh3_128_with_seed(fingerprint.as_ref(), seed).to_le_bytes());
-        let (mut agent, welcome, payload) = Agent::connect(agent, token, *rank, zerocopy::transmute!(digest))?;
-        raise_file_limit();
-        let key = welcome.link_key.clone();
-        let (mut doorway, port) =
-            Doorway::listen(*rank, welcome.size, key, welcome.listen, welcome.tcp_only, welcome.own_core)
-                .map_err(|error| agent.fail(error.into()))?;
-        agent.tell(&ToAgent::Listening { port }, &[])?;
-        doorway.set_addresses(agent.answer(|message| if let ToRank::Start(all) = message { Some(all) } else { None })?);
+        let (mut agent, welcome, payload, port) = Agent::connect(agent, token, *rank, zerocopy::transmute!(digest))?;
+        agent.tell(&ToAgent::Ready, &[])?;
+        agent.expect(&ToRank::Start)?;
 
         let budget = Budget::new(welcome.memory_bytes);
-        let links = Links::new(doorway, Some(agent), Journal::new(&budget));
+        let links = Links::new((*rank, welcome.size), port, welcome.own_core, Some(agent), Journal::new(&budget));
+        links.return_to_own_core();
         let mut world = Self::new(links, budget, Commits::new(Some(&welcome)), payload);
         world.admission.share_bytes = Some(welcome.share_bytes);
         world.admission.earlier_need_bytes = welcome.admitted_bytes;
@@ -89,10 +84,4 @@ pub fn run(fingerprint: impl AsRef<[u8]>, solver: impl FnOnce(&mut World) -> Res
         Err(error) => eprintln!("error: {error}"),
     }
     ExitCode::FAILURE
-}
-
-/// The soft limit is often 1,024, and each link takes one. If it cannot be raised, opening a link will say so.
-pub(crate) fn raise_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

@@ -4,11 +4,14 @@
 
 use std::time::Duration;
 
-/// The grid's default radix at most. Up to 256 processes, an open round is then one hop or two. Beyond, further hops
-/// buy fewer messages, and cut the records that the owner of a hot key holds, which do not shrink with P.
-pub fn default_radix(processes: u32) -> u32 {
-    if processes <= 256 { 16 } else { 4 }
-}
+/// In place of a radix, until a solver sets one: the library chooses how each round travels.
+pub const AUTOMATIC_RADIX: u32 = 0;
+
+/// Up to this many processes, open rounds cross a grid of ranks, whose frames need no router within a machine.
+pub const MAX_GRID_PROCESSES: u32 = 64;
+
+/// The radix of that grid, and the consecutive ranks that combine or reduce among themselves first.
+pub const GROUP_RANKS: u32 = 16;
 
 /// The radix of the grid that shifts cross when they have no direct link. They take one message a hop, or a few, so
 /// fewer hops are better, as far as their links are cheap.
@@ -28,14 +31,24 @@ pub const PASS_UNITS: usize = 1 << 16;
 /// A record counts as one unit for each so many bytes.
 pub const UNIT_BYTES: usize = 32;
 
-/// What one rank may send to one other in a pass, beyond twice an even share. Even traffic never reaches it.
-pub const QUOTA_SLACK_UNITS: usize = 16;
+/// The units of a record.
+pub fn units(record_bytes: usize) -> usize {
+    record_bytes.div_ceil(UNIT_BYTES).max(1)
+}
+
+/// What one rank may send to one other at once in a pass: a little over twice an even share.
+pub fn quota_units(processes: u32) -> usize {
+    16 + 2 * PASS_UNITS / processes as usize
+}
+
+/// What a rank admits at a time of the lanes that exceed the quota. An even pass of wide records fits.
+pub const WINDOW_UNITS: usize = PASS_UNITS + PASS_UNITS / 4;
 
 /// Up to this size, the table that finds equal records has four buckets for each, which makes second tries rare.
 pub const SPARSE_COMBINING_BUCKETS: usize = 1 << 14;
 
-/// The different shifts that get direct links. An idle socket costs the kernel a few KiB, so this keeps them near
-/// 1 MiB. It covers the 271 generators of a 127-qubit heavy-hexagon lattice.
+/// Under a radix that the solver has set, the different shifts that go straight to their partners. It covers the 271
+/// generators of a 127-qubit heavy-hexagon lattice.
 pub const DIRECT_SHIFTS: usize = 320;
 
 /// Entries are packed, and handed to the solver, in blocks of this many.
@@ -50,34 +63,8 @@ pub const LANE_AHEAD_BYTES: usize = 192;
 /// One stored layer in this many is indexed, so the index costs a byte a layer.
 pub const INDEX_STRIDE: usize = 16;
 
-/// Shared memory for all of a rank's rings, up to 16 processes. Beyond that it shrinks with P, like the data.
-pub const RING_TOTAL_BYTES: usize = 1 << 20;
-
-/// The start of a frame that is fetched from every ring before any is read. The hardware finds the rest.
-pub const RING_PREFETCH_BYTES: usize = 512;
-
-/// A machine with more ranks than this uses sockets, since each ring takes a page at least.
-pub const MAX_RING_RANKS: usize = 64;
-
-/// Kernel buffer for each direction of each socket, times P. Early data waits there, and must shrink with P too.
-pub const SOCKET_TOTAL_BYTES: usize = 16 << 20;
-
-/// The range of one socket's buffer. Less stalls TCP on a delayed acknowledgement, and more gains nothing.
-pub const SOCKET_BYTES: std::ops::RangeInclusive<usize> = 64 << 10..=1 << 20;
-
-/// The least wait before a lost packet is sent again. It is two ticks of the slowest kernel clock, which is the
-/// least that every kernel takes.
-pub const RESEND_AFTER: Duration = Duration::from_millis(20);
-
-/// Connections that have proved nothing yet. The oldest makes way for the next, and a real partner dials again.
-pub const MAX_STRANGERS: usize = 64;
-
-/// A call that has not connected in this time is made afresh, with twice as long. The kernel would repeat a lost
-/// first packet only after a second.
-pub const FIRST_CONNECT_TIME: Duration = Duration::from_millis(30);
-
-/// The pause before dialling again. Each try adds a random share of it, so that ranks do not return together.
-pub const REDIAL_PAUSE: Duration = Duration::from_millis(20);
+/// A reduction of up to this size takes a whole group's values at once. A larger one takes them two by two.
+pub const SMALL_COLLECTIVE_BYTES: usize = 2 << 10;
 
 /// How long a rank with its own core polls before it sleeps. Waking an idle core takes about 0.2 ms.
 pub const POLL_TIME: Duration = Duration::from_millis(2);
@@ -92,7 +79,7 @@ pub const MOST_YIELDS_IN_A_BREAK: u32 = 64;
 /// A rank that was suspended during a yield polls again after this.
 pub const LONGEST_BREAK: Duration = Duration::from_secs(5);
 
-/// How often a rank that is held at a safe point checks that its agent is still there.
+/// How often a rank that sleeps checks that its agent is still there.
 pub const HOLD_CHECK: Duration = Duration::from_millis(500);
 
 /// How often a safe point compares the resident size with the budget, to catch memory that nobody reserved.

@@ -1,25 +1,29 @@
-//! A job inside one process, with real links but no agent and no commits. It suits tests.
+//! A job inside one process, with real rings and routers but no agent and no commits. It suits tests.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::fs::File;
+use std::num::NonZero;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::{panic, thread};
 
-use hashferry_control::{Addresses, Secret, memory_file};
+use hashferry_control::memory_file;
+use hashferry_router::{Placement, Port, Routers, Setting};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commit::{Commits, Journal};
-use crate::link::{Doorway, Links};
+use crate::link::Links;
 use crate::{Budget, Error, Result, World};
 
 /// How the ranks are linked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Transport {
-    /// Unix sockets.
+    /// As on one machine: by rings in shared memory, or through routers if the ranks are many.
     #[default]
-    Sockets,
-    /// TCP on loopback.
-    Tcp,
-    /// Rings in shared memory, polled as if each rank had a core.
     Rings,
+    /// Through routers that talk over Unix sockets.
+    Sockets,
+    /// Through routers that talk TCP on loopback.
+    Tcp,
 }
 
 /// The settings of a local job.
@@ -33,27 +37,35 @@ pub struct Options<'a> {
     pub payload: &'a [u8],
 }
 
+/// The soft limit is often 1,024, and each world takes two. If it cannot be raised, opening one will say so.
+fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
 /// The worlds of a job of `size` ranks, in order. Give each its own thread.
 pub fn worlds(size: u32, options: Options<'_>) -> Result<Vec<World>> {
-    crate::join::raise_file_limit();
-    let (key, host) = (Secret::random(), IpAddr::V4(Ipv4Addr::LOCALHOST));
-    let (is_tcp, has_rings) = (options.transport == Transport::Tcp, options.transport == Transport::Rings);
-    let listen = |rank: u32| Doorway::listen(rank, size, key.clone(), is_tcp.then_some(host), is_tcp, has_rings);
-    let (doorways, ports): (Vec<_>, _) = (0..size).map(listen).collect::<Result<_, _>>()?;
-    let addresses = Addresses { machines: vec![host], machine_of: vec![0; size as usize], ports };
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    let (has_pairs, is_tcp) = (options.transport == Transport::Rings, options.transport == Transport::Tcp);
+    let ranks: Vec<u32> = (0..size).collect();
+    let routers = Arc::new(Routers::new(&ranks, Setting { processes: size, cores, may_pair: has_pairs, is_tcp })?);
+    if size > 1 {
+        raise_file_limit();
+        let placement = Placement::new((0..ranks.len()).map(|post| (0, routers.place_of(post))));
+        let failed = Arc::downgrade(&routers);
+        routers.start(Arc::new(placement), 0, move |_| failed.upgrade().iter().for_each(|routers| routers.stop()))?;
+    }
     let payload = memory_file("hashferry-payload", 0)?;
     payload.write_all_at(options.payload, 0)?;
-    let join = |mut doorway: Doorway| {
-        doorway.set_addresses(addresses.clone());
+    let join = |rank: u32| {
+        let [rings, doorbell] = routers.files(rank as usize).map(|file| file.try_clone_to_owned().map(File::from));
+        let port = Port::open([rings?, doorbell?], rank as usize)?;
         let budget = Budget::new(options.memory_bytes.unwrap_or(u64::MAX));
-        Ok(World::new(
-            Links::new(doorway, None, Journal::new(&budget)),
-            budget,
-            Commits::new(None),
-            payload.try_clone()?,
-        ))
+        let mut links = Links::new((rank, size), port, ranks.len() <= cores, None, Journal::new(&budget));
+        links.routers = Some(routers.clone());
+        Ok(World::new(links, budget, Commits::new(None), payload.try_clone()?))
     };
-    doorways.into_iter().map(join).collect()
+    (0..size).map(join).collect()
 }
 
 /// Runs `solver` on `size` ranks, each in a thread, and returns what each returned.

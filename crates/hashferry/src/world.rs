@@ -8,10 +8,10 @@ use crate::agent::Agent;
 use crate::commit::Commits;
 use crate::error::require;
 use crate::layer::{Arena, ReplayScratch};
-use crate::limits::{MAX_RADIX, default_radix};
+use crate::limits::{AUTOMATIC_RADIX, MAX_RADIX};
 use crate::link::Links;
 use crate::memory::{Admission, Budget, Reservation};
-use crate::round::{BuildScratch, DirectShifts, Grid, Mover};
+use crate::round::{BuildScratch, DirectShifts, Mover};
 use crate::state::State;
 use crate::wave::UnsentWaves;
 use crate::{Error, Result};
@@ -23,7 +23,7 @@ pub struct World {
     pub(crate) links: Links,
     pub(crate) budget: Budget,
     pub(crate) round: u64,
-    pub(crate) grid: Grid,
+    pub(crate) radix: u32,
     pub(crate) direct_shifts: DirectShifts,
     pub(crate) arena: Arena,
     pub(crate) commits: Commits,
@@ -43,7 +43,7 @@ impl World {
     pub(crate) fn new(links: Links, budget: Budget, commits: Commits, payload: File) -> Self {
         Self {
             round: 0,
-            grid: Grid::new(links.rank, links.size, default_radix(links.size)),
+            radix: AUTOMATIC_RADIX,
             direct_shifts: DirectShifts::default(),
             arena: Arena::new(&budget),
             build: BuildScratch::new(&budget),
@@ -100,14 +100,14 @@ impl World {
         &self.budget
     }
 
-    /// Sets the most ways out of one hop of an open round, from 2 to 32. All ranks must call it.
+    /// Makes open rounds cross a grid of ranks, with at most so many ways out of a hop, from 2 to 32. All ranks must call it.
     ///
-    /// Fewer mean fewer messages and links, and more hops. It changes the order in which contributions arrive, so a
+    /// Without it the library chooses, which is faster beyond 64 processes. It changes the order in which contributions arrive, so a
     /// commit keeps it.
     pub fn set_radix(&mut self, radix: u32) -> Result<()> {
         require!((2..=MAX_RADIX).contains(&radix), "the radix is {radix}, but must be from 2 to {MAX_RADIX}");
         self.links.note_choice(radix.into());
-        self.grid = Grid::new(self.rank(), self.size(), radix);
+        self.radix = radix;
         Ok(())
     }
 
@@ -164,6 +164,7 @@ impl World {
             traffic_bytes: crossing_entries * self.replay.least_value_bytes.unwrap_or(0).max(8) as u64,
             messages: self.links.messages,
             links: self.links.count() as u64,
+            socket_bytes: 0,
             rounds: self.round,
         })
     }

@@ -1,20 +1,19 @@
 //! What an agent holds for one attempt, and how it carries out the protocol's orders for its ranks.
 
-use std::cell::LazyCell;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hashferry_control::{Addresses, Secret, ToRank};
+use hashferry_control::{Secret, ToRank};
+use hashferry_router::Routers;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use super::{Fixtures, Site, Up};
 use crate::bounds::open_files_needed;
-use crate::net::{Copier, Directory, Doorkeeper};
+use crate::net::{Copier, Doorkeeper, Routes};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
 use crate::ranks::{Crew, Door, News, Tally, Terms, Wake};
 use crate::store::{Epoch, Shelf, Store};
@@ -31,9 +30,7 @@ pub struct Attempt {
     /// What other machines may fetch, until all have.
     pub shelf: Arc<Shelf>,
     pub store: Option<Arc<Store>>,
-    /// Each rank's, once they have started.
-    ports: Arc<Vec<u16>>,
-    directory: Directory,
+    pub routes: Routes,
 }
 
 impl Attempt {
@@ -66,9 +63,10 @@ impl Attempt {
         }
         fixtures.crews_made += 1;
         let tally = Tally::new(config.clone(), layout.clone(), ranks.len());
+        let routers = Arc::new(Routers::new(&ranks, site.transport())?);
         let mut crew = Crew::new(
             fixtures.crews_made,
-            ranks,
+            (ranks, routers.clone()),
             site.most_porters(),
             door,
             fixtures.payload.clone(),
@@ -78,12 +76,8 @@ impl Attempt {
             crew.raise(&site.launch, site.machine, last_crew, fixtures.sink.clone())?;
         }
         let copier = Copier::new(keeper.clone(), epoch, fixtures.inbox.clone(), config.beat());
-        let (shelf, ports, directory) = (Arc::default(), Arc::default(), keeper.directory.clone());
-        Ok(Self { epoch, layout, crew, tally, copier, shelf, store: None, ports, directory })
-    }
-
-    fn ip(&self, machine: u16) -> IpAddr {
-        self.directory.address(machine).map_or(Ipv4Addr::UNSPECIFIED.into(), |address| address.ip())
+        let routes = Routes::new(keeper.clone(), routers);
+        Ok(Self { epoch, layout, crew, tally, copier, shelf: Arc::default(), store: None, routes })
     }
 
     pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, view: &mut CrewView) {
@@ -92,7 +86,7 @@ impl Attempt {
             CrewOrder::Welcome => {
                 self.shelf = Arc::default();
                 crew.welcome(Terms {
-                    welcome: site.welcome(self.epoch, &self.layout, crew.ranks().len()),
+                    welcome: site.welcome(&self.layout, crew.ranks().len()),
                     store: self.store.clone().expect("the store opens before the welcome"),
                     shipper: self
                         .layout
@@ -101,14 +95,12 @@ impl Attempt {
                         .map(|buddy| self.copier.ship(buddy)),
                 });
             }
-            CrewOrder::Start(ports) => {
-                let machines = (0..site.hosts.len() as u16).map(|machine| self.ip(machine)).collect();
-                crew.say(&ToRank::Start(Addresses {
-                    machines,
-                    machine_of: self.layout.machine_of.clone(),
-                    ports: ports.to_vec(),
-                }));
-                self.ports = ports;
+            CrewOrder::Start(places) => {
+                let calls = crew.start_routers(&self.layout.machine_of, &places, site.machine);
+                match calls.and_then(|calls| self.routes.call(&calls, self.epoch, site.config().beat())) {
+                    Ok(()) => crew.say(&ToRank::Start),
+                    Err(error) => crew.give_up_routing(&error),
+                }
             }
             CrewOrder::Hold(turn) => view.held = (turn, crew.hold()),
             CrewOrder::Release(order) => crew.release(order),
@@ -160,20 +152,9 @@ impl Attempt {
             view.stage = view.stage.max(CrewStage::Done);
         }
         if is_beat {
+            self.routes.look();
             self.tally.look(&self.crew, view, now);
         }
-    }
-
-    /// Those of these waits between ranks on whose link this machine keeps sending the same data.
-    pub fn resending(&self, waits: &[(u32, u32)], site: &Site) -> Vec<(u32, u32)> {
-        let (ends, machine) = (LazyCell::new(system::resending_ends), |rank| self.layout.machine_of[rank as usize]);
-        let is_resending = |&(rank, on): &(u32, u32)| {
-            // Of two ranks, the higher one was dialled.
-            let dialled = rank.max(on);
-            let end = self.ports.get(dialled as usize).map(|port| SocketAddr::new(self.ip(machine(dialled)), *port));
-            [machine(rank), machine(on)].contains(&site.machine) && end.is_some_and(|end| ends.contains(&end))
-        };
-        waits.iter().copied().filter(is_resending).collect()
     }
 
     pub fn end(self, reason: String) -> Wake {

@@ -110,9 +110,7 @@ impl<'a> Agent<'a> {
         let mut is_beat = now >= self.node.next_beat();
         if is_beat {
             self.watch_waits(now);
-            let directive = self.node.directive().clone();
             if let Some((attempt, view, fixtures)) = self.current() {
-                view.resending = attempt.resending(&directive.doubted, &fixtures.site);
                 view.disk_bytes = fixtures.written_bytes.load(Relaxed);
                 attempt.copier.beat();
             }
@@ -254,6 +252,9 @@ impl<'a> Agent<'a> {
                     if epoch == *ours =>
                 {
                     copier.take_shipment(card.from.machine, epoch, stream, store.clone());
+                }
+                (Purpose::Route { epoch, from_router, to_place }, Some(attempt)) if epoch == attempt.epoch => {
+                    attempt.routes.answer(to_place, from_router, card.from.machine, stream);
                 }
                 (Purpose::Fetch(epoch), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.copier.serve_fetch(card.from.machine, stream, attempt.shelf.clone());

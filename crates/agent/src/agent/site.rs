@@ -5,12 +5,12 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
+use hashferry_router::Setting;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{MAX_JOURNAL_PORTERS, MAX_PORTERS};
 use crate::net::Directory;
 use crate::protocol::{Config, Layout, Setback};
-use crate::store::Epoch;
 use crate::{Launch, Pace, Placement};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -88,10 +88,18 @@ impl Site {
         self.takes_requests && self.machine > 0 && !self.shares_launcher()
     }
 
+    fn own_cores(&self) -> usize {
+        self.host_cores.div_ceil(if self.shares_launcher() { self.hosts.len() } else { 1 })
+    }
+
+    pub fn transport(&self) -> Setting {
+        let Launch { processes, tcp_only, .. } = self.launch;
+        Setting { processes, cores: self.own_cores(), may_pair: !tcp_only, is_tcp: tcp_only }
+    }
+
     /// The most threads that may drain this machine's ranks.
     pub fn most_porters(&self) -> usize {
-        let own_cores = self.host_cores.div_ceil(if self.shares_launcher() { self.hosts.len() } else { 1 });
-        own_cores.min(if self.launch.pace == Pace::Timed { MAX_PORTERS } else { MAX_JOURNAL_PORTERS })
+        self.own_cores().min(if self.launch.pace == Pace::Timed { MAX_PORTERS } else { MAX_JOURNAL_PORTERS })
     }
 
     /// A digest of all that the machines must agree on.
@@ -127,7 +135,7 @@ impl Site {
     }
 
     /// The welcome of an attempt, but for what differs between ranks.
-    pub fn welcome(&self, epoch: Epoch, layout: &Layout, local_ranks: usize) -> Welcome {
+    pub fn welcome(&self, layout: &Layout, local_ranks: usize) -> Welcome {
         let (launch, own_ip) = (&self.launch, self.ip(self.machine));
         let is_on_this_host = |machine: &&u16| self.ip(**machine) == own_ip || self.ip(**machine).is_loopback();
         let share_bytes = self.memory_bytes / local_ranks.max(1) as u64;
@@ -137,9 +145,6 @@ impl Site {
         Welcome {
             size: launch.processes,
             post: 0,
-            link_key: self.secret.derive(&[b"links", &launch.identity, &wire::encode(&epoch)]),
-            listen: (self.hosts.len() > 1 || launch.tcp_only).then_some(own_ip),
-            tcp_only: launch.tcp_only,
             own_core: layout.machine_of.iter().filter(is_on_this_host).count() <= self.host_cores,
             memory_bytes: launch.memory_bytes.unwrap_or(share_bytes).min(most_bytes),
             share_bytes,

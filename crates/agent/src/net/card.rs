@@ -42,6 +42,12 @@ pub enum Purpose {
     Ship(Epoch),
     /// To ask for ranks of the starting commit.
     Fetch(Epoch),
+    /// To link a router to the one at this place on the other machine.
+    Route {
+        epoch: Epoch,
+        from_router: u32,
+        to_place: u16,
+    },
 }
 
 /// What an agent needs to open or accept a connection.
@@ -194,7 +200,11 @@ mod tests {
     fn meet(dialler: &Doorkeeper, wanted: u16, listener: &Doorkeeper) -> io::Result<Option<Card>> {
         let (mut near, mut far) = UnixStream::pair()?;
         near.set_nonblocking(true)?;
-        let purpose = Purpose::Fetch(Epoch { counter: u64::MAX, id: u64::MAX });
+        let purpose = Purpose::Route {
+            epoch: Epoch { counter: u64::MAX, id: u64::MAX },
+            from_router: u32::MAX,
+            to_place: u16::MAX,
+        };
         let (mut dialling, mut answering) = (Handshake::dial(wanted, purpose), Handshake::answer(&mut far)?);
         assert_eq!(dialling.advance(&mut near, dialler)?, None);
         let card = answering.advance(&mut far, listener)?;

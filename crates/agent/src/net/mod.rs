@@ -7,9 +7,11 @@ mod failed_calls;
 mod flow;
 mod link;
 mod mesh;
+mod routes;
 mod waits;
 
 pub use card::{Doorkeeper, Purpose};
 pub use copies::Copier;
 pub use directory::{Directory, is_routable, resolve};
 pub use mesh::{Arrival, Mesh};
+pub use routes::Routes;

@@ -10,7 +10,7 @@ use super::Config;
 use super::layout::Layout;
 use super::message::{Ident, Report, Stuck, Work};
 use super::roll::Roll;
-use crate::bounds::{MAX_DOUBTED_LINKS, SYMPTOM_GRACE};
+use crate::bounds::SYMPTOM_GRACE;
 use crate::{Culprit, Fault};
 
 pub enum Finding {
@@ -151,21 +151,11 @@ impl Inquest {
         // After its own pause, a leader holds reports from before it beside reports from after it.
         let calm_since = self.last_suspect.max(scene.roll.woke.unwrap_or_default());
         let is_calm = is_beat && scene.now - calm_since >= scene.config.timeout + SYMPTOM_GRACE;
-        if is_calm && let Some(culprit) = scene.blocked_dial() {
-            return Some(Finding::Guilty(culprit, false));
-        }
         if is_calm && let Some(knot) = scene.knot(&self.finished, scene.config.timeout) {
-            let lost_frame = scene.lost_frame(&knot).map(|culprit| Finding::Guilty(culprit, false));
-            return lost_frame.or_else(|| Some(Finding::Guilty(scene.deadlock(&knot), true)));
+            return Some(Finding::Guilty(scene.deadlock(&knot), true));
         }
         // A long sync on a slow disk looks the same, and a restart would only queue behind it, so this ends no attempt.
         scene.hung_disk().map(Finding::Suspect)
-    }
-
-    /// The waits between machines that are halfway to a verdict of deadlock, which leaves time to look at their links.
-    pub fn doubted_waits(&self, scene: &Scene<'_>) -> Vec<(u32, u32)> {
-        let waits = scene.knot(&self.finished, scene.config.timeout / 2).into_iter().flat_map(|knot| knot.waits);
-        waits.filter(|(rank, on)| scene.machine(*rank) != scene.machine(*on)).take(MAX_DOUBTED_LINKS).collect()
     }
 
     /// A machine's links fall silent one by one, and until all have, the first of them points to its far end.
@@ -273,21 +263,6 @@ impl Scene<'_> {
         stuck.filter(move |stuck| stuck.age >= least_age)
     }
 
-    /// A rank answers calls whenever it waits. So if it waits and a call goes unanswered, the network has dropped it.
-    fn blocked_dial(&self) -> Option<Culprit> {
-        let waiting: BTreeSet<_> = self.stuck_for(self.config.timeout).map(|stuck| stuck.rank).collect();
-        let machine = |rank: u32| self.machine(rank);
-        let &Stuck { rank, on, .. } = self.stuck_for(self.config.timeout).find(|stuck| {
-            stuck.is_dialling && waiting.contains(&stuck.on) && machine(stuck.rank) != machine(stuck.on)
-        })?;
-        let detail = format!(
-            "rank {rank} on {} cannot connect to it, though their agents can; a firewall must let the hosts reach each \
-             other on all TCP ports, not on --port alone",
-            self.config.host(machine(rank))
-        );
-        Some(self.config.culprit(on, machine(on), self.round, Fault::CutOff, detail))
-    }
-
     /// The ranks that are held back beyond the newest cut, each with a rank that has yet to make that cut. The second
     /// needs nothing from the first, unless they count their safe points differently.
     fn waits_for_a_cut(&self, least_age: Duration) -> BTreeMap<u32, u32> {
@@ -319,17 +294,6 @@ impl Scene<'_> {
             }
         }
         None
-    }
-
-    /// A frame that the network keeps dropping leaves the same waits as one that was never sent.
-    fn lost_frame(&self, knot: &Knot) -> Option<Culprit> {
-        let mut resending = self.works.iter().flat_map(|(_, work)| &work.crew.resending);
-        let &(rank, on) = resending.find(|wait| knot.waits.contains(wait))?;
-        let detail = format!(
-            "the network drops what passes between it and rank {rank} on {}, though their agents reach each other",
-            self.config.host(self.machine(rank))
-        );
-        Some(self.config.culprit(on, self.machine(on), self.round, Fault::CutOff, detail))
     }
 
     fn deadlock(&self, Knot { waits, is_cycle }: &Knot) -> Culprit {

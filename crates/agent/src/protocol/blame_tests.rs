@@ -16,19 +16,12 @@ struct Leader {
     roll: Roll,
     inquest: Inquest,
     now: Duration,
-    doubted: Vec<(u32, u32)>,
 }
 
 impl Leader {
     fn new() -> Self {
         let now = Duration::ZERO;
-        Self {
-            config: config(2, 2, Pace::Timed),
-            roll: Roll::new(now),
-            inquest: Inquest::new(now),
-            now,
-            doubted: Vec::new(),
-        }
+        Self { config: config(2, 2, Pace::Timed), roll: Roll::new(now), inquest: Inquest::new(now), now }
     }
 
     /// Hears both machines one beat later, and returns the verdict.
@@ -39,7 +32,7 @@ impl Leader {
             let work = Some(Work { crew, ..Work::default() });
             self.roll.hear(Arc::new(Report { from, work, ..Report::default() }), self.now);
         }
-        let Self { config, roll, inquest, now, doubted } = self;
+        let Self { config, roll, inquest, now } = self;
         let (works, layout): (Vec<_>, _) = (roll.works(&members, Epoch::default()).collect(), Layout::home(config));
         let scene = Scene {
             config,
@@ -51,7 +44,6 @@ impl Leader {
             patience: config.timeout,
             now: *now,
         };
-        *doubted = inquest.doubted_waits(&scene);
         inquest.look(&scene, true).map(|(Finding::Guilty(culprit, _) | Finding::Suspect(culprit))| culprit.detail)
     }
 
@@ -66,7 +58,7 @@ impl Leader {
 }
 
 fn waiting(rank: u32, on: u32, age: Duration) -> CrewView {
-    CrewView { stuck: Arc::new(vec![Stuck { rank, on, age, is_dialling: false }]), ..CrewView::default() }
+    CrewView { stuck: Arc::new(vec![Stuck { rank, on, age }]), ..CrewView::default() }
 }
 
 fn finished(rank: u32) -> CrewView {
@@ -114,20 +106,6 @@ fn a_rank_that_joins_within_a_lull_of_the_others_is_not_mentioned() {
     let verdicts =
         [(); 5].map(|()| leader.beat([CrewView { joined: 1, ..crew() }, CrewView { missing: Some(1), ..crew() }]));
     assert_eq!(verdicts.map(|verdict| verdict.is_some()), [false, false, false, false, true]);
-}
-
-#[test]
-fn a_cycle_that_a_resent_frame_would_break_is_a_cut() {
-    let mut leader = Leader::after_a_long_wait();
-    let closed = leader.now;
-    let verdict = loop {
-        let resending = leader.doubted.iter().copied().filter(|wait| *wait == (1, 0)).collect();
-        let sender = CrewView { resending, ..waiting(0, 1, leader.now - closed) };
-        if let Some(verdict) = leader.beat([sender, waiting(1, 0, leader.now)]) {
-            break verdict;
-        }
-    };
-    assert!(verdict.starts_with("the network drops what passes between it and rank 1 on host1"), "{verdict}");
 }
 
 #[test]

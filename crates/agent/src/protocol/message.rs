@@ -81,8 +81,6 @@ pub struct Directive {
     pub notices: Vec<String>,
     pub progress: Progress,
     pub waits: Vec<(u32, u32)>,
-    /// Waits between machines, each a rank and the one that it waits for, which are about to be called a deadlock.
-    pub doubted: Vec<(u32, u32)>,
 }
 
 impl Directive {
@@ -210,8 +208,6 @@ pub struct Stuck {
     pub rank: u32,
     pub on: u32,
     pub age: Duration,
-    /// It has called the other, and has had no answer.
-    pub is_dialling: bool,
 }
 
 /// A rank that waits for a commit, because it has as much work at risk as a crash may lose.
@@ -251,8 +247,6 @@ pub struct CrewView {
     pub is_on_trial: bool,
     pub progress: Option<Progress>,
     pub stuck: Arc<Vec<Stuck>>,
-    /// Those of the directive's doubted waits on whose link this machine's data goes unacknowledged.
-    pub resending: Vec<(u32, u32)>,
     pub held_back: Arc<Vec<HeldBack>>,
     /// The earliest safe point that is a rank's last, and that rank.
     pub rearmost: Option<(u64, u32)>,

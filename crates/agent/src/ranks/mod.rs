@@ -21,6 +21,7 @@ use std::time::Duration;
 
 pub use door::Door;
 use hashferry_control::{Board, Failure, Order, Sizing, Stats, ToRank, wire};
+use hashferry_router::{Call as RouterCall, Loss, Placement, Routers};
 use nursery::{Brood, Cradle, Nursery};
 use output::Output;
 pub use porter::Terms;
@@ -32,12 +33,12 @@ use crate::agent::{Input, Sink};
 use crate::bounds::MAX_STARTERS;
 use crate::mailbox::{self, Mailbox};
 use crate::system::Lifeline;
-use crate::{Error, Launch};
+use crate::{Error, ErrorKind, Launch};
 
 /// What the crew's threads tell the agent about a rank.
 pub enum News {
     Joined([u8; 32]),
-    Listening(u16),
+    Ready,
     Done(Stats),
     Failed(Failure),
     HungUp,
@@ -65,6 +66,7 @@ pub struct Hub {
     has_joined: Vec<AtomicBool>,
     token: String,
     board: Board,
+    routers: Arc<Routers>,
     payload: Arc<File>,
     last_cut: AtomicU64,
     stall_nanos: AtomicU64,
@@ -101,7 +103,7 @@ impl Crew {
     /// Gets ready for these ranks to call at the door.
     pub fn new(
         number: u64,
-        ranks: Vec<u32>,
+        (ranks, routers): (Vec<u32>, Arc<Routers>),
         most_porters: usize,
         door: Door,
         payload: Arc<File>,
@@ -115,6 +117,7 @@ impl Crew {
             has_joined: ranks.iter().map(|_| false.into()).collect(),
             token: door.token.clone(),
             board: Board::new(ranks.len() as u32)?,
+            routers,
             payload,
             last_cut: 0.into(),
             stall_nanos: 0.into(),
@@ -144,6 +147,25 @@ impl Crew {
                 nursery.raise(&hub, cradle, (first..posts).step_by(workers), &output);
             })
         })
+    }
+
+    /// Given each rank's machine, and the place of its router there. Returns the links to other machines to open.
+    pub fn start_routers(&self, machine_of: &[u16], places: &[u16], machine: u16) -> io::Result<Vec<RouterCall>> {
+        let placement =
+            Placement::new(machine_of.iter().copied().zip(places.iter().copied().chain(std::iter::repeat(0))));
+        let hub = Arc::downgrade(&self.hub);
+        self.hub.routers.start(Arc::new(placement), machine, move |Loss { rank, partner, error }| {
+            let Some(hub) = hub.upgrade() else { return };
+            let news = match partner {
+                Some(partner) => News::Failed(Failure::LinkLost { partner, detail: error.to_string() }),
+                None => News::Failed(Failure::Fatal(format!("its router has failed: {error}"))),
+            };
+            hub.tell(hub.ranks.partition_point(|&other| other < rank), news);
+        })
+    }
+
+    pub fn give_up_routing(&self, error: &io::Error) {
+        self.hub.tell(0, News::Fatal(Error::new(ErrorKind::Budget, format!("its router cannot start: {error}"))));
     }
 
     pub fn number(&self) -> u64 {
@@ -212,6 +234,7 @@ impl Crew {
     pub fn dismiss(self, reason: String) -> Wake {
         self.nursery.iter().for_each(|nursery| nursery.kill_all());
         self.call(Call::Abort(reason));
+        self.hub.routers.stop();
         self.wake
     }
 }

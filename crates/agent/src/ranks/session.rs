@@ -219,7 +219,7 @@ impl Session {
                 self.wants_request = true;
                 News::WantsRequest
             }
-            (ToAgent::Listening { port }, _) => News::Listening(port),
+            (ToAgent::Ready, _) => News::Ready,
             (ToAgent::Publish(result), _) => News::Published(result),
             (ToAgent::Answer { id, bytes }, _) => News::Answered(id, bytes),
             (ToAgent::Notice(notice), _) => News::Notice(notice),
@@ -261,7 +261,8 @@ impl Session {
             Some(post) => {
                 self.post = Some(post);
                 hub.pids[post].store(self.pid, Relaxed);
-                wire::send_files(&self.socket, &[hub.board.file().as_fd(), hub.payload.as_fd()])?;
+                let [rings, doorbell] = hub.routers.files(post);
+                wire::send_files(&self.socket, &[hub.board.file().as_fd(), hub.payload.as_fd(), rings, doorbell])?;
                 hub.tell(post, News::Joined(fingerprint));
                 return Ok(());
             }

@@ -92,18 +92,21 @@ impl Tally {
                 (view.fingerprint, view.joined) = (Some(fingerprint), view.joined.max(1));
                 self.reach(post, CrewStage::Joined, view);
             }
-            News::Listening(port) => {
-                self.ports[post] = port;
+            News::Ready => {
+                self.ports[post] = crew.hub.routers.place_of(post);
                 self.reach(post, CrewStage::Listening, view);
             }
             News::Done(stats) => {
-                self.stats[post] = stats;
+                let socket_bytes = self.watch.socket_bytes(&crew.hub, post) / self.stats.len() as u64;
+                self.stats[post] = Stats { socket_bytes, ..stats };
                 self.reach(post, CrewStage::Done, view);
             }
             News::Failed(Failure::Budget(message)) => fail(ErrorKind::Budget, message),
             News::Failed(Failure::Input(message)) => fail(ErrorKind::Usage, message),
             News::Failed(Failure::Fatal(message)) => fail(ErrorKind::Failed, message),
             News::Fatal(error) => fail(error.kind, error.message),
+            // Machines leave one by one at the end.
+            News::Failed(Failure::LinkLost { .. }) if view.stage >= CrewStage::Done => {}
             News::Failed(Failure::LinkLost { partner, detail }) => {
                 let machine = self.layout.machine_of.get(partner as usize).copied().unwrap_or(self.config.machine);
                 let Culprit { round, detail, .. } =

@@ -22,6 +22,7 @@ pub struct Watch {
     seen: Vec<Seen>,
     looks: usize,
     rss_bytes: u64,
+    socket_bytes: u64,
 }
 
 /// What one look has found.
@@ -40,16 +41,25 @@ pub struct Sighting {
 
 impl Watch {
     pub fn new(posts: usize) -> Self {
-        Self { seen: vec![Seen::default(); posts], looks: 0, rss_bytes: 0 }
+        Self { seen: vec![Seen::default(); posts], looks: 0, rss_bytes: 0, socket_bytes: 0 }
+    }
+
+    /// The most that the routers' sockets were seen to take. The first post's end makes for one more look.
+    pub fn socket_bytes(&mut self, hub: &Hub, post: usize) -> u64 {
+        if post == 0 || self.socket_bytes == 0 {
+            self.socket_bytes = self.socket_bytes.max(hub.routers.socket_bytes());
+        }
+        self.socket_bytes
     }
 
     pub fn look(&mut self, hub: &Hub, now: Duration) -> Sighting {
         let mut sighting = Sighting::default();
         let posts = self.seen.len();
         self.looks += 1;
+        self.socket_bytes(hub, 0);
         let has_turn = |post: usize, per_look: usize| (post + self.looks).is_multiple_of(posts.div_ceil(per_look));
         for (post, seen) in self.seen.iter_mut().enumerate() {
-            let (reading, pid) = (hub.board.read(post as u32), hub.pids[post].load(Relaxed));
+            let (reading, pid) = (read(hub, post), hub.pids[post].load(Relaxed));
             // In the first moments of its start, a process still shows the agent's memory.
             if has_turn(post, RSS_SAMPLES) && hub.has_joined[post].load(Relaxed) {
                 self.rss_bytes = self.rss_bytes.max(system::peak_rss_bytes(pid));
@@ -71,11 +81,9 @@ impl Watch {
             let (rank, safe_point, age) = (hub.ranks[post], reading.safe_point, now - seen.still_since);
             if !has_moved
                 && !is_suspended
-                && let Wait::Link(on) | Wait::Receive(on) | Wait::Send(on) = reading.wait
+                && let Wait::Receive(on) | Wait::Send(on) = reading.wait
             {
-                // Of two ranks, the lower one dials.
-                let is_dialling = reading.wait == Wait::Link(on) && rank < on;
-                sighting.stuck.push(Stuck { rank, on, age, is_dialling });
+                sighting.stuck.push(Stuck { rank, on, age });
             }
             if reading.wait == Wait::Commit && reading.steps == hub.board.committed() {
                 sighting.held_back.push(HeldBack { rank, safe_point, age });
@@ -86,5 +94,16 @@ impl Watch {
             sighting.progress = Some(sighting.progress.map_or(own, |progress| progress.merge(own)));
         }
         sighting
+    }
+}
+
+/// What a rank shows, and what its router knows of that wait: whether bytes still move, and whom a spread awaits.
+fn read(hub: &Hub, post: usize) -> Reading {
+    let reading = hub.board.read(post as u32);
+    let steps = reading.steps.wrapping_add(hub.routers.steps(post));
+    match reading.wait {
+        Wait::Everyone => Reading { steps, wait: Wait::Receive(hub.routers.awaited(post)), ..reading },
+        Wait::Receive(_) | Wait::Send(_) => Reading { steps, ..reading },
+        _ => reading,
     }
 }

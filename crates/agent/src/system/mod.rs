@@ -2,7 +2,6 @@
 
 mod lookup;
 mod memory;
-mod resends;
 mod signals;
 mod spawn;
 
@@ -14,7 +13,6 @@ use std::process::ExitStatus;
 
 pub use lookup::addresses_of;
 pub use memory::{KernelKills, Room, default_parent_dir, free_memory_bytes, mappable_bytes};
-pub use resends::resending_ends;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use signals::{explain_signal, prepare_for_limits, stop_signals};
 pub use spawn::{Lifeline, kill_group, next_ended_child, reap};

@@ -73,12 +73,12 @@ pub fn main(arguments: &[String]) -> io::Result<()> {
         rank,
         fingerprint,
     }))?;
-    let [board, payload]: [File; 2] = wire::receive_files(&socket)?.try_into().unwrap();
+    let [board, payload, ..]: [File; 4] = wire::receive_files(&socket)?.try_into().unwrap();
     let mut script = vec![0; payload.metadata()?.len() as usize];
     payload.read_exact_at(&mut script, 0)?;
     let mut puppet = Puppet { socket, rank, script: wire::receive(&script[..])?, saved_round: 0, obeyed: 0 };
     let ToRank::Welcome(welcome) = wire::receive(&puppet.socket)? else { return Ok(()) };
-    puppet.ask(&ToAgent::Listening { port: 0 })?;
+    puppet.ask(&ToAgent::Ready)?;
     puppet.work(&welcome, &Post::open(&board, welcome.post)?)?;
     puppet
         .ask(&ToAgent::Done(Stats { rounds: puppet.script.rounds, messages: rank.into(), ..Stats::default() }))

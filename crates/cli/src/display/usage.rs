@@ -7,9 +7,6 @@ use serde::Serialize;
 
 use super::{Count, Report, Table};
 
-/// The kernel's memory for an idle socket. It shows in no process's figures, so it is reckoned and not measured.
-const SOCKET_BYTES: u64 = 4 << 10;
-
 #[derive(Serialize)]
 pub struct Usage {
     processes: u32,
@@ -50,8 +47,8 @@ impl Usage {
         let spread = |field: fn(&Stats) -> u64| Spread { max: field(&outcome.max), median: field(&outcome.median) };
         let sum = &outcome.sum;
         let agents = outcome.agent_peak_rss_bytes * u64::from(machines);
-        let [private, shared, sockets, agent] = [sum.private_bytes, sum.shared_bytes, sum.links * SOCKET_BYTES, agents]
-            .map(|bytes| bytes / u64::from(processes));
+        let [private, shared, sockets, agent] =
+            [sum.private_bytes, sum.shared_bytes, sum.socket_bytes, agents].map(|bytes| bytes / u64::from(processes));
         Self {
             processes,
             machines,

@@ -15,7 +15,6 @@ pub use setting::Setting;
 pub use trial::{Admission, count_and_judge};
 
 use crate::error::{Result, budget};
-use crate::limits;
 
 /// How a figure relates to the job's real need.
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -64,7 +63,7 @@ impl Fit {
     }
 
     fn on(sizer: &Sizer, basis: Basis<'_>, certainty: Certainty, setting: &Setting) -> Self {
-        let need = |processes| setting.as_launched(sizer.need(basis, processes), processes).with_libraries();
+        let need = |processes| setting.as_launched(sizer.need(basis, processes)).with_libraries();
         let (prediction, budget_bytes) = (need(setting.processes), setting.budget_bytes());
         let smallest_within = |budget_bytes: &dyn Fn(u32) -> u64| {
             let search = || smallest(|processes| need(processes).peak_bytes() <= budget_bytes(processes));
@@ -90,7 +89,7 @@ impl Fit {
             let need = format!("{}{}", fit.bound(), fit.prediction);
             fit.shortages.push(fit.memory_shortage(setting, &need, &processes));
         }
-        fit.shortages.extend(file_shortage(fit.prediction.links, fit.agent_files));
+        fit.shortages.extend(file_shortage(fit.agent_files));
         fit.shortages.extend(setting.disk_shortage(&fit.prediction));
         fit
     }
@@ -171,11 +170,7 @@ fn smallest(fits: impl Fn(u32) -> bool) -> Option<u32> {
 }
 
 /// Ranks and agents raise their soft limits by themselves, so only the hard one counts.
-fn file_shortage(links: u64, agent_files: u64) -> Option<String> {
-    let rank_files = links + limits::RANK_OTHER_FILES;
-    let limit = getrlimit(Resource::Nofile).maximum.filter(|&limit| limit < rank_files.max(agent_files))?;
-    Some(format!(
-        "too few file descriptors: an agent needs {agent_files}, a process needs {rank_files}, of which {links} are \
-         links, and the limit is {limit} (ulimit -Hn)"
-    ))
+fn file_shortage(agent_files: u64) -> Option<String> {
+    let limit = getrlimit(Resource::Nofile).maximum.filter(|&limit| limit < agent_files)?;
+    Some(format!("too few file descriptors: an agent needs {agent_files}, and the limit is {limit} (ulimit -Hn)"))
 }

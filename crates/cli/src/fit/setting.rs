@@ -1,6 +1,5 @@
 //! What a launch has to fit into. This host stands for all of them.
 
-use std::num::NonZero;
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
@@ -20,8 +19,6 @@ pub struct Setting {
     memory_bytes: Option<u64>,
     room: Room,
     mappable_bytes: Option<u64>,
-    cores: usize,
-    is_tcp_only: bool,
     has_journal: bool,
     /// How many copies of a commit are stored, and over how many disks they are spread.
     copies: u64,
@@ -55,8 +52,6 @@ impl Setting {
             memory_bytes: options.memory,
             room: Room::measure(machines / hosts, copies, commits.dir.as_deref()),
             mappable_bytes: hashferry_agent::mappable_bytes(),
-            cores: std::thread::available_parallelism().map_or(1, NonZero::get),
-            is_tcp_only: options.cluster.tcp,
             has_journal: commits.commit_every.is_some(),
             copies,
             disks,
@@ -64,11 +59,8 @@ impl Setting {
         }
     }
 
-    /// A job's need, with the parts that a launch of so many processes has.
-    pub(super) fn as_launched(&self, need: Prediction, processes: u32) -> Prediction {
-        // Some hosts have a rank fewer than others.
-        let is_crowded = (processes / self.hosts) as usize > self.cores;
-        let need = if is_crowded || self.is_tcp_only { need.without_rings() } else { need };
+    /// A job's need, with a journal if the launch keeps one.
+    pub(super) fn as_launched(&self, need: Prediction) -> Prediction {
         if self.has_journal { need.with_journal() } else { need }
     }
 

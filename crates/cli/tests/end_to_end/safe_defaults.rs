@@ -1,5 +1,6 @@
 //! What a job exposes to others on its machine, and what it leaves behind.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
@@ -24,9 +25,9 @@ fn ports_are_on_loopback_and_ignore_stray_bytes() {
         let mut run = idle_job(&scratch, options);
         run.send_line("[0.3, 0.4]");
         let undisturbed = run.next_json();
-        let addresses: Vec<_> = run.processes().into_iter().flat_map(|process| process.listens_on()).collect();
+        let addresses: BTreeSet<_> = run.processes().into_iter().flat_map(|process| process.listens_on()).collect();
         assert!(addresses.iter().all(|address| address.ip().is_loopback()), "{addresses:?}");
-        assert!(options.is_empty() || addresses.len() >= 4, "{addresses:?}");
+        assert_eq!(addresses.len(), if options == "--machines 2" { 2 } else { 0 }, "{addresses:?}");
 
         let mut noise = vec![0; 20_000];
         random.fill_bytes(&mut noise);

@@ -153,12 +153,8 @@ impl World {
         let result = self.commits.take_unsaved_result();
         let (regions, mut changes) = self.commits.compare(&save, occasion);
         let (handles, kept_layers, new_layers) = self.arena.image(save.omits_layers);
-        let counters = Counters {
-            round: self.round,
-            radix: self.grid.max_radix(),
-            direct_shifts: self.direct_shifts.clone(),
-            handles,
-        };
+        let counters =
+            Counters { round: self.round, radix: self.radix, direct_shifts: self.direct_shifts.clone(), handles };
         let image = WorldImage { counters, regions, unsent_waves: self.unsent_waves.to_save() };
         let world = image.encode();
         self.commits.regions = image.regions;
@@ -176,7 +172,7 @@ impl World {
         let written_bytes: usize = changes.iter().flat_map(|change| &change.1).map(|piece| piece.1.len()).sum();
         self.commits.image_bytes[occasion as usize] = (written_bytes + save.given_bytes() / CHECKED_PER_WRITTEN) as u64;
         if written_bytes as u64 >= UNSETTLING_IMAGE_BYTES {
-            self.links.doorway.return_to_own_core();
+            self.links.return_to_own_core();
         }
         self.arena.mark_saved(save.omits_layers);
         // A journal may replay layers, so it cannot follow an image that lacks them.

@@ -62,7 +62,9 @@ impl World {
         let WorldImage { counters, regions, unsent_waves } = self.saved().world_image()?;
         (self.round, self.direct_shifts) = (counters.round, counters.direct_shifts);
         (self.commits.regions, self.unsent_waves) = (regions, UnsentWaves::restore(unsent_waves));
-        self.set_radix(counters.radix)?;
+        if counters.radix != crate::limits::AUTOMATIC_RADIX {
+            self.set_radix(counters.radix)?;
+        }
         let layers = self.saved().whole_stream(LAYERS_STREAM, "the retained layers")?;
         self.arena = Arena::restore(counters.handles, layers)?;
         self.mark_between_steps();

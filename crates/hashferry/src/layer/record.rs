@@ -3,6 +3,9 @@
 //! It holds the route, then any notes, then the source and target lists. A hop stores the ranks of its lanes, a
 //! digit for each entry if it has several lanes, and the lengths of the lanes that come in. The lengths of those that
 //! go out, and all offsets, are derived. The same record serves both directions.
+//!
+//! A wide hop is marked by more lanes than any other can have. It stores each entry's owner, and for each lane that
+//! comes in, the gap to its rank and its length.
 
 use zerocopy::IntoBytes;
 
@@ -10,10 +13,10 @@ use super::bits::{BitReader, BitWriter, width_of};
 use super::block::{Block, read_block, write_block};
 use super::list::{EndList, write_list};
 use super::{Ends, Notes};
-use crate::limits::{BLOCK, MAX_LANES};
+use crate::limits::{BLOCK, MAX_LANES, PASS_UNITS};
 use crate::memory::Buffer;
 use crate::round::Route;
-use crate::round::route::{Hop, Lane};
+use crate::round::route::{Hop, Lane, Way};
 use crate::vector::bounds;
 use crate::{Error, Result};
 
@@ -87,7 +90,54 @@ fn spread(fours: &mut [u32], bits: u32) {
     }
 }
 
+fn write_wide_hop(to: &mut BitWriter<'_>, hop: Hop<'_>) -> Result<()> {
+    to.put(0, 1)?;
+    to.put_count(MAX_LANES)?;
+    to.put_count(hop.way.spreads() as usize)?;
+    let mut owners = Vec::with_capacity(hop.places.len());
+    hop.outbound.iter().for_each(|lane| owners.resize(owners.len() + lane.count, lane.rank));
+    for places in hop.places.chunks(BLOCK) {
+        let mut block = [0; BLOCK];
+        block.iter_mut().zip(places).for_each(|(owner, &place)| *owner = owners[place as usize]);
+        write_block(to, &block[..places.len()])?;
+    }
+    to.put_count(hop.inbound.len())?;
+    let mut next_rank = 0;
+    for lane in hop.inbound {
+        to.put_count((lane.rank - std::mem::replace(&mut next_rank, lane.rank + 1)) as usize)?;
+        to.put_count(lane.count - 1)?;
+    }
+    let mut in_windows = hop.outbound.iter().chain(hop.inbound).filter(|_| hop.way.spreads() > 1);
+    in_windows.try_for_each(|lane| to.put_count(lane.window as usize))
+}
+
+fn read_wide_hop(from: &mut BitReader<'_>, entries: usize, size: u32, route: &mut Route) -> Result<usize> {
+    let (rank, lanes_from, places_from, spreads) =
+        (route.rank, route.lanes.len(), route.places.len(), from.get_count());
+    check(entries <= PASS_UNITS && spreads <= size as usize)?;
+    reserve(&mut route.places, entries)?;
+    read_blocks(from, entries, |block| route.places.extend(&*block))?;
+    check(bounds(&route.places[places_from..]).1 < size)?;
+    let (ways, arriving, mut next_rank) = (route.sort_by_owner(size), from.get_count(), 0);
+    check(arriving < size as usize)?;
+    reserve(&mut route.lanes, arriving)?;
+    for _ in 0..arriving {
+        let (source, count) = (next_rank + from.get_count(), from.get_count() + 1);
+        check(source < size as usize && source != rank as usize && count <= PASS_UNITS)?;
+        route.lanes.push(Lane::new(source as u32, count));
+        next_rank = source + 1;
+    }
+    for lane in route.lanes[lanes_from..].iter_mut().filter(|_| spreads > 1) {
+        lane.window = from.get_count().min(spreads - 1) as u32;
+    }
+    let way = if spreads == 0 { Way::Pairwise } else { Way::Spread(spreads as u32) };
+    Ok(route.claim_hop(ways, way).entries_after(rank))
+}
+
 fn write_hop(to: &mut BitWriter<'_>, hop: Hop<'_>, rank: u32, size: u32) -> Result<()> {
+    if hop.way != Way::Narrow {
+        return write_wide_hop(to, hop);
+    }
     let stays = hop.staying(rank) > 0;
     let leaving = &hop.outbound[usize::from(stays)..];
     to.put(stays.into(), 1)?;
@@ -135,14 +185,15 @@ pub(super) fn read(bytes: &[u8], size: u32, route: &mut Route, notes: &mut Vec<V
 fn read_hop(from: &mut BitReader<'_>, entries: usize, size: u32, route: &mut Route) -> Result<usize> {
     let (rank, lanes_from) = (route.rank, route.lanes.len());
     let (stays, leaving) = (from.get(1) as usize, from.get_count());
+    if leaving == MAX_LANES {
+        return read_wide_hop(from, entries, size, route);
+    }
     check(stays + leaving < MAX_LANES)?;
-    route.lanes.extend((0..stays).map(|_| Lane { rank, count: entries }));
-    route.lanes.extend((0..leaving).map(|_| Lane { rank: from.get(rank_bits(size)) as u32, count: entries }));
+    route.lanes.extend((0..stays).map(|_| Lane::new(rank, entries)));
+    route.lanes.extend((0..leaving).map(|_| Lane::new(from.get(rank_bits(size)) as u32, entries)));
     let (ways, arriving) = (stays + leaving, from.get_count());
     check(arriving <= MAX_LANES)?;
-    route
-        .lanes
-        .extend((0..arriving).map(|_| Lane { rank: from.get(rank_bits(size)) as u32, count: from.get_count() + 1 }));
+    route.lanes.extend((0..arriving).map(|_| Lane::new(from.get(rank_bits(size)) as u32, from.get_count() + 1)));
     check(route.lanes[lanes_from + stays..].iter().all(|lane| lane.rank < size && lane.rank != rank))?;
 
     let merges_from = route.merges.len();
@@ -154,7 +205,7 @@ fn read_hop(from: &mut BitReader<'_>, entries: usize, size: u32, route: &mut Rou
         route.lanes[lanes_from..][..ways].iter_mut().zip(counts).for_each(|(lane, count)| lane.count = count);
         check(counts[ways] == merged)?;
     }
-    let hop = route.claim_hop(ways);
+    let hop = route.claim_hop(ways, Way::Narrow);
     let dealt = hop.entries_before() - merged;
     check(!from.is_overrun() && dealt + merged == entries && hop.outbound.iter().all(|lane| lane.count > 0))?;
     check(merged == 0 || (bounds(hop.merges).1 as usize) < dealt)?;
@@ -216,9 +267,14 @@ mod tests {
         let mut route = Route::new(2, &Budget::unlimited());
         route.digits.extend([0, 1, 2, 1, 2]);
         route.merges.extend([1, 0]);
-        route.push_hop(&[Lane { rank: 2, count: 1 }, Lane { rank: 5, count: 2 }], &[Lane { rank: 6, count: 3 }]);
-        route.push_hop(&[Lane { rank: 0, count: 4 }], &[Lane { rank: 1, count: 2 }]);
+        route.push_hop(&[Lane::new(2, 1), Lane::new(5, 2)], &[Lane::new(6, 3)]);
+        route.push_hop(&[Lane::new(0, 4)], &[Lane::new(1, 2)]);
         route.end_pass(5, false).unwrap();
+        route.places.extend([6, 2, 0, 6]);
+        let ways = route.sort_by_owner(7);
+        route.lanes.extend([Lane::new(1, 2), Lane { window: 1, ..Lane::new(5, 1) }]);
+        route.claim_wide_hop(ways, Way::Spread(2));
+        route.end_pass(4, false).unwrap();
         route
     }
 
@@ -229,8 +285,8 @@ mod tests {
             7,
             route,
             Notes { lists: &[&[], &[9, 4]], extra_slots: &[8] },
-            Ends::new(&[3, 4, 5, 6, 7]),
-            Ends::new(&[70, 1]),
+            Ends::new(&[3, 4, 5, 6, 7, 0, 1, 2, 9]),
+            Ends::new(&[70, 1, 2, 2, 5, 8]),
         )
         .unwrap();
         bytes.to_vec()
@@ -241,7 +297,7 @@ mod tests {
         let (route, mut read_back, mut notes) = (sample(), Route::new(2, &Budget::unlimited()), Vec::new());
         read(&packed(&route), 7, &mut read_back, &mut notes).unwrap();
         assert_eq!(read_back.passes, route.passes);
-        assert!(read_back.hops_of(&route.passes[0]).eq(route.hops_of(&route.passes[0])));
+        assert!(route.passes.iter().all(|pass| read_back.hops_of(pass).eq(route.hops_of(pass))));
         assert_eq!(notes, [vec![], vec![9, 4]]);
     }
 

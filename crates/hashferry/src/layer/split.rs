@@ -40,6 +40,11 @@ impl World {
             let bytes = if self.rank() < old_size { old.record(layer)? } else { &[] };
             open.unpack(bytes, old_size, &mut notes)?;
             super::check_is_no_wave(layer, &notes)?;
+            // The added ranks hold nothing of the layer, but a spread needs them all.
+            let spreads = self.broadcast_value(&open.route.spreads())?;
+            if self.rank() >= old_size {
+                open.route.attend(&spreads)?;
+            }
             kept_bytes = kept_bytes.saturating_sub(bytes.len());
             self.arena.skip_to(layer);
             self.split(&open, homes, kind_of(layer))?;

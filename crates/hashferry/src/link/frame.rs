@@ -3,7 +3,12 @@
 use std::fmt;
 use std::ops::Range;
 
+use hashferry_router::Port;
+use hashferry_router::wire::TERMS_BYTES;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::Result;
+use crate::memory::Buffer;
 
 /// What an exchange is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +81,9 @@ pub(super) struct Header {
 
 pub(super) const HEADER_BYTES: usize = size_of::<Header>();
 
+// In a spread, the routers compare all but the length.
+const _: () = assert!(std::mem::offset_of!(Header, payload_bytes) == TERMS_BYTES);
+
 /// One frame on its way out or in.
 pub(super) struct Transfer {
     pub partner: u32,
@@ -86,16 +94,15 @@ pub(super) struct Transfer {
     pub sized: bool,
     /// Bytes moved, the header's included.
     pub moved: usize,
-    /// False while a socket is known to have no room, or nothing to read.
-    pub ready: bool,
+    pub ring: usize,
 }
 
 impl Transfer {
-    pub fn new(partner: u32, piece: Option<Range<usize>>) -> Self {
+    pub fn new(port: &Port, partner: u32, piece: Option<Range<usize>>) -> Self {
         let sized = piece.is_some();
         let piece = piece.unwrap_or_default();
         let pieces = [piece.clone(), piece.end..piece.end];
-        Self { partner, header: Header::default(), pieces, sized, moved: 0, ready: true }
+        Self { partner, header: Header::default(), pieces, sized, moved: 0, ring: port.ring_to(partner) }
     }
 
     pub fn payload_bytes(&self) -> usize {
@@ -103,11 +110,41 @@ impl Transfer {
     }
 
     pub fn is_done(&self) -> bool {
-        self.sized && self.moved == HEADER_BYTES + self.payload_bytes()
+        self.sized && self.moved == self.bytes()
+    }
+
+    pub fn bytes(&self) -> usize {
+        HEADER_BYTES + self.payload_bytes()
+    }
+
+    /// Makes room for the payload at the end of the buffer.
+    pub fn place(&mut self, payload_bytes: u64, incoming: &mut Buffer<u8>) -> Result<()> {
+        let start = incoming.len();
+        incoming.extend_by(payload_bytes as usize)?;
+        (self.pieces, self.sized) = ([start..incoming.len(), incoming.len()..incoming.len()], true);
+        Ok(())
+    }
+
+    /// Writes what fits, and returns whether that was anything.
+    pub fn write(&mut self, port: &mut Port, outgoing: &[u8]) -> bool {
+        let [header, first, second] = self.remaining();
+        let count = port.write(self.ring, &[&self.header.as_bytes()[header], &outgoing[first], &outgoing[second]]);
+        self.moved += count;
+        count > 0
+    }
+
+    /// Reads what is there, up to `most` bytes, and returns how much that was.
+    pub fn read(&mut self, port: &mut Port, incoming: &mut [u8], most: usize) -> usize {
+        let [header, first, second] = self.remaining();
+        let (front, back) = incoming.split_at_mut(second.start);
+        let pieces = &mut [&mut self.header.as_mut_bytes()[header], &mut front[first], &mut back[..second.len()]];
+        let count = port.read(self.ring, pieces, most);
+        self.moved += count;
+        count
     }
 
     /// What is left of the header and of each piece.
-    pub fn remaining(&self) -> [Range<usize>; 3] {
+    fn remaining(&self) -> [Range<usize>; 3] {
         let mut skip = self.moved;
         [0..HEADER_BYTES, self.pieces[0].clone(), self.pieces[1].clone()].map(|range| {
             let skipped = skip.min(range.len());

@@ -1,30 +1,26 @@
-//! Links between ranks, and the one operation on them: an exchange of one frame with each of a few partners.
+//! Links between ranks, and the one operation on them: an exchange of one frame with each of some partners.
 
 mod core;
 mod crowding;
 mod exchange;
 mod frame;
-mod handshake;
-mod options;
-mod ring;
-mod stream;
+mod journaled;
+mod routed;
 mod wait;
 
-use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
-use hashferry_control::Addresses;
+use hashferry_router::{Port, Routers};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::crowding::Crowding;
 pub(crate) use self::frame::{Label, Purpose};
-pub(crate) use self::handshake::Doorway;
-pub(crate) use self::ring::ring_total_bytes;
-use self::stream::Link;
+use self::routed::Routed;
 use crate::agent::Agent;
 use crate::commit::Journal;
 use crate::{Error, Result};
 
-/// This rank's links, which are opened on first use.
+/// This rank's side of its exchanges. How the frames travel is the port's business.
 pub(crate) struct Links {
     pub rank: u32,
     pub size: u32,
@@ -35,9 +31,9 @@ pub(crate) struct Links {
     pub exchanges: u64,
     /// The round that has begun to move data, until it has moved it all.
     unfinished_round: Option<u64>,
-    pub doorway: Doorway,
-    /// Sorted by partner.
-    open: Vec<(u32, Link)>,
+    port: Port,
+    /// In a job without an agent, the routers last as long as any rank.
+    pub routers: Option<Arc<Routers>>,
     own_core: bool,
     crowding: Crowding,
     label: Label,
@@ -45,24 +41,29 @@ pub(crate) struct Links {
     history: u64,
     sends: Vec<frame::Transfer>,
     receives: Vec<frame::Transfer>,
+    routed: Routed,
+    /// The frames have been set on their way.
+    is_started: bool,
     /// Counts progress, so that the agent can tell a slow wait from a stuck one.
     steps: u64,
 }
 
 impl Links {
-    pub fn new(doorway: Doorway, agent: Option<Agent>, journal: Journal) -> Self {
+    pub fn new((rank, size): (u32, u32), port: Port, own_core: bool, agent: Option<Agent>, journal: Journal) -> Self {
         Self {
-            rank: doorway.rank,
-            size: doorway.size,
-            own_core: doorway.own_core,
+            rank,
+            size,
+            own_core,
             crowding: Crowding::default(),
             agent,
             journal,
             messages: 0,
             exchanges: 0,
             unfinished_round: None,
-            doorway,
-            open: Vec::new(),
+            port,
+            routers: None,
+            routed: Routed::default(),
+            is_started: false,
             label: Label::default(),
             history: 0,
             sends: Vec::new(),
@@ -93,24 +94,24 @@ impl Links {
         })
     }
 
-    pub fn has_rings(&self) -> bool {
-        self.doorway.has_rings()
+    /// For when the agent has woken all ranks.
+    pub fn return_to_own_core(&self) {
+        if self.own_core {
+            core::move_to(self.rank as usize);
+        }
     }
 
+    /// The rings that lead from this rank.
     pub fn count(&self) -> usize {
-        self.open.len()
+        if self.size == 1 { 0 } else { self.port.ring_count() }
     }
 }
 
-fn find(open: &mut [(u32, Link)], partner: u32) -> Option<&mut Link> {
-    let at = open.binary_search_by_key(&partner, |(rank, _)| *rank).ok()?;
-    Some(&mut open[at].1)
-}
-
-fn host_of(addresses: &Addresses, rank: u32) -> IpAddr {
-    addresses.machines[usize::from(addresses.machine_of[rank as usize])]
-}
-
-fn address_of(addresses: &Addresses, rank: u32) -> SocketAddr {
-    SocketAddr::new(host_of(addresses, rank), addresses.ports[rank as usize])
+impl Drop for Links {
+    /// An agent sees a rank go by itself, and knows better why.
+    fn drop(&mut self) {
+        if self.agent.is_none() {
+            self.port.leave();
+        }
+    }
 }

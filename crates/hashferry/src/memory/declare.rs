@@ -4,12 +4,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytesize::ByteSize;
 use hashferry_control::{MAX_PROCESSES, Sizing, ToAgent};
+use hashferry_router::shared_bytes;
 
 use super::predict::{address_bytes, process_bytes};
 use super::{Prediction, Sizes, process};
 use crate::layer::Arena;
 use crate::limits::{LATER_CODE_BYTES, PROCESS_SPREAD_BYTES};
-use crate::link::ring_total_bytes;
 use crate::{Error, Result, World};
 
 /// Whether the job is known to fit.
@@ -34,7 +34,7 @@ impl World {
     }
 
     fn link_bytes(&self) -> u64 {
-        address_bytes(self.size()) + if self.links.has_rings() { ring_total_bytes(self.size()) as u64 } else { 0 }
+        address_bytes(self.size()) + shared_bytes(self.size()) as u64
     }
 
     /// An interpreter or an MPI library makes a process larger than a bare one.
@@ -42,9 +42,8 @@ impl World {
         self.floor.bytes().saturating_sub(process_bytes() + self.link_bytes())
     }
 
-    /// A need with the parts that this launch has: rings if its ranks share memory, and a journal if it keeps one.
+    /// A need with a journal, if this launch keeps one.
     pub fn as_launched(&self, need: Prediction) -> Prediction {
-        let need = if self.links.has_rings() { need } else { need.without_rings() };
         if self.commits.every_rounds.is_some() { need.with_journal() } else { need }
     }
 

@@ -3,16 +3,16 @@
 use std::fmt;
 
 use bytesize::ByteSize;
+use hashferry_router::{MAX_PAIRED_RANKS, shared_bytes};
 use rustix::param::page_size;
 use serde::{Deserialize, Serialize};
 
 use super::buffer::HUGE_PAGE_BYTES;
 use crate::limits::{
-    BLOCK, DIRECT_SHIFTS, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES, PASS_UNITS,
-    QUOTA_SLACK_UNITS, UNIT_BYTES, default_radix, shift_radix,
+    BLOCK, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES, PASS_UNITS, WINDOW_UNITS, quota_units,
+    units,
 };
-use crate::link::ring_total_bytes;
-use crate::round::Grid;
+use crate::round::{Combine, Stages};
 
 /// The code, stack and fixed tables of a statically linked rank. How much of its file is resident varies by
 /// half a megabyte with how the file was written, and this allows for the most.
@@ -92,7 +92,7 @@ pub struct Prediction {
     pub parts: Vec<(String, u64)>,
     /// One commit, over all ranks, without second copies.
     pub disk_bytes: u64,
-    /// The most links that a process opens.
+    /// The most rings that lead from a process.
     pub links: u64,
     /// What the journal may take as well, when commits come every few rounds. See [`Self::with_journal`].
     pub journal_bytes: u64,
@@ -136,15 +136,9 @@ impl Prediction {
         bytes.saturating_add(if bytes >= HUGE_WHEN_GROWN_BYTES as u64 { HUGE_PAGE_BYTES as u64 } else { 0 })
     }
 
-    /// The need of the same job where ranks do not share memory: over TCP, or with more ranks than cores.
-    pub fn without_rings(mut self) -> Self {
-        self.parts.retain(|(name, _)| name != RINGS);
-        self
-    }
-
-    /// The part that every job has: the process itself, with its addresses and rings.
+    /// The part that every job has: the process itself, with its counters and rings.
     pub fn floor_bytes(processes: u32) -> u64 {
-        process_bytes() + address_bytes(processes) + ring_total_bytes(processes) as u64
+        process_bytes() + address_bytes(processes) + shared_bytes(processes) as u64
     }
 
     /// What the fullest of `processes` ranks gets when a hash deals out `total` items.
@@ -160,7 +154,7 @@ pub(crate) fn process_bytes() -> u64 {
     PROCESS_BYTES + PROCESS_MAPPINGS * (page_size() as u64 - SMALLEST_PAGE_BYTES)
 }
 
-/// Every rank's address, and the counters of an open round.
+/// The counters of an open round.
 pub(crate) fn address_bytes(processes: u32) -> u64 {
     8 * u64::from(processes)
 }
@@ -180,7 +174,7 @@ impl Sizes {
         let (state, layers) = (keys.saturating_mul(self.bytes_per_key), self.layer_bytes(processes));
         let parts = [
             ("process", (process_bytes() + address_bytes(processes)).saturating_add(self.fixed_bytes)),
-            (RINGS, ring_total_bytes(processes) as u64),
+            (RINGS, shared_bytes(processes) as u64),
             ("keys and values", Prediction::grown(state)),
             ("layers", Prediction::grown(layers)),
             (Prediction::ROUNDS, self.round_bytes(processes)),
@@ -190,7 +184,7 @@ impl Sizes {
             disk_bytes: state
                 .saturating_add(self.without_skew().layer_bytes(processes))
                 .saturating_mul(u64::from(processes)),
-            links: self.links(processes),
+            links: links(processes),
             // Past half of what an image rewrites, the journal gives way to one.
             journal_bytes: state / 2,
         }
@@ -202,23 +196,25 @@ impl Sizes {
         Self { traffic, ..self.clone() }
     }
 
-    fn grid(&self, processes: u32) -> Grid {
-        let radix = if matches!(self.traffic, Traffic::Shifts { .. }) { shift_radix } else { default_radix };
-        Grid::new(0, processes, radix(processes))
+    fn stages(&self, processes: u32) -> Option<Stages> {
+        let combine = if self.traffic == Traffic::Combined { Combine::Equal } else { Combine::No };
+        Stages::automatic(0, processes, combine, self.record_bytes as usize)
     }
 
-    /// The ways out of each of an entry's hops, at the default radix.
+    fn is_spread(&self, processes: u32) -> bool {
+        !matches!(self.traffic, Traffic::Shifts { .. }) && self.stages(processes).is_none()
+    }
+
+    /// The ways out of each of an entry's hops, unless the solver sets a radix.
     pub fn lanes(&self, processes: u32) -> Vec<f64> {
-        let grid = self.grid(processes).stages().map(|stage| f64::from(stage.radix));
-        match self.traffic {
-            Traffic::Shifts { distinct } if distinct.min(processes.into()) <= DIRECT_SHIFTS as u64 => {
+        match (self.traffic, self.stages(processes)) {
+            (Traffic::Shifts { .. }, _) => {
                 vec![if processes.is_power_of_two() { 1.0 } else { f64::from(processes.min(4)) }]
             }
-            Traffic::Shifts { .. } if processes.is_power_of_two() => grid.map(|_| 1.0).collect(),
-            Traffic::Shifts { .. } => grid.map(|radix| radix.min(4.0)).collect(),
             // A lone process has a hop too, in which it combines.
             _ if processes == 1 => vec![1.0],
-            _ => grid.collect(),
+            (_, Some(Stages(stages))) => stages.iter().map(|stage| f64::from(stage.radix)).collect(),
+            (_, None) => vec![processes.into()],
         }
     }
 
@@ -247,8 +243,13 @@ impl Sizes {
             let digit_bits = bits(lanes + f64::from(is_combined));
             let partners = filled(all_layers * lanes, sent);
             let count_bits = 1.0 + 2.0 * bits(1.0 + sent / partners);
+            let rank_bits = if self.is_spread(processes) {
+                1.0 + 2.0 * (all_layers * lanes / partners).log2()
+            } else {
+                2.0 * bits(processes.into())
+            };
             total += filled(all_layers, 2.0 * sent) * HOP_HEADER_BITS
-                + partners * (2.0 * bits(processes.into()) + count_bits)
+                + partners * (rank_bits + count_bits)
                 + (sent * digit_bits + blocks(sent) * BLOCK_HEADER_BITS.min(8.0 * digit_bits));
             if is_combined {
                 // A hot key comes in on every lane, in every layer.
@@ -264,11 +265,16 @@ impl Sizes {
 
     /// The most entries that a rank holds between two hops.
     fn pass_entries(&self, processes: u32) -> f64 {
-        let units = self.record_bytes.div_ceil(UNIT_BYTES as u64).max(1);
+        let units = units(self.record_bytes as usize) as u64;
         let of_all = |each_units: usize| (each_units as u64 * u64::from(processes)).div_ceil(units);
         let entries = match self.traffic {
             Traffic::Shifts { .. } => Prediction::fullest_share(self.largest_round, processes),
-            Traffic::Skewed => self.largest_round.min(of_all(QUOTA_SLACK_UNITS + 2 * PASS_UNITS / processes as usize)),
+            Traffic::Skewed if self.is_spread(processes) => {
+                // A lane that is wider than the quota comes in a window, and the others come at once.
+                let at_once = quota_units(processes) as u64 / units * u64::from(processes);
+                self.largest_round.min(at_once + (WINDOW_UNITS as u64).div_ceil(units))
+            }
+            Traffic::Skewed => self.largest_round.min(of_all(quota_units(processes))),
             _ => Prediction::fullest_share(self.largest_round.min(of_all(PASS_UNITS)), processes),
         };
         entries as f64
@@ -285,11 +291,23 @@ impl Sizes {
         let buffers = |count: f64, bytes: f64| count * (bytes + huge_end(bytes));
 
         // A digit for each hop, and the places of merged entries.
-        let route = sent + arrived * (hops - 1.0) + 4.0 * is_combined * sent;
+        let mut route = sent + arrived * (hops - 1.0) + 4.0 * is_combined * sent;
+        let (is_spread, is_skewed) = (self.is_spread(processes), self.traffic == Traffic::Skewed);
+        // In a spread: a place for each entry, and a lane and the start of a segment for each partner.
+        let partners = |entries: f64| entries.min(f64::from(processes) * (sent / pass).ceil());
+        let segments = if is_spread { 4.0 * pass.min(processes.into()) } else { 0.0 };
+        if is_spread {
+            route = 4.0 * sent + 16.0 * (partners(sent) + partners(arrived));
+        }
         let (mut total, mut frame) = (0.0, 0.0);
         if record > 0.0 {
             // Relays need the hashes too.
-            frame = pass * (record + if hops > 1.0 { 4.0 } else { 0.0 });
+            frame = pass * (record + if hops > 1.0 { 4.0 } else { 0.0 }) + segments;
+            if is_spread {
+                // The order of the records, and the lanes that come late.
+                let may_be_late = is_skewed || 8 * units(record as usize) > quota_units(processes);
+                total += 4.0 * pass.min(sent) + if may_be_late { buffers(1.0, frame) } else { 0.0 };
+            }
             // The solver's records and hashes, the records between two hops, and the table that combines.
             total += buffers(1.0, sent * record) + buffers(1.0, sent * 4.0);
             total += route + buffers(1.0, frame) + 12.0 * is_combined * pass;
@@ -299,7 +317,7 @@ impl Sizes {
             }
         }
         if value > 0.0 {
-            frame = frame.max(pass * value);
+            frame = frame.max(if is_spread && is_skewed { arrived } else { pass } * value + segments);
             // A layer of several passes has its values wait at both ends.
             let waiting = if arrived > pass { buffers(1.0, sent * value) + buffers(1.0, arrived * value) } else { 0.0 };
             total += route + waiting + buffers(2.0, frame);
@@ -308,19 +326,8 @@ impl Sizes {
         total += buffers(if processes > 1 || value > 0.0 { 2.0 } else { 1.0 }, frame);
         (total * MARGIN + Prediction::page_ends_bytes(BUFFERS) as f64) as u64
     }
+}
 
-    fn links(&self, processes: u32) -> u64 {
-        let open = Grid::new(0, processes, default_radix(processes));
-        let other = Some(self.grid(processes)).filter(|grid| grid.max_radix() != open.max_radix());
-        let stages = [open].into_iter().chain(other).flat_map(Grid::stages);
-        let grid: u64 = stages.map(|stage| u64::from(stage.radix - 1)).sum();
-        // Unless P is a power of two, a rank sends to and hears from different ranks, and reduces with others still.
-        let (grid, per_shift) =
-            if processes.is_power_of_two() { (grid, 1) } else { (2 * grid + u64::from(processes.ilog2()) + 1, 4) };
-        let direct = match self.traffic {
-            Traffic::Shifts { distinct } => per_shift * distinct.min(DIRECT_SHIFTS as u64),
-            _ => 0,
-        };
-        (grid + direct).min(u64::from(processes) - 1)
-    }
+fn links(processes: u32) -> u64 {
+    if processes == 1 { 0 } else { u64::from(processes).min(MAX_PAIRED_RANKS as u64) }
 }

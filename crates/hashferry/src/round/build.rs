@@ -3,23 +3,29 @@
 //! Whether another pass follows spreads with the frames. In an open pass every rank hears from every other by way of
 //! relays, so all agree on it with no extra message.
 
+use hashferry_router::{Grid, GridStage};
+
 use super::combine::Combiner;
 use super::frames::{Columns, write_frames};
-use super::grid::{Grid, GridStage};
 use super::route::Lane;
 use super::{Arrivals, Combine, Records, RoundKind, Route, shift, sort};
 use crate::error::require;
-use crate::limits::{MAX_RADIX, PASS_UNITS, QUOTA_SLACK_UNITS, UNIT_BYTES, shift_radix};
+use crate::limits::{
+    AUTOMATIC_RADIX, GROUP_RANKS, MAX_GRID_PROCESSES, MAX_RADIX, PASS_UNITS, quota_units, shift_radix, units,
+};
 use crate::link::{Label, Purpose};
 use crate::memory::{Budget, Buffer};
 use crate::{Error, Result, World, owner};
 
 /// Buffers that rounds reuse.
 pub(crate) struct BuildScratch {
-    held: Columns,
+    pub(super) held: Columns,
     combiner: Combiner,
     /// Units sent to each rank in this pass. The one array here that is P long.
     quota_used: Buffer<u32>,
+    /// In a spread: the record at each place of the lanes, and where each ragged record starts.
+    pub(super) order: Buffer<u32>,
+    pub(super) starts: Buffer<u64>,
 }
 
 impl BuildScratch {
@@ -28,6 +34,27 @@ impl BuildScratch {
             held: Columns::new(budget),
             combiner: Combiner::new(budget),
             quota_used: Buffer::named(budget, "a round"),
+            order: Buffer::named(budget, "a round"),
+            starts: Buffer::named(budget, "a round"),
+        }
+    }
+}
+
+/// The hops between ranks that an open round takes.
+pub(crate) struct Stages(pub Vec<GridStage>);
+
+impl Stages {
+    /// Those that the library chooses, or `None` for a spread.
+    ///
+    /// Equal records can meet only at ranks, if the order of additions is not to depend on placement. Their first hop
+    /// stays within a group of consecutive ranks, which usually share a machine.
+    pub fn automatic(rank: u32, size: u32, combine: Combine, record_bytes: usize) -> Option<Self> {
+        let few = || Self(Grid::new(rank, size, GROUP_RANKS).stages().collect());
+        match (size <= MAX_GRID_PROCESSES, combine) {
+            (true, Combine::Equal) => Some(few()),
+            (true, Combine::No) => (size == 1 || units(record_bytes) <= quota_units(size)).then(few),
+            (false, Combine::Equal) => Some(Self(Grid::new(rank, size, MAX_RADIX).stages_after(GROUP_RANKS).collect())),
+            (false, Combine::No) => None,
         }
     }
 }
@@ -69,12 +96,18 @@ struct Plan {
 }
 
 impl Plan {
-    fn of_grid(label: Label, grid: Grid, combine: Combine) -> Self {
-        Self { label, steps: grid.stages().map(Step::of_grid).collect(), combine, single_file: false, in_passes: true }
+    fn of_grid(label: Label, Stages(stages): Stages, combine: Combine) -> Self {
+        Self {
+            label,
+            steps: stages.into_iter().map(Step::of_grid).collect(),
+            combine,
+            single_file: false,
+            in_passes: true,
+        }
     }
 }
 
-type Receiver<'a> = &'a mut dyn FnMut(Arrivals<'_>) -> Result<()>;
+pub(super) type Receiver<'a> = &'a mut dyn FnMut(Arrivals<'_>) -> Result<()>;
 
 impl World {
     /// Sends records to their owners, whoever those are. All ranks must call it.
@@ -86,8 +119,19 @@ impl World {
         combine: Combine,
         mut receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        let plan = Plan::of_grid(self.round_label(Purpose::OpenRound, combine as u64, &records)?, self.grid, combine);
-        self.run_round(&plan, records, &mut receive)
+        self.run_open_round(records, combine, &mut receive)
+    }
+
+    fn run_open_round(&mut self, records: Records<'_>, combine: Combine, receive: Receiver<'_>) -> Result<Route> {
+        let label = self.round_label(Purpose::OpenRound, combine as u64, &records)?;
+        let stages = match self.radix {
+            AUTOMATIC_RADIX => Stages::automatic(self.rank(), self.size(), combine, records.width.unwrap_or(0)),
+            radix => Some(Stages(Grid::new(self.rank(), self.size(), radix).stages().collect())),
+        };
+        match stages {
+            Some(stages) => self.run_round(&Plan::of_grid(label, stages, combine), records, receive),
+            None => self.spread_round(label, records, receive),
+        }
     }
 
     /// Sends records whose hashes are hashes of this rank XOR `shift`. All ranks must call it, with the same shift.
@@ -127,9 +171,10 @@ impl World {
         require!(all_reachable, "rank {rank} sends a record whose hash is not one of its own XOR the shift {shift:#x}");
 
         let label = self.round_label(Purpose::ShiftRound, shift.into(), records)?;
-        let (direct, grid) = (self.direct_shifts.admit(shift, size), Grid::new(rank, size, shift_radix(size)));
+        let direct = self.radix == AUTOMATIC_RADIX || self.direct_shifts.admit(shift, size);
+        let grid = Grid::new(rank, size, shift_radix(size));
         if !direct && !size.is_power_of_two() {
-            return Ok(Plan::of_grid(label, grid, Combine::No));
+            return Ok(Plan::of_grid(label, Stages(grid.stages().collect()), Combine::No));
         }
         let steps = if direct {
             vec![Step::direct(rank, partners)]
@@ -147,10 +192,15 @@ impl World {
         Ok(Label::new(self.next_round(), purpose, setting | form << 32, records.width.unwrap_or(0)))
     }
 
-    fn run_round(&mut self, plan: &Plan, mut rest: Records<'_>, receive: Receiver<'_>) -> Result<Route> {
-        self.links.enter_round(plan.label.round)?;
+    pub(super) fn open_route(&mut self, label: Label) -> Result<Route> {
+        self.links.enter_round(label.round)?;
         let mut route = Route::new(self.rank(), &self.budget);
-        route.origin = plan.label.round;
+        route.origin = label.round;
+        Ok(route)
+    }
+
+    fn run_round(&mut self, plan: &Plan, mut rest: Records<'_>, receive: Receiver<'_>) -> Result<Route> {
+        let mut route = self.open_route(plan.label)?;
         // A lone process has no hop, but still combines, and hands over records that are aligned.
         let alone = [Step::direct(self.rank(), Vec::new())];
         let steps = if plan.steps.is_empty() { &alone } else { &plan.steps[..] };
@@ -163,15 +213,7 @@ impl World {
                 more = self.cross(plan, step, Some(&own).filter(|_| index == 0), &own, is_last, more, &mut route)?;
             }
             route.end_pass(count, steps.len() == 1)?;
-            let held = &self.build.held;
-            if held.count > 0 {
-                receive(Arrivals {
-                    count: held.count,
-                    bytes: &held.bytes,
-                    width: own.width,
-                    marks: held.marks.view(),
-                })?;
-            }
+            self.build.held.hand_to(receive, &own)?;
             if !more {
                 self.links.leave_round();
                 return Ok(route);
@@ -186,8 +228,7 @@ impl World {
     /// however the traffic is skewed. Combining bounds it by the keys instead.
     fn pass_length(&mut self, records: &Records<'_>, combine: Combine) -> Result<usize> {
         let size = self.size();
-        let units = |bytes: usize| bytes.div_ceil(UNIT_BYTES).max(1);
-        let quota = QUOTA_SLACK_UNITS + 2 * PASS_UNITS / size as usize;
+        let quota = quota_units(size);
         let each = records.width.map(units);
         if let Some(each) = each {
             let most = records.len().min((PASS_UNITS / each).max(1));
@@ -249,10 +290,11 @@ impl World {
         for (source, frame) in links.received() {
             let head = held.take(&incoming[frame], form, !is_last)?;
             let head = head.ok_or_else(|| Error::Malformed(format!("rank {source} sent a malformed frame")))?;
-            inbound.push(Lane { rank: source, count: head.count as usize });
+            inbound.push(Lane::new(source, head.count as usize));
             more |= head.more != 0;
         }
-        let outbound: Vec<Lane> = step.targets.iter().zip(counts).map(|(&rank, count)| Lane { rank, count }).collect();
+        let outbound: Vec<Lane> =
+            step.targets.iter().zip(counts).map(|(&rank, count)| Lane::new(rank, count)).collect();
         route.push_hop(&outbound, &inbound);
         Ok(more)
     }

@@ -1,43 +1,32 @@
-//! Reductions and broadcasts over a binomial tree, whose shape fixes the order of the arithmetic.
+//! Reductions and broadcasts.
+//!
+//! The arithmetic follows a binomial tree, which fixes its order. Small values cross several levels of that tree in one
+//! message, since latency is all that they cost.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zerocopy::IntoBytes;
 
 use crate::error::require;
+use crate::limits::{GROUP_RANKS, SMALL_COLLECTIVE_BYTES};
 use crate::link::{Label, Purpose};
 use crate::memory::Plain;
 use crate::{Error, Result, World};
+
+type Combiner<'a, T> = &'a dyn Fn(&mut [T], &[T]);
 
 impl World {
     /// Combines all ranks' values, element by element, into rank 0's. All ranks must call it.
     ///
     /// The other ranks' values are left as partial results.
     pub fn reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
-        let label = Label::new(self.round, Purpose::Reduce, 0, size_of::<T>());
-        let (parent, children) = tree(self.rank(), self.size());
-        for child in children {
-            self.pass_on(label, &[], [], Some((child, size_of_val(values))))?;
-            let theirs = self.mover.incoming.view::<T>();
-            values.iter_mut().zip(theirs).for_each(|(mine, theirs)| *mine = combine(*mine, *theirs));
-        }
-        self.pass_on(label, values.as_bytes(), parent, None)
+        self.reduce_within(self.size(), values, &each_element(combine))
     }
 
     /// Gives every rank the values of rank `root`. All ranks must call it, with as many values.
     pub fn broadcast<T: Plain>(&mut self, root: u32, values: &mut [T]) -> Result<()> {
         require!(root < self.size(), "there is no rank {root} among {}", self.size());
-        let label = Label::new(self.round, Purpose::Broadcast, root.into(), size_of::<T>());
-        // Passing through rank 0 costs a message, and spares every root a tree of new links.
-        if root != 0 && self.rank() == root {
-            self.pass_on(label, values.as_bytes(), Some(0), None)?;
-        }
-        let (parent, children) = tree(self.rank(), self.size());
-        if let Some(source) = parent.or(Some(root).filter(|&root| root != 0)) {
-            self.pass_on(label, &[], [], Some((source, size_of_val(values))))?;
-            values.as_mut_bytes().copy_from_slice(&self.mover.incoming);
-        }
-        self.pass_on(label, values.as_bytes(), children.rev(), None)
+        self.broadcast_within(self.size(), root, size_of::<T>(), values.as_mut_bytes())
     }
 
     /// Gives every rank rank 0's value, whatever its size. All ranks must call it.
@@ -51,10 +40,21 @@ impl World {
         postcard::from_bytes(&bytes).map_err(unfit)
     }
 
-    /// Like [`reduce`](Self::reduce), and every rank gets the same bits.
+    /// Like [`reduce`](Self::reduce), and every rank gets the same bits. `combine` must be the same on all.
     pub fn all_reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
-        self.reduce(values, combine)?;
-        self.broadcast(0, values)
+        let (rank, size, combine) = (self.rank(), self.size(), &each_element(combine));
+        let group = if size_of_val(values) <= SMALL_COLLECTIVE_BYTES { GROUP_RANKS } else { size };
+        self.reduce_within(group, values, combine)?;
+        // The groups' first ranks all work out the rest of the tree, which spares the way back.
+        let mut stride = group;
+        while stride < size && rank.is_multiple_of(group) {
+            let bits = size.div_ceil(stride).next_power_of_two().ilog2();
+            let radix = 1 << bits.div_ceil(bits.div_ceil(GROUP_RANKS.ilog2()));
+            let (sources, targets) = counterparts(rank, size, stride, radix);
+            self.merge(values, &sources, &targets, combine)?;
+            stride *= radix;
+        }
+        self.broadcast_within(group, 0, size_of::<T>(), values.as_mut_bytes())
     }
 
     /// Returns once every rank has called it.
@@ -62,26 +62,114 @@ impl World {
         self.all_reduce::<u8>(&mut [], |mine, _| mine)
     }
 
-    fn pass_on(
+    /// Reduces into the first of each `span` ranks.
+    fn reduce_within<T: Plain>(&mut self, span: u32, values: &mut [T], combine: Combiner<'_, T>) -> Result<()> {
+        let (parent, families) = tree(self.rank(), self.size(), span, size_of_val(values));
+        families.iter().try_for_each(|family| self.merge(values, family, &[], combine))?;
+        let label = Label::new(self.round, Purpose::Reduce, 0, size_of::<T>());
+        self.pass_on(label, values.as_bytes(), &[], parent.as_slice())
+    }
+
+    /// Sends `values` to `targets`, and replaces them with the combination of those of `sources`, who include this rank.
+    fn merge<T: Plain>(
         &mut self,
-        label: Label,
-        bytes: &[u8],
-        to: impl IntoIterator<Item = u32>,
-        from: Option<(u32, usize)>,
+        values: &mut [T],
+        sources: &[u32],
+        targets: &[u32],
+        combine: Combiner<'_, T>,
     ) -> Result<()> {
+        self.pass_on(Label::new(self.round, Purpose::Reduce, 0, size_of::<T>()), values.as_bytes(), sources, targets)?;
+        let (parts, len) = (self.mover.incoming.view_mut::<T>(), values.len());
+        for step in (0..sources.len().next_power_of_two().ilog2()).map(|level| 1 << level) {
+            for right in (step..sources.len()).step_by(2 * step) {
+                let (lower, upper) = parts.split_at_mut(right * len);
+                combine(&mut lower[(right - step) * len..][..len], &upper[..len]);
+            }
+        }
+        values.copy_from_slice(&parts[..len]);
+        Ok(())
+    }
+
+    fn broadcast_within(&mut self, span: u32, root: u32, width: usize, bytes: &mut [u8]) -> Result<()> {
+        let (label, rank) = (Label::new(self.round, Purpose::Broadcast, root.into(), width), self.rank());
+        // Passing through rank 0 costs a message, and gives every root the same tree.
+        if root != 0 && rank == root {
+            self.pass_on(label, bytes, &[], &[0])?;
+        }
+        let (parent, families) = tree(rank, self.size(), span, bytes.len());
+        if let Some(source) = parent.or(Some(root).filter(|&root| root != 0)) {
+            self.pass_on(label, bytes, &[source], &[])?;
+            bytes.copy_from_slice(&self.mover.incoming);
+        }
+        let children: Vec<u32> = families.iter().rev().flat_map(|family| &family[1..]).copied().collect();
+        self.pass_on(label, bytes, &[], &children)
+    }
+
+    /// Sends `bytes` to `targets`, and leaves as many from each of `sources` in the incoming buffer.
+    fn pass_on(&mut self, label: Label, bytes: &[u8], sources: &[u32], targets: &[u32]) -> Result<()> {
         self.links.check_no_round_is_unfinished()?;
         self.links.begin(label);
-        to.into_iter().for_each(|rank| self.links.send(rank, 0..bytes.len()));
-        if let Some((rank, bytes)) = from {
-            self.mover.incoming.set_len(bytes)?;
-            self.links.receive(rank, 0..bytes);
+        targets.iter().for_each(|&rank| self.links.send(rank, 0..bytes.len()));
+        self.mover.incoming.set_len(sources.len() * bytes.len())?;
+        for (index, &rank) in sources.iter().enumerate() {
+            let place = index * bytes.len()..(index + 1) * bytes.len();
+            if rank == self.links.rank {
+                self.mover.incoming[place].copy_from_slice(bytes);
+            } else {
+                self.links.receive(rank, place);
+            }
         }
         self.links.complete(bytes, &mut self.mover.incoming)
     }
 }
 
-/// A rank's parent, and its children from the nearest on.
-fn tree(rank: u32, size: u32) -> (Option<u32>, impl DoubleEndedIterator<Item = u32>) {
-    let children = (0..rank.trailing_zeros()).map(move |bit| rank | 1 << bit).filter(move |&child| child < size);
-    ((rank != 0).then(|| rank & (rank - 1)), children)
+fn each_element<T: Plain>(combine: impl Fn(T, T) -> T) -> impl Fn(&mut [T], &[T]) {
+    move |mine, theirs| mine.iter_mut().zip(theirs).for_each(|(mine, theirs)| *mine = combine(*mine, *theirs))
+}
+
+/// In a tree over each `span` ranks: a rank's parent, and itself and its children at each level from the nearest on.
+fn tree(rank: u32, size: u32, span: u32, bytes: usize) -> (Option<u32>, Vec<Vec<u32>>) {
+    let radix = if bytes <= SMALL_COLLECTIVE_BYTES { GROUP_RANKS } else { 2 };
+    let (mut stride, mut families) = (1, Vec::new());
+    while stride < span {
+        let first = rank - rank % (stride * radix);
+        if first != rank {
+            return (Some(first), families);
+        }
+        if rank + stride < size {
+            families.push((rank..size).step_by(stride as usize).take(radix as usize).collect());
+        }
+        stride *= radix;
+    }
+    (None, families)
+}
+
+/// Each group's first rank holds the result of its block of `stride` ranks, and needs those of `radix` such blocks.
+/// Returns whom it gets each from, and whom it sends to. The last block may be short, and then serves several each.
+fn counterparts(rank: u32, size: u32, stride: u32, radix: u32) -> (Vec<u32>, Vec<u32>) {
+    let blocks = (rank - rank % (stride * radix)..size).step_by(stride as usize).take(radix as usize);
+    let length = |block: u32| stride.min(size - block).next_multiple_of(GROUP_RANKS);
+    let (offset, own) = (rank % stride, rank - rank % stride);
+    let served = |block: u32| (block + offset..size.min(block + stride)).step_by(length(own) as usize);
+    let sources = blocks.clone().map(|block| block + offset % length(block));
+    (sources.collect(), blocks.filter(|&block| block != own).flat_map(served).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counterparts_expect_each_other() {
+        for (size, stride, radix) in (17..700).flat_map(|size| [(size, 16, 8), (size, 64, 4), (size, 128, 16)]) {
+            let (mut sent, mut expected) = (Vec::new(), Vec::new());
+            for rank in (0..size).step_by(GROUP_RANKS as usize) {
+                let (sources, targets) = counterparts(rank, size, stride, radix);
+                sent.extend(targets.into_iter().map(|target| (rank, target)));
+                expected.extend(sources.into_iter().filter(|&source| source != rank).map(|source| (source, rank)));
+            }
+            expected.sort_unstable();
+            assert_eq!(sent, expected, "P = {size}, stride {stride}");
+        }
+    }
 }

@@ -65,13 +65,7 @@ impl Combiner {
 
     fn find_twins(&mut self, records: &Records<'_>) -> Result<()> {
         self.twins.set_len(records.len())?;
-        self.starts.clear();
-        if let Some(lengths) = records.lengths() {
-            self.starts.push(0)?;
-            for &length in lengths {
-                self.starts.push(self.starts[self.starts.len() - 1] + u64::from(length))?;
-            }
-        }
+        records.find_starts(&mut self.starts)?;
         // Only records with one mark can be equal. If those lie together, each group gets a table that fits the cache.
         let groups = records.marks.filter(|marks| marks.is_sorted());
         let (bytes, starts, mut start) = (records.bytes, &self.starts[..], 0);

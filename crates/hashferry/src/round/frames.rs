@@ -5,9 +5,11 @@
 
 use std::mem;
 
+use hashferry_router::wire::take_number;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{Records, sort};
+use super::build::Receiver;
+use super::{Arrivals, Records, sort};
 use crate::Result;
 use crate::limits::MAX_LANES;
 use crate::memory::{Budget, Buffer};
@@ -21,10 +23,10 @@ pub(super) struct FrameHead {
 
 /// The records that a rank holds between two hops.
 pub(super) struct Columns {
-    pub count: usize,
+    count: usize,
     hashes: Buffer<u8>,
-    pub marks: Buffer<u8>,
-    pub bytes: Buffer<u8>,
+    marks: Buffer<u8>,
+    bytes: Buffer<u8>,
 }
 
 impl Columns {
@@ -45,23 +47,57 @@ impl Columns {
 
     /// Appends a frame's records, and returns its head. `None` means that the frame is malformed.
     pub fn take(&mut self, frame: &[u8], form: &Records<'_>, has_hashes: bool) -> Result<Option<FrameHead>> {
+        let Ok((head, body)) = FrameHead::read_from_prefix(frame) else { return Ok(None) };
+        Ok(self.append(head.count as usize, body, form, has_hashes)?.then_some(head))
+    }
+
+    /// Appends `count` records from their columns. Returns false if those are malformed.
+    #[inline]
+    fn append(&mut self, count: usize, body: &[u8], form: &Records<'_>, has_hashes: bool) -> Result<bool> {
         let split = || {
-            let (head, rest) = FrameHead::read_from_prefix(frame).ok()?;
-            let column = |present: bool| 4 * head.count as usize * usize::from(present);
-            let (hashes, rest) = rest.split_at_checked(column(has_hashes))?;
+            let column = |present: bool| 4 * count * usize::from(present);
+            let (hashes, rest) = body.split_at_checked(column(has_hashes))?;
             let (marks, bytes) = rest.split_at_checked(column(form.marks.is_some()))?;
             let expected = match form.width {
-                Some(width) => width.checked_mul(head.count as usize)?,
+                Some(width) => width.checked_mul(count)?,
                 None => marks.as_chunks().0.iter().map(|&length| u32::from_ne_bytes(length) as usize).sum(),
             };
-            (bytes.len() == expected).then_some((head, hashes, marks, bytes))
+            (bytes.len() == expected).then_some([hashes, marks, bytes])
         };
-        let Some((head, hashes, marks, bytes)) = split() else { return Ok(None) };
-        self.count += head.count as usize;
-        self.hashes.extend_from_slice(hashes)?;
-        self.marks.extend_from_slice(marks)?;
-        self.bytes.extend_from_slice(bytes)?;
-        Ok(Some(head))
+        let Some(parts) = split() else { return Ok(false) };
+        self.count += count;
+        for (column, part) in [&mut self.hashes, &mut self.marks, &mut self.bytes].into_iter().zip(parts) {
+            if !part.is_empty() {
+                column.extend_from_slice(part)?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Like [`append`](Self::append), for a lane of a spread, in which each ragged record follows its length.
+    #[inline]
+    pub fn append_lane(&mut self, count: usize, mut body: &[u8], form: &Records<'_>) -> Result<bool> {
+        if form.width.is_some() {
+            return self.append(count, body, form, false);
+        }
+        let (start, mut filled) = (self.bytes.len(), 0);
+        let (lengths, room) = (self.marks.extend_by(4 * count)?, self.bytes.extend_by(body.len())?);
+        for length in lengths.as_chunks_mut().0 {
+            let Some(record) = take_number(&mut body).and_then(|bytes| body.split_off(..bytes)) else {
+                return Ok(false);
+            };
+            room[filled..][..record.len()].copy_from_slice(record);
+            (*length, filled) = ((record.len() as u32).to_ne_bytes(), filled + record.len());
+        }
+        self.bytes.truncate(start + filled);
+        self.count += count;
+        Ok(body.is_empty())
+    }
+
+    /// Shows the records to the solver, if there are any.
+    pub fn hand_to(&self, receive: Receiver<'_>, form: &Records<'_>) -> Result<()> {
+        let arrivals = Arrivals { count: self.count, bytes: &self.bytes, width: form.width, marks: self.marks.view() };
+        if arrivals.is_empty() { Ok(()) } else { receive(arrivals) }
     }
 }
 
@@ -131,6 +167,10 @@ mod tests {
                 prop_assert_eq!(columns.as_records(&form).bytes_of(0..columns.count), columns.bytes.len());
             } else {
                 prop_assert_eq!(columns.count, 0);
+            }
+            columns.clear();
+            if columns.append_lane(2, words.as_bytes(), &form).unwrap() {
+                prop_assert_eq!(columns.as_records(&form).bytes_of(0..2), columns.bytes.len());
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Narrowing a route to chosen entries.
 
-use super::route::{Hop, Lane};
+use super::route::{Hop, Lane, Way};
 use super::{Direction, Route, ValueKind};
 use crate::error::require;
 use crate::limits::MAX_LANES;
@@ -38,6 +38,7 @@ impl World {
                 if !pass.direct {
                     after.push(self.mover.behind.to_vec());
                 }
+                self.mover.news.lanes = chosen(first).min(hop.outbound.len()) as u32;
                 self.mover.depart(&mut self.links, hop, Direction::Backward, false)?;
                 self.mover.arrive(&mut self.links, hop, Direction::Backward, false)?;
             }
@@ -48,7 +49,13 @@ impl World {
             let mut before = first;
             for (index, hop) in route.hops_of(pass).enumerate() {
                 let after = if pass.direct { last } else { &after[after.len() - 1 - index] };
-                narrow(hop, before, after, &mut kept)?;
+                match hop.way {
+                    Way::Narrow => narrow(hop, before, after, &mut kept)?,
+                    Way::Pairwise => narrow_wide(hop, before, after, Way::Pairwise, &mut kept),
+                    Way::Spread(windows) => {
+                        narrow_wide(hop, before, after, Way::of_spread(self.mover.news.lanes, windows), &mut kept)
+                    }
+                }
                 before = after;
             }
             kept.end_pass(chosen(first), pass.direct)?;
@@ -80,6 +87,26 @@ fn narrow(hop: Hop<'_>, before: &[u8], mut after: &[u8], kept: &mut Route) -> Re
     let narrowed = |lane: &Lane| Lane { count: after.split_off(..lane.count).map_or(0, chosen), ..*lane };
     kept.push_hop(&outbound, &hop.inbound.iter().map(narrowed).collect::<Vec<_>>());
     Ok(())
+}
+
+fn narrow_wide(hop: Hop<'_>, before: &[u8], after: &[u8], way: Way, kept: &mut Route) {
+    let mut in_lanes = vec![0; before.len()];
+    hop.places.iter().zip(before).for_each(|(&place, &flag)| in_lanes[place as usize] = flag);
+    let count_before = |count: &mut u32, &flag: &u8| Some(std::mem::replace(count, *count + u32::from(flag != 0)));
+    let new_places: Vec<u32> = in_lanes.iter().scan(0, count_before).collect();
+    kept.places.reserve_exact(chosen(before));
+    kept.places.extend(
+        hop.places.iter().zip(before).filter(|(_, flag)| **flag != 0).map(|(&place, _)| new_places[place as usize]),
+    );
+    let [ways, _] =
+        [(hop.outbound, &in_lanes[..]), (hop.inbound, &after[hop.staying(kept.rank)..])].map(|(lanes, mut flags)| {
+            let from = kept.lanes.len();
+            let narrowed =
+                lanes.iter().map(|lane| Lane { count: flags.split_off(..lane.count).map_or(0, chosen), ..*lane });
+            kept.lanes.extend(narrowed.filter(|lane| lane.count > 0));
+            kept.lanes.len() - from
+        });
+    kept.claim_wide_hop(ways, way);
 }
 
 fn narrow_merges(hop: Hop<'_>, flags: &[u8], outbound: &[Lane], kept: &mut Route) -> Result<()> {

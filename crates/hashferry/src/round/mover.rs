@@ -3,10 +3,12 @@
 //! Backward is forward with the sides swapped: a hop collects where it dealt, and copies where it added.
 
 use std::mem;
+use std::ops::Range;
 
 use zerocopy::IntoBytes;
 
 use super::route::{Hop, Lane, Pass};
+use super::segments::{self, FrameWriter, News};
 use super::sort::Lanes;
 use super::{Route, Value, ValueKind};
 use crate::error::require;
@@ -60,6 +62,10 @@ pub(crate) struct Mover {
     layer: u64,
     /// The values are flags that come back only to be compared.
     pub(super) is_check: bool,
+    /// What this rank says in a spread, and then what it has heard.
+    pub(super) news: News,
+    /// Where the frame of each of a hop's spreads lies.
+    windows: Vec<Range<usize>>,
 }
 
 type Deliver<'a> = &'a mut dyn FnMut(&mut Mover, &Pass) -> Result<()>;
@@ -78,6 +84,8 @@ impl Mover {
             round: 0,
             layer: 0,
             is_check: false,
+            news: News::default(),
+            windows: Vec::new(),
         }
     }
 
@@ -91,7 +99,7 @@ impl Mover {
         layer: u64,
     ) -> Result<()> {
         (self.kind, self.direction, self.round, self.layer) = (kind, direction, round, layer);
-        self.is_check = false;
+        (self.is_check, self.news) = (false, News::default());
         if route.passes.len() > 1 {
             // Only these two buffers ever hold a whole large layer, or all six would grow as large in turn.
             self.swap_waiting();
@@ -110,7 +118,7 @@ impl Mover {
         }
         if let Some((hop, direction)) = steps(first, self.direction).next() {
             self.depart(links, route.hop(hop), direction, hop == first.hops.start)?;
-            links.start(&self.outgoing)?;
+            links.start(&self.outgoing);
         }
         Ok(())
     }
@@ -166,11 +174,11 @@ impl Mover {
         let (rank, bytes) = (links.rank, self.kind.bytes);
         let (dealt_bytes, gathered_bytes) = (hop.entries_before() * bytes, hop.entries_after(rank) * bytes);
         let staying_bytes = hop.staying(rank) * bytes;
-        let purpose = if self.is_check { Purpose::Check } else { self.direction.purpose() };
-        links.begin(Label::new(self.round, purpose, self.layer, bytes));
+        links.begin(self.label());
+        let (outbound, inbound) = if hop.way.spreads() > 0 { Default::default() } else { (hop.outbound, hop.inbound) };
         let (mut outgoing_end, mut incoming_end) = (0, 0);
         if direction.is_forward() {
-            if in_lanes || hop.digits.is_empty() {
+            if in_lanes || hop.is_in_order() {
                 mem::swap(&mut self.outgoing, &mut self.ahead);
             } else {
                 self.outgoing.set_len(dealt_bytes)?;
@@ -181,8 +189,8 @@ impl Mover {
             }
             // The values have left `ahead`, but its memory is still in the cache.
             mem::swap(&mut self.incoming, &mut self.ahead);
-            each_remote(hop.outbound, rank, bytes, 0, |to, piece| links.send(to, piece));
-            each_remote(hop.inbound, rank, bytes, staying_bytes, |from, piece| links.receive(from, piece));
+            each_remote(outbound, rank, bytes, 0, |to, piece| links.send(to.rank, piece));
+            each_remote(inbound, rank, bytes, staying_bytes, |from, piece| links.receive(from.rank, piece));
             self.incoming.set_len(gathered_bytes)?;
             self.incoming[..staying_bytes].copy_from_slice(&self.outgoing[..staying_bytes]);
             (outgoing_end, incoming_end) = (dealt_bytes, gathered_bytes);
@@ -193,11 +201,71 @@ impl Mover {
             } else {
                 mem::swap(&mut self.outgoing, &mut self.behind);
             }
-            each_remote(hop.inbound, rank, bytes, outgoing_end + staying_bytes, |to, piece| links.send(to, piece));
-            each_remote(hop.outbound, rank, bytes, incoming_end, |from, piece| links.receive(from, piece));
+            each_remote(inbound, rank, bytes, outgoing_end + staying_bytes, |to, piece| links.send(to.rank, piece));
+            each_remote(outbound, rank, bytes, incoming_end, |from, piece| links.receive(from.rank, piece));
             self.incoming.set_len(incoming_end + dealt_bytes)?;
             self.incoming[incoming_end..][..staying_bytes]
                 .copy_from_slice(&self.outgoing[outgoing_end..][..staying_bytes]);
+        }
+        if hop.way.spreads() > 0 { self.begin_spreads(links, hop, direction) } else { Ok(()) }
+    }
+
+    fn label(&self) -> Label {
+        let purpose = if self.is_check { Purpose::Check } else { self.direction.purpose() };
+        Label::new(self.round, purpose, self.layer, self.kind.bytes)
+    }
+
+    /// Turns the lanes in `outgoing` into a frame for each spread. The side that the values have left is free for that.
+    fn begin_spreads(&mut self, links: &mut Links, hop: Hop<'_>, direction: Direction) -> Result<()> {
+        let (label, bytes) = (self.label(), self.kind.bytes);
+        let (frames, lanes, start) = match direction {
+            Direction::Backward => (&mut self.behind, hop.inbound, hop.staying(links.rank) * bytes),
+            _ => (&mut self.ahead, hop.outbound, 0),
+        };
+        frames.clear();
+        self.windows.clear();
+        for window in 0..hop.way.spreads() {
+            let entries: usize = lanes.iter().filter(|lane| lane.window == window).map(|lane| lane.count).sum();
+            let (mut frame, values) =
+                (FrameWriter::new(frames, self.news, lanes.len(), entries * bytes)?, &self.outgoing[..]);
+            each_remote(lanes, links.rank, bytes, start, |to, piece| {
+                if to.window == window {
+                    frame.segment(to.rank, piece.len()).copy_from_slice(&values[piece]);
+                }
+            });
+            self.windows.push(frame.finish());
+        }
+        mem::swap(frames, &mut self.outgoing);
+        segments::begin(links, label, self.windows[0].clone());
+        Ok(())
+    }
+
+    /// Runs the spreads, and puts their segments into the lanes of `incoming`.
+    fn complete_spreads(&mut self, links: &mut Links, hop: Hop<'_>, direction: Direction) -> Result<()> {
+        let (label, bytes, rank) = (self.label(), self.kind.bytes, links.rank);
+        let (frame, lanes, start) = match direction {
+            Direction::Backward => (&mut self.behind, hop.outbound, 0),
+            _ => (&mut self.ahead, hop.inbound, hop.staying(rank) * bytes),
+        };
+        for (place, window) in self.windows.iter().zip(0..) {
+            if window > 0 {
+                segments::begin(links, label, place.clone());
+            }
+            let (news, mut arrived) = segments::complete(links, &self.outgoing, frame)?;
+            let (values, mut is_sound) = (&mut self.incoming[..], true);
+            each_remote(lanes, rank, bytes, start, |from, piece| {
+                match (from.window == window).then(|| arrived.next()) {
+                    None => {}
+                    Some(Some((source, bytes))) if (source, bytes.len()) == (from.rank, piece.len()) => {
+                        values[piece].copy_from_slice(bytes)
+                    }
+                    Some(_) => is_sound = false,
+                }
+            });
+            if !is_sound {
+                return Err(segments::malformed());
+            }
+            self.news = segments::expect_end(arrived).map(|()| news)?;
         }
         Ok(())
     }
@@ -209,7 +277,11 @@ impl Mover {
         direction: Direction,
         in_lanes: bool,
     ) -> Result<()> {
-        links.complete(&self.outgoing, &mut self.incoming)?;
+        if hop.way.spreads() > 0 {
+            self.complete_spreads(links, hop, direction)?;
+        } else {
+            links.complete(&self.outgoing, &mut self.incoming)?;
+        }
         let bytes = self.kind.bytes;
         let forward_bytes = if direction.is_forward() { hop.entries_after(links.rank) * bytes } else { 0 };
         if direction == Direction::Backward {
@@ -218,7 +290,7 @@ impl Mover {
         }
         if direction.is_backward() {
             let lanes = &self.incoming[forward_bytes..];
-            if !in_lanes && !hop.digits.is_empty() {
+            if !in_lanes && !hop.is_in_order() {
                 self.behind.set_len(lanes.len())?;
                 Lanes::new(hop, bytes).collect(&mut self.behind, lanes);
             } else if direction == Direction::Backward {
@@ -251,17 +323,11 @@ fn steps(pass: &Pass, direction: Direction) -> impl Iterator<Item = (usize, Dire
     hops(direction.is_forward()).map(move |hop| (hop, first)).chain(backward)
 }
 
-fn each_remote(
-    lanes: &[Lane],
-    rank: u32,
-    bytes: usize,
-    mut at: usize,
-    mut visit: impl FnMut(u32, std::ops::Range<usize>),
-) {
+fn each_remote(lanes: &[Lane], rank: u32, bytes: usize, mut at: usize, mut visit: impl FnMut(Lane, Range<usize>)) {
     for lane in lanes {
         let end = at + lane.count * bytes;
         if lane.rank != rank {
-            visit(lane.rank, at..end);
+            visit(*lane, at..end);
         }
         at = end;
     }

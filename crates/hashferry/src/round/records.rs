@@ -6,7 +6,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::Result;
 use crate::error::require;
-use crate::memory::Plain;
+use crate::memory::{Buffer, Plain};
 
 /// Whether an open round merges equal records on their way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +84,16 @@ impl<'a> Records<'a> {
             Some(lengths) => lengths[records].iter().map(|&length| length as usize).sum(),
             None => records.len().saturating_mul(self.width.unwrap_or(0)),
         }
+    }
+
+    /// Sets `starts` to where each ragged record starts, and the last ends.
+    pub(super) fn find_starts(&self, starts: &mut Buffer<u64>) -> Result<()> {
+        let Some(lengths) = self.lengths() else { return Ok(()) };
+        starts.set_len(lengths.len() + 1)?;
+        let starts = &mut starts[..];
+        starts[0] = 0;
+        lengths.iter().enumerate().for_each(|(at, &length)| starts[at + 1] = starts[at] + u64::from(length));
+        Ok(())
     }
 
     pub(super) fn split_at(&self, count: usize) -> (Self, Self) {

@@ -4,6 +4,8 @@
 //! hop, every entry that the rank holds has a digit, which names its lane. A lane goes to one rank, or stays here.
 //! The entries of the next hop are the lane that stayed, followed by the lanes that came in. Entries that were
 //! combined with an earlier one take an extra, last lane, which goes nowhere.
+//!
+//! A *wide* hop has a lane for each owner, so it is a pass's only one. Its entries have places in the lanes, not digits.
 
 use std::ops::Range;
 
@@ -11,13 +13,44 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sort;
 use crate::Result;
+use crate::limits::MAX_RADIX;
 use crate::memory::{Budget, Reservation};
 
 /// The entries that go to one rank in a hop, or come from one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Lane {
     pub rank: u32,
+    /// The spread that carries it, if its hop takes several.
+    pub window: u32,
     pub count: usize,
+}
+
+impl Lane {
+    pub fn new(rank: u32, count: usize) -> Self {
+        Self { rank, window: 0, count }
+    }
+}
+
+/// What kind a hop is, and how its lanes travel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Way {
+    /// By digits, with a frame for each lane.
+    Narrow,
+    /// Wide, with a frame for each lane.
+    Pairwise,
+    /// Wide, in so many spreads, in which all ranks take part.
+    Spread(u32),
+}
+
+impl Way {
+    /// For a wide hop in which no rank has more than so many outbound lanes.
+    pub fn of_spread(most_lanes: u32, windows: u32) -> Self {
+        if most_lanes <= MAX_RADIX && windows <= 1 { Self::Pairwise } else { Self::Spread(windows.max(1)) }
+    }
+
+    pub fn spreads(self) -> u32 {
+        if let Self::Spread(windows) = self { windows } else { 0 }
+    }
 }
 
 /// A hop. Only lanes with entries are listed.
@@ -30,9 +63,17 @@ pub(crate) struct Hop<'a> {
     pub digits: &'a [u8],
     /// For each combined entry, the place of its twin among the outbound lanes' entries.
     pub merges: &'a [u32],
+    /// In a wide hop, each entry's place among the outbound lanes' entries.
+    pub places: &'a [u32],
+    pub way: Way,
 }
 
 impl Hop<'_> {
+    /// Whether the entries are in the order of their lanes already.
+    pub fn is_in_order(&self) -> bool {
+        self.digits.is_empty() && self.places.is_empty()
+    }
+
     pub fn entries_before(&self) -> usize {
         self.outbound.iter().map(|lane| lane.count).sum::<usize>() + self.merges.len()
     }
@@ -67,6 +108,8 @@ struct HopPlace {
     inbound: Range<usize>,
     digits: Range<usize>,
     merges: Range<usize>,
+    places: Range<usize>,
+    way: Way,
 }
 
 /// How a round's records travelled. Values can follow it, forward or backward, with no keys.
@@ -79,18 +122,19 @@ pub struct Route {
     pub(crate) origin: u64,
     pub(crate) passes: Vec<Pass>,
     hops: Vec<HopPlace>,
-    /// A hop's lanes, digits and merges are appended here, and then claimed by [`Self::claim_hop`]. The last two
+    /// A hop's lanes, digits, merges and places are appended here, and then claimed. All but the lanes
     /// grow by just a hop at a time, since the budget pays for their capacity.
     pub(crate) lanes: Vec<Lane>,
     pub(crate) digits: Vec<u8>,
     pub(crate) merges: Vec<u32>,
+    pub(crate) places: Vec<u32>,
     charge: Reservation,
 }
 
 impl Route {
     pub(crate) fn new(rank: u32, budget: &Budget) -> Self {
-        let (passes, hops, lanes, digits, merges) = Default::default();
-        Self { rank, origin: 0, passes, hops, lanes, digits, merges, charge: budget.empty("a round's route") }
+        let (passes, hops, lanes, digits, merges, places) = Default::default();
+        Self { rank, origin: 0, passes, hops, lanes, digits, merges, places, charge: budget.empty("a round's route") }
     }
 
     /// The records that this rank sent.
@@ -108,6 +152,13 @@ impl Route {
         self.origin = xxh3_64_with_seed(&other.origin.to_le_bytes(), self.origin);
         for pass in &other.passes {
             for hop in other.hops_of(pass) {
+                if hop.way != Way::Narrow {
+                    self.places.reserve_exact(hop.places.len());
+                    self.places.extend(hop.places);
+                    self.lanes.extend(hop.outbound.iter().chain(hop.inbound));
+                    self.claim_wide_hop(hop.outbound.len(), hop.way);
+                    continue;
+                }
                 self.digits.reserve_exact(hop.digits.len());
                 self.merges.reserve_exact(hop.merges.len());
                 self.digits.extend(hop.digits);
@@ -119,21 +170,37 @@ impl Route {
         Ok(())
     }
 
+    /// The spreads of each pass that takes any. They are the same on all ranks.
+    pub(crate) fn spreads(&self) -> Vec<u32> {
+        self.hops.iter().map(|hop| hop.way.spreads()).filter(|&spreads| spreads > 0).collect()
+    }
+
+    /// Adds passes in which this rank has no entries, but must take part.
+    pub(crate) fn attend(&mut self, spreads: &[u32]) -> Result<()> {
+        spreads.iter().try_for_each(|&windows| {
+            self.claim_hop(0, Way::Spread(windows));
+            self.end_pass(0, false)
+        })
+    }
+
     pub(crate) fn clear(&mut self) {
         self.passes.clear();
         self.hops.clear();
         self.lanes.clear();
         self.digits.clear();
         self.merges.clear();
+        self.places.clear();
     }
 
     pub(crate) fn hop(&self, index: usize) -> Hop<'_> {
-        let HopPlace { outbound, inbound, digits, merges } = self.hops[index].clone();
+        let HopPlace { outbound, inbound, digits, merges, places, way } = self.hops[index].clone();
         Hop {
             outbound: &self.lanes[outbound],
             inbound: &self.lanes[inbound],
             digits: &self.digits[digits],
             merges: &self.merges[merges],
+            places: &self.places[places],
+            way,
         }
     }
 
@@ -144,7 +211,7 @@ impl Route {
     /// The order in which a pass's values leave their sources, unless that is the order of the entries.
     #[inline]
     pub(crate) fn source_lanes(&self, pass: &Pass, bytes: usize) -> Option<sort::Lanes<'_>> {
-        self.hops_of(pass).next().filter(|hop| !hop.digits.is_empty()).map(|hop| sort::Lanes::new(hop, bytes))
+        self.hops_of(pass).next().filter(|hop| !hop.is_in_order()).map(|hop| sort::Lanes::new(hop, bytes))
     }
 
     /// The digits and merges that no hop has claimed start here.
@@ -181,11 +248,43 @@ impl Route {
             self.lanes.truncate(lanes_from);
             return;
         }
-        self.claim_hop(outbound_end - lanes_from);
+        self.claim_hop(outbound_end - lanes_from, Way::Narrow);
+    }
+
+    /// Takes the unclaimed places for their entries' owners, and turns them into places. Appends the outbound lanes, the
+    /// one that stays and then by rank, and returns their number.
+    pub(crate) fn sort_by_owner(&mut self, size: u32) -> usize {
+        let (lanes_from, places_from) = (self.lanes.len(), self.hops.last().map_or(0, |hop| hop.places.end));
+        let (owners, mut cursors) = (&mut self.places[places_from..], vec![0u32; size as usize]);
+        owners.iter().for_each(|&owner| cursors[owner as usize] += 1);
+        let staying = std::mem::take(&mut cursors[self.rank as usize]);
+        self.lanes.reserve_exact(1 + cursors.iter().filter(|&&count| count > 0).count());
+        self.lanes.extend((staying > 0).then_some(Lane::new(self.rank, staying as usize)));
+        let mut end = staying;
+        for (cursor, rank) in cursors.iter_mut().zip(0..).filter(|(count, _)| **count > 0) {
+            self.lanes.push(Lane::new(rank, *cursor as usize));
+            end += std::mem::replace(cursor, end);
+        }
+        for entry in owners {
+            let cursor = &mut cursors[*entry as usize];
+            (*entry, *cursor) = (*cursor, *cursor + 1);
+        }
+        self.lanes.len() - lanes_from
+    }
+
+    /// Like [`claim_hop`](Self::claim_hop). A hop in which nothing moves is left out, unless all ranks must take part.
+    pub(crate) fn claim_wide_hop(&mut self, ways: usize, way: Way) {
+        let (lanes_from, places_from) = self.hops.last().map_or((0, 0), |hop| (hop.inbound.end, hop.places.end));
+        if way == Way::Pairwise && self.lanes[lanes_from..].iter().all(|lane| lane.rank == self.rank) {
+            self.lanes.truncate(lanes_from);
+            self.places.truncate(places_from);
+        } else {
+            self.claim_hop(ways, way);
+        }
     }
 
     /// Makes a hop of all that was appended since the last, with the first `ways` lanes as its outbound ones.
-    pub(crate) fn claim_hop(&mut self, ways: usize) -> Hop<'_> {
+    pub(crate) fn claim_hop(&mut self, ways: usize, way: Way) -> Hop<'_> {
         let (digits_from, merges_from) = self.unclaimed();
         let lanes_from = self.hops.last().map_or(0, |hop| hop.inbound.end);
         self.hops.push(HopPlace {
@@ -193,6 +292,8 @@ impl Route {
             inbound: lanes_from + ways..self.lanes.len(),
             digits: digits_from..self.digits.len(),
             merges: merges_from..self.merges.len(),
+            places: self.hops.last().map_or(0, |hop| hop.places.end)..self.places.len(),
+            way,
         });
         self.hop(self.hops.len() - 1)
     }
@@ -207,8 +308,8 @@ impl Route {
         fn bytes<T>(array: &Vec<T>) -> usize {
             array.capacity() * size_of::<T>()
         }
-        let held =
-            bytes(&self.passes) + bytes(&self.hops) + bytes(&self.lanes) + bytes(&self.digits) + bytes(&self.merges);
+        let held = bytes(&self.passes) + bytes(&self.hops) + bytes(&self.lanes) + bytes(&self.digits);
+        let held = held + bytes(&self.merges) + bytes(&self.places);
         if held as u64 == self.charge.bytes() { Ok(()) } else { self.charge.resize(held as u64) }
     }
 
@@ -227,7 +328,7 @@ impl Route {
             let before = own[own.len() - 1];
             own.push(match (hop.staying(self.rank), hop.digits.is_empty()) {
                 (0, _) => 0,
-                (_, true) => before,
+                (staying, true) => before.min(staying),
                 (_, false) => bytecount::count(&hop.digits[..before], 0),
             });
         }

@@ -37,6 +37,7 @@ pub(crate) fn count(digits: &[u8], lanes: usize) -> Cursors {
 pub(crate) struct Lanes<'a> {
     digits: &'a [u8],
     merges: &'a [u32],
+    places: &'a [u32],
     /// The digit of the merged entries, if there are any.
     merged: Option<u8>,
     bytes: usize,
@@ -50,20 +51,31 @@ impl<'a> Lanes<'a> {
         let mut cursors = [0; MAX_LANES];
         hop.outbound
             .iter()
+            .take(if hop.places.is_empty() { usize::MAX } else { 0 })
             .enumerate()
             .for_each(|(digit, lane)| cursors[digit + 1] = cursors[digit] + lane.count * bytes);
         let merged = (!hop.merges.is_empty()).then_some(hop.outbound.len() as u8);
-        Self { digits: hop.digits, merges: hop.merges, merged, bytes, cursors }
+        Self { digits: hop.digits, merges: hop.merges, places: hop.places, merged, bytes, cursors }
     }
 
     pub fn deal(&mut self, values: &[u8], lanes: &mut [u8]) {
+        if let Some(places) = self.next_places(values) {
+            return for_size!(self.bytes, scatter_sized)(values, self.bytes, places, lanes);
+        }
         deal(values, self.bytes, self.next_digits(values), self.merged, &mut self.cursors, lanes);
     }
 
     /// Undoes [`deal`](Self::deal). A merged entry gets its twin's value, so their own lane is not read.
     pub fn collect(&mut self, values: &mut [u8], lanes: &[u8]) {
+        if let Some(places) = self.next_places(values) {
+            return gather(values, self.bytes, places, lanes);
+        }
         let (digits, collect) = (self.next_digits(values), for_size!(self.bytes, collect_sized));
         self.merges = collect(values, self.bytes, digits, self.merged, self.merges, &mut self.cursors, lanes);
+    }
+
+    fn next_places(&mut self, values: &[u8]) -> Option<&'a [u32]> {
+        if self.digits.is_empty() { self.places.split_off(..values.len() / self.bytes) } else { None }
     }
 
     fn next_digits(&mut self, values: &[u8]) -> &'a [u8] {
@@ -185,6 +197,28 @@ fn collect_sized<'a, const BYTES: usize>(
         });
     }
     twins.as_slice()
+}
+
+/// Fills `entries` with the ones at these places of `all`.
+#[inline]
+pub(super) fn gather(entries: &mut [u8], bytes: usize, places: &[u32], all: &[u8]) {
+    if bytes > 0 {
+        for_size!(bytes, gather_sized)(entries, bytes, places, all);
+    }
+}
+
+fn gather_sized<const BYTES: usize>(entries: &mut [u8], bytes: usize, places: &[u32], all: &[u8]) {
+    let bytes = if BYTES > 0 { BYTES } else { bytes };
+    for (entry, &place) in entries.chunks_exact_mut(bytes).zip(places) {
+        entry.copy_from_slice(&all[place as usize * bytes..][..bytes]);
+    }
+}
+
+fn scatter_sized<const BYTES: usize>(entries: &[u8], bytes: usize, places: &[u32], all: &mut [u8]) {
+    let bytes = if BYTES > 0 { BYTES } else { bytes };
+    for (entry, &place) in entries.chunks_exact(bytes).zip(places) {
+        all[place as usize * bytes..][..bytes].copy_from_slice(entry);
+    }
 }
 
 /// Like [`deal`], for entries of the given lengths.

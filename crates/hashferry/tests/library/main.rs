@@ -5,6 +5,7 @@ mod mismatches;
 mod model;
 mod prior_faults;
 mod rounds;
+mod spreads;
 mod steps;
 mod table;
 mod wave_misuse;

@@ -207,7 +207,7 @@ fn outside_memory_and_declared_sizes_meet_the_same_budget() {
         let sizes = |keys| Sizes { keys, bytes_per_key: 100, traffic: Traffic::Open, ..Sizes::default() };
         world.declare(&sizes(1000))?;
         let refusal = world.declare(&sizes(1_000_000)).unwrap_err().to_string();
-        assert!(refusal.contains("keys and values") && refusal.contains("or 8 processes"), "{refusal}");
+        assert!(refusal.contains("keys and values") && refusal.contains("or 9 processes"), "{refusal}");
         Ok(())
     })
     .unwrap();

@@ -39,12 +39,13 @@ pub fn layers_per_wave(job: &SyntheticJob, processes: u32) -> u64 {
     const FEW_SENDING_ONE_IN: u64 = 24;
     /// A shift with this many sends to its one partner nearly fills a pass of an open round.
     const HEAVY_SHIFT_SENDS: u64 = 4096;
+    /// Beyond one hop, a wave pays once it stands for this many shift rounds.
+    const FEWEST_SHIFTS: u64 = 8;
     let (slots, is_one_hop) = (job.terms / u64::from(processes), processes <= 16);
     let sends = (slots / job.one_in).max(1);
-    // A wave is an open round. Once that takes relays or passes, the one direct partner of a shift round is better.
-    if job.pattern == Pattern::Xor && (!is_one_hop || sends >= HEAVY_SHIFT_SENDS) {
-        return 1;
-    }
     let most_sends = if is_one_hop { (slots / FEW_SENDING_ONE_IN).clamp(ENOUGH_SENDS, MOST_SENDS) } else { MOST_SENDS };
-    (job.one_in / MOST_SENDING_ONE_IN).min(most_sends / sends).min(job.layers).max(1)
+    let layers = (job.one_in / MOST_SENDING_ONE_IN).min(most_sends / sends).min(job.layers).max(1);
+    // A wave is an open round, which costs more than a shift round. It must save enough of those.
+    let is_too_heavy = if is_one_hop { sends >= HEAVY_SHIFT_SENDS } else { layers < FEWEST_SHIFTS };
+    if job.pattern == Pattern::Xor && is_too_heavy { 1 } else { layers }
 }

@@ -192,9 +192,6 @@ impl Attempt {
         let round = directive.progress.round;
         let patience = directive.patience(config);
         let scene = Scene { config, roll, members: &self.members, works, layout: &self.layout, round, patience, now };
-        if is_beat {
-            directive.doubted = self.inquest.doubted_waits(&scene);
-        }
         directive.waiting = match self.inquest.look(&scene, is_beat) {
             Some(Finding::Guilty(culprit, is_crash)) => return Some(Turn::Fail(Setback { count, culprit, is_crash })),
             // The same suspect keeps its first description, or every beat would bring news.

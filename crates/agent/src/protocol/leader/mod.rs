@@ -99,7 +99,6 @@ impl Leader {
         let directive = &mut self.directive;
         (directive.epoch, directive.phase, directive.commits) = (None, Phase::Gather, Commits::default());
         (directive.waiting, directive.notices, directive.waits) = (None, Vec::new(), Vec::new());
-        directive.doubted.clear();
     }
 
     fn restarts(&self) -> u32 {

@@ -63,6 +63,7 @@ pub fn outcome(works: &[(&Report, &Work)], restarts: u32, resumed_from_round: u6
             traffic_bytes: field(|stats| stats.traffic_bytes),
             messages: field(|stats| stats.messages),
             links: field(|stats| stats.links),
+            socket_bytes: field(|stats| stats.socket_bytes),
             rounds: field(|stats| stats.rounds),
         }
     };

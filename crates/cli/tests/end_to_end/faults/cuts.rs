@@ -106,10 +106,10 @@ fn a_job_gets_round_a_cut_that_never_heals() {
 }
 
 #[test]
-fn a_firewall_that_admits_only_the_agents_is_no_deadlock() {
+fn a_firewall_need_admit_only_one_port() {
     let scratch = scratch();
     let Some(network) = Namespace::new(&scratch) else { return };
-    let rule = "ip daddr 127.0.0.2 tcp dport != 7431 tcp flags & (syn | ack) == syn drop;";
+    let rule = "tcp dport != 7431 tcp flags & (syn | ack) == syn drop;";
     network.run(&format!("nft 'table ip wall {{ chain input {{ type filter hook input priority 0; {rule} }}; }}'"));
     let hosts = [0, 1].map(|machine| {
         let place = format!("--hosts 127.0.0.1,127.0.0.2 --port 7431 --machine {machine} --dir disk-{machine}");
@@ -117,7 +117,7 @@ fn a_firewall_that_admits_only_the_agents_is_no_deadlock() {
         network.start_after(secret, &format!("{LOAD} {place} {TIMEOUT} --max-restarts 0"))
     });
     for host in hosts {
-        host.finish().expect(75, &["on 127.0.0.2 is cut off", "on 127.0.0.1 cannot connect to it", "firewall"]);
+        assert_eq!(assert_unharmed(host.finish())["restarts"], 0);
     }
 }
 

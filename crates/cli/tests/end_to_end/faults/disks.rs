@@ -96,9 +96,9 @@ fn a_folder_that_vanishes_under_its_agent_is_made_good() {
 #[test]
 fn a_commit_for_every_round_writes_what_has_moved_and_not_the_state() {
     let scratch = scratch();
-    let job = serde_json::json!({"terms": 400_000, "layers": 1000, "one_in": 1000, "evaluations": 1});
+    let job = serde_json::json!({"terms": 400_000, "layers": 1000, "one_in": 63, "spread": 31, "evaluations": 1});
     scratch.vary("load.json", "sparse.json", job);
-    // Past 16 processes, each of these layers is a round of its own.
+    // One term in 1,000 sends in the mean layer. Past 16 processes, each of these layers is a round of its own.
     let result = scratch.json("solve sparse.json -n 17 --commit-every 1");
     // The values are 3.2 MB, so an image for each of the 2,000 rounds that replay a layer would write 6.4 GB.
     assert!(result["rounds"].as_u64() >= Some(3000), "{result}");

@@ -13,10 +13,17 @@ fn a_frame_that_is_sent_again_and_again_is_a_cut_and_no_deadlock() {
         let command = format!("solve endless.json -n 2 --commit-every 6 {place} {TIMEOUT} --max-restarts 0");
         network.start_after("export HASHFERRY_SECRET='a secret of the tests'", &command)
     });
-    wait_for_commit(&mut hosts[0]);
-    let rule = "tcp sport 7431 accept; tcp dport 7431 accept; drop;";
+    (0..5).for_each(|_| wait_for_commit(&mut hosts[0]));
+    // Only the routers' link carries much both ways.
+    network.run("ss -Htin state established dport = :7431 > calls");
+    let calls = std::fs::read_to_string(scratch.path("calls")).unwrap().replace("\n\t", " ");
+    let count =
+        |call: &str, name: &str| call.split_whitespace().find_map(|word| word.strip_prefix(name)?.parse::<u64>().ok());
+    let link =
+        calls.lines().max_by_key(|call| count(call, "data_segs_in:").min(count(call, "data_segs_out:"))).unwrap();
+    let (_, port) = link.split_whitespace().nth(2).unwrap().split_once(':').unwrap();
+    let rule = format!("tcp sport {port} drop; tcp dport {port} drop;");
     network.run(&format!("nft 'table ip hole {{ chain input {{ type filter hook input priority 0; {rule} }}; }}'"));
-    for host in hosts {
-        host.finish().expect(75, &["is cut off", "the network drops what passes between it and rank "]);
-    }
+    let logs = hosts.map(|host| host.finish().expect(75, &["is cut off", "cannot reach each other"]).stderr).concat();
+    assert!(logs.contains("waits for an acknowledgement of its ranks' frames") && !logs.contains("deadlock"), "{logs}");
 }

@@ -1,11 +1,11 @@
-//! The fixed grid that open rounds cross, one digit of the distance at a time.
+//! A grid of ranks or of routers, which is crossed one digit of the distance at a time.
 //!
-//! When P is a power of two, distance is XOR, so a rank sends to the very ranks that it hears from. Otherwise it is
-//! the difference modulo P, as in Bruck's algorithm.
+//! When their number is a power of two, distance is XOR, so each sends to the very ones that it hears from. Otherwise
+//! it is the difference modulo that number, as in Bruck's algorithm.
 
-/// One rank's view of the grid.
+/// One member's view of the grid.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Grid {
+pub struct Grid {
     rank: u32,
     size: u32,
     max_radix: u32,
@@ -13,7 +13,7 @@ pub(crate) struct Grid {
 
 /// One digit's worth of the way.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct GridStage {
+pub struct GridStage {
     rank: u32,
     size: u32,
     stride: u32,
@@ -22,21 +22,28 @@ pub(crate) struct GridStage {
 }
 
 impl Grid {
+    /// The grid of `size` members, as the one numbered `rank` sees it.
     pub fn new(rank: u32, size: u32, max_radix: u32) -> Self {
         let max_radix = if size.is_power_of_two() { 1 << max_radix.ilog2() } else { max_radix };
         Self { rank, size, max_radix }
     }
 
-    pub fn max_radix(self) -> u32 {
-        self.max_radix
-    }
-
     /// The fewest stages that the radix allows, with radices as even as they can be.
     pub fn stages(self) -> impl Iterator<Item = GridStage> + Clone {
+        self.stages_from(1)
+    }
+
+    /// A first stage of this radix, which is a power of two below the size, and then the fewest that the rest needs.
+    pub fn stages_after(self, radix: u32) -> impl Iterator<Item = GridStage> + Clone {
+        [GridStage { rank: self.rank, size: self.size, stride: 1, radix }].into_iter().chain(self.stages_from(radix))
+    }
+
+    fn stages_from(self, stride: u32) -> impl Iterator<Item = GridStage> + Clone {
         let Self { rank, size, max_radix } = self;
         let covers = |radix: u32, stages: u32, span: u32| u64::from(radix).pow(stages) >= u64::from(span);
-        let count = (0..).find(|&stages| covers(max_radix, stages, size)).expect("the radix is at least 2");
-        (0..count).scan(1, move |next_stride: &mut u32, done| {
+        let count =
+            (0..).find(|&stages| covers(max_radix, stages, size.div_ceil(stride))).expect("the radix is at least 2");
+        (0..count).scan(stride, move |next_stride: &mut u32, done| {
             let stride = *next_stride;
             let span = size.div_ceil(stride);
             let radix = (1..).find(|&radix| covers(radix, count - done, span)).expect("the largest radix does");

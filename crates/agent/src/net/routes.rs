@@ -1,0 +1,61 @@
+//! The links between this machine's routers and those of others. They go through the agents' one port.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::TcpStream;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use hashferry_router::{Call, Routers};
+
+use super::waits::Wait;
+use super::{Doorkeeper, Purpose};
+use crate::bounds::MAX_ROUTE_CALLERS;
+use crate::mailbox;
+use crate::store::Epoch;
+
+pub struct Routes {
+    keeper: Arc<Doorkeeper>,
+    routers: Arc<Routers>,
+    /// For the machines that do not acknowledge what is sent to them.
+    waits: BTreeMap<u16, Arc<Wait>>,
+}
+
+impl Routes {
+    pub fn new(keeper: Arc<Doorkeeper>, routers: Arc<Routers>) -> Self {
+        Self { keeper, routers, waits: BTreeMap::new() }
+    }
+
+    /// Opens links in the background. One that cannot be opened is reported like a cut.
+    pub fn call(&self, calls: &[Call], epoch: Epoch, beat: Duration) -> io::Result<()> {
+        calls.chunks(calls.len().div_ceil(MAX_ROUTE_CALLERS).max(1)).try_for_each(|calls| {
+            let (calls, keeper, routers) = (calls.to_vec(), self.keeper.clone(), Arc::downgrade(&self.routers));
+            mailbox::spawn("routes", move || {
+                _ = calls.into_iter().try_for_each(|call| make(call, &keeper, &routers, epoch, beat))
+            })
+        })
+    }
+
+    /// Takes a link that another machine has opened.
+    pub fn answer(&self, place: u16, router: u32, machine: u16, stream: TcpStream) {
+        // If this fails, the link closes and its caller says so.
+        let _ = self.routers.attach(place, router, machine, stream);
+    }
+
+    /// Call it once a beat. Heartbeats may pass where the ranks' frames do not.
+    pub fn look(&mut self) {
+        let machines = self.routers.unacknowledged();
+        self.waits.retain(|machine, _| machines.contains(machine));
+        for machine in machines {
+            let watch = || self.keeper.waits.watch(machine, "an acknowledgement of its ranks' frames");
+            self.waits.entry(machine).or_insert_with(watch).begin();
+        }
+    }
+}
+
+/// `None` once the attempt is over.
+fn make(call: Call, keeper: &Doorkeeper, routers: &Weak<Routers>, epoch: Epoch, beat: Duration) -> Option<()> {
+    let purpose = Purpose::Route { epoch, from_router: call.router, to_place: call.other_place };
+    let stream = keeper.reach(call.other_machine, purpose, beat).ok()?;
+    routers.upgrade()?.attach(call.place, call.other_router, call.other_machine, stream).ok()
+}

@@ -1,0 +1,27 @@
+//! Carries frames between ranks, which hold no sockets.
+//!
+//! A rank has a [`Port`] in its machine's shared memory: a ring to and from its router, and rings to the machine's
+//! other ranks if those are few. A router is a thread that serves some of a machine's ranks, and talks to its
+//! neighbours on a [`Grid`] of routers. It offers two services:
+//!
+//! - A *frame* goes from one rank to another, in order, and is handed over when its receiver asks for it.
+//! - In a *spread*, every rank posts segments for any others, and gets those for itself in order of source. It costs
+//!   one message to each neighbour.
+//!
+//! What a rank receives does not depend on where ranks run, or on timing.
+
+mod grid;
+mod limits;
+mod machine;
+mod placement;
+mod shared;
+mod socket;
+mod switch;
+mod thread;
+pub mod wire;
+
+pub use grid::{Grid, GridStage};
+pub use limits::{MAX_PAIRED_RANKS, shared_bytes};
+pub use machine::{Call, Loss, Routers, Setting};
+pub use placement::{Placement, most_links};
+pub use shared::{Port, Reasons};

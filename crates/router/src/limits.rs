@@ -1,0 +1,59 @@
+//! Every bound of the transport, with its reason. None of them changes what a rank receives.
+
+use std::time::Duration;
+
+/// A machine with more ranks than this has no rings between them, since each takes a page at least.
+pub const MAX_PAIRED_RANKS: usize = 64;
+
+/// A router moves a value in about the time in which this many ranks make one each.
+pub const RANKS_PER_ROUTER: usize = 4;
+
+/// More routers than this on one machine only add messages: the network or the memory bus is full by then.
+pub const MAX_ROUTERS: usize = 16;
+
+/// The most ways out of one hop between routers. A further hop doubles the bytes that the network carries.
+pub const ROUTER_RADIX: u32 = 32;
+
+/// The least for the ring between a rank and its router, both ways together.
+pub const LEAST_PORT_BYTES: usize = 32 << 10;
+
+/// The most shared memory that a rank maps for its rings. It shrinks with P, like the data.
+pub fn shared_bytes(processes: u32) -> usize {
+    match processes as usize {
+        0..=1 => 0,
+        2..=16 => (1 << 20) + LEAST_PORT_BYTES,
+        17..=128 => (512 << 10) + LEAST_PORT_BYTES,
+        more => ((64 << 20) / more).max(LEAST_PORT_BYTES),
+    }
+}
+
+/// What one rank may have on its way to the ranks of one router, or waiting there until they ask for it.
+pub fn credit_bytes(processes: u32) -> u32 {
+    ((64 << 20) / processes).clamp(64 << 10, 1 << 20)
+}
+
+/// A frame travels in pieces of at most this size. A router also reads this much from a socket at once.
+pub const PIECE_BYTES: usize = 128 << 10;
+
+/// A record's head is trusted this far with memory. The rest is found as its bytes arrive.
+pub const MOST_RESERVED_BYTES: usize = 8 << 20;
+
+/// The start of a frame that is fetched from every ring before any is read. The hardware finds the rest.
+pub const RING_PREFETCH_BYTES: usize = 512;
+
+/// While ranks queue for a core, their frames wait for each other, so as to share packets. They leave once no more
+/// have come for this long, in case a rank computes for long or is suspended.
+pub const QUIET_HOLD: Duration = Duration::from_millis(3);
+
+/// They leave after this long in any case.
+pub const LONGEST_HOLD: Duration = Duration::from_millis(30);
+
+/// So many bytes for one neighbour fill their packets, and do not wait.
+pub const HELD_BYTES: usize = 256 << 10;
+
+/// The least wait before a lost packet is sent again. It is two ticks of the slowest kernel clock, which is the
+/// least that every kernel takes.
+pub const RESEND_AFTER: Duration = Duration::from_millis(20);
+
+/// The kernel's structures for one socket, which it does not report: the socket, its inode and its file.
+pub const IDLE_SOCKET_BYTES: u64 = 4 << 10;

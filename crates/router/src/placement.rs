@@ -1,0 +1,77 @@
+//! Which router serves each rank, and which routers are linked.
+
+use crate::Grid;
+use crate::limits::ROUTER_RADIX;
+
+/// The routers of one attempt, numbered in order of machine.
+#[derive(Debug)]
+pub struct Placement {
+    pub(crate) router_of: Vec<u32>,
+    pub(crate) routers: Vec<Seat>,
+    radix: u32,
+}
+
+/// Where a router runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Seat {
+    pub machine: u16,
+    /// Its number among the machine's routers.
+    pub place: u16,
+    /// The rank that stands for it.
+    pub first_rank: u32,
+}
+
+impl Placement {
+    /// From each rank's machine, and the place of its router there.
+    pub fn new(ranks: impl Iterator<Item = (u16, u16)> + Clone) -> Self {
+        let seat = |((machine, place), first_rank)| Seat { machine, place, first_rank };
+        let mut routers: Vec<_> = ranks.clone().zip(0..).map(seat).collect();
+        routers.sort_unstable();
+        routers.dedup_by_key(|seat| (seat.machine, seat.place));
+        routers.shrink_to_fit();
+        let number = |at| routers.partition_point(|seat| (seat.machine, seat.place) < at) as u32;
+        Self { router_of: ranks.map(number).collect(), routers, radix: ROUTER_RADIX }
+    }
+
+    /// With another limit on the ways out of a hop, so that a few routers can relay as many do.
+    pub fn with_radix(self, radix: u32) -> Self {
+        Self { radix, ..self }
+    }
+
+    pub(crate) fn ranks(&self) -> u32 {
+        self.router_of.len() as u32
+    }
+
+    pub(crate) fn grid(&self, router: u32) -> Grid {
+        Grid::new(router, self.routers.len() as u32, self.radix)
+    }
+
+    /// The routers that one is linked to, ascending.
+    pub(crate) fn neighbours(&self, router: u32) -> Vec<u32> {
+        neighbours(self.grid(router))
+    }
+}
+
+fn neighbours(grid: Grid) -> Vec<u32> {
+    let ways = grid.stages().flat_map(|stage| (1..stage.radix).map(move |digit| (stage, digit)));
+    let mut all: Vec<_> = ways.flat_map(|(stage, digit)| [stage.target(digit), stage.source(digit)]).collect();
+    all.sort_unstable();
+    all.dedup();
+    all
+}
+
+/// The sockets of each of so many routers.
+pub fn most_links(routers: u32) -> usize {
+    neighbours(Grid::new(0, routers, ROUTER_RADIX)).len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn links_grow_no_faster_than_the_square_root_of_the_routers() {
+        assert_eq!([1, 2, 32, 64, 256, 1024].map(most_links), [0, 1, 31, 14, 30, 62]);
+        assert!((33..3000).all(|routers| most_links(routers) <= 4 * routers.isqrt() as usize));
+    }
+}

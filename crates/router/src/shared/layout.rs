@@ -1,0 +1,110 @@
+//! Where everything lies in a machine's shared file: this description and the routers' bells, the ranks' bells, a ring
+//! between each rank and its router, and perhaps one for each pair of ranks. Ranks are numbered by *post* here.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use hashferry_control::{SharedMemory, memory_file};
+use rustix::param::page_size;
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use super::{Bell, Ring};
+use crate::limits::{LEAST_PORT_BYTES, MAX_PAIRED_RANKS, MAX_ROUTERS, shared_bytes};
+
+/// A cache line, so that the bells of all paired ranks share a page.
+const BELL_BYTES: usize = 64;
+const ROUTER_BELLS: usize = 1024;
+
+const _: () = assert!(size_of::<Layout>() <= ROUTER_BELLS && ROUTER_BELLS + MAX_ROUTERS * BELL_BYTES <= 4096);
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Layout {
+    pub posts: usize,
+    pub routers: usize,
+    port_bytes: usize,
+    /// 0 if ranks have no rings between them.
+    pair_bytes: usize,
+    paired_ranks: [u32; MAX_PAIRED_RANKS],
+}
+
+impl Layout {
+    /// Ranks get rings between them if they `may_pair`, and each such ring can have a page.
+    pub fn new(processes: u32, ranks: &[u32], may_pair: bool) -> Self {
+        let whole_pages = |bytes: usize| bytes / page_size() * page_size();
+        let (posts, total_bytes) = (ranks.len(), shared_bytes(processes));
+        let for_pairs =
+            if posts == processes as usize { total_bytes.saturating_sub(LEAST_PORT_BYTES) } else { total_bytes / 2 };
+        let has_pairs = may_pair && (2..=MAX_PAIRED_RANKS).contains(&posts);
+        let pair_bytes = if has_pairs { whole_pages(for_pairs / (posts - 1)) } else { 0 };
+        let mut paired_ranks = [0; MAX_PAIRED_RANKS];
+        paired_ranks.iter_mut().zip(ranks).for_each(|(place, rank)| *place = *rank);
+        let port_bytes = whole_pages(total_bytes - pair_bytes * posts.saturating_sub(1)).max(page_size());
+        Self { posts, routers: 1, port_bytes, pair_bytes, paired_ranks }
+    }
+
+    pub fn create(&self) -> io::Result<File> {
+        let file = memory_file("hashferry-rings", self.pair_offset(0, self.paired_ranks().len()) as u64)?;
+        file.write_all_at(self.as_bytes(), 0).map(|()| file)
+    }
+
+    pub fn read(file: &File) -> io::Result<Self> {
+        let mut layout = Self::new_zeroed();
+        file.read_exact_at(layout.as_mut_bytes(), 0).map(|()| layout)
+    }
+
+    /// By post. Empty if ranks have no rings between them.
+    pub fn paired_ranks(&self) -> &[u32] {
+        &self.paired_ranks[..if self.pair_bytes > 0 { self.posts } else { 0 }]
+    }
+
+    /// The place of the router that serves a post. Each serves a run of them.
+    pub fn router_of(&self, post: usize) -> usize {
+        post * self.routers / self.posts
+    }
+
+    fn port_offset(&self, post: usize) -> usize {
+        page_size() + (self.posts * BELL_BYTES).next_multiple_of(page_size()) + post * self.port_bytes
+    }
+
+    fn pair_offset(&self, low: usize, high: usize) -> usize {
+        self.port_offset(self.posts) + (high * high.saturating_sub(1) / 2 + low) * self.pair_bytes
+    }
+
+    pub fn port_ring(&self, file: &File, post: usize, is_rank: bool) -> io::Result<Ring> {
+        Ring::open(file, self.port_offset(post), self.port_bytes, is_rank)
+    }
+
+    pub fn pair_ring(&self, file: &File, post: usize, other: usize) -> io::Result<Ring> {
+        Ring::open(file, self.pair_offset(post.min(other), post.max(other)), self.pair_bytes, post < other)
+    }
+
+    /// Maps the routers' bells, and the pages with those of these posts.
+    pub fn bells(&self, file: &File, posts: std::ops::Range<usize>) -> io::Result<Bells> {
+        let first_post = posts.start - posts.start % (page_size() / BELL_BYTES);
+        let bytes = ((posts.end - first_post) * BELL_BYTES).max(1).next_multiple_of(page_size());
+        let ranks = SharedMemory::map(file, (page_size() + first_post * BELL_BYTES) as u64, bytes)?;
+        Ok(Bells { routers: SharedMemory::map(file, 0, page_size())?, ranks, first_post })
+    }
+}
+
+pub(crate) struct Bells {
+    routers: SharedMemory,
+    ranks: SharedMemory,
+    first_post: usize,
+}
+
+impl Bells {
+    pub fn router(&self, place: usize) -> Bell<'_> {
+        bell(&self.routers, ROUTER_BELLS + place * BELL_BYTES)
+    }
+
+    pub fn rank(&self, post: usize) -> Bell<'_> {
+        bell(&self.ranks, (post - self.first_post) * BELL_BYTES)
+    }
+}
+
+fn bell(memory: &SharedMemory, offset: usize) -> Bell<'_> {
+    Bell { reasons: memory.half_word(offset), has_left: memory.half_word(offset + 4) }
+}

@@ -1,0 +1,60 @@
+//! The sockets between routers, and the options of theirs that `socket2` lacks.
+#![allow(unsafe_code)]
+
+use std::ffi::c_int;
+use std::io;
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
+
+use socket2::{Domain, Socket, Type};
+
+use crate::limits::{IDLE_SOCKET_BYTES, RESEND_AFTER};
+
+/// From Linux 6.15. The `libc` crate does not have it yet.
+const TCP_RTO_MIN_US: c_int = 45;
+
+/// Two connected sockets, for routers of one process.
+pub(crate) fn pair(is_tcp: bool) -> io::Result<(Socket, Socket)> {
+    if !is_tcp {
+        return Socket::pair(Domain::UNIX, Type::STREAM, None);
+    }
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    let near = TcpStream::connect(listener.local_addr()?)?;
+    loop {
+        // Any user may call a port.
+        let (far, caller) = listener.accept()?;
+        if caller == near.local_addr()? {
+            return Ok((near.into(), far.into()));
+        }
+    }
+}
+
+/// Buffer sizes are left to the kernel, which grows them past what a process may ask for.
+pub(crate) fn prepare(socket: &Socket) -> io::Result<()> {
+    // A Unix socket refuses both. A message is often one packet, whose loss only a timer can show.
+    let _ = socket.set_tcp_nodelay(true);
+    let micros = RESEND_AFTER.as_micros() as c_int;
+    // SAFETY: the pointer and the length describe `micros`, which the kernel only reads.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, (&raw const micros).cast(), 4) };
+    socket.set_nonblocking(true)
+}
+
+/// Whether the kernel has sent the same data again, and still has no acknowledgement.
+pub(crate) fn is_resending(socket: &Socket) -> bool {
+    // `tcp_info` starts with the bytes `state`, `ca_state` and `retransmits`.
+    get::<1>(socket, libc::IPPROTO_TCP, libc::TCP_INFO)[0].to_ne_bytes()[2] > 0
+}
+
+/// What the kernel holds for a socket now.
+pub(crate) fn kernel_bytes(socket: &Socket) -> u64 {
+    let [received, _, in_flight, _, set_aside, queued] = get(socket, libc::SOL_SOCKET, libc::SO_MEMINFO).map(u64::from);
+    IDLE_SOCKET_BYTES + received + set_aside + queued.max(in_flight)
+}
+
+/// The first words of an option, or zeros if the socket has none such.
+fn get<const WORDS: usize>(socket: &Socket, level: c_int, name: c_int) -> [u32; WORDS] {
+    let (mut words, mut bytes) = ([0; WORDS], 4 * WORDS as libc::socklen_t);
+    // SAFETY: the pointer and the length describe `words`, and any bits are valid there.
+    unsafe { libc::getsockopt(socket.as_raw_fd(), level, name, words.as_mut_ptr().cast(), &raw mut bytes) };
+    words
+}

@@ -1,0 +1,52 @@
+//! Records that wait to be written.
+
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub(crate) struct Queue {
+    records: VecDeque<Vec<u8>>,
+    /// Of the first record.
+    written: usize,
+    bytes: usize,
+}
+
+impl Queue {
+    pub fn push(&mut self, record: Vec<u8>) {
+        self.bytes += record.len();
+        self.records.push_back(record);
+    }
+
+    /// What is yet to be written.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn front(&self) -> Option<&[u8]> {
+        self.slices().next()
+    }
+
+    pub fn slices(&self) -> impl Iterator<Item = &[u8]> {
+        let mut written = self.written;
+        self.records.iter().map(move |record| &record[std::mem::take(&mut written)..])
+    }
+
+    /// Notes that part of the first record has been written, and returns the record if that ends it.
+    pub fn advance_front(&mut self, count: usize) -> Option<Vec<u8>> {
+        (self.written, self.bytes) = (self.written + count, self.bytes - count);
+        (self.written == self.records[0].len()).then(|| self.pop())?
+    }
+
+    pub fn advance(&mut self, mut count: usize) {
+        while let Some(part) = self.front().map(|front| front.len().min(count)).filter(|&part| part > 0) {
+            self.advance_front(part);
+            count -= part;
+        }
+    }
+
+    /// Takes out the first record, whatever has been written of it.
+    pub fn pop(&mut self) -> Option<Vec<u8>> {
+        let record = self.records.pop_front()?;
+        self.bytes -= record.len() - std::mem::take(&mut self.written);
+        Some(record)
+    }
+}
