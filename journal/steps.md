@@ -49,6 +49,11 @@ loaded host:
 Splitting keeps the place within an evaluation, and loses on every count. So `synthetic` builds again, and declared solvers
 get `build`, a step that runs again after a resize. At P = 1, 3, 32 and 200 the resize then fitted the budget that `plan` gave.
 
+Layers that no build can make again are still split, but the old ones are now read a record at a time. With 19 MB of them
+going from 1 process to 8, the worst rank takes 9.3 MiB, and a new job 7.0. Splitting still replays the old routes, so it
+cannot shrink a job. A distributed directory of the entries in transit could, at 10 to 25 exchanges a layer in place of 3.
+That was counted on paper, and not built.
+
 A build first had leave to add keys. But a build that walks the table would then see its own additions the second time, and make
 other layers in silence. Now it may change nothing, and its count of entries must come out as before.
 

@@ -30,7 +30,7 @@ fn a_forgotten_variable_is_found() {
 fn state_moves_to_any_number_of_processes_and_builds_run_again() {
     let (scratch, solver) = (Scratch::new(), format!("{} everything", example("stepping")));
     let right = scratch.run(&format!("run -n 1 --no-commit -- {solver}")).expect(0, &[]).stdout;
-    for (old, new) in [(3, 17), (12, 5), (4, 1), (1, 2)] {
+    for (old, new) in [(3, 70), (12, 5), (4, 1), (1, 2)] {
         stop(&scratch, &format!("-n {old} --dir from-{old}"), &solver);
         let kept = "and its state [\"keys\", \"pairs\", \"trail\", \"sums\"]; the layers were built again";
         let resized = scratch.run(&format!("run -n {new} --dir from-{old} --resize -- {solver}")).expect(0, &[kept]);
@@ -52,6 +52,18 @@ fn a_resize_takes_no_more_memory_than_a_new_job_and_is_refused_if_it_cannot_fit(
         let peak = resized["peak_rss_bytes"]["max"].as_u64().unwrap();
         assert!(peak <= fresh + (512 << 10), "{peak} bytes, and {fresh} in a new job");
     }
+}
+
+#[test]
+fn layers_that_are_carried_are_held_one_old_layer_at_a_time() {
+    let (scratch, solver) = (Scratch::new(), format!("{} many-layers", example("stepping")));
+    let fresh = scratch.run(&format!("run -n 8 --json -- {solver}")).json();
+    stop(&scratch, "-n 1 --dir state", &solver);
+    let resized = scratch.run(&format!("run -n 8 --json --dir state --resize -- {solver}"));
+    let resized = resized.expect(0, &["\"values\"], and the layers"]).json();
+    assert_eq!(resized["result"], fresh["result"]);
+    let [peak, fresh_peak] = [resized, fresh].map(|run| run["peak_rss_bytes"]["max"].as_u64().unwrap());
+    assert!(peak <= fresh_peak + (5 << 20), "{peak} bytes, and {fresh_peak} in a new job");
 }
 
 #[test]

@@ -83,6 +83,31 @@ fn large(world: &mut World) -> Result<()> {
     publish(world, right as u64)
 }
 
+/// Layers of about 20 MB in all, of which every seventh is empty.
+fn many_layers(world: &mut World) -> Result<()> {
+    const KEYS: u64 = 20_000;
+    let keys = Keys::declare(world, "keys", 1)?;
+    let values = keys.column(world, "values", 1u64)?;
+    keys.carry_layers(world, |_| hashferry::RoundKind::Open(Combine::No))?;
+    world.once(|world| keys.insert_own(world, 0..KEYS))?;
+    world.steps(600, |world, step| {
+        let count = if step % 7 == 3 { 0 } else { keys.len() };
+        let end = |key: &u64| u64::from(hashferry::mixing_hash(&(key << 16 | step).to_le_bytes())) % KEYS;
+        let ends: Vec<u64> = keys.table().keys()[..count].iter().map(end).collect();
+        let (route, targets) = keys.send(world, &ends, Combine::No)?;
+        world.retain(&route, Ends::new(&(0..count as u32).collect::<Vec<_>>()), Ends::new(&targets)).map(drop)
+    })?;
+    stop_if_asked(world)?;
+    let mut values = values.write();
+    for layer in world.layers() {
+        let replay = world.begin(layer, Direction::Forward, |from, sent| from.read(1, &values, sent))?;
+        replay.finish(|to, arrived| to.add(1, arrived, &mut values))?;
+    }
+    let own =
+        keys.table().keys().iter().zip(values.iter()).fold(0, |all: u64, (key, value)| all.wrapping_add(key ^ value));
+    publish(world, own)
+}
+
 fn forget_a_variable(world: &mut World) -> Result<()> {
     let (total, mut momentum) = (Variable::declare(world, "total", 0u64)?, 0);
     world.steps(5, |_, step| {
@@ -129,6 +154,7 @@ fn main() -> std::process::ExitCode {
     hashferry::run("stepping", |world| match mode.as_str() {
         "everything" => everything(world),
         "large" => large(world),
+        "many-layers" => many_layers(world),
         "forgetful" => forget_a_variable(world),
         "own-place" => keep_own_place(world),
         what => immovable(world, what),

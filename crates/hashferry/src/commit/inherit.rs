@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use super::LAYERS_STREAM;
 use super::by_stream::ByStream;
 use super::saved::{Saved, Source};
-use crate::layer::Arena;
+use crate::layer::Handles;
 use crate::memory::{Buffer, Plain};
 use crate::{Error, Result, World};
 
@@ -46,14 +46,19 @@ impl World {
         self.inherited(old_rank)?.value(name)
     }
 
-    /// The layers of the old rank with this rank's number. They are none if there was no such rank.
-    pub(crate) fn inherited_arena(&mut self) -> Result<Arena> {
+    /// The handles of the old rank with this rank's number, and the bytes of its arena. None if there was no such rank.
+    pub(crate) fn inherited_layers(&mut self) -> Result<(Handles, u64)> {
         let rank = self.rank();
         if !self.inherited_ranks().contains(&rank) {
-            return Ok(Arena::new(&self.budget));
+            return Ok(Default::default());
         }
         let mut old = self.inherited(rank)?;
-        Arena::restore(old.world_image()?.counters.handles, old.whole_stream(LAYERS_STREAM, "the old layers")?)
+        Ok((old.world_image()?.counters.handles, old.stream_len(LAYERS_STREAM)))
+    }
+
+    /// Part of that arena.
+    pub(crate) fn read_inherited_layers(&mut self, from: u64, into: &mut [u8]) -> Result<()> {
+        self.inherited(self.rank())?.read_stream(LAYERS_STREAM, from, into)
     }
 
     fn shares(&self) -> impl Iterator<Item = &(u32, Resume)> {

@@ -29,6 +29,10 @@ impl Handles {
         Layer(self.last_given + 1)
     }
 
+    pub(super) fn before_first(&self) -> u64 {
+        self.before_first
+    }
+
     pub(super) fn into_live(self) -> impl DoubleEndedIterator<Item = Layer> {
         self.live.into_iter().flatten().map(Layer)
     }
@@ -69,10 +73,6 @@ impl Arena {
 
     pub fn handles(&self) -> &Handles {
         &self.handles
-    }
-
-    pub fn used_bytes(&self) -> usize {
-        self.bytes.len()
     }
 
     pub fn allocated_bytes(&self) -> u64 {

@@ -8,6 +8,7 @@ mod block;
 mod cursor;
 mod entries;
 mod list;
+mod old_layers;
 mod record;
 mod replay;
 mod split;

@@ -5,6 +5,7 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::old_layers::OldLayers;
 use super::{Ends, Layer, OpenLayer, record};
 use crate::error::require;
 use crate::memory::Buffer;
@@ -28,31 +29,24 @@ impl World {
     /// must call it, before they retain anything.
     ///
     /// `homes` is indexed by the slots of the old rank with this rank's number, and is empty on the added ranks.
-    /// Sources come out in order of slot. Waves cannot be split, and must be built again.
+    /// Sources come out in order of slot. An old rank's layers are read one at a time. Waves cannot be split, and must
+    /// be built again.
     pub fn split_inherited_layers(&mut self, homes: &[Home], kind_of: impl Fn(Layer) -> RoundKind) -> Result<()> {
         let old_size = self.inherited_size().unwrap_or(u32::MAX);
         require!(old_size <= self.size(), "layers can be split only after a resize to more processes");
-        let mut old = self.inherited_arena()?;
-        let handles = self.broadcast_value(old.handles())?;
+        let mut old = OldLayers::open(self)?;
+        let handles = self.broadcast_value(&old.handles)?;
         let (mut open, mut notes) = (OpenLayer::new(self), Vec::new());
-        let mut kept_bytes = old.used_bytes();
         for layer in handles.clone().into_live() {
-            let bytes = if self.rank() < old_size { old.record(layer)? } else { &[] };
-            open.unpack(bytes, old_size, &mut notes)?;
+            open.unpack(old.record(self, layer)?, old_size, &mut notes)?;
             super::check_is_no_wave(layer, &notes)?;
             // The added ranks hold nothing of the layer, but a spread needs them all.
             let spreads = self.broadcast_value(&open.route.spreads())?;
             if self.rank() >= old_size {
                 open.route.attend(&spreads)?;
             }
-            kept_bytes = kept_bytes.saturating_sub(bytes.len());
             self.arena.skip_to(layer);
             self.split(&open, homes, kind_of(layer))?;
-            // Freeing moves what remains, so it waits until it frees a good share.
-            if kept_bytes < old.used_bytes() / 4 * 3 {
-                old.drop_before(Layer(layer.0 + 1));
-                kept_bytes = old.used_bytes();
-            }
         }
         self.arena.skip_to(handles.next());
         (self.commits.has_moved_layers, self.state.lacks_layers) = (true, false);
