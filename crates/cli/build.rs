@@ -7,8 +7,6 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs, io};
 
-const LAYOUT: &str = "rank-code.ld";
-
 /// The shared libraries that rustc asks for. Linker scripts of the same names put archives in their place.
 const SHARED: [&str; 7] = ["gcc_s", "util", "rt", "pthread", "m", "dl", "c"];
 
@@ -16,14 +14,13 @@ const SHARED: [&str; 7] = ["gcc_s", "util", "rt", "pthread", "m", "dl", "c"];
 const ARCHIVES: [&str; 7] = ["libpthread.a", "libdl.a", "librt.a", "libm.a", "libc.a", "libgcc.a", "libgcc_eh.a"];
 
 fn main() -> io::Result<()> {
-    println!("cargo::rerun-if-changed={LAYOUT}");
-    link_with(&format!("-T{}", env::current_dir()?.join(LAYOUT).display()));
+    println!("cargo::rerun-if-changed=build.rs");
     if env::var("CARGO_CFG_TARGET_ENV").as_deref() != Ok("gnu") {
         return Ok(());
     }
     // Red Hat's systems do not install the archives by default.
     if !ARCHIVES.into_iter().all(is_installed) {
-        println!("cargo::warning=without a static C library (glibc-static), each rank takes about 1.5 MiB more");
+        println!("cargo::warning=without a static C library (glibc-static), each rank takes about 1 MiB more");
         return Ok(());
     }
     let folder = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets it"));

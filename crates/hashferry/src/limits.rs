@@ -114,6 +114,12 @@ pub const HUGE_FROM_START_BYTES: usize = 4 << 20;
 /// An array that grows gets them only from here on, since it may then hold a huge page that it hardly uses.
 pub const HUGE_WHEN_GROWN_BYTES: usize = 16 << 20;
 
+/// The least growth of a rank's charge after which it sheds unused code again.
+pub const SHED_CODE_STEP_BYTES: u64 = 64 << 10;
+
+/// Of what a process has mapped in blocks before `main`, at least this much does not come back page by page.
+pub const STARTING_CODE_BYTES: u64 = 768 << 10;
+
 /// Code that is not yet resident when a process joins, and is by the time that it finishes.
 pub const LATER_CODE_BYTES: u64 = 512 << 10;
 

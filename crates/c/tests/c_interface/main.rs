@@ -4,6 +4,7 @@
 
 mod declared;
 mod example;
+mod floor;
 mod header;
 mod inside_mpi;
 mod interface;

@@ -107,6 +107,7 @@ impl World {
         }
         if commits.checked_time.is_none_or(|time| now - time > RESIDENT_CHECK) {
             commits.checked_time = Some(now);
+            self.budget.shed_code();
             agent.check()?;
             let resident_bytes = self.budget.resident()?.now_bytes;
             if resident_bytes > self.budget.limit_bytes() {

@@ -6,7 +6,9 @@ use std::sync::{Arc, OnceLock};
 
 use bytesize::ByteSize;
 
+use super::code;
 use super::process::{self, Resident};
+use crate::limits::{LATER_CODE_BYTES, SHED_CODE_STEP_BYTES, STARTING_CODE_BYTES};
 use crate::{Error, Result};
 
 /// A process's memory account. Clones share it.
@@ -21,14 +23,24 @@ struct Account {
     /// The charge at which the resident size was last read, and the largest reading.
     read_at_bytes: AtomicU64,
     resident_bytes: AtomicU64,
+    /// The charge at which unused code was last shed.
+    shed_at_bytes: AtomicU64,
     first_refusal: OnceLock<String>,
 }
 
 impl Budget {
     /// An empty account.
     pub fn new(limit_bytes: u64) -> Self {
-        let (used_bytes, peak_bytes, read_at_bytes, resident_bytes, first_refusal) = Default::default();
-        Self(Arc::new(Account { limit_bytes, used_bytes, peak_bytes, read_at_bytes, resident_bytes, first_refusal }))
+        let (used_bytes, peak_bytes, read_at_bytes, resident_bytes, shed_at_bytes, first_refusal) = Default::default();
+        Self(Arc::new(Account {
+            limit_bytes,
+            used_bytes,
+            peak_bytes,
+            read_at_bytes,
+            resident_bytes,
+            shed_at_bytes,
+            first_refusal,
+        }))
     }
 
     /// An account that refuses nothing.
@@ -66,6 +78,37 @@ impl Budget {
         let resident = process::resident()?;
         let earlier_bytes = self.0.resident_bytes.fetch_max(resident.now_bytes, Relaxed);
         Ok(Resident { peak_bytes: resident.peak_bytes.max(earlier_bytes).max(resident.now_bytes), ..resident })
+    }
+
+    /// Sheds the code of the process's start. Returns its size, with room for the code that it may yet map.
+    pub(crate) fn size_at_joining(&self) -> io::Result<u64> {
+        let shed_bytes = code::trim();
+        self.0.resident_bytes.fetch_max(shed_bytes, Relaxed);
+        let resident = self.resident()?;
+        self.shed_code();
+        // Code that is mapped in blocks may all come back.
+        let gone_bytes = shed_bytes.saturating_sub(resident.file_bytes);
+        let later_bytes = if code::builds_up() {
+            gone_bytes + LATER_CODE_BYTES
+        } else {
+            gone_bytes.saturating_sub(STARTING_CODE_BYTES).max(LATER_CODE_BYTES)
+        };
+        Ok(resident.now_bytes + later_bytes)
+    }
+
+    /// Sheds unused code, on a kernel where it builds up. The peak is read first, so that it hides nothing.
+    pub(crate) fn shed_code(&self) {
+        if code::builds_up() && self.resident().is_ok() {
+            code::shed();
+        }
+    }
+
+    fn shed_code_before_growing(&self) {
+        let (used_bytes, shed_at_bytes) = (self.used_bytes(), self.0.shed_at_bytes.load(Relaxed));
+        if used_bytes.saturating_sub(shed_at_bytes) > SHED_CODE_STEP_BYTES.max(shed_at_bytes / 32) {
+            self.0.shed_at_bytes.store(used_bytes, Relaxed);
+            self.shed_code();
+        }
     }
 
     fn read_before_freeing(&self) {
@@ -123,6 +166,7 @@ impl Reservation {
                 Err(used) => return Err(self.budget.refuse(self.purpose, used.saturating_add(more))),
             };
             self.bytes = bytes;
+            self.budget.shed_code_before_growing();
         }
         self.lower_to(bytes);
         Ok(())

@@ -9,7 +9,7 @@ use hashferry_router::shared_bytes;
 use super::predict::{address_bytes, process_bytes};
 use super::{Prediction, Sizes, process};
 use crate::layer::Arena;
-use crate::limits::{LATER_CODE_BYTES, PROCESS_SPREAD_BYTES};
+use crate::limits::PROCESS_SPREAD_BYTES;
 use crate::{Error, Result, World};
 
 /// Whether the job is known to fit.
@@ -28,7 +28,7 @@ pub(crate) struct Admission {
 impl World {
     /// A floor over the budget is refused at the next charge, so that `declare` can first say what the job needs.
     pub(crate) fn charge_floor(&mut self) -> Result<()> {
-        let process_bytes = process_bytes().max(self.budget.resident()?.now_bytes + LATER_CODE_BYTES);
+        let process_bytes = process_bytes().max(self.budget.size_at_joining()?);
         self.floor.insist_on(process_bytes + self.link_bytes());
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod budget;
 mod buffer;
+mod code;
 mod declare;
 mod pages;
 mod predict;

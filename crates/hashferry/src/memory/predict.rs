@@ -14,9 +14,11 @@ use crate::limits::{
 };
 use crate::round::{Combine, Stages};
 
-/// The code, stack and fixed tables of a statically linked rank. How much of its file is resident varies by
-/// half a megabyte with how the file was written, and this allows for the most.
-const PROCESS_BYTES: u64 = 2816 << 10;
+/// The code, stack and fixed tables of a statically linked rank, whose code is mapped a page at a time.
+const PROCESS_BYTES: u64 = 1920 << 10;
+
+/// What a kernel maps besides, if it cannot map code a page at a time.
+const UNUSED_CODE_BYTES: u64 = 2432 << 10;
 
 const RINGS: &str = "shared memory";
 
@@ -151,7 +153,8 @@ impl Prediction {
 
 /// A bare rank on this machine.
 pub(crate) fn process_bytes() -> u64 {
-    PROCESS_BYTES + PROCESS_MAPPINGS * (page_size() as u64 - SMALLEST_PAGE_BYTES)
+    let unused_bytes = if super::code::is_mapped_by_page() { 0 } else { UNUSED_CODE_BYTES };
+    PROCESS_BYTES + unused_bytes + PROCESS_MAPPINGS * (page_size() as u64 - SMALLEST_PAGE_BYTES)
 }
 
 /// The counters of an open round.

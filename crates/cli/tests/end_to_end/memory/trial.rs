@@ -30,8 +30,8 @@ fn refusal(finished: Finished) -> String {
 fn a_job_that_grows_suddenly_is_refused_before_any_commit() {
     let scratch = scratch_with(&sudden());
     for options in ["", "--commit-every 1", "--machines 2"] {
-        let refused = refusal(scratch.run(&format!("solve job.json -n 2 --memory 8MiB --dir state {options}")));
-        assert!(refused.contains("needs: more than 8.0 MiB") && refused.contains("layers built"), "{refused}");
+        let refused = refusal(scratch.run(&format!("solve job.json -n 2 --memory 7MiB --dir state {options}")));
+        assert!(refused.contains("needs: more than 7.0 MiB") && refused.contains("layers built"), "{refused}");
         assert_eq!(scratch.json("status --dir state")["committed_round"], 0);
     }
     // The folder is bound to no P yet.

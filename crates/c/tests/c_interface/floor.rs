@@ -1,0 +1,27 @@
+//! The least that a rank of a user's own takes.
+
+use crate::support::*;
+
+#[test]
+fn a_rank_holds_little_code_however_it_is_linked() {
+    let project = tempfile::tempdir().unwrap();
+    let program = |kind| {
+        format!(
+            "add_executable({kind} \"{CRATE}/tests/programs/idle.c\")\ntarget_link_libraries({kind} hashferry::{kind})\n"
+        )
+    };
+    let kinds = ["shared", "static", "standalone"];
+    let head = "cmake_minimum_required(VERSION 3.16)\nproject(idle C)\nfind_package(hashferry REQUIRED)\n";
+    std::fs::write(project.path().join("CMakeLists.txt"), [head.into(), kinds.map(program).concat()].concat()).unwrap();
+    succeed(command("cmake").arg(".").current_dir(&project).env("CMAKE_PREFIX_PATH", &*PREFIX));
+    succeed(command("cmake").args(["--build", ".", "--parallel"]).current_dir(&project));
+    for kind in kinds {
+        let report = json(&succeed(
+            command("hashferry").args(["run", "-n", "2", "--json", "--"]).arg(project.path().join(kind)),
+        ));
+        let code_kib: u64 = report["result"].as_str().unwrap().parse().unwrap();
+        let peak_kib = report["peak_rss_bytes"]["max"].as_u64().unwrap() >> 10;
+        eprintln!("{kind}: {code_kib} KiB of code after joining, and a peak of {peak_kib}");
+        assert!(code_kib < 1024 && (kind != "standalone" || peak_kib < 2560));
+    }
+}
