@@ -65,6 +65,12 @@ impl Journal {
         (self.unfetched, self.is_replaying) = (0..stored_bytes, stored_bytes > 0);
     }
 
+    /// Drops what a recovery has yet to feed, for a solver that starts again from its image in another way.
+    pub fn discard(&mut self) {
+        (self.unfetched, self.is_replaying, self.limit_bytes) = (0..0, false, None);
+        self.bytes.release();
+    }
+
     pub fn is_replaying(&self) -> bool {
         self.is_replaying
     }

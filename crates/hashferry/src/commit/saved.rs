@@ -82,6 +82,11 @@ impl Saved<'_> {
         }
     }
 
+    /// A value that is often missing, which is no sign of a misspelt name.
+    pub(crate) fn optional_value<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
+        if self.has(name)? { self.value(name) } else { Ok(None) }
+    }
+
     pub(crate) fn budget(&self) -> &crate::Budget {
         &self.world.budget
     }

@@ -45,6 +45,15 @@ impl<'a> Entries<'a> {
         }
     }
 
+    /// Copies each entry's value into an array that is indexed by slot.
+    ///
+    /// # Panics
+    /// If a slot is out of range.
+    #[inline]
+    pub fn write<V: Value>(&self, arrived: &[V], values: &mut [V]) {
+        self.each_fetching(values, arrived.iter(), |values, slot, &value| values[slot] = value);
+    }
+
     /// Adds each entry's `width` values to an array that is indexed by slot.
     ///
     /// # Panics

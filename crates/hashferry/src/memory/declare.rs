@@ -97,7 +97,11 @@ impl World {
         Err(Error::Budget(format!("the job does not fit in memory: a process needs {need}, and may have {room}")))
     }
 
-    fn room_bytes(&self) -> u64 {
+    pub(crate) fn has_addressed_size(&self) -> bool {
+        self.admission.is_addressed.load(Relaxed)
+    }
+
+    pub(crate) fn room_bytes(&self) -> u64 {
         self.budget.limit_bytes().min(self.admission.share_bytes.unwrap_or(u64::MAX))
     }
 

@@ -1,85 +1,79 @@
-//! Pauli strings as keys. Each word holds 32 qubits: their X bits in its low half, their Z bits in its high half.
+//! Pauli strings as keys. A qubit has two bits side by side, X and then Z, so strings of low weight pack well.
+
+use hashferry::{Algebra, Result};
+use multiversion::multiversion;
 
 /// Qubits in one word of a key.
 pub const WORD_QUBITS: u32 = 32;
 
-/// Where a key holds a qubit's X bit. Its Z bit is [`conjugate`] to that.
-pub fn x_bit(qubit: u32) -> u32 {
-    qubit / WORD_QUBITS * 64 + qubit % WORD_QUBITS
-}
+const X_BITS: u64 = 0x5555_5555_5555_5555;
 
 /// The other bit of the same qubit. Two strings anticommute when an odd number of one's bits have their conjugate
 /// in the other.
 pub fn conjugate(bit: u32) -> u32 {
-    bit ^ WORD_QUBITS
+    bit ^ 1
 }
 
-/// The key with these bits. A bit that is named twice is clear.
-pub fn key_with(bits: &[u32], words: usize) -> Vec<u64> {
-    let mut key = vec![0; words];
-    bits.iter().for_each(|&bit| key[bit as usize / 64] ^= 1 << (bit % 64));
-    key
+/// A word's X bits and its Z bits, both in the places of the X bits.
+#[inline(always)]
+fn axes(word: u64) -> (u64, u64) {
+    (word & X_BITS, word >> 1 & X_BITS)
 }
 
 #[inline(always)]
-fn halves(word: u64) -> (u32, u32) {
-    (word as u32, (word >> 32) as u32)
+fn is_diagonal(key: &[u64]) -> bool {
+    key.iter().fold(0, |all, word| all | word) & X_BITS == 0
 }
 
-/// Whether the string has only Z factors, so that it counts toward the value.
-#[inline(always)]
-pub fn is_diagonal(key: impl Iterator<Item = u64>) -> bool {
-    key.fold(0, |x, word| x | word as u32) == 0
+/// The rules of Pauli strings in the state `|0...0>`.
+pub struct Paulis {
+    pub words: usize,
+    /// The most factors in a new string, unless all are Z.
+    pub max_weight: Option<u32>,
 }
 
-/// The factors that are not the identity.
-#[inline(always)]
-pub fn weight(key: impl Iterator<Item = u64>) -> u32 {
-    key.map(halves).map(|(x, z)| (x | z).count_ones()).sum()
-}
-
-/// A gate's string.
-pub struct Generator {
-    key: Vec<u64>,
-    /// The words of the key that are not 0, and where they are.
-    words: Vec<(usize, u64)>,
-}
-
-impl Generator {
-    /// From a key that is not the identity.
-    pub fn new(key: Vec<u64>) -> Self {
-        Self { words: key.iter().copied().enumerate().filter(|&(_, word)| word != 0).collect(), key }
+impl Algebra for Paulis {
+    fn signs(&mut self, shift: &[u64], keys: &[u64], is_negative: &mut [bool]) -> Result<()> {
+        signs(shift, keys, is_negative);
+        Ok(())
     }
 
-    /// What a term's key is XORed with to give its partner's.
-    pub fn key(&self) -> &[u64] {
-        &self.key
-    }
-
-    /// True of exactly one key of each pair.
-    #[inline(always)]
-    pub fn is_first_of_pair(&self, key: &[u64]) -> bool {
-        let (at, word) = self.words[0];
-        key[at] < key[at] ^ word
-    }
-
-    /// 1 if this term gains `-sin θ` times its partner's coefficient, and 0 if it gains `+sin θ` times it.
-    ///
-    /// With `i G P = s Q`, `Q` gains with the sign `s`, and `P` with the sign `-s`.
-    #[inline(always)]
-    pub fn sign_tag(&self, key: &[u64]) -> u32 {
-        let mut quarter_turns = 3;
-        for &(at, word) in &self.words {
-            let ((gx, gz), (px, pz)) = (halves(word), halves(key[at]));
-            let ys = (gx & gz).count_ones() + (px & pz).count_ones() + 3 * ((gx ^ px) & (gz ^ pz)).count_ones();
-            quarter_turns += ys + 2 * (gz & px).count_ones();
+    fn keep(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        match self.max_weight {
+            Some(most) => keep(self.words, most, keys, is_kept),
+            None => is_kept.fill(true),
         }
-        quarter_turns >> 1 & 1
+        Ok(())
+    }
+
+    fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {
+        worths.iter_mut().zip(keys.chunks_exact(self.words)).for_each(|(worth, key)| *worth = is_diagonal(key).into());
+        Ok(())
     }
 }
 
-/// `value`, negated if the tag is 1, without a branch.
-#[inline(always)]
-pub fn signed(value: f64, tag: u32) -> f64 {
-    f64::from_bits(value.to_bits() ^ u64::from(tag) << 63)
+/// The sign in `i G P = ± Q`. Each qubit on which the two differ gives a factor of i or -i.
+#[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
+fn signs(shift: &[u64], keys: &[u64], is_negative: &mut [bool]) {
+    let mut quarter_turns = [0u8; 256];
+    for (keys, is_negative) in keys.chunks(256 * shift.len()).zip(is_negative.chunks_mut(256)) {
+        let quarter_turns = &mut quarter_turns[..is_negative.len()];
+        quarter_turns.fill(1);
+        for (at, (gx, gz)) in shift.iter().map(|&word| axes(word)).enumerate().filter(|&(_, axes)| axes != (0, 0)) {
+            for (turns, key) in quarter_turns.iter_mut().zip(keys.chunks_exact(shift.len())) {
+                let (px, pz) = axes(key[at]);
+                let ys = (gx & gz).count_ones() + (px & pz).count_ones() + 3 * ((gx ^ px) & (gz ^ pz)).count_ones();
+                *turns = turns.wrapping_add((ys + 2 * (gz & px).count_ones()) as u8);
+            }
+        }
+        is_negative.iter_mut().zip(quarter_turns).for_each(|(is_negative, turns)| *is_negative = *turns & 2 != 0);
+    }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
+fn keep(words: usize, most: u32, keys: &[u64], is_kept: &mut [bool]) {
+    for (is_kept, key) in is_kept.iter_mut().zip(keys.chunks_exact(words)) {
+        let weight: u32 = key.iter().map(|&word| axes(word)).map(|(x, z)| (x | z).count_ones()).sum();
+        *is_kept = (weight <= most) | is_diagonal(key);
+    }
 }

@@ -2,7 +2,6 @@
 
 use std::f64::consts::{FRAC_PI_2, FRAC_PI_4, PI};
 
-use hashferry::Prediction;
 use hashferry::local::{self, Options};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
@@ -11,31 +10,12 @@ use proptest::test_runner::RngSeed;
 use super::*;
 use crate::answer::{Expectation, Results};
 use crate::job::{Angle, Axis, Factor, Gate, PauliJob, PauliString, Term, named};
-use crate::{Answer, Job, reference};
+use crate::{Job, Mode, reference};
 
-/// What a job gave, and what each rank held.
-struct Run {
-    answer: Answer,
-    own_terms: Vec<u64>,
-    most_charged_bytes: u64,
-}
-
-fn try_solve(job: &PauliJob, processes: u32) -> Result<Run> {
+fn solve(job: &PauliJob, processes: u32) -> Answer {
     let payload = crate::payload(&Job::Pauli(job.clone()), Mode::default());
-    let ranks = local::run_with(processes, Options { payload: &payload, ..Options::default() }, |world| {
-        let circuit = Circuit::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
-        let session = run_circuit(world, &circuit)?.expect("it is not only counted");
-        Ok((session.finished(), world.budget().peak_bytes()))
-    })?;
-    Ok(Run {
-        own_terms: ranks.iter().map(|((_, terms), _)| *terms).collect(),
-        most_charged_bytes: ranks.iter().fold(0, |most, (_, bytes)| most.max(*bytes)),
-        answer: ranks[0].0.0.clone(),
-    })
-}
-
-fn solve(job: &PauliJob, processes: u32) -> Run {
-    try_solve(job, processes).unwrap()
+    let mut answers = local::run_with(processes, Options { payload: &payload, ..Options::default() }, answer).unwrap();
+    answers.swap_remove(0).expect("it is not only counted")
 }
 
 fn results(answer: &Answer) -> (u64, u64, &[Expectation]) {
@@ -45,7 +25,7 @@ fn results(answer: &Answer) -> (u64, u64, &[Expectation]) {
 
 fn assert_matches_reference(job: &PauliJob, processes: u32) {
     let expected = reference::solve(&Job::Pauli(job.clone()), u64::MAX).unwrap().answer;
-    let found = solve(job, processes).answer;
+    let found = solve(job, processes);
     let (found, expected) = (results(&found), results(&expected));
     assert_eq!((found.0, found.1, found.2.len()), (expected.0, expected.1, expected.2.len()));
     let norm: f64 = job.observable.iter().map(|term| term.coefficient.abs()).sum();
@@ -129,28 +109,6 @@ fn jobs(active: u32, most_gates: usize) -> impl Strategy<Value = PauliJob> {
         })
 }
 
-/// What a trial counts, and for each of its ranks the terms that it built and the ends of pairs that it kept.
-fn count_on(job: &PauliJob, processes: u32) -> (Count, Vec<[u64; 2]>) {
-    let payload = payload(job, Mode::default());
-    let ranks = local::run_with(processes, Options { payload: &payload, ..Options::default() }, |world| {
-        let (circuit, mut count) = (Circuit::open(world.payload().try_clone()?, 0)?, Count::default());
-        world.begin_trial()?;
-        let pace = Pace::restore(world, &circuit.header)?;
-        let summary = network(world, &circuit, &pace, None, &mut count)?.summary;
-        Ok((count, [summary.own_terms, summary.ends]))
-    });
-    let (mut counts, loads): (Vec<_>, _) = ranks.unwrap().into_iter().unzip();
-    (counts.swap_remove(0), loads)
-}
-
-/// The account leaves out the process itself in a threaded job, so the prediction's floor is taken off.
-fn assert_prediction_holds(job: &PauliJob, processes: u32) {
-    let prediction = Sizer::new(job).need(Basis::Count(&count_on(job, 2).0), processes);
-    let real_bytes = solve(job, processes).most_charged_bytes + Prediction::floor_bytes(processes);
-    let ratio = prediction.peak_bytes() as f64 / real_bytes as f64;
-    assert!((1.0..=1.5).contains(&ratio), "{prediction} for {real_bytes} bytes at P = {processes}");
-}
-
 proptest! {
     #![proptest_config(ProptestConfig { cases: 160, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
@@ -159,42 +117,32 @@ proptest! {
         assert_matches_reference(&job, processes);
     }
 
-    #[test]
-    fn no_job_outgrows_its_bound(job in jobs(6, 100)) {
-        let (bound, real) = (Sizer::new(&job).bound, Share::of_count(&count_on(&job, 1).0, 1));
-        prop_assert!(real.terms <= bound.terms && real.ends <= bound.ends, "{real:?} is above {bound:?}");
-        prop_assert!(real.asks <= bound.asks, "{real:?} is above {bound:?}");
-    }
-
-    #[test]
-    fn a_damaged_payload_is_refused_or_read(job in jobs(3, 80), flips in vec(any::<prop::sample::Index>(), 1..4)) {
-        let mut bytes = payload(&job, Mode::default());
-        let windows = circuit::pack(&job, Mode::default()).0.windows();
-        for bit in flips.iter().map(|flip| flip.index(8 * bytes.len())).collect::<Vec<_>>() {
-            bytes[bit / 8] ^= 1 << (bit % 8);
-        }
-        let world = local::worlds(1, Options { payload: &bytes, ..Options::default() }).unwrap().remove(0);
-        if let Ok(circuit) = Circuit::open(world.payload().try_clone().unwrap(), 0) {
-            for window in (0..windows).filter_map(|window| circuit.window(window).ok()) {
-                prop_assert!(window.gates.angles.len() <= limits::WINDOW_GATES);
-            }
-        }
-    }
 }
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 12, rng_seed: RngSeed::Fixed(2), ..Default::default() })]
 
+    /// These are too large for one rank to take their stages, and their classes cut many stages short.
     #[test]
-    fn the_prediction_is_above_the_peak_and_near_it(job in jobs(8, 150), processes in 1..9u32) {
-        assert_prediction_holds(&job, processes);
+    fn larger_jobs_match_the_reference(job in jobs(9, 150), processes in 2..9u32) {
+        assert_matches_reference(&PauliJob { max_weight: None, min_coefficient: job.min_coefficient.map(|least| least / 100.0), ..job }, processes);
+    }
+
+    #[test]
+    fn points_have_the_bits_that_they_have_alone(job in jobs(8, 150), points in vec(vec(angles(), PARAMETERS), 14)) {
+        let together = solve(&PauliJob { evaluate_at: points.clone(), ..job.clone() }, 3);
+        for (point, together) in points.into_iter().zip(&results(&together).2[1..]) {
+            // The last of three points has a pass to itself.
+            let alone = solve(&PauliJob { evaluate_at: vec![job.parameters.clone(), point], ..job.clone() }, 3);
+            prop_assert_eq!(format!("{:?}", results(&alone).2[2]), format!("{together:?}"));
+        }
     }
 }
 
 #[test]
 fn a_lattice_gives_the_answer_of_monoprop_and_repeats_its_bits() {
     let job = named_job("ising-200k");
-    let answer = solve(&job, 3).answer;
+    let answer = solve(&job, 3);
     let (terms, pairs, evaluations) = results(&answer);
     assert_eq!((terms, pairs), (223_372, 1_957_922));
     let expected =
@@ -203,7 +151,7 @@ fn a_lattice_gives_the_answer_of_monoprop_and_repeats_its_bits() {
         let numbers = [found.value, found.gradient[0], found.gradient[1]];
         assert!(numbers.iter().zip(expected).all(|(a, b)| (a - b).abs() < 1e-13), "{found:?}");
     }
-    assert_eq!(answer.results, solve(&job, 3).answer.results);
+    assert_eq!(answer.results, solve(&job, 3).results);
 }
 
 #[test]
@@ -211,7 +159,7 @@ fn the_gradient_keeps_its_precision_where_the_cosine_is_tiny() {
     for angle in [FRAC_PI_2, FRAC_PI_2 + 1e-13, FRAC_PI_2 - 1e-7] {
         // The threshold leaves the one term unpaired, so its derivative is all a tangent times a flow.
         let job = PauliJob { min_coefficient: Some(2.0), parameters: vec![angle], ..doubling_job(2) };
-        let answer = solve(&job, 1).answer;
+        let answer = solve(&job, 1);
         let slope = results(&answer).2[0].gradient[0];
         assert!((slope / (-2.0 * angle.sin() * angle.cos()) - 1.0).abs() < 1e-15, "{slope} at {angle}");
     }
@@ -221,51 +169,6 @@ fn the_gradient_keeps_its_precision_where_the_cosine_is_tiny() {
 fn a_job_with_no_terms_or_no_gates_has_an_answer() {
     assert_matches_reference(&PauliJob { observable: Vec::new(), ..doubling_job(3) }, 2);
     assert_matches_reference(&PauliJob { gates: Vec::new(), ..doubling_job(3) }, 2);
-}
-
-#[test]
-fn pairs_that_only_create_a_dead_end_are_pruned() {
-    let job = doubling_job(8);
-    let count = count_on(&job, 1).0;
-    assert_eq!((count.built.total()[1], count.kept.total()[1]), (2 * 255, 0));
-    assert_matches_reference(&job, 3);
-}
-
-#[test]
-fn a_count_is_the_same_at_every_process_count_and_covers_the_fullest_rank() {
-    let (lattice, wide) = (named_job("ising-200k"), doubling_job(16));
-    assert_eq!(count_on(&lattice, 1).0.built.total(), [223_372, 2 * 1_957_922]);
-    for (job, processes) in [(&lattice, 3), (&lattice, 4), (&wide, 7), (&wide, 32), (&wide, 300)] {
-        let count = count_on(job, 1).0;
-        let (again, loads) = count_on(job, processes);
-        assert_eq!(again, count, "at P = {processes}");
-        let share = Share::of_count(&count, processes);
-        for (field, bound) in [share.terms, share.kept_ends].into_iter().enumerate() {
-            let fullest = loads.iter().map(|load| load[field]).max().unwrap() as f64;
-            let most = if processes.is_power_of_two() { fullest } else { 2.0 * fullest };
-            assert!((fullest..=most).contains(&bound), "{bound} for {fullest} at P = {processes}");
-        }
-    }
-}
-
-#[test]
-fn keys_in_a_subspace_that_is_just_large_enough_fill_every_rank() {
-    assert_eq!(solve(&doubling_job(5), 32).own_terms, [1; 32]);
-}
-
-#[test]
-fn the_prediction_holds_for_a_lattice_and_for_a_few_huge_layers() {
-    for (job, processes) in [(named_job("ising-200k"), 1), (named_job("ising-200k"), 6), (doubling_job(19), 2)] {
-        assert_prediction_holds(&job, processes);
-    }
-}
-
-#[test]
-fn the_prediction_holds_for_a_large_observable_with_small_angles() {
-    let all_but = |left_out| string((0..200).filter(|&qubit| qubit != left_out).map(|qubit| (qubit, Axis::Z)));
-    let observable = (0..100).map(|qubit| Term { pauli: all_but(qubit), coefficient: 1.0 }).collect();
-    let job = PauliJob { observable, parameters: vec![0.01], min_coefficient: Some(4e-4), ..doubling_job(200) };
-    assert_prediction_holds(&job, 2);
 }
 
 #[test]
@@ -279,5 +182,24 @@ fn parameters_that_start_at_zero_have_their_true_slopes() {
         min_coefficient: Some(1e-12),
         ..doubling_job(1)
     };
-    assert_eq!(results(&solve(&job, 2).answer).2, [Expectation { value: 0.0, gradient: vec![1.0, -1.0] }]);
+    assert_eq!(results(&solve(&job, 2)).2, [Expectation { value: 0.0, gradient: vec![1.0, -1.0] }]);
+}
+
+#[test]
+fn one_huge_class_is_cut_into_shorter_stages() {
+    // Turning back makes every string matter.
+    let mut job = doubling_job(15);
+    job.gates.extend(job.gates.clone().into_iter().map(|gate| Gate { angle: Angle::Fixed(-0.2), ..gate }));
+    assert_matches_reference(&job, 5);
+}
+
+#[test]
+fn fixed_quarter_turns_make_no_empty_terms() {
+    for (angle, terms, value) in [(PI, 1, 1.0), (-2.0 * PI, 1, 1.0), (FRAC_PI_2, 25, 0.0)] {
+        let mut job = doubling_job(24);
+        job.gates.iter_mut().for_each(|gate| gate.angle = Angle::Fixed(angle));
+        let answer = solve(&job, 2);
+        assert_eq!((answer.terms, results(&answer).2[0].value), (terms, value));
+        assert_matches_reference(&job, 1);
+    }
 }

@@ -122,6 +122,17 @@ fn rotate(values: &mut [f64], anticommuting: &[usize], pairs: &[Pair], angle: f6
     }
 }
 
+/// With no threshold, a build holds 1 for each term, or 0 for one that a fixed quarter turn has emptied.
+fn mark(values: &mut [f64], anticommuting: &[usize], pairs: &[Pair], angle: Angle) {
+    let before: Vec<_> = pairs.iter().map(|pair| (values[pair.first], values[pair.second])).collect();
+    if angle.quarter_turns().is_some_and(|(_, cos)| cos == 0.0) {
+        anticommuting.iter().for_each(|&term| values[term] = 0.0);
+    }
+    for (&Pair { first, second, .. }, before) in pairs.iter().zip(before) {
+        (values[first], values[second]) = (values[first].max(before.1), values[second].max(before.0));
+    }
+}
+
 pub struct Circuit<'a> {
     job: &'a PauliJob,
     strings: Strings,
@@ -136,12 +147,22 @@ impl<'a> Circuit<'a> {
             circuit.strings.number(&term.pauli);
         }
         let (mut values, mut layer_bytes) = (circuit.observable(), 0);
+        if job.min_coefficient.is_none() {
+            values.fill(1.0);
+        }
         for (number, gate) in job.gates.iter().rev().enumerate() {
             let angle = gate.angle.built_at(&job.parameters);
             let anticommuting = circuit.strings.anticommuting(gate, values.len());
-            let pairs = circuit.find_pairs(gate, angle, &anticommuting, &values);
+            let sine = match job.min_coefficient {
+                Some(_) => angle.sin(),
+                None => gate.angle.quarter_turns().map_or(1.0, |turn| turn.0),
+            };
+            let pairs = circuit.find_pairs(gate, sine.abs(), &anticommuting, &values);
             values.resize(circuit.strings.by_number.len(), 0.0);
-            rotate(&mut values, &anticommuting, &pairs, angle);
+            match job.min_coefficient {
+                Some(_) => rotate(&mut values, &anticommuting, &pairs, angle),
+                None => mark(&mut values, &anticommuting, &pairs, gate.angle),
+            }
             let snapshot_bytes = if number % circuit.stretch() == 0 { size_of_val(&values[..]) } else { 0 };
             layer_bytes += (size_of_val(&pairs[..]) + snapshot_bytes) as u64;
             if !pairs.is_empty() {
@@ -152,10 +173,10 @@ impl<'a> Circuit<'a> {
         Ok(circuit)
     }
 
-    fn find_pairs(&mut self, gate: &Gate, angle: f64, anticommuting: &[usize], values: &[f64]) -> Vec<Pair> {
-        let (sin, mut pairs) = (angle.sin().abs(), Vec::new());
+    fn find_pairs(&mut self, gate: &Gate, sin: f64, anticommuting: &[usize], values: &[f64]) -> Vec<Pair> {
+        let mut pairs = Vec::new();
         for &asker in anticommuting {
-            if self.job.min_coefficient.is_some_and(|least| sin * values[asker].abs() <= least) {
+            if sin * values[asker].abs() <= self.job.min_coefficient.unwrap_or(0.0) {
                 continue;
             }
             let (partner, sign) = product(&gate.pauli, &self.strings.by_number[asker]);

@@ -1,0 +1,29 @@
+//! What a solver of bit strings supplies.
+
+use super::limits::BLOCK_TERMS;
+use crate::Result;
+
+/// The rules of a solver's terms, for a block of keys at a time.
+///
+/// `keys` holds the keys back to back, each with the circuit's number of words. A method sets one element for each
+/// key, and its answer for a key depends on nothing but its arguments.
+pub trait Algebra {
+    /// Whether the partner `key ^ shift` gains `-sin θ` times the key's coefficient, and not `+sin θ` times it.
+    ///
+    /// The key gains from its partner with the opposite sign. The gate acts on every key that is given.
+    fn signs(&mut self, shift: &[u64], keys: &[u64], is_negative: &mut [bool]) -> Result<()>;
+
+    /// Whether a term may ask for a partner with this key. By default it may ask for any.
+    fn keep(&mut self, _keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        is_kept.fill(true);
+        Ok(())
+    }
+
+    /// What a coefficient of 1 adds to the value. Terms that are worth 0 let replays skip whatever only feeds them.
+    fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()>;
+
+    /// The terms to take through a stage together. The default fits the cache; more make for fewer, larger calls.
+    fn block_terms(&self) -> usize {
+        BLOCK_TERMS
+    }
+}

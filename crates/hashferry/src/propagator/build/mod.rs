@@ -1,0 +1,349 @@
+//! The build, a stage at a time. Terms go from their homes to the ranks of their classes, and visits are reported back.
+//!
+//! Homes learn nothing until every rank has come through the stage, so one that proves too long is simply tried again.
+
+mod block;
+mod classes;
+mod directory;
+mod home;
+mod messages;
+mod rotations;
+mod work;
+
+use serde::{Deserialize, Serialize};
+
+use self::block::Gates;
+use self::classes::{Classes, LAST_MASK, MASK, Reach};
+use self::directory::Directory;
+use self::home::{Acted, Home, Sweep};
+use self::messages::{ASKS, Outbox, VISIT_BITS};
+use self::rotations::Rotations;
+pub use self::rotations::Threshold;
+use self::work::{Outcome, Sink, Work, find_asking};
+use super::data::forest::Forest;
+use super::data::key::{self, KeyMap};
+use super::limits::{BATCH, CLASS_SHARE, LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT, STAGE_GATES};
+use super::record::{Ids, Record, Stage};
+use super::window::Window;
+use super::{Algebra, Circuit};
+use crate::error::require;
+use crate::{Buffer, Combine, Records, Result, Save, World};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Position {
+    reach: Reach,
+    /// Whether live terms are still due the last stage's cosines.
+    owes_cosines: bool,
+    own_terms: usize,
+    /// Over all ranks.
+    pairs: u64,
+    largest_id: u64,
+}
+
+/// What is the same for all stages.
+#[derive(Clone, Copy)]
+pub struct Setting<'a> {
+    pub circuit: &'a Circuit,
+    pub point: &'a [f64],
+    pub threshold: Threshold,
+}
+
+impl Setting<'_> {
+    fn rotations(&self, gates: std::ops::Range<usize>) -> Result<Rotations> {
+        Ok(Rotations::new(Window::load(self.circuit, gates)?, self.point, self.threshold))
+    }
+}
+
+pub struct Build {
+    position: Position,
+    home: Home,
+    record: Record,
+    scratch: Scratch,
+}
+
+/// Memory that each stage uses afresh.
+struct Scratch {
+    sweep_maps: KeyMap<4>,
+    block_maps: KeyMap<2>,
+    acted: Acted,
+    outbox: Outbox,
+    work: Work,
+}
+
+impl Scratch {
+    fn new(world: &World, words: usize) -> Result<Self> {
+        let budget = world.budget();
+        Ok(Self {
+            sweep_maps: KeyMap::new(budget, words)?,
+            block_maps: KeyMap::new(budget, words)?,
+            acted: Acted::new(budget),
+            outbox: Outbox::new(budget),
+            work: Work::new(budget, words),
+        })
+    }
+}
+
+/// Counts that all ranks add up, and others of which they take the largest.
+fn agree<const N: usize>(world: &mut World, sums: [u64; N], most: [u64; N]) -> Result<([u64; N], [u64; N])> {
+    let mut both: [[u64; 2]; N] = std::array::from_fn(|index| [sums[index], most[index]]);
+    world.all_reduce(&mut both, |a, b| [a[0] + b[0], a[1].max(b[1])])?;
+    Ok((both.map(|pair| pair[0]), both.map(|pair| pair[1])))
+}
+
+impl Build {
+    /// Makes stage 0, with a visit for each of the observable's terms at its home.
+    pub fn start(world: &mut World, setting: Setting<'_>) -> Result<Self> {
+        let (budget, words, ids) = (world.budget().clone(), setting.circuit.words(), Ids::of(world));
+        let directory = Directory::new(&budget, words, Buffer::new(&budget), 0);
+        let mut home = Home { directory, live_terms: Buffer::new(&budget), live_values: Buffer::new(&budget) };
+        let (mut record, mut packed) = (Record::new(world), vec![0; key::most_bytes(words)]);
+        setting.circuit.each_term(|key, coefficient| {
+            let length = key::pack(key, &mut packed);
+            let hash = directory::hash(&packed[..length]);
+            if world.owner((hash >> 32) as u32) == world.rank() {
+                home.directory.make_room(1)?;
+                let term = home.directory.find_or_add(&packed[..length], hash)?;
+                match home.directory.visit(term, ids.own(record.seeds.len() as u64)) {
+                    0 => record.seeds.push(coefficient)?,
+                    first => {
+                        home.directory.visit(term, first);
+                        record.seeds[ids.split(first).1 as usize] += coefficient;
+                    }
+                }
+            }
+            Ok(())
+        })?;
+
+        let (mut keys, mut forest) = (vec![0; BATCH * words], Forest::new(&budget));
+        let mut terms = Buffer::new(&budget);
+        each_batch(&home.directory, &mut keys, |keys, batch| {
+            batch.iter().try_for_each(|&(term, _)| terms.push(term))?;
+            record.push_block(batch.len(), &[], &mut forest, |visit| &keys[visit * words..][..words])
+        })?;
+        for (&term, &seed) in terms.iter().zip(record.seeds.iter()) {
+            home.wake(term, if setting.threshold.only_marks() { 1.0 } else { seed })?;
+        }
+        let (visits, links_start) = (terms.len() as u64, record.bytes.len() as u64);
+        let ([all_visits], [largest_id]) = agree(world, [visits], [ids.own(visits)])?;
+        let stage = Stage { first_gate: 0, end_gate: 0, all_visits, first_visit: 0, visits, start: 0, links_start };
+        record.stages.push(stage)?;
+        let (reach, own_terms) = (Reach::FULL, terms.len());
+        let position = Position { reach, owes_cosines: false, own_terms, pairs: 0, largest_id };
+        Ok(Self { position, home, record, scratch: Scratch::new(world, words)? })
+    }
+
+    /// `None` unless the last commit was cut in the build.
+    pub fn restore(world: &mut World, words: usize) -> Result<Option<Self>> {
+        let Some(position) = world.saved().optional_value::<Position>("stage build")? else { return Ok(None) };
+        let entries = world.restore("directory")?;
+        let home = Home {
+            directory: Directory::new(world.budget(), words, entries, position.own_terms),
+            live_terms: world.restore("live terms")?,
+            live_values: world.restore("live values")?,
+        };
+        Ok(Some(Self { position, home, record: Record::restore(world)?, scratch: Scratch::new(world, words)? }))
+    }
+
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        save.value("stage build", &Position { own_terms: self.own_terms(), ..self.position })
+            .rewrite("directory", &self.home.directory.entries)
+            .rewrite("live terms", &self.home.live_terms)
+            .rewrite("live values", &self.home.live_values);
+        self.record.save(save);
+    }
+
+    pub fn own_terms(&self) -> usize {
+        self.home.directory.terms
+    }
+
+    fn last_stage(&self) -> Stage {
+        self.record.stages[self.record.stages.len() - 1]
+    }
+
+    pub fn stages(&self) -> usize {
+        self.record.stages.len()
+    }
+
+    pub fn gates_done(&self) -> usize {
+        self.last_stage().end_gate as usize
+    }
+
+    /// Builds the next stage, or finds out that it must be shorter.
+    pub fn step(&mut self, world: &mut World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<()> {
+        let (rotations, classes) = self.sweep(setting)?;
+        let (first, gates) = (self.gates_done(), rotations.window.len());
+        let (start, first_visit) = (self.record.bytes.len() as u64, self.record.visits());
+        let (outcome, limit) = self.try_stage(world, setting, &rotations, algebra)?;
+        let links_start = self.record.bytes.len() as u64;
+
+        let (mut all_visits, position) = (0, &mut self.position);
+        if let Some(Outcome { visits, pairs, largest_class }) = outcome {
+            let id = Ids::of(world).own(first_visit + visits);
+            let (sums, [largest_class, largest_id]) = agree(world, [visits, pairs], [largest_class, id])?;
+            if std::env::var_os("HF_TRACE").is_some() && world.rank() == 0 {
+                eprintln!(
+                    "stage {first}+{gates} set {} limit {limit} live {} sent {} visits {} pairs {} largest {largest_class} terms {} used {}",
+                    classes.largest_set,
+                    self.home.live_terms.len(),
+                    self.scratch.acted.tags.len(),
+                    sums[0],
+                    sums[1],
+                    self.home.directory.terms,
+                    world.budget().used_bytes()
+                );
+            }
+            if largest_class > limit {
+                position.reach.shorten(gates, classes.largest_set);
+                self.record.bytes.truncate(start as usize);
+                return Ok(());
+            }
+            let is_numbered = largest_id >> VISIT_BITS == 0 && largest_id / u64::from(world.size()) < 1 << 32;
+            require!(is_numbered, "a build has at most 2^{VISIT_BITS} visits, and 2^32 on one process");
+            position.reach.adapt(largest_class, limit);
+            let width = if position.largest_id >> 32 == 0 { 1 } else { 2 };
+            (all_visits, position.pairs, position.largest_id) = (sums[0], position.pairs + sums[1], largest_id);
+            if all_visits > 0 {
+                self.link(world, width)?;
+            }
+        }
+        self.position.owes_cosines = true;
+        let (first_gate, end_gate) = (first as u32, (first + gates) as u32);
+        let visits = outcome.map_or(0, |outcome| outcome.visits);
+        self.record.stages.push(Stage { first_gate, end_gate, all_visits, first_visit, visits, start, links_start })
+    }
+
+    /// Picks the next stage's gates, and finds the live terms that they act on.
+    fn sweep(&mut self, setting: Setting<'_>) -> Result<(Rotations, Classes)> {
+        let (first, circuit) = (self.gates_done(), setting.circuit);
+        let owed = if std::mem::take(&mut self.position.owes_cosines) { self.last_stage().gates() } else { 0..0 };
+        let last = setting.rotations(owed)?;
+        let mut next = setting.rotations(first..circuit.gate_count().min(first + STAGE_GATES))?;
+        let maps = &mut self.scratch.sweep_maps;
+        maps.clear();
+        next.window.add_masks(maps, MASK);
+        next.truncate(self.position.reach.length(&next, maps));
+        maps.clear();
+        last.window.add_masks(maps, LAST_MASK);
+        next.window.add_masks(maps, MASK);
+        let classes = Classes::new(&next, circuit.words(), first as u64, maps);
+        let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold };
+        self.home.sweep(&sweep, &mut self.scratch.acted)?;
+        Ok((next, classes))
+    }
+
+    /// Returns this rank's outcome, or `None` if no term anywhere asks, and the most terms that a class may have.
+    fn try_stage(
+        &mut self,
+        world: &mut World,
+        setting: Setting<'_>,
+        rotations: &Rotations,
+        algebra: &mut dyn Algebra,
+    ) -> Result<(Option<Outcome>, u64)> {
+        let Scratch { block_maps, acted, outbox, work, .. } = &mut self.scratch;
+        let (words, size) = (setting.circuit.words(), u64::from(world.size()));
+        let own = [self.home.directory.terms, acted.tags.len(), acted.askers()].map(|count| count as u64);
+        let ([terms, all_acted, askers], [excess, ..]) = agree(world, own, [excess(world, acted), 0, 0])?;
+        if askers == 0 {
+            return Ok((None, 0));
+        }
+        // The classes of one gate are its pairs, so that always goes through.
+        let is_last_resort = rotations.window.len() == 1;
+        let limit = (terms / CLASS_SHARE).clamp(LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT);
+        let too_large = Ok((Some(Outcome { largest_class: u64::MAX, ..Outcome::default() }), limit));
+        if excess > 8 * limit && !is_last_resort {
+            return too_large;
+        }
+        if 2 * askers < all_acted {
+            keep_asking_classes(world, acted)?;
+        }
+        self.home.send(acted, words, outbox)?;
+        let (most_terms, mut count) = (if is_last_resort { u64::MAX } else { all_acted / size * 2 + 8 * limit }, 0);
+        work.arrived.clear();
+        world.open_round(outbox.records(), Combine::No, |terms| {
+            count += terms.len();
+            if count as u64 > most_terms { Ok(()) } else { work.arrived.extend_from_slice(terms.elements()) }
+        })?;
+        if count as u64 > most_terms {
+            return too_large;
+        }
+        outbox.clear();
+        let gates = Gates::new(rotations, setting.threshold, words, block_maps);
+        let mut sink = Sink { record: &mut self.record, outbox, ids: Ids::of(world), threshold: setting.threshold };
+        Ok((Some(work.run(count, &gates, algebra, limit, &mut sink)?), limit))
+    }
+
+    /// Reports the stage's visits to their terms' homes, which reply with the visits before.
+    fn link(&mut self, world: &mut World, width: usize) -> Result<()> {
+        let (mut replies, mut earlier) = (Buffer::new(world.budget()), Buffer::new(world.budget()));
+        let receive = |reports: crate::Arrivals<'_>| self.home.receive(reports, width, &mut replies);
+        let route = world.open_round(self.scratch.outbox.records(), Combine::No, receive)?;
+        world.backward(&route, width, &replies, &mut earlier)?;
+        self.record.push_links(&earlier, width)
+    }
+
+    /// Ends the build. `matters` is given the latest visit of each term that is worth something.
+    ///
+    /// Returns the terms and the pairs, over all ranks.
+    pub fn finish(
+        self,
+        world: &mut World,
+        words: usize,
+        algebra: &mut dyn Algebra,
+        mut matters: impl FnMut(u64) -> Result<()>,
+    ) -> Result<(Record, [u64; 2])> {
+        let Self { position, home: Home { mut directory, .. }, record, scratch } = self;
+        drop(scratch);
+        directory.drop_index();
+        world.release_scratch();
+        let batch = algebra.block_terms().max(1);
+        let (mut keys, mut worths) = (Buffer::zeroed(world.budget(), batch * words)?, vec![0.0; batch]);
+        each_batch(&directory, &mut keys, |keys, batch| {
+            algebra.worth(keys, &mut worths[..batch.len()])?;
+            batch.iter().zip(&worths).filter(|(_, worth)| **worth != 0.0).try_for_each(|(term, _)| matters(term.1))
+        })?;
+        let ([terms], _) = agree(world, [directory.terms as u64], [0])?;
+        Ok((record, [terms, position.pairs]))
+    }
+}
+
+/// Visits all terms, as many at a time as `keys` holds: their keys, and each with its latest visit.
+fn each_batch(
+    directory: &Directory,
+    keys: &mut [u64],
+    mut visit: impl FnMut(&[u64], &[(usize, u64)]) -> Result<()>,
+) -> Result<()> {
+    let (words, mut terms, mut batch) = (directory.words, directory.iter(), Vec::new());
+    loop {
+        batch.clear();
+        for (key, (term, packed, latest)) in keys.chunks_exact_mut(words).zip(&mut terms) {
+            key::unpack(packed, key);
+            batch.push((term, latest));
+        }
+        if batch.is_empty() {
+            return Ok(());
+        }
+        visit(&keys[..batch.len() * words], &batch)?;
+    }
+}
+
+/// About how many terms the fullest rank would get beyond three times its share. A home's terms are a fair sample of
+/// all, so it can tell before anything is sent.
+fn excess(world: &World, acted: &Acted) -> u64 {
+    let mut counts = vec![0u32; world.size() as usize];
+    acted.tags.iter().for_each(|&tag| counts[world.owner(tag & !ASKS) as usize] += 1);
+    let (fullest, chance) =
+        (counts.iter().fold(0, |most, &count| count.max(most)), 3 * acted.tags.len() / counts.len() + 24);
+    u64::from(fullest).saturating_sub(chance as u64) * u64::from(world.size())
+}
+
+/// Sends only the tags, and keeps the terms whose classes have one that asks. The others can make no pair.
+fn keep_asking_classes(world: &mut World, acted: &mut Acted) -> Result<()> {
+    let budget = world.budget().clone();
+    let (mut tags, mut replies, mut flags) = (Buffer::new(&budget), Buffer::new(&budget), Buffer::new(&budget));
+    let records = Records::fixed(&acted.tags, &acted.tags, 1);
+    let route = world.open_round(records, Combine::No, |arrived| tags.extend_from_slice(arrived.elements()))?;
+    find_asking(&tags, &budget, &mut replies)?;
+    world.backward(&route, 1, &replies, &mut flags)?;
+    acted.keep(&flags);
+    Ok(())
+}

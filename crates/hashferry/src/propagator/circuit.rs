@@ -1,0 +1,230 @@
+//! An observable and its gates, as records that are read a few at a time, so that ranks can share one file.
+//!
+//! The bytes are a table of little-endian `u64` offsets, from each record's start to the next, and then the records
+//! in postcard: the header, the terms in blocks, and the gates in blocks.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Angle;
+use super::data::key::flip;
+use super::limits::{GATES_PER_RECORD, MOST_GATES, TERMS_PER_RECORD};
+use crate::error::require;
+use crate::{Error, Result};
+
+/// A rotation. It acts on the terms whose keys have an odd number of the bits in `test`: each is scaled by the
+/// cosine, and may be paired with the term whose key differs by the bits in `shift`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gate {
+    /// The bits that differ between partners.
+    pub shift: Vec<u32>,
+    /// The bits that decide whether it acts. An even number of them are in `shift`, so it acts on both partners.
+    pub test: Vec<u32>,
+    /// θ.
+    pub angle: Angle,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Header {
+    words: usize,
+    parameters: usize,
+    terms: usize,
+    gates: usize,
+    largest_coefficient: f64,
+    /// Of the other records.
+    digest: u64,
+}
+
+/// Makes a [`Circuit`]: first the observable's terms, and then the gates in the order in which they act on those.
+pub struct CircuitWriter {
+    header: Header,
+    records: Vec<u8>,
+    starts: Vec<u64>,
+    /// The bits that some term may have by now.
+    reached: Vec<u64>,
+    has_gates: bool,
+}
+
+impl CircuitWriter {
+    /// For keys of so many 64-bit words, and points of so many numbers. Bit `b` is bit `b % 64` of word `b / 64`.
+    pub fn new(words: usize, parameters: usize) -> Self {
+        let header = Header { words: words.max(1), parameters, ..Header::default() };
+        Self { header, records: Vec::new(), starts: Vec::new(), reached: vec![0; header.words], has_gates: false }
+    }
+
+    /// Adds a term of the observable, whose key has these bits. Terms with one key add up.
+    pub fn term(&mut self, bits: &[u32], coefficient: f64) -> Result<()> {
+        require!(!self.has_gates, "a circuit's terms come before its gates");
+        require!(coefficient.is_finite(), "a term has the coefficient {coefficient}");
+        self.check(bits)?;
+        self.reach(bits);
+        self.write(self.header.terms.is_multiple_of(TERMS_PER_RECORD), &(bits, coefficient));
+        self.header.terms += 1;
+        self.header.largest_coefficient = self.header.largest_coefficient.max(coefficient.abs());
+        Ok(())
+    }
+
+    /// Adds a gate. One that can act on no term is left out.
+    pub fn gate(&mut self, gate: &Gate) -> Result<()> {
+        self.has_gates = true;
+        self.check(&gate.shift)?;
+        self.check(&gate.test)?;
+        let (number, parameters) = match gate.angle {
+            Angle::Fixed(angle) => (angle, 0),
+            Angle::Parameter { index, scale } => (scale, index as usize + 1),
+        };
+        require!(number.is_finite(), "a gate has the angle {:?}", gate.angle);
+        require!(parameters <= self.header.parameters, "a gate has a parameter past the {}", self.header.parameters);
+        let has = |key: &[u64], bit: u32| key[bit as usize / 64] >> (bit % 64) & 1 != 0;
+        if !gate.test.iter().any(|&bit| has(&self.reached, bit)) {
+            return Ok(());
+        }
+        let mut shift = vec![0; self.header.words];
+        flip(&mut shift, &gate.shift);
+        require!(shift.iter().any(|&word| word != 0), "a gate that acts needs a shift");
+        let is_even = gate.test.iter().filter(|&&bit| has(&shift, bit)).count() % 2 == 0;
+        require!(is_even, "a gate's test has an odd number of its shift's bits, so it acts on one end of a pair");
+        require!(self.header.gates < MOST_GATES, "a circuit has at most {MOST_GATES} gates");
+        self.reach(&gate.shift);
+        self.write(self.header.gates.is_multiple_of(GATES_PER_RECORD), gate);
+        self.header.gates += 1;
+        Ok(())
+    }
+
+    /// The circuit, in memory.
+    pub fn finish(self) -> Circuit {
+        Circuit { header: self.header(), source: Source::Memory(self.into_bytes()) }
+    }
+
+    /// The circuit's bytes, for [`Circuit::in_file`].
+    pub fn into_bytes(self) -> Vec<u8> {
+        let header = postcard::to_stdvec(&self.header()).expect("plain data serialises");
+        let first = 8 * (self.starts.len() as u64 + 2);
+        let starts = self.starts.into_iter().chain([self.records.len() as u64]);
+        let offsets = [first].into_iter().chain(starts.map(|start| first + header.len() as u64 + start));
+        [offsets.flat_map(u64::to_le_bytes).collect(), header, self.records].concat()
+    }
+
+    fn header(&self) -> Header {
+        Header { digest: xxhash_rust::xxh3::xxh3_64(&self.records), ..self.header }
+    }
+
+    fn check(&self, bits: &[u32]) -> Result<()> {
+        let most = 64 * self.header.words;
+        require!(bits.iter().all(|&bit| (bit as usize) < most), "keys have {most} bits, so not all of {bits:?}");
+        Ok(())
+    }
+
+    fn reach(&mut self, bits: &[u32]) {
+        bits.iter().for_each(|&bit| self.reached[bit as usize / 64] |= 1 << (bit % 64));
+    }
+
+    fn write(&mut self, starts_record: bool, item: &impl Serialize) {
+        self.starts.extend(starts_record.then_some(self.records.len() as u64));
+        postcard::to_io(item, &mut self.records).expect("plain data serialises");
+    }
+}
+
+enum Source {
+    Memory(Vec<u8>),
+    File { file: File, start: u64, bytes: u64 },
+}
+
+/// An observable and its gates. Every rank has the same.
+pub struct Circuit {
+    header: Header,
+    source: Source,
+}
+
+impl Circuit {
+    /// A circuit whose [bytes](CircuitWriter::into_bytes) start at `start`. It takes no memory, whatever its size.
+    pub fn in_file(file: File, start: u64) -> Result<Self> {
+        let source = Source::File { bytes: file.metadata()?.len().saturating_sub(start), file, start };
+        let mut circuit = Self { header: Header::default(), source };
+        circuit.header = circuit.read(0..1, 0..1)?[0];
+        Ok(circuit)
+    }
+
+    /// The words in a key.
+    pub fn words(&self) -> usize {
+        self.header.words
+    }
+
+    /// The numbers in a point.
+    pub fn parameters(&self) -> usize {
+        self.header.parameters
+    }
+
+    /// The gates that might act on a term.
+    pub fn gate_count(&self) -> usize {
+        self.header.gates
+    }
+
+    /// Some of those gates.
+    pub fn gates(&self, range: Range<usize>) -> Result<Vec<Gate>> {
+        require!(range.end <= self.header.gates, "the circuit has only {} gates", self.header.gates);
+        let first = 1 + self.header.terms.div_ceil(TERMS_PER_RECORD);
+        let records = first + range.start / GATES_PER_RECORD..first + range.end.div_ceil(GATES_PER_RECORD);
+        let skipped = range.start % GATES_PER_RECORD;
+        self.read(records, skipped..skipped + range.len())
+    }
+
+    /// Visits the key and the coefficient of each term of the observable.
+    pub(super) fn each_term(&self, mut visit: impl FnMut(&[u64], f64) -> Result<()>) -> Result<()> {
+        let mut key = vec![0; self.words()];
+        for (record, first) in (1..).zip((0..self.header.terms).step_by(TERMS_PER_RECORD)) {
+            let count = TERMS_PER_RECORD.min(self.header.terms - first);
+            for (bits, coefficient) in self.read::<(Vec<u32>, f64)>(record..record + 1, 0..count)? {
+                key.fill(0);
+                flip(&mut key, &bits);
+                visit(&key, coefficient)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn digest(&self) -> u64 {
+        self.header.digest
+    }
+
+    /// A power of two near the observable's largest coefficient.
+    pub(super) fn unit(&self) -> f64 {
+        f64::from_bits(self.header.largest_coefficient.to_bits() & f64::INFINITY.to_bits()).max(f64::MIN_POSITIVE)
+    }
+
+    /// What the circuit holds in this process.
+    pub(super) fn memory_bytes(&self) -> u64 {
+        if let Source::Memory(bytes) = &self.source { bytes.len() as u64 } else { 0 }
+    }
+
+    /// Some of the items in a run of records.
+    fn read<T: DeserializeOwned>(&self, records: Range<usize>, items: Range<usize>) -> Result<Vec<T>> {
+        let offset = |record: usize| -> Result<u64> {
+            let bytes = self.bytes(8 * record as u64..8 * record as u64 + 8)?;
+            Ok(u64::from_le_bytes(bytes.try_into().expect("eight bytes")))
+        };
+        let bytes = self.bytes(offset(records.start)?..offset(records.end)?)?;
+        let mut decoder = postcard::Deserializer::from_bytes(&bytes);
+        let decoded: Result<Vec<T>, _> = (0..items.end).map(|_| T::deserialize(&mut decoder)).collect();
+        let mut decoded = decoded.map_err(|error| Error::Malformed(format!("the circuit does not decode: {error}")))?;
+        decoded.drain(..items.start);
+        Ok(decoded)
+    }
+
+    fn bytes(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let found = match &self.source {
+            Source::Memory(bytes) => bytes.get(range.start as usize..range.end as usize).map(<[u8]>::to_vec),
+            Source::File { bytes, .. } if range.start > range.end || range.end > *bytes => None,
+            Source::File { file, start, .. } => {
+                let mut bytes = vec![0; (range.end - range.start) as usize];
+                file.read_exact_at(&mut bytes, start + range.start)?;
+                Some(bytes)
+            }
+        };
+        found.ok_or_else(|| Error::Malformed("a record lies outside the circuit".into()))
+    }
+}

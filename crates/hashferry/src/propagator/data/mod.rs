@@ -1,0 +1,8 @@
+//! The forms in which keys and small numbers are stored and looked up.
+
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+pub mod bits;
+pub mod forest;
+pub mod key;
+pub mod tables;

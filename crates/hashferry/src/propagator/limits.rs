@@ -1,0 +1,59 @@
+//! The propagator's bounds. None depends on the budget or the machines, since they all shape the order of arithmetic.
+
+use super::Circuit;
+
+/// A stage's number takes 24 bits, and one stage may have just one gate.
+pub const MOST_GATES: usize = (1 << 24) - 2;
+
+/// A mask is one word.
+pub const STAGE_GATES: usize = 64;
+
+/// A rank decodes whole records of a circuit.
+pub const TERMS_PER_RECORD: usize = 256;
+pub const GATES_PER_RECORD: usize = 8;
+
+/// The terms that the build takes through a stage together, and the visits that a replay does. With their keys or
+/// their pairs, they take about 100 KiB.
+pub const BLOCK_TERMS: usize = 768;
+pub const BLOCK_VISITS: usize = 512;
+
+/// A stage is cut short once a class holds more than one in so many of all terms, and more than the least below. That
+/// is an eighth of a rank's share at P = 4,096. It is the same at every P, so the stages and their sizes are too.
+pub const CLASS_SHARE: u64 = 8 * 4096;
+pub const LEAST_CLASS_LIMIT: u64 = 4096;
+
+/// Two slots of a block are read as one number.
+pub const MOST_CLASS_LIMIT: u64 = 1 << 24;
+
+/// Keys that are handled together outside of blocks: enough to hide the latency of memory, and few enough for the stack.
+pub const BATCH: usize = 256;
+
+/// The build rounds a coefficient to 0 below this share of `min_coefficient`, which is four units in its last place.
+/// The cosine of a Clifford angle takes a typical coefficient below it, and the term then stays at home.
+pub const NEGLIGIBLE_IN_BUILD: f64 = 4.0 * f64::EPSILON;
+
+/// A replay rounds values and adjoints to 0 below this. It scales the observable to a largest entry of about 1, and no
+/// double has a tangent above 1e19, so what a derivative loses is below 1e-41.
+pub const NEGLIGIBLE_IN_REPLAY: f64 = 1e-60;
+
+/// A stage with no more pairs and visits than this takes less time on one rank than a round does between machines.
+pub const SMALL_STAGE: u64 = 1 << 14;
+
+/// Rank 0 takes small stages until it has this many pairs and visits of them, which is about 600 KiB.
+pub const GATHERED: u64 = 1 << 17;
+
+/// What a replay may spend on windows that it need not read again, besides an eighth of its other memory.
+pub const WINDOW_CACHE_BYTES: u64 = 256 << 10;
+
+/// The points of one pass fill a vector.
+pub const MOST_POINTS: usize = 8;
+
+/// What the build and the pruning weigh in the progress display, against an evaluation.
+pub const BUILD_WORK: f64 = 5.0;
+pub const PRUNE_WORK: f64 = 2.0;
+
+/// What a rank holds outside of its buffers: the circuit, a few windows and points, and the tables on its stack.
+pub fn table_bytes(circuit: &Circuit, processes: u32) -> u64 {
+    let (words, parameters) = (circuit.words() as u64, circuit.parameters() as u64);
+    circuit.memory_bytes() + (96 << 10) + (4 << 10) * words + 48 * parameters + 4 * u64::from(processes)
+}

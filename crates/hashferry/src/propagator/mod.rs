@@ -1,0 +1,399 @@
+//! Operator propagation for any algebra of bit strings, with its exact gradient.
+//!
+//! The gates are cut into *stages*, each of which gives terms owners of its own, so that all of its pairs are local.
+//! A *visit* is a term in a stage that pairs it. Values cross the network only from one visit of a term to its next.
+//!
+//! | step | modules | leaves |
+//! | --- | --- | --- |
+//! | find the pairs, at one point | `build` | the `record` |
+//! | drop what cannot reach the value | `prune` | the `plan` |
+//! | evaluate at any point | `replay` | the `log` |
+
+mod algebra;
+mod angle;
+mod build;
+mod circuit;
+mod data;
+mod limits;
+mod log;
+mod plan;
+mod prune;
+mod record;
+mod replay;
+mod window;
+
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
+
+pub use self::algebra::Algebra;
+pub use self::angle::Angle;
+use self::build::{Build, Setting, Threshold};
+pub use self::circuit::{Circuit, CircuitWriter, Gate};
+pub use self::limits::MOST_POINTS;
+use self::limits::{BUILD_WORK, PRUNE_WORK};
+pub use self::log::Evaluation;
+use self::log::Log;
+use self::plan::Plan;
+use self::prune::Prune;
+use self::replay::Replay;
+use crate::error::require;
+use crate::{Layer, Reservation, Result, Save, World};
+
+/// The sizes of a build, over all ranks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The terms that it made, the observable's included.
+    pub terms: u64,
+    /// The pairs, over all gates and before pruning.
+    pub pairs: u64,
+    /// The time that it took.
+    pub seconds: f64,
+}
+
+enum Phase {
+    Unbuilt,
+    Building(Box<Build>),
+    Pruning(Box<Prune>),
+    Ready(Plan, Box<Replay>),
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Progress {
+    /// A digest of what the phase and the summary were built from.
+    build: u64,
+    summary: Option<Summary>,
+    /// What the build or the evaluation under way has taken so far.
+    seconds: f64,
+    own_terms: u64,
+    /// The most that this rank has charged, up to its first evaluation.
+    peak_bytes: u64,
+    first_layer: u64,
+}
+
+/// All that a commit holds.
+struct State {
+    progress: Progress,
+    phase: Phase,
+    log: Log,
+}
+
+impl State {
+    fn save_results<'a>(&'a self, save: &mut Save<'a>) {
+        self.log.save(save.value("propagator", &self.progress));
+    }
+
+    fn save<'a>(&'a self, save: &mut Save<'a>) {
+        self.save_results(save);
+        match &self.phase {
+            Phase::Unbuilt => {}
+            Phase::Building(build) => build.save(save),
+            Phase::Pruning(prune) => prune.save(save),
+            Phase::Ready(plan, replay) => {
+                plan.save(save);
+                replay.save(save);
+            }
+        }
+    }
+}
+
+/// Propagates an observable through a circuit, and gives its value and gradient at any point.
+///
+/// It owns the job's safe points and its state. A resumed program runs from its top, and gets the evaluations that
+/// were finished at once, so it needs no logic for resuming. All ranks must make the same calls.
+pub struct Propagator<A> {
+    circuit: Circuit,
+    algebra: A,
+    point: Vec<f64>,
+    threshold: Threshold,
+    state: State,
+    /// Since when the progress's seconds have not been brought up to date.
+    clock: Instant,
+    /// The evaluations that this run has made, and those that it says are to come.
+    evaluations: [u64; 2],
+    _tables: Reservation,
+}
+
+impl<A: Algebra> Propagator<A> {
+    /// The pairs are those that terms ask for at `point`. A term asks if its coefficient times the sine is larger in
+    /// size than `min_coefficient`, or always if there is none. Nothing is built until it is needed.
+    pub fn new(
+        world: &mut World,
+        circuit: Circuit,
+        algebra: A,
+        point: &[f64],
+        min_coefficient: Option<f64>,
+    ) -> Result<Self> {
+        require!(min_coefficient.is_none_or(|least| least >= 0.0), "min_coefficient must not be negative");
+        let _tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
+        let state = restore(world, &circuit)?;
+        let (threshold, clock) = (Threshold(min_coefficient), Instant::now());
+        let mut propagator =
+            Self { circuit, algebra, point: Vec::new(), threshold, state, clock, evaluations: [0; 2], _tables };
+        propagator.move_to(point)?;
+        Ok(propagator)
+    }
+
+    /// Makes later evaluations use the pairs of another point. That takes a new build.
+    pub fn move_to(&mut self, point: &[f64]) -> Result<()> {
+        self.check(point)?;
+        self.point = point.to_vec();
+        Ok(())
+    }
+
+    /// Says how many evaluations are to come, for the progress display.
+    pub fn expect(&mut self, evaluations: u64) {
+        self.evaluations[1] = evaluations;
+    }
+
+    /// The evaluations that the job has finished, and that this run of the program has yet to ask for.
+    pub fn finished_ahead(&self) -> usize {
+        self.state.log.ahead()
+    }
+
+    /// Takes the summary of a build that another engine made, so that it need not be made again for that alone.
+    pub fn assume(&mut self, summary: Summary) {
+        (self.state.progress.build, self.state.progress.summary) = (self.digest(), Some(summary));
+    }
+
+    /// The sizes of the build, which is made unless they are known.
+    pub fn summary(&mut self, world: &mut World) -> Result<Summary> {
+        match self.state.progress {
+            Progress { build, summary: Some(summary), .. } if build == self.digest() => Ok(summary),
+            _ => self.build(world),
+        }
+    }
+
+    /// Builds and prunes, unless that is done, and reserves what an evaluation takes.
+    ///
+    /// Unless the solver has [declared](World::declare) its size or begun a trial of its own, this is a
+    /// [trial](World::begin_trial): a job that does not fit is refused before it has committed anything.
+    pub fn build(&mut self, world: &mut World) -> Result<Summary> {
+        let is_own_trial = !world.has_addressed_size();
+        if is_own_trial {
+            world.begin_trial()?;
+        }
+        if self.state.progress.build != self.digest() {
+            self.forget_build(world);
+        }
+        self.clock = Instant::now();
+        while !matches!(self.state.phase, Phase::Ready(..)) {
+            let work = self.step(world)?;
+            self.pass(world, work)?;
+        }
+        if is_own_trial {
+            world.admit(0)?;
+        }
+        Ok(self.state.progress.summary.unwrap_or_default())
+    }
+
+    /// The value and the gradient at a point, on every rank.
+    pub fn evaluate(&mut self, world: &mut World, point: &[f64]) -> Result<Evaluation> {
+        Ok(self.evaluate_all(world, &[point])?.remove(0))
+    }
+
+    /// Like [`evaluate`](Self::evaluate) for each point, with the same bits. Where the budget has room, up to eight
+    /// points share a pass.
+    pub fn evaluate_all(&mut self, world: &mut World, points: &[impl AsRef<[f64]>]) -> Result<Vec<Evaluation>> {
+        let (build, mut evaluations) = (self.digest(), Vec::with_capacity(points.len()));
+        for point in points {
+            let Some(evaluation) = self.state.log.recall(world, log::digest(build, point.as_ref()))? else { break };
+            self.count_evaluations(1);
+            evaluations.push(evaluation);
+        }
+        while evaluations.len() < points.len() {
+            for evaluation in self.evaluate_some(world, &points[evaluations.len()..])? {
+                self.state.log.push(world, log::digest(build, points[evaluations.len()].as_ref()), &evaluation)?;
+                evaluations.push(evaluation);
+            }
+            world.cheap_safe_point(|save| self.state.save(save))?;
+        }
+        Ok(evaluations)
+    }
+
+    /// Evaluates as many of the first points as share one pass, and keeps no record of them. It suits a solver that
+    /// serves requests, since it does not ask for the same points again when it resumes.
+    pub fn evaluate_some(&mut self, world: &mut World, points: &[impl AsRef<[f64]>]) -> Result<Vec<Evaluation>> {
+        points.iter().take(MOST_POINTS).try_for_each(|point| self.check(point.as_ref()))?;
+        if points.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.build(world)?;
+        let first = |lanes: usize| -> Vec<f64> { points.iter().take(lanes).flat_map(AsRef::as_ref).copied().collect() };
+        // A journal may hold the rest of an evaluation that was cut, so that is finished whatever its points are.
+        if let Some((lanes, _)) = self.ready().1.progress() {
+            let is_wanted = lanes <= points.len() && first(lanes).as_bytes() == self.ready().1.points.as_bytes();
+            let evaluations = self.replay(world)?;
+            if is_wanted {
+                return Ok(evaluations);
+            }
+        }
+        let lanes = self.lanes(world, points.len())?;
+        // Another launch may have other points or another budget, so no journal may reach back past here.
+        world.links.journal.abandon();
+        let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
+        replay.start(&self.circuit, plan, &first(lanes), lanes)?;
+        self.replay(world)
+    }
+
+    /// Returns once the build and the evaluations so far are durable everywhere.
+    pub fn commit(&mut self, world: &mut World) -> Result<()> {
+        world.commit(|save| self.state.save(save))
+    }
+
+    /// Like [`commit`](Self::commit), but leaves the build out unless the job's folder is kept.
+    pub fn finish(mut self, world: &mut World) -> Result<()> {
+        if world.folder_is_kept() {
+            return self.commit(world);
+        }
+        world.commit(|save| self.state.save_results(save.omit_layers()))
+    }
+
+    fn check(&self, point: &[f64]) -> Result<()> {
+        let parameters = self.circuit.parameters();
+        require!(point.len() == parameters, "a point has {parameters} numbers, not {}", point.len());
+        Ok(())
+    }
+
+    /// What a build is known by.
+    fn digest(&self) -> u64 {
+        log::digest(self.threshold.0.map_or(u64::MAX, f64::to_bits) ^ self.circuit.digest(), &self.point)
+    }
+
+    fn forget_build(&mut self, world: &mut World) {
+        if !matches!(self.state.phase, Phase::Unbuilt) {
+            world.drop_layers_from(Layer(self.state.progress.first_layer));
+            world.links.journal.discard();
+        }
+        (self.state.phase, self.state.progress) =
+            (Phase::Unbuilt, Progress { build: self.digest(), ..Progress::default() });
+    }
+
+    fn ready(&self) -> (&Plan, &Replay) {
+        let Phase::Ready(plan, replay) = &self.state.phase else { unreachable!("it was built") };
+        (plan, replay)
+    }
+
+    /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
+    fn step(&mut self, world: &mut World) -> Result<f64> {
+        let (circuit, algebra, progress) = (&self.circuit, &mut self.algebra, &mut self.state.progress);
+        let (setting, gates) =
+            (Setting { circuit, point: &self.point, threshold: self.threshold }, circuit.gate_count());
+        let phase = std::mem::replace(&mut self.state.phase, Phase::Unbuilt);
+        self.state.phase = match phase {
+            Phase::Unbuilt => {
+                (progress.first_layer, progress.seconds) = (world.arena.handles().next().0, 0.0);
+                Phase::Building(Box::new(Build::start(world, setting)?))
+            }
+            Phase::Building(mut build) if build.gates_done() < gates => {
+                build.step(world, setting, algebra)?;
+                progress.own_terms = build.own_terms() as u64;
+                Phase::Building(build)
+            }
+            Phase::Building(build) => {
+                let (prune, [terms, pairs]) = Prune::start(world, *build, circuit.words(), algebra)?;
+                progress.summary = Some(Summary { terms, pairs, seconds: 0.0 });
+                Phase::Pruning(Box::new(prune))
+            }
+            Phase::Pruning(mut prune) if !prune.is_done() => {
+                prune.step(world, circuit, algebra)?;
+                Phase::Pruning(prune)
+            }
+            Phase::Pruning(prune) => {
+                let plan = prune.into_plan();
+                world.release_scratch();
+                let replay = Replay::new(world, circuit, &plan)?;
+                let seconds = std::mem::take(&mut progress.seconds) + self.clock.elapsed().as_secs_f64();
+                progress.summary = progress.summary.map(|summary| Summary { seconds, ..summary });
+                (progress.peak_bytes, self.clock) = (world.budget().peak_bytes(), Instant::now());
+                Phase::Ready(plan, Box::new(replay))
+            }
+            ready => ready,
+        };
+        let share = |done: usize| done as f64 / gates.max(1) as f64;
+        Ok(match &self.state.phase {
+            Phase::Building(build) => BUILD_WORK * share(build.gates_done()),
+            Phase::Pruning(prune) => BUILD_WORK + PRUNE_WORK * (1.0 - share(prune.gates_left())),
+            _ => BUILD_WORK + PRUNE_WORK,
+        })
+    }
+
+    /// A safe point, after so much work.
+    fn pass(&mut self, world: &mut World, work: f64) -> Result<()> {
+        let (progress, now) = (&mut self.state.progress, Instant::now());
+        progress.seconds += (now - std::mem::replace(&mut self.clock, now)).as_secs_f64();
+        let ([done, to_come], scale) = (self.evaluations.map(|count| count as f64), 1000.0);
+        let total = (BUILD_WORK + PRUNE_WORK + done + to_come).max(work);
+        world.show_progress(progress.own_terms, (scale * work) as u64, (scale * total) as u64);
+        world.safe_point(|save| self.state.save(save))
+    }
+
+    fn count_evaluations(&mut self, count: usize) {
+        self.evaluations = [self.evaluations[0] + count as u64, self.evaluations[1].saturating_sub(count as u64)];
+    }
+
+    /// The points that share the next pass. Two or three never raise the peak for that, since they would gain little.
+    fn lanes(&self, world: &mut World, points: usize) -> Result<usize> {
+        let (budget, replay) = (world.budget(), self.ready().1);
+        let spare_bytes = world.room_bytes() / 4 * 3;
+        let most_bytes = if points < 4 { self.state.progress.peak_bytes.min(spare_bytes) } else { spare_bytes };
+        let fits = |&lanes: &usize| lanes <= points && budget.used_bytes() + replay.more_bytes(lanes) <= most_bytes;
+        let mut lanes = [[8, 4, 2].into_iter().find(fits).unwrap_or(1)];
+        if points > 1 {
+            world.all_reduce(&mut lanes, usize::min)?;
+        }
+        Ok(lanes[0])
+    }
+
+    /// Runs the evaluation that is under way to its end.
+    fn replay(&mut self, world: &mut World) -> Result<Vec<Evaluation>> {
+        self.clock = Instant::now();
+        loop {
+            let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
+            let goes_on = replay.step(world, &self.circuit, plan)?;
+            let (lanes, steps) = replay.progress().unwrap_or_default();
+            if goes_on {
+                let work = self.evaluations[0] as f64 + (lanes * steps) as f64 / (2 * plan.stages.len()) as f64;
+                self.pass(world, BUILD_WORK + PRUNE_WORK + work)?;
+                continue;
+            }
+            let sums = replay.finish(world, &self.circuit)?;
+            let seconds = std::mem::take(&mut self.state.progress.seconds) + self.clock.elapsed().as_secs_f64();
+            let evaluation = |mut sums: Vec<f64>| Evaluation {
+                value: sums.remove(0),
+                gradient: sums,
+                seconds: seconds / lanes as f64,
+            };
+            let evaluations = sums.map(evaluation).collect();
+            self.count_evaluations(lanes);
+            return Ok(evaluations);
+        }
+    }
+}
+
+fn restore(world: &mut World, circuit: &Circuit) -> Result<State> {
+    let (log, words) = (Log::restore(world, circuit.parameters())?, circuit.words());
+    if !world.saved().has("propagator")? {
+        if world.is_resumed() {
+            // The layers and the journal are those of the engine of release 0.1.0.
+            world.drop_layers_from(Layer(1));
+            world.links.journal.discard();
+        }
+        return Ok(State { progress: Progress::default(), phase: Phase::Unbuilt, log });
+    }
+    let progress = world.restore_value("propagator")?.unwrap_or_default();
+    let phase = if let Some(build) = Build::restore(world, words)? {
+        Phase::Building(Box::new(build))
+    } else if let Some(prune) = Prune::restore(world, words)? {
+        Phase::Pruning(Box::new(prune))
+    } else if world.saved().has("planned stages")? {
+        let plan = Plan::restore(world)?;
+        let mut replay = Replay::new(world, circuit, &plan)?;
+        replay.restore(world)?;
+        Phase::Ready(plan, Box::new(replay))
+    } else {
+        Phase::Unbuilt
+    };
+    Ok(State { progress, phase, log })
+}

@@ -1,0 +1,196 @@
+//! Turns the build's record into the plan, from the last stage to the first, and drops what cannot reach the value.
+//!
+//! A stage learns from later ones who needs each of its outputs, and then asks earlier ones for its inputs.
+
+mod compile;
+mod piece;
+mod select;
+
+use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
+
+use self::compile::{Compiler, Target};
+use self::piece::{Pieces, Request, Requests, User};
+use self::select::Selector;
+use super::build::Build;
+use super::limits::{GATHERED, SMALL_STAGE};
+use super::plan::{LOCAL_EXIT, NO_EXIT, Plan, PlannedStage};
+use super::record::{Ids, Record};
+use super::window::Window;
+use super::{Algebra, Circuit};
+use crate::{Buffer, Combine, Ends, Records, Result, Save, World};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Position {
+    /// The slots that this rank has given out.
+    inputs: u64,
+    /// The visits and pairs of the stages that went to rank 0, and whether all did so far.
+    gathered: u64,
+    is_all_gathered: bool,
+}
+
+pub struct Prune {
+    position: Position,
+    record: Record,
+    plan: Plan,
+    /// For visits of stages that are yet to be pruned.
+    waiting: Buffer<Request>,
+    users: Buffer<User>,
+    pieces: Pieces,
+    requests: Requests,
+    selector: Selector,
+    compiler: Compiler,
+}
+
+impl Prune {
+    /// Ends a build, and returns its terms and pairs.
+    pub fn start(world: &mut World, build: Build, words: usize, algebra: &mut dyn Algebra) -> Result<(Self, [u64; 2])> {
+        let (mut requests, value) = (Requests::new(world), User::new(build.stages(), 0));
+        let (record, counts) = build.finish(world, words, algebra, |visit| requests.push(visit, value))?;
+        let mut waiting = Buffer::new(world.budget());
+        requests.send(world, &mut waiting)?;
+        let position = Position { inputs: 0, gathered: 0, is_all_gathered: true };
+        Ok((Self::new(world, words, position, record, Plan::new(world), waiting), counts))
+    }
+
+    fn new(
+        world: &World,
+        words: usize,
+        position: Position,
+        record: Record,
+        plan: Plan,
+        waiting: Buffer<Request>,
+    ) -> Self {
+        let budget = world.budget();
+        Self {
+            position,
+            record,
+            plan,
+            waiting,
+            users: Buffer::new(budget),
+            pieces: Pieces::new(budget),
+            requests: Requests::new(world),
+            selector: Selector::new(budget, words),
+            compiler: Compiler::new(budget, words),
+        }
+    }
+
+    pub fn restore(world: &mut World, words: usize) -> Result<Option<Self>> {
+        let Some(position) = world.saved().optional_value("stage pruning")? else { return Ok(None) };
+        let (record, plan, waiting) = (Record::restore(world)?, Plan::restore(world)?, world.restore("requests")?);
+        Ok(Some(Self::new(world, words, position, record, plan, waiting)))
+    }
+
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        save.value("stage pruning", &self.position).rewrite("requests", &self.waiting);
+        self.record.save(save);
+        self.plan.save(save);
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.record.stages.is_empty()
+    }
+
+    /// The gates of the stages that are left.
+    pub fn gates_left(&self) -> usize {
+        self.record.stages.last().map_or(0, |stage| stage.end_gate as usize)
+    }
+
+    pub fn into_plan(self) -> Plan {
+        self.plan
+    }
+
+    /// Prunes the last stage that is left.
+    pub fn step(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<()> {
+        let (recorded, start) = (self.record.stages[self.record.stages.len() - 1], self.plan.bytes.len() as u64);
+        let mut stage = PlannedStage {
+            first_gate: recorded.first_gate,
+            end_gate: recorded.end_gate,
+            start,
+            end: start,
+            first_input: self.position.inputs,
+            first_worth: self.plan.worths.len() as u64,
+            exit: NO_EXIT,
+        };
+        if recorded.all_visits > 0 {
+            let window = Window::load(circuit, recorded.gates())?;
+            self.take_users(recorded.first_visit, recorded.visits as usize)?;
+            self.pieces.clear();
+            self.selector.select(&self.record, &window, &self.users, &mut self.pieces, &mut self.requests)?;
+            self.record.pop();
+            let mut sizes = [self.pieces.size, self.requests.len() as u64];
+            world.all_reduce(&mut sizes, |a, b| a + b)?;
+            if sizes[0] > 0 {
+                self.gather_if_small(world, sizes[0])?;
+                self.compile(world, &window, algebra, &mut stage)?;
+            }
+            if sizes != [0, 0] {
+                self.requests.send(world, &mut self.waiting)?;
+            }
+        } else {
+            self.record.pop();
+        }
+        self.plan.stages.push(stage)
+    }
+
+    /// Takes the requests for the visits from `first` on out of those that wait.
+    fn take_users(&mut self, first: u64, visits: usize) -> Result<()> {
+        self.users.clear();
+        self.users.resize(visits + 1, User::NOBODY)?;
+        let (waiting, users, mut left) = (&mut self.waiting[..], &mut self.users[..], 0);
+        for entry in 0..waiting.len() {
+            let request = waiting[entry];
+            // The extra user at the end takes those that must wait on.
+            let visit = (u64::from(request.visit).wrapping_sub(first) as usize).min(visits);
+            (users[visit], waiting[left]) = (request.user, request);
+            left += usize::from(visit == visits);
+        }
+        self.waiting.truncate(left);
+        self.users.truncate(visits);
+        Ok(())
+    }
+
+    /// Small stages in a row cost no round at all if one rank has them.
+    fn gather_if_small(&mut self, world: &mut World, size: u64) -> Result<()> {
+        let position = &mut self.position;
+        position.is_all_gathered &= size <= SMALL_STAGE && position.gathered + size <= GATHERED;
+        if !position.is_all_gathered {
+            return Ok(());
+        }
+        position.gathered += size;
+        self.pieces.gather(world)
+    }
+
+    fn compile(
+        &mut self,
+        world: &mut World,
+        window: &Window,
+        algebra: &mut dyn Algebra,
+        stage: &mut PlannedStage,
+    ) -> Result<()> {
+        let number = self.record.stages.len();
+        let mut target = Target {
+            stage: number,
+            last: number + 1 + self.plan.stages.len(),
+            window,
+            ids: Ids::of(world),
+            plan: &mut self.plan,
+            inputs: &mut self.position.inputs,
+            requests: &mut self.requests,
+            algebra,
+        };
+        let first_sent = self.compiler.compile(&self.pieces, &mut target)? as u32;
+        stage.end = self.plan.bytes.len() as u64;
+        let Compiler { hashes, slots, .. } = &mut self.compiler;
+        if self.position.is_all_gathered {
+            stage.exit = LOCAL_EXIT;
+            return self.plan.bytes.extend_from_slice(slots.as_bytes());
+        }
+        let mut targets = Buffer::new(world.budget());
+        let records = Records::fixed(hashes, slots, 1);
+        let route = world.open_round(records, Combine::No, |slots| targets.extend_from_slice(slots.elements()))?;
+        slots.iter_mut().zip(first_sent..).for_each(|(source, output)| *source = output);
+        stage.exit = world.retain(&route, Ends::new(slots), Ends::new(&targets))?.0;
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! The gates of one stage, of which there are 64 at most. A *mask* has a bit for each.
+
+use std::ops::Range;
+
+use super::data::bits::set_bits;
+use super::data::key::{KeyMap, flip};
+use super::{Angle, Circuit};
+use crate::Result;
+
+/// The gates before this one.
+#[inline(always)]
+pub const fn before(gate: usize) -> u64 {
+    (1 << gate) - 1
+}
+
+/// The gates after this one.
+#[inline(always)]
+pub const fn after(gate: usize) -> u64 {
+    !1 << gate
+}
+
+#[derive(Default)]
+pub struct Window {
+    pub angles: Vec<Angle>,
+    /// The bits of all shifts, and where each gate's end.
+    shift_bits: Vec<u32>,
+    shift_ends: Vec<u32>,
+    /// Each bit of a key that some gate tests, ascending, and the mask of those gates.
+    tested_bits: Vec<u32>,
+    testing_gates: Vec<u64>,
+}
+
+impl Window {
+    pub fn load(circuit: &Circuit, gates: Range<usize>) -> Result<Self> {
+        let (mut window, mut testing) = (Self::default(), vec![0u64; 64 * circuit.words()]);
+        for (number, gate) in circuit.gates(gates)?.into_iter().enumerate() {
+            window.angles.push(gate.angle);
+            window.shift_bits.extend(gate.shift);
+            window.shift_ends.push(window.shift_bits.len() as u32);
+            gate.test.iter().for_each(|&bit| testing[bit as usize] ^= 1 << number);
+        }
+        (window.tested_bits, window.testing_gates) = (0..).zip(testing).filter(|&(_, gates)| gates != 0).unzip();
+        Ok(window)
+    }
+
+    pub fn len(&self) -> usize {
+        self.angles.len()
+    }
+
+    /// Keeps the first gates.
+    pub fn truncate(&mut self, gates: usize) {
+        self.angles.truncate(gates);
+        self.shift_ends.truncate(gates);
+        self.testing_gates.iter_mut().for_each(|mask| *mask &= u64::MAX >> (64 - gates));
+    }
+
+    /// The bits of a gate's shift.
+    #[inline(always)]
+    pub fn shift(&self, gate: usize) -> &[u32] {
+        let start = gate.checked_sub(1).map_or(0, |earlier| self.shift_ends[earlier]);
+        &self.shift_bits[start as usize..self.shift_ends[gate] as usize]
+    }
+
+    /// The bits of each gate's shift.
+    #[inline(always)]
+    pub fn shifts(&self) -> impl Iterator<Item = &[u32]> {
+        (0..self.len()).map(|gate| self.shift(gate))
+    }
+
+    /// Moves a key by the shifts of some gates.
+    pub fn walk(&self, key: &mut [u64], path: u64) {
+        set_bits(path).for_each(|gate| flip(key, self.shift(gate)));
+    }
+
+    /// Makes one of the maps, which was 0, give the mask of the gates that act on a key.
+    #[inline(always)]
+    pub fn add_masks<const N: usize>(&self, maps: &mut KeyMap<N>, map: usize) {
+        maps.add(map, self.tested_bits.iter().copied().zip(self.testing_gates.iter().copied()));
+    }
+
+    /// Each gate's sine and cosine.
+    pub fn turns(&self, radians: impl Fn(Angle) -> f64) -> impl Iterator<Item = (f64, f64)> {
+        let mut last = (0.0, (0.0, 1.0));
+        self.angles.iter().map(move |&angle| {
+            let angle = radians(angle);
+            if angle.abs() != last.0 {
+                // The C library picks its code by the processor, and the last bit may differ from one to another.
+                last = (angle.abs(), libm::sincos(angle.abs()));
+            }
+            (angle.signum() * last.1.0, last.1.1)
+        })
+    }
+
+    /// What the window takes, with room for its lists to have doubled.
+    pub fn memory_bytes(&self) -> u64 {
+        (size_of::<Self>() + 20 * self.angles.capacity() + 4 * self.shift_bits.capacity()) as u64
+            + 12 * self.tested_bits.capacity() as u64
+    }
+}
