@@ -1,5 +1,7 @@
 # Finding the size of a `pauli` job
 
+The pilots described here gave way to [counting on the ranks](counting-on-the-ranks.md).
+
 ## The problem
 
 A job must be refused before it commits anything, the prediction must lie between the real peak and 1.5 times it, and

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use answer::Answer;
 pub use job::Job;
 pub use pauli::{COUNT_FORMAT, Count};
-pub use sizer::{Basis, Sizer};
+pub use sizer::Sizer;
 
 /// A payload opens with its kind and [`Mode::need_bytes`], or 0. The workload's own bytes follow.
 pub const PAYLOAD_HEADER_BYTES: u64 = 9;
@@ -56,18 +56,9 @@ pub fn run(world: &mut World) -> hashferry::Result<()> {
     let need_bytes = u64::from_le_bytes(need_bytes);
     match kind {
         SYNTHETIC => world.admit(need_bytes).and_then(|()| synthetic::run(world)),
-        PAULI => admit_or_try(world, need_bytes).and_then(|()| pauli::run(world)),
+        PAULI => world.admit_or_begin_trial(Some(need_bytes)).and_then(|_| pauli::run(world)),
         _ => Err(Error::Malformed("the payload is of no known workload".into())),
     }
-}
-
-/// Hosts differ in what they know and in what they have free. One host's figure serves all, if all have room for it.
-fn admit_or_try(world: &mut World, own_need_bytes: u64) -> hashferry::Result<()> {
-    let mut need_bytes = [own_need_bytes.max(world.earlier_need_bytes().unwrap_or(0))];
-    world.all_reduce(&mut need_bytes, u64::max)?;
-    let mut is_in_doubt = [u8::from(need_bytes[0] == 0 || !world.has_room_for(need_bytes[0]))];
-    world.all_reduce(&mut is_in_doubt, u8::max)?;
-    if is_in_doubt == [0] { world.admit(need_bytes[0]) } else { world.begin_trial() }
 }
 
 /// The whole life of a rank's process.

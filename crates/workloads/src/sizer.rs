@@ -4,17 +4,6 @@ use hashferry::Prediction;
 
 use crate::{Count, Job, pauli, synthetic};
 
-/// What is known of the size of a job that [wants a count](Sizer::wants_count).
-#[derive(Clone, Copy)]
-pub enum Basis<'a> {
-    /// What a trial reported.
-    Count(&'a Count),
-    /// The most that it could be.
-    UpperBound,
-    /// The least that it could be.
-    LowerBound,
-}
-
 /// Predicts one job's need. It does not hold the job.
 pub enum Sizer {
     /// The job's fields give its size.
@@ -37,11 +26,11 @@ impl Sizer {
         !matches!(self, Self::Formula(_))
     }
 
-    /// The need of the worst of so many processes.
-    pub fn need(&self, basis: Basis<'_>, processes: u32) -> Prediction {
+    /// The need of the worst of so many processes. For a job that wants a count and has none, it is a lower bound.
+    pub fn need(&self, count: Option<&Count>, processes: u32) -> Prediction {
         match self {
             Self::Formula(need) => need(processes),
-            Self::Pauli(sizer) => sizer.need(basis, processes),
+            Self::Pauli(sizer) => sizer.need(count.unwrap_or(&Count::default()), processes),
         }
     }
 }

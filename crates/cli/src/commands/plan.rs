@@ -1,6 +1,7 @@
 //! `hashferry plan`.
 
 use bytesize::ByteSize;
+use hashferry_workloads::Job;
 use serde::Serialize;
 
 use crate::args::Plan;
@@ -50,17 +51,20 @@ pub fn plan(Plan { job, count, options }: &Plan) -> Result<()> {
             agent_files: fit.agent_files,
         }))?;
     } else {
-        print(table(&fit, options.processes))?;
+        print(table(&fit, options.processes, &job))?;
     }
     fit.verdict()
 }
 
-fn table(fit: &Fit, processes: u32) -> Table {
+fn table(fit: &Fit, processes: u32, job: &Job) -> Table {
     let (mut table, bound) = (Table::default(), fit.bound());
     table.row("processes", processes);
     table.row("peak memory", format_args!("{bound}{} in the worst process", ByteSize(fit.prediction.peak_bytes())));
     for (name, bytes) in &fit.prediction.parts {
         table.row(format_args!("  {name}"), ByteSize(*bytes));
+    }
+    if matches!(job, Job::Pauli(job) if job.points().count() >= 4) {
+        table.row("  if there is room", "up to 3/4 of the budget, for points that share a pass");
     }
     table.row("budget", ByteSize(fit.budget_bytes));
     table.row("smallest P for it", fit.smallest_processes_text(""));

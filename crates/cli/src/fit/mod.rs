@@ -7,7 +7,7 @@ mod trial;
 use bytesize::ByteSize;
 use hashferry::Prediction;
 use hashferry_control::MAX_PROCESSES;
-use hashferry_workloads::{Basis, Count, Sizer};
+use hashferry_workloads::{Count, Sizer};
 use rustix::process::{Resource, getrlimit};
 pub use saved::SavedCount;
 use serde::Serialize;
@@ -22,9 +22,11 @@ use crate::error::{Result, budget};
 pub enum Certainty {
     /// It follows from the job's fields.
     Formula,
-    /// It follows from an exact count.
+    /// It was measured in a build at this P.
     Count,
+    /// It follows from a build at another P.
     UpperBound,
+    /// The job has not been counted.
     LowerBound,
 }
 
@@ -41,29 +43,21 @@ pub struct Fit {
     pub disk_bytes: u64,
     /// A paragraph for each thing of which there is too little.
     shortages: Vec<String>,
+    /// An upper bound does not fit, which refuses nothing.
+    is_bound_too_large: bool,
     /// Why a count has left it open whether the job fits.
     doubt: Option<String>,
 }
 
 impl Fit {
     pub fn new(sizer: &Sizer, count: Option<&Count>, setting: &Setting) -> Self {
-        if let Some(count) = count {
-            return Self::on(sizer, Basis::Count(count), Certainty::Count, setting);
-        }
-        if !sizer.wants_count() {
-            return Self::on(sizer, Basis::UpperBound, Certainty::Formula, setting);
-        }
-        // A bound can accept a job, and only its opposite can refuse one.
-        let most = Self::on(sizer, Basis::UpperBound, Certainty::UpperBound, setting);
-        if most.shortages.is_empty() {
-            most
-        } else {
-            Self::on(sizer, Basis::LowerBound, Certainty::LowerBound, setting)
-        }
-    }
-
-    fn on(sizer: &Sizer, basis: Basis<'_>, certainty: Certainty, setting: &Setting) -> Self {
-        let need = |processes| setting.as_launched(sizer.need(basis, processes)).with_libraries();
+        let certainty = match count {
+            _ if !sizer.wants_count() => Certainty::Formula,
+            Some(count) if count.is_exact_at(setting.processes) => Certainty::Count,
+            Some(_) => Certainty::UpperBound,
+            None => Certainty::LowerBound,
+        };
+        let need = |processes| setting.as_launched(sizer.need(count, processes)).with_libraries();
         let (prediction, budget_bytes) = (need(setting.processes), setting.budget_bytes());
         let smallest_within = |budget_bytes: &dyn Fn(u32) -> u64| {
             let search = || smallest(|processes| need(processes).peak_bytes() <= budget_bytes(processes));
@@ -77,6 +71,7 @@ impl Fit {
             agent_files: hashferry_agent::open_files_needed(setting.processes.div_ceil(setting.machines)),
             prediction,
             shortages: Vec::new(),
+            is_bound_too_large: false,
             doubt: None,
         };
         if fit.prediction.peak_bytes() > budget_bytes {
@@ -89,23 +84,31 @@ impl Fit {
             let need = format!("{}{}", fit.bound(), fit.prediction);
             fit.shortages.push(fit.memory_shortage(setting, &need, &processes));
         }
-        fit.shortages.extend(file_shortage(fit.agent_files));
         fit.shortages.extend(setting.disk_shortage(&fit.prediction));
+        if certainty == Certainty::UpperBound {
+            fit.is_bound_too_large = !std::mem::take(&mut fit.shortages).is_empty();
+        }
+        fit.shortages.extend(file_shortage(fit.agent_files));
         fit
+    }
+
+    /// No trial on this host can settle it.
+    fn note_doubt(&mut self, why: &str, need: &str) {
+        self.doubt = Some(format!(
+            "it is not known whether the job fits, since {why}\n  \
+             the worst process needs: {need}\n  \
+             `solve` counts it on all hosts, and refuses it before any commit if it does not fit"
+        ));
     }
 
     /// A trial ran out of memory, with as much as `outgrown_bytes` for each of the job's processes.
     fn note_outgrown(&mut self, setting: &Setting, outgrown_bytes: u64, how: &str) {
         let uncounted_bytes = (outgrown_bytes + 1).saturating_sub(self.prediction.peak_bytes());
-        self.prediction.parts.push(("terms and layers".into(), uncounted_bytes));
+        self.prediction.parts.push(("terms and stages".into(), uncounted_bytes));
         let need = format!("more than {} ({how})", ByteSize(outgrown_bytes));
         // Ranks on other hosts have memory that the trial did not.
         if setting.hosts > 1 && outgrown_bytes < self.budget_bytes {
-            self.doubt = Some(format!(
-                "it is not known whether the job fits, since this host is too small to count it\n  \
-                 the worst process needs: {need}\n  \
-                 `solve` counts it on all hosts, and refuses it before any commit if it does not fit"
-            ));
+            self.note_doubt("this host is too small to count it", &need);
         } else {
             self.shortages.insert(0, self.memory_shortage(setting, &need, &self.smallest_processes_text("")));
         }
@@ -113,7 +116,8 @@ impl Fit {
 
     /// `None` if only a trial on the job's own ranks can tell.
     pub fn fits(&self) -> Option<bool> {
-        (!self.shortages.is_empty() || self.certainty != Certainty::LowerBound).then_some(self.shortages.is_empty())
+        let is_open = self.certainty == Certainty::LowerBound || self.is_bound_too_large;
+        (!self.shortages.is_empty() || !is_open).then_some(self.shortages.is_empty())
     }
 
     /// An error that gives every shortage, or the doubt.
@@ -133,9 +137,10 @@ impl Fit {
 
     pub fn smallest_processes_text(&self, condition: &str) -> String {
         match self.smallest_processes {
-            Some(processes) => format!("{}{processes}{condition}", self.bound()),
-            None if self.certainty == Certainty::LowerBound => "not known".into(),
-            None => "none at this budget".into(),
+            Some(processes) if self.certainty == Certainty::Formula => format!("{processes}{condition}"),
+            Some(processes) => format!("{processes} or fewer{condition}"),
+            None if self.certainty == Certainty::Formula => "none at this budget".into(),
+            None => "not known".into(),
         }
     }
 

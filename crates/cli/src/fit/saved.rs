@@ -15,6 +15,15 @@ use crate::input;
 const FIRST_LINE: &[u8] = b"hashferry count\n";
 const NAME_IN_FOLDER: &str = "count";
 
+/// A count is what one program's ranks charged, so it holds only for that job, that program and that size of page.
+fn key(job: &Job) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new_derive_key(COUNT_FORMAT);
+    // A program that may not read itself goes by its release.
+    let _ = fs::File::open("/proc/self/exe").and_then(|program| hasher.update_reader(program).map(drop));
+    hasher.update(env!("CARGO_PKG_VERSION").as_bytes()).update(&rustix::param::page_size().to_le_bytes());
+    hasher.update(&job.fingerprint()).finalize().into()
+}
+
 /// Where one job's count is kept.
 pub struct SavedCount {
     named: Option<PathBuf>,
@@ -25,10 +34,11 @@ pub struct SavedCount {
 impl SavedCount {
     pub fn new(job: &Job, named: Option<&Path>, options: &Options) -> Self {
         let dir = options.commits.dir.clone().filter(|_| !options.commits.no_commit);
-        Self { named: named.map(PathBuf::from), dir, key: blake3::derive_key(COUNT_FORMAT, &job.fingerprint()) }
+        let is_kept = matches!(job, Job::Pauli(_)) && (named.is_some() || dir.is_some());
+        Self { named: named.map(PathBuf::from), dir, key: if is_kept { key(job) } else { [0; 32] } }
     }
 
-    /// `None` if there is none, or only that of another job or release, or a damaged one. A new count replaces those.
+    /// `None` if there is none, or only that of another job or program, or a damaged one. A new count replaces those.
     pub fn load(&self) -> Result<Option<Count>> {
         let named = self.named.as_deref().filter(|path| path.exists());
         let named_bytes = named.map(input::small_file).transpose()?.unwrap_or_default();

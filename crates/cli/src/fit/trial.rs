@@ -3,14 +3,14 @@
 use std::num::NonZero;
 
 use bytesize::ByteSize;
-use hashferry_agent::{Event, Launch, Pace, State};
+use hashferry_agent::{Event, Launch, Pace, Placement, State};
 use hashferry_workloads::{Count, Job, Mode, Sizer};
 
 use super::{Fit, SavedCount, Setting};
 use crate::args::Options;
 use crate::display::Monitor;
 use crate::error::{Error, ErrorKind, Result, budget};
-use crate::{RANK_ROLE, launch};
+use crate::{AGENT_ROLE, RANK_ROLE, launch, limits};
 
 /// One launch of `solve`, from its first verdict to its last.
 pub struct Admission {
@@ -60,7 +60,7 @@ impl Admission {
         if error.kind != ErrorKind::Budget {
             return error;
         }
-        let mut fit = Fit::new(&self.sizer, self.count.as_ref(), &self.setting);
+        let mut fit = Fit::new(&self.sizer, self.count.as_ref().filter(|_| !self.is_on_trial), &self.setting);
         if self.is_on_trial {
             fit.note_outgrown(&self.setting, self.setting.budget_bytes(), &error.message);
         }
@@ -68,18 +68,52 @@ impl Admission {
     }
 }
 
-/// The verdict of `plan`. A job with no saved count is built on ranks of this host, in no more memory than its own
-/// ranks would have together, and nothing is stored.
+/// The verdict of `plan`. Unless a saved count settles it, the job is built on ranks of this host and nothing is stored.
 pub fn count_and_judge(job: &Job, setting: &Setting, saved: &SavedCount, options: &Options) -> Result<Fit> {
-    let (sizer, count) = (Sizer::new(job), saved.load()?);
-    let mut fit = Fit::new(&sizer, count.as_ref(), setting);
-    if !sizer.wants_count() || count.is_some() {
-        count.iter().for_each(|count| saved.save_in_named_file(count));
-        return Ok(fit);
+    let (sizer, mut count) = (Sizer::new(job), saved.load()?);
+    // Ranks that far outnumber the cores are slow, so a count on fewer may get the first word.
+    let few = 1 << std::thread::available_parallelism().map_or(1, NonZero::get).ilog2();
+    let is_own_count_cheap = options.processes <= limits::EXACT_COUNT_PROCESSES;
+    let tries = [
+        (count.is_none() && !is_own_count_cheap).then_some(few),
+        (is_own_count_cheap || setting.hosts == 1).then_some(options.processes),
+    ];
+    for ranks in tries.into_iter().flatten() {
+        // Without a count, even a job that is sure not to fit has no figure.
+        if !sizer.wants_count() || (count.is_some() && Fit::new(&sizer, count.as_ref(), setting).fits().is_some()) {
+            break;
+        }
+        match count_on(ranks, job, setting, options)? {
+            Trial::Counted(found) => count = Some(found),
+            Trial::Outgrown { .. } if count.is_some() && setting.hosts > 1 => {}
+            Trial::Outgrown { process_bytes, how } => {
+                let mut fit = Fit::new(&sizer, None, setting);
+                fit.note_outgrown(setting, process_bytes, &how);
+                return Ok(fit);
+            }
+        }
     }
-    // The count is the same at any P, and ranks that outnumber the cores would only wait for each other.
-    let (processes, cores) = (options.processes, std::thread::available_parallelism().map_or(1, NonZero::get) as u32);
-    let ranks = if processes <= cores { processes } else { 1 << cores.ilog2() };
+    count.iter().for_each(|count| saved.save_in_named_file(count));
+    let mut fit = Fit::new(&sizer, count.as_ref(), setting);
+    if fit.fits().is_none() {
+        let need = format!("at most {}, and its budget is {}", fit.prediction, ByteSize(fit.budget_bytes));
+        fit.note_doubt("it was counted at another P", &need);
+    }
+    Ok(fit)
+}
+
+enum Trial {
+    Counted(Count),
+    /// With as much memory as this for each of the job's own processes.
+    Outgrown {
+        process_bytes: u64,
+        how: String,
+    },
+}
+
+/// Builds the job on so many ranks, in no more memory than its own would have together.
+fn count_on(ranks: u32, job: &Job, setting: &Setting, options: &Options) -> Result<Trial> {
+    let processes = options.processes;
     let job_bytes = setting.budget_bytes().saturating_mul(processes.into());
     let count_bytes = job_bytes.min(hashferry_agent::Room::measure(1, 0, None).ranks_bytes);
     let rank_bytes = (count_bytes / u64::from(ranks)).min(hashferry_agent::mappable_bytes().unwrap_or(u64::MAX));
@@ -87,6 +121,10 @@ pub fn count_and_judge(job: &Job, setting: &Setting, saved: &SavedCount, options
         payload: hashferry_workloads::payload(job, Mode { only_counts: true, ..Mode::default() }),
         memory_bytes: Some(rank_bytes),
         pace: Pace::Never,
+        placement: match options.cluster.machines.filter(|_| ranks == processes) {
+            Some(count) => Placement::Machines { count, agent_command: launch::own_command(AGENT_ROLE)? },
+            None => Placement::OneMachine,
+        },
         tcp_only: options.cluster.tcp,
         ..Launch::new(launch::own_command(RANK_ROLE)?, ranks, job.fingerprint())
     };
@@ -100,18 +138,12 @@ pub fn count_and_judge(job: &Job, setting: &Setting, saved: &SavedCount, options
         _ => monitor.show(&event),
     });
     match (count, ended) {
-        (Some(count), _) => {
-            saved.save_in_named_file(&count);
-            fit = Fit::new(&sizer, Some(&count), setting);
-        }
-        // A bound has admitted the job, and stands.
-        (None, Err(error)) if error.kind == ErrorKind::Budget && fit.fits().is_some() => {}
+        (Some(count), _) => Ok(Trial::Counted(count)),
         (None, Err(error)) if error.kind == ErrorKind::Budget => {
-            let outgrown_bytes = (u128::from(rank_bytes) * u128::from(ranks)).div_ceil(processes.into());
-            fit.note_outgrown(setting, outgrown_bytes as u64, &error.message);
+            let process_bytes = (u128::from(rank_bytes) * u128::from(ranks)).div_ceil(processes.into()) as u64;
+            Ok(Trial::Outgrown { process_bytes, how: error.message })
         }
-        (None, Err(error)) => return Err(error),
-        (None, Ok(_)) => return Err(budget("the ranks ended without a count")),
+        (None, Err(error)) => Err(error),
+        (None, Ok(_)) => Err(budget("the ranks ended without a count")),
     }
-    Ok(fit)
 }

@@ -12,6 +12,8 @@ use serde_json::{Value, json};
 use crate::support::{Scratch, result_bits};
 
 const JOBS: [&str; 4] = ["ising-ring.json", "shifts.json", "scatter.json", "rounded-hot-keys.json"];
+/// A `pauli` job whose backward pass has enough rounds to be stopped in.
+const MANY_STAGES: &str = "lattice.json";
 const PROCESSES: u32 = 6;
 
 fn scratch() -> Scratch {
@@ -65,7 +67,8 @@ fn rounds(result: &Value) -> u64 {
 fn phases(scratch: &Scratch, job: &str) -> (String, Range<u64>, Range<u64>) {
     let with = |evaluations: usize| {
         let changes = match scratch.read_json(job)["kind"] == "pauli" {
-            true => json!({"evaluate_at": vec![[0.5, 1.0]; evaluations - 1]}),
+            // Eight points share a pass.
+            true => json!({"evaluate_at": vec![[0.5, 1.0]; 8 * evaluations - 1]}),
             false => json!({"evaluations": evaluations, "layers": 240}),
         };
         scratch.vary(job, "phases.json", changes);
@@ -84,6 +87,7 @@ fn assert_resumed_within(result: &Value, phase: &Range<u64>, bits: &str) {
 
 fn survives_kills(job: &str) {
     let scratch = scratch();
+    scratch.write(MANY_STAGES, scratch.run("example ising-200k").stdout);
     let (bits, build, backward) = phases(&scratch, job);
     for (phase, dir) in [(&build, "build"), (&backward, "backward")] {
         let command = format!("{} --commit-every 4", solve("phases.json"));
@@ -100,7 +104,7 @@ fn survives_kills(job: &str) {
 
 #[test]
 fn pauli_survives_kills_in_the_build_and_in_a_backward_pass() {
-    survives_kills("ising-ring.json");
+    survives_kills(MANY_STAGES);
 }
 
 #[test]

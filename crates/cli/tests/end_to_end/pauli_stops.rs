@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::support::{Scratch, eventually, result_bits};
 
-/// The build takes three rounds a layer, pruning two, and each of two evaluations two.
+/// Equal parts of the rounds, so that the build, the pruning and each way of a replay have one at least.
 const STRETCHES: u64 = 9;
 
 #[test]

@@ -148,11 +148,12 @@ impl<T: Plain> Buffer<T> {
         // Address space is free unless it has a limit.
         let roomy = || old + if address_space_bytes().is_some() { old / 16 / page_size() * page_size() } else { old };
         let mapped = if need > old { need.max(roomy()) } else { old };
-        let huge = if old == 0 { need >= HUGE_FROM_START_BYTES } else { self.huge || need >= HUGE_WHEN_GROWN_BYTES };
+        let huge = if old == 0 { need >= HUGE_FROM_START_BYTES } else { need >= HUGE_WHEN_GROWN_BYTES };
         // Beside larger pages a huge one is up to 512 MiB, which no budget allows for.
         let huge = huge && page_size() * (page_size() / 8) == HUGE_PAGE_BYTES;
-        // The huge page that holds the last element may reach well past it.
-        self.charge.resize(mapped.min(need + if huge { HUGE_PAGE_BYTES } else { 0 }) as u64)?;
+        // The huge page that holds the last element may reach well past it. That is charged whatever room the mapping
+        // has, so that a buffer that was restored never comes to charge more than one that grew from nothing.
+        self.charge.resize((need + if huge && old > 0 { HUGE_PAGE_BYTES } else { 0 }) as u64)?;
         if mapped > old {
             self.pages.resize(mapped).map_err(|error| unmappable(mapped, error))?;
         }

@@ -23,6 +23,8 @@ pub(crate) struct Admission {
     pub share_bytes: Option<u64>,
     /// The need at which a trial ended in an earlier attempt.
     pub earlier_need_bytes: Option<u64>,
+    /// The most that a journal may take, so that it leaves the admitted need alone. Past that, cuts are images.
+    pub journal_bytes: Option<u64>,
 }
 
 impl World {
@@ -80,8 +82,7 @@ impl World {
         Ok(prediction)
     }
 
-    /// Whether [`admit`](Self::admit) would accept this need.
-    pub fn has_room_for(&self, need_bytes: u64) -> bool {
+    fn has_room_for(&self, need_bytes: u64) -> bool {
         self.with_measured_floor(need_bytes) <= self.room_bytes()
     }
 
@@ -90,6 +91,7 @@ impl World {
     pub fn admit(&mut self, need_bytes: u64) -> Result<()> {
         if self.has_room_for(need_bytes) {
             self.admission.is_addressed.store(true, Relaxed);
+            self.admission.journal_bytes = Some((self.room_bytes() - self.with_measured_floor(need_bytes)) / 5);
             let was_on_trial = std::mem::take(&mut self.admission.is_on_trial);
             return if was_on_trial { self.tell_sizing(Sizing::Admitted { need_bytes }) } else { Ok(()) };
         }
@@ -121,9 +123,21 @@ impl World {
         self.tell_sizing(Sizing::OnTrial)
     }
 
-    /// The need at which an earlier attempt of this launch ended its trial. Only ranks on rank 0's machine know it.
-    pub fn earlier_need_bytes(&self) -> Option<u64> {
-        self.admission.earlier_need_bytes
+    /// Admits the job if its need is known and every rank has room for it, and otherwise begins a trial. Returns whether
+    /// it was admitted. All ranks must call it.
+    ///
+    /// One rank's figure serves all, and so does the need at which an earlier attempt of this launch ended its trial.
+    pub fn admit_or_begin_trial(&mut self, need_bytes: Option<u64>) -> Result<bool> {
+        let mut need_bytes = [need_bytes.max(self.admission.earlier_need_bytes).unwrap_or(0)];
+        self.all_reduce(&mut need_bytes, u64::max)?;
+        let mut is_known = [u8::from(need_bytes[0] > 0 && self.has_room_for(need_bytes[0]))];
+        self.all_reduce(&mut is_known, u8::min)?;
+        if is_known == [1] { self.admit(need_bytes[0]).map(|()| true) } else { self.begin_trial().map(|()| false) }
+    }
+
+    /// The part of this process's measured size that [`admit`](Self::admit) takes to be in a need already.
+    pub(crate) fn loaded_library_bytes(&self) -> u64 {
+        self.extra_floor_bytes() - self.with_measured_floor(0)
     }
 
     /// Says whether the build of a trial that has just ended must be made again, and if so forgets its rounds and

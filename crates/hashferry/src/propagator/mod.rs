@@ -20,6 +20,7 @@ mod plan;
 mod prune;
 mod record;
 mod replay;
+mod size;
 mod window;
 
 use std::time::Instant;
@@ -38,8 +39,9 @@ use self::log::Log;
 use self::plan::Plan;
 use self::prune::Prune;
 use self::replay::Replay;
+pub use self::size::Size;
 use crate::error::require;
-use crate::{Layer, Reservation, Result, Save, World};
+use crate::{Error, Layer, Reservation, Result, Save, World};
 
 /// The sizes of a build, over all ranks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,7 +58,7 @@ enum Phase {
     Unbuilt,
     Building(Box<Build>),
     Pruning(Box<Prune>),
-    Ready(Plan, Box<Replay>),
+    Ready(Box<Plan>, Box<Replay>),
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -69,6 +71,10 @@ struct Progress {
     own_terms: u64,
     /// The most that this rank has charged, up to its first evaluation.
     peak_bytes: u64,
+    /// What its rounds take in an evaluation of one point.
+    round_bytes: u64,
+    /// The visits and pairs of its largest block.
+    largest_block: u64,
     first_layer: u64,
 }
 
@@ -112,7 +118,7 @@ pub struct Propagator<A> {
     clock: Instant,
     /// The evaluations that this run has made, and those that it says are to come.
     evaluations: [u64; 2],
-    _tables: Reservation,
+    tables: Reservation,
 }
 
 impl<A: Algebra> Propagator<A> {
@@ -126,11 +132,11 @@ impl<A: Algebra> Propagator<A> {
         min_coefficient: Option<f64>,
     ) -> Result<Self> {
         require!(min_coefficient.is_none_or(|least| least >= 0.0), "min_coefficient must not be negative");
-        let _tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
+        let tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
         let state = restore(world, &circuit)?;
         let (threshold, clock) = (Threshold(min_coefficient), Instant::now());
         let mut propagator =
-            Self { circuit, algebra, point: Vec::new(), threshold, state, clock, evaluations: [0; 2], _tables };
+            Self { circuit, algebra, point: Vec::new(), threshold, state, clock, evaluations: [0; 2], tables };
         propagator.move_to(point)?;
         Ok(propagator)
     }
@@ -170,22 +176,27 @@ impl<A: Algebra> Propagator<A> {
     /// Unless the solver has [declared](World::declare) its size or begun a trial of its own, this is a
     /// [trial](World::begin_trial): a job that does not fit is refused before it has committed anything.
     pub fn build(&mut self, world: &mut World) -> Result<Summary> {
-        let is_own_trial = !world.has_addressed_size();
-        if is_own_trial {
-            world.begin_trial()?;
+        if !world.has_addressed_size() && !world.admit_or_begin_trial(None)? {
+            let need = self.measure(world)?.need(world.size());
+            self.accept(world, world.as_launched(need).peak_bytes() + world.loaded_library_bytes())?;
         }
+        self.finish_build(world)?;
+        Ok(self.state.progress.summary.unwrap_or_default())
+    }
+
+    fn finish_build(&mut self, world: &mut World) -> Result<()> {
         if self.state.progress.build != self.digest() {
             self.forget_build(world);
         }
         self.clock = Instant::now();
+        let mut done = 0.0;
         while !matches!(self.state.phase, Phase::Ready(..)) {
-            let work = self.step(world)?;
-            self.pass(world, work)?;
+            done = match self.step(world).and_then(|work| self.pass(world, work).map(|()| work)) {
+                Err(Error::Budget(_)) if world.is_on_trial() => return Err(outgrown(done)),
+                work => work?,
+            };
         }
-        if is_own_trial {
-            world.admit(0)?;
-        }
-        Ok(self.state.progress.summary.unwrap_or_default())
+        Ok(())
     }
 
     /// The value and the gradient at a point, on every rank.
@@ -289,6 +300,7 @@ impl<A: Algebra> Propagator<A> {
             Phase::Building(mut build) if build.gates_done() < gates => {
                 build.step(world, setting, algebra)?;
                 progress.own_terms = build.own_terms() as u64;
+                progress.largest_block = progress.largest_block.max(build.largest_block() as u64);
                 Phase::Building(build)
             }
             Phase::Building(build) => {
@@ -301,13 +313,14 @@ impl<A: Algebra> Propagator<A> {
                 Phase::Pruning(prune)
             }
             Phase::Pruning(prune) => {
-                let plan = prune.into_plan();
+                let (plan, largest_round) = prune.into_plan();
+                progress.round_bytes = size::round_bytes(world, largest_round, circuit.parameters())?;
                 world.release_scratch();
                 let replay = Replay::new(world, circuit, &plan)?;
                 let seconds = std::mem::take(&mut progress.seconds) + self.clock.elapsed().as_secs_f64();
                 progress.summary = progress.summary.map(|summary| Summary { seconds, ..summary });
                 (progress.peak_bytes, self.clock) = (world.budget().peak_bytes(), Instant::now());
-                Phase::Ready(plan, Box::new(replay))
+                Phase::Ready(Box::new(plan), Box::new(replay))
             }
             ready => ready,
         };
@@ -338,7 +351,12 @@ impl<A: Algebra> Propagator<A> {
         let (budget, replay) = (world.budget(), self.ready().1);
         let spare_bytes = world.room_bytes() / 4 * 3;
         let most_bytes = if points < 4 { self.state.progress.peak_bytes.min(spare_bytes) } else { spare_bytes };
-        let fits = |&lanes: &usize| lanes <= points && budget.used_bytes() + replay.more_bytes(lanes) <= most_bytes;
+        let fits = |&lanes: &usize| {
+            let bytes = budget.used_bytes() + replay.more_bytes(lanes);
+            lanes <= points
+                && bytes <= most_bytes
+                && bytes + lanes as u64 * self.state.progress.round_bytes <= spare_bytes
+        };
         let mut lanes = [[8, 4, 2].into_iter().find(fits).unwrap_or(1)];
         if points > 1 {
             world.all_reduce(&mut lanes, usize::min)?;
@@ -372,6 +390,12 @@ impl<A: Algebra> Propagator<A> {
     }
 }
 
+/// Says how far a trial had come, given its work.
+fn outgrown(work: f64) -> Error {
+    let percent = (100.0 * work / BUILD_WORK).min(100.0) as u32;
+    Error::Budget(format!("a trial ran out of memory with {percent}% of the gates built, and committed nothing"))
+}
+
 fn restore(world: &mut World, circuit: &Circuit) -> Result<State> {
     let (log, words) = (Log::restore(world, circuit.parameters())?, circuit.words());
     if !world.saved().has("propagator")? {
@@ -391,7 +415,7 @@ fn restore(world: &mut World, circuit: &Circuit) -> Result<State> {
         let plan = Plan::restore(world)?;
         let mut replay = Replay::new(world, circuit, &plan)?;
         replay.restore(world)?;
-        Phase::Ready(plan, Box::new(replay))
+        Phase::Ready(Box::new(plan), Box::new(replay))
     } else {
         Phase::Unbuilt
     };

@@ -63,12 +63,14 @@ pub struct Record {
     pub bytes: Buffer<u8>,
     /// The coefficients of this rank's visits in stage 0.
     pub seeds: Buffer<f64>,
+    /// The most visits and pairs that were pushed at once.
+    pub largest_block: usize,
 }
 
 impl Record {
     pub fn new(world: &World) -> Self {
         let budget = world.budget();
-        Self { stages: Buffer::new(budget), bytes: Buffer::new(budget), seeds: Buffer::new(budget) }
+        Self { stages: Buffer::new(budget), bytes: Buffer::new(budget), seeds: Buffer::new(budget), largest_block: 0 }
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {
@@ -76,6 +78,7 @@ impl Record {
             stages: world.restore("recorded stages")?,
             bytes: world.restore("recorded blocks")?,
             seeds: world.restore("recorded seeds")?,
+            largest_block: 0,
         })
     }
 
@@ -99,6 +102,7 @@ impl Record {
         forest: &mut Forest,
         key_of: impl Fn(usize) -> &'k [u64],
     ) -> Result<()> {
+        self.largest_block = self.largest_block.max(visits + pairs.len());
         let (start, width) = (self.bytes.len(), width_of(visits as u64));
         bits::append(&mut self.bytes, 128 + pairs.len() * (9 + 2 * width as usize), |writer| {
             writer.put(0, 48);

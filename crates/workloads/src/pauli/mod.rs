@@ -2,6 +2,8 @@
 
 mod circuit;
 mod session;
+#[cfg(test)]
+mod size_tests;
 mod sizing;
 mod strings;
 #[cfg(test)]

@@ -1,33 +1,57 @@
-//! TEMPORARY
+//! A job's need, which is the propagator's and that of the results, and the trial that finds it.
+
+use hashferry::{Error, Prediction, Propagator, Result, World};
+
 use super::circuit::Header;
+use super::session::ANSWER_COPIES;
 use super::strings::Paulis;
-use crate::{Basis, job::PauliJob};
-use hashferry::{Prediction, Propagator, Result, World};
-use serde::{Deserialize, Serialize};
-/// x
+use crate::job::PauliJob;
+
+/// What a trial finds.
+pub type Count = hashferry::Size;
+
+/// Names the layout and the meaning of a [`Count`]. A count is believed only by the program that made it.
 pub const COUNT_FORMAT: &str = "hashferry pauli count 2";
-/// x
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Count(u64);
-/// x
-pub struct Sizer;
+
+/// What it takes to predict a job's need, without the job.
+pub struct Sizer {
+    points: usize,
+    parameters: usize,
+}
+
 impl Sizer {
-    /// x
-    pub fn new(_: &PauliJob) -> Self {
-        Self
+    /// It builds nothing.
+    pub fn new(job: &PauliJob) -> Self {
+        Self { points: job.points().count(), parameters: job.parameters.len() }
     }
-    /// x
-    pub fn need(&self, basis: Basis<'_>, _: u32) -> Prediction {
-        Prediction {
-            parts: vec![("x".into(), if matches!(basis, Basis::UpperBound) { 1 << 60 } else { 1 })],
-            ..Default::default()
-        }
+
+    /// The need of the worst of so many processes.
+    pub fn need(&self, count: &Count, processes: u32) -> Prediction {
+        let mut need = count.need(processes);
+        // Rank 0 logs a digest, the seconds, the value and the gradient of each point.
+        let logged_bytes = 8 * self.points as u64 * (3 + self.parameters as u64);
+        need.parts.push(("results".to_owned(), (1 + ANSWER_COPIES) * logged_bytes));
+        need
     }
 }
+
+/// Builds with no commit, and judges the count as `plan` would. Returns whether the job goes on.
 pub fn try_out(world: &mut World, header: &Header, propagator: &mut Propagator<Paulis>) -> Result<bool> {
-    if header.mode.serve || propagator.finished_ahead() < header.points {
-        propagator.build(world)?;
+    // A job that has all of its results needs no build.
+    if !header.mode.serve && propagator.finished_ahead() >= header.points {
+        return world.admit(0).map(|()| true);
     }
-    world.admit(0)?;
-    Ok(!header.mode.only_counts)
+    let count = propagator.measure(world)?;
+    if world.rank() == 0 && !world.is_resumed() {
+        world.report_count(postcard::to_stdvec(&count).expect("plain numbers serialise"))?;
+    }
+    if header.mode.only_counts {
+        return Ok(false);
+    }
+    let need = Sizer { points: header.points, parameters: header.parameters }.need(&count, world.size());
+    if world.rank() == 0 && header.mode.disk_room_bytes.is_some_and(|room_bytes| need.disk_bytes > room_bytes) {
+        return Err(Error::Budget("too little disk for the job's commits".into()));
+    }
+    let need_bytes = world.as_launched(need).with_libraries().peak_bytes();
+    propagator.accept(world, need_bytes).map(|()| true)
 }

@@ -38,17 +38,17 @@ fn assert_matches_reference(job: &PauliJob, processes: u32) {
     }
 }
 
-fn named_job(name: &str) -> PauliJob {
+pub(super) fn named_job(name: &str) -> PauliJob {
     let Job::Pauli(job) = Job::parse(named::text(name).unwrap().as_bytes()).unwrap() else { panic!("not a pauli job") };
     job
 }
 
-fn string(factors: impl IntoIterator<Item = (u32, Axis)>) -> PauliString {
+pub(super) fn string(factors: impl IntoIterator<Item = (u32, Axis)>) -> PauliString {
     factors.into_iter().map(|(qubit, axis)| Factor { qubit, axis }).collect()
 }
 
 /// `exp(-i θ X)` on each qubit in turn, with no cut-off, so that the terms double with each gate.
-fn doubling_job(qubits: u32) -> PauliJob {
+pub(super) fn doubling_job(qubits: u32) -> PauliJob {
     let gate = |qubit| Gate { pauli: string([(qubit, Axis::X)]), angle: Angle::Parameter { index: 0, scale: 1.0 } };
     PauliJob {
         qubits,
@@ -71,7 +71,7 @@ fn angles() -> impl Strategy<Value = f64> {
 
 /// Jobs that act on a few qubits, with more gates than one window holds. The observable's further factors widen the
 /// keys, and spread those few qubits over their words.
-fn jobs(active: u32, most_gates: usize) -> impl Strategy<Value = PauliJob> {
+pub(super) fn jobs(active: u32, most_gates: usize) -> impl Strategy<Value = PauliJob> {
     let axes = || prop::sample::select(&[Axis::X, Axis::Y, Axis::Z][..]);
     let strings = move || btree_map(0..active, axes(), 0..4);
     let angle = prop_oneof![

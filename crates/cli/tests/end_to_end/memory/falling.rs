@@ -93,7 +93,8 @@ fn evaluations_add_neither_memory_nor_disk() {
     let jobs = [
         // Both are long enough to fill the journal's buffer, which is a cost of the first cuts alone.
         ("scatter.json", [20, 400].map(|count| json!({"terms": 300_000, "evaluations": count}))),
-        ("ising-ring.json", [2, 100].map(|count| json!({"evaluate_at": points(count)}))),
+        // Eight points share a pass, which is the most that do.
+        ("ising-ring.json", [8, 100].map(|count| json!({"evaluate_at": points(count)}))),
     ];
     for (job, changes) in jobs {
         let [few, many] = [0, 1].map(|at| {

@@ -31,7 +31,7 @@ fn a_job_that_grows_suddenly_is_refused_before_any_commit() {
     let scratch = scratch_with(&sudden());
     for options in ["", "--commit-every 1", "--machines 2"] {
         let refused = refusal(scratch.run(&format!("solve job.json -n 2 --memory 7MiB --dir state {options}")));
-        assert!(refused.contains("needs: more than 7.0 MiB") && refused.contains("layers built"), "{refused}");
+        assert!(refused.contains("needs: more than 7.0 MiB") && refused.contains("of the gates built"), "{refused}");
         assert_eq!(scratch.json("status --dir state")["committed_round"], 0);
     }
     // The folder is bound to no P yet.
@@ -58,16 +58,25 @@ fn plan_and_solve_agree_to_the_byte_on_random_circuits() {
 fn a_saved_count_serves_every_process_count() {
     let scratch = scratch_with(&sudden());
     scratch.run("plan job.json -n 2 --count count").expect(0, &[ON_TRIAL]);
-    for processes in [1, 5, 8] {
+    for processes in [1, 2, 5, 8] {
         let plan = scratch.run(&format!("plan job.json -n {processes} --count count --json"));
         assert_eq!(plan.stderr, "");
         let need_bytes = plan.json()["peak_rss_bytes"].as_u64().unwrap();
         let solve =
             |bytes| scratch.run(&format!("solve job.json -n {processes} --count count --json --memory {bytes}"));
-        assert!(!solve(need_bytes - 1).expect(3, &["smallest P"]).stderr.contains("started"));
+        if processes == 2 {
+            assert!(!solve(need_bytes - 1).expect(3, &["smallest P"]).stderr.contains("started"));
+        }
         let solved = solve(need_bytes);
         assert!(!solved.stderr.contains(ON_TRIAL) && peak_bytes(&solved.json()) <= need_bytes);
     }
+    // A bound from another P refuses nothing: the job is counted again, or for other hosts left in doubt.
+    let options = format!("job.json -n 5 --memory {}", scratch.json("plan job.json -n 5")["peak_rss_bytes"]);
+    for command in ["plan", "solve"] {
+        fs::copy(scratch.path("count"), scratch.path("copy")).unwrap();
+        scratch.run(&format!("{command} {options} --count copy")).expect(0, &[ON_TRIAL]);
+    }
+    scratch.run("plan job.json -n 512 --hosts n[1-32] --memory 4MiB --count count").expect(3, &["not known whether"]);
     // Another job's count is replaced, and another kind of file is left alone.
     scratch.run("plan ising-ring.json -n 2 --count count").expect(0, &[ON_TRIAL]);
     scratch.run("plan ising-ring.json -n 2 --count job.json").expect(2, &["not a file of counts"]);
@@ -79,7 +88,7 @@ fn a_folder_keeps_its_count() {
     let scratch = scratch_with(&sudden());
     scratch.run("solve job.json -n 2 --dir state").expect(0, &[ON_TRIAL]);
     let plan = scratch.run("plan job.json -n 7 --dir state --json");
-    assert!(plan.stderr.is_empty() && plan.json()["basis"] == "count");
+    assert!(plan.stderr.is_empty() && plan.json()["basis"] == "upper_bound");
     fs::remove_file(scratch.path("state/count")).unwrap();
     scratch.run("solve job.json -n 2 --dir state").expect(0, &["resumed from round"]);
 }

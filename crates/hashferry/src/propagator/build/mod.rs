@@ -156,6 +156,11 @@ impl Build {
         self.home.directory.terms
     }
 
+    /// The visits and pairs of this rank's largest block in this attempt.
+    pub fn largest_block(&self) -> usize {
+        self.record.largest_block
+    }
+
     fn last_stage(&self) -> Stage {
         self.record.stages[self.record.stages.len() - 1]
     }
@@ -180,18 +185,6 @@ impl Build {
         if let Some(Outcome { visits, pairs, largest_class }) = outcome {
             let id = Ids::of(world).own(first_visit + visits);
             let (sums, [largest_class, largest_id]) = agree(world, [visits, pairs], [largest_class, id])?;
-            if std::env::var_os("HF_TRACE").is_some() && world.rank() == 0 {
-                eprintln!(
-                    "stage {first}+{gates} set {} limit {limit} live {} sent {} visits {} pairs {} largest {largest_class} terms {} used {}",
-                    classes.largest_set,
-                    self.home.live_terms.len(),
-                    self.scratch.acted.tags.len(),
-                    sums[0],
-                    sums[1],
-                    self.home.directory.terms,
-                    world.budget().used_bytes()
-                );
-            }
             if largest_class > limit {
                 position.reach.shorten(gates, classes.largest_set);
                 self.record.bytes.truncate(start as usize);

@@ -27,6 +27,8 @@ struct Position {
     /// The visits and pairs of the stages that went to rank 0, and whether all did so far.
     gathered: u64,
     is_all_gathered: bool,
+    /// The most entries that this rank sends or receives in one retained round.
+    largest_round: u64,
 }
 
 pub struct Prune {
@@ -49,7 +51,7 @@ impl Prune {
         let (record, counts) = build.finish(world, words, algebra, |visit| requests.push(visit, value))?;
         let mut waiting = Buffer::new(world.budget());
         requests.send(world, &mut waiting)?;
-        let position = Position { inputs: 0, gathered: 0, is_all_gathered: true };
+        let position = Position { inputs: 0, gathered: 0, is_all_gathered: true, largest_round: 0 };
         Ok((Self::new(world, words, position, record, Plan::new(world), waiting), counts))
     }
 
@@ -96,8 +98,9 @@ impl Prune {
         self.record.stages.last().map_or(0, |stage| stage.end_gate as usize)
     }
 
-    pub fn into_plan(self) -> Plan {
-        self.plan
+    /// With the most entries that this rank has in one of its rounds.
+    pub fn into_plan(self) -> (Plan, u64) {
+        (self.plan, self.position.largest_round)
     }
 
     /// Prunes the last stage that is left.
@@ -190,6 +193,7 @@ impl Prune {
         let records = Records::fixed(hashes, slots, 1);
         let route = world.open_round(records, Combine::No, |slots| targets.extend_from_slice(slots.elements()))?;
         slots.iter_mut().zip(first_sent..).for_each(|(source, output)| *source = output);
+        self.position.largest_round = self.position.largest_round.max(slots.len().max(targets.len()) as u64);
         stage.exit = world.retain(&route, Ends::new(slots), Ends::new(&targets))?.0;
         Ok(())
     }
