@@ -8,6 +8,7 @@
 //! | [`Keys`] | this process's keys, each with a slot; the solver keeps its values in [columns](Keys::column) by slot |
 //! | round | one exchange, [open](World::open_round) or by a [shift](World::shift_round), which leaves a [`Route`] |
 //! | [`Layer`] | a round that was [retained](World::retain), and [replays](World::begin) with values only |
+//! | tape | the solver's layers, which the library schedules and replays: an [`AddTape`] |
 //! | [step](World::steps) | a piece of work that ends in a safe point, where all declared state may be saved |
 //! | commit | the last safe point that is durable everywhere; a restart carries on from it |
 //!
@@ -35,6 +36,7 @@ mod round;
 mod signals;
 mod state;
 mod table;
+mod tape;
 mod vector;
 mod wave;
 mod world;
@@ -52,6 +54,8 @@ pub use propagator::{
 pub use round::{Arrivals, Combine, Direction, Records, RoundKind, Route, Value};
 pub use state::{Cells, Column, Declared, Keys, Part, Replicated, Section, Variable};
 pub use table::Table;
+pub use tape::{AddOptions, AddTape, Additions, Load, Sends, Targets, WaveSchedule};
 pub use vector::prefetch;
+#[doc(hidden)]
 pub use wave::{Carry, Deferral, WaveBuilder};
 pub use world::World;

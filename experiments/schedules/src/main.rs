@@ -20,8 +20,10 @@ fn main() -> ExitCode {
             return Err(usage());
         };
         world.set_radix(radix)?;
-        let wave = if wave == 0 { synthetic::layers_per_wave(&job, world.size()) } else { wave };
-        if let Some(answer) = synthetic::solve(world, &job, wave)? {
+        let mut schedule = synthetic::schedule(&job, world.size());
+        let wave = if wave == 0 { schedule.layers_per_wave } else { wave };
+        schedule.layers_per_wave = wave;
+        if let Some(answer) = synthetic::solve(world, &job, schedule)? {
             println!("{wave} layers a wave, radix {radix}: {answer:.3?}\n{:?}", world.stats()?);
         }
         Ok(())

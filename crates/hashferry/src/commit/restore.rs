@@ -45,6 +45,13 @@ impl World {
         self.saved().value(name)
     }
 
+    /// Drops the commit's layers, and the rounds that its journal would repeat. It is for a solver that cannot use what
+    /// an earlier version of itself has built. All ranks must call it, before any round.
+    pub fn discard_saved_work(&mut self) {
+        self.drop_layers_from(crate::Layer(1));
+        self.links.journal.discard();
+    }
+
     /// For a part of the library that a solver may make many times. Only the first of its `kind`, made before the
     /// first safe point, carries on from the commit.
     pub(crate) fn saved_for_first(&mut self, kind: &'static str) -> Saved<'_> {

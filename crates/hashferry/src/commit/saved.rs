@@ -87,10 +87,6 @@ impl Saved<'_> {
         if self.has(name)? { self.value(name) } else { Ok(None) }
     }
 
-    pub(crate) fn budget(&self) -> &crate::Budget {
-        &self.world.budget
-    }
-
     fn value_bytes(&mut self, name: &str, wanted: &Contents) -> Result<Option<Buffer<u8>>> {
         let Some(len) = self.find(name, wanted)? else {
             if matches!(self.source, Source::Own) {

@@ -112,7 +112,7 @@ impl OpenLayer {
 
 /// The entries of a wave with notes give a wrong result without them.
 fn check_is_no_wave(layer: Layer, notes: &[Vec<u32>]) -> Result<()> {
-    require!(notes.iter().all(Vec::is_empty), "layer {} is a wave, which only replay_wave can use", layer.0);
+    require!(notes.iter().all(Vec::is_empty), "layer {} is a wave, which only its tape can replay", layer.0);
     Ok(())
 }
 

@@ -15,6 +15,7 @@ mod variable;
 
 pub use self::column::{Cells, Column};
 pub use self::keys::Keys;
+pub(crate) use self::moving::cannot_move;
 use self::part::Parts;
 pub use self::part::{Declared, Part};
 use self::place::Place;

@@ -13,7 +13,7 @@ use crate::{Combine, Error, Records, Result, Route, Saved, World, owner};
 
 pub(super) type Hasher = Arc<dyn Fn(&[u64]) -> u32 + Send + Sync>;
 
-pub(super) fn cannot_move(what: &str, reason: &str) -> Error {
+pub(crate) fn cannot_move(what: &str, reason: &str) -> Error {
     Error::Input(format!(
         "{what} cannot move to another number of processes, since {reason}; \
          the folder is unchanged, and carries on at the old number"

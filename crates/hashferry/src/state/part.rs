@@ -128,6 +128,17 @@ impl Parts {
 }
 
 impl World {
+    /// Refuses values that lie outside the declared state, so that a safe point would not save them.
+    pub fn check_is_declared<T: Plain>(&self, values: &[T]) -> Result<()> {
+        let mut is_declared = values.is_empty();
+        for (name, part) in self.state.parts.live() {
+            let part = borrowed(name, part.try_read())?;
+            is_declared |= Save::of(|save| part.save(name, save)).holds(values);
+        }
+        require!(is_declared, "the values must be declared state, such as a column with a name, to outlast a restart");
+        Ok(())
+    }
+
     fn add_part(&mut self, name: &str, part: Shared) -> Result<()> {
         self.use_state()?;
         let State { parts, place, expected_parts, .. } = &mut self.state;

@@ -7,7 +7,10 @@ use super::unsent::Shared;
 use crate::error::require;
 use crate::layer::Notes;
 use crate::memory::{Buffer, Plain};
-use crate::{Ends, Layer, Records, Result, RoundKind, Save, World};
+use crate::{Budget, Ends, Layer, Records, Result, RoundKind, Save, Saved, World};
+
+/// The names of a builder's lists in a cut.
+const LISTS: [&str; 6] = ["slots", "steps", "tags", "hashes", "held slots", "held steps"];
 
 /// Builds layers that each replay many of the solver's steps in one exchange, with [`World::replay_wave`].
 ///
@@ -19,6 +22,8 @@ pub struct WaveBuilder {
     /// The sends of the next wave: those that were blocked, and then the new ones.
     slots: Buffer<u32>,
     steps: Buffer<u32>,
+    /// Empty if the steps serve as tags.
+    tags: Buffer<u32>,
     hashes: Buffer<u32>,
     keys: Buffer<u64>,
     /// The contributions that are being held, followed during a wave by those that arrive.
@@ -34,29 +39,60 @@ impl WaveBuilder {
     /// the first safe point, and if it is not the first.
     pub fn restore(world: &mut World, words: usize, deferral: Deferral) -> Result<Self> {
         require!(deferral.bucket_bits < u32::BITS, "a bucket has fewer than {} bits", u32::BITS);
-        let saved = &mut world.saved_for_first("wave builder");
-        let mut builder = Self {
-            words,
-            slots: saved.array_or_empty("wave slots")?,
-            steps: saved.array_or_empty("wave steps")?,
-            hashes: saved.array_or_empty("wave hashes")?,
-            keys: saved.array_or_empty("wave keys")?,
-            written_slots: saved.array_or_empty("wave held slots")?,
-            written_steps: saved.array_or_empty("wave held steps")?,
-            conflicts: Conflicts::new(saved.budget()),
-            deferrer: Deferrer::restore(saved, deferral)?,
-            unsent: Shared::default(),
-        };
+        let mut builder = Self::new(world.budget(), words);
+        builder.defer(deferral);
+        builder.restore_from("wave", &mut world.saved_for_first("wave builder"))?;
         builder.unsent = world.unsent_waves.add_builder(builder.has_sends());
         Ok(builder)
     }
 
     /// Adds what is pending to a cut, as regions whose names start with `wave`.
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.rewrite("wave slots", &self.slots).rewrite("wave steps", &self.steps);
-        save.rewrite("wave hashes", &self.hashes).rewrite("wave keys", &self.keys);
-        save.rewrite("wave held slots", &self.written_slots).rewrite("wave held steps", &self.written_steps);
-        self.deferrer.save(save);
+        self.save_as("wave", save);
+    }
+
+    /// The world does not know of it, so its maker must drain it before any replay.
+    pub(crate) fn new(budget: &Budget, words: usize) -> Self {
+        let list = || Buffer::new(budget);
+        Self {
+            words,
+            slots: list(),
+            steps: list(),
+            tags: list(),
+            hashes: list(),
+            keys: Buffer::new(budget),
+            written_slots: list(),
+            written_steps: list(),
+            conflicts: Conflicts::new(budget),
+            deferrer: Deferrer::new(budget),
+            unsent: Shared::default(),
+        }
+    }
+
+    pub(crate) fn defer(&mut self, deferral: Deferral) {
+        self.deferrer.start(deferral);
+    }
+
+    pub(crate) fn restore_from(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
+        let Self { slots, steps, tags, hashes, written_slots, written_steps, .. } = self;
+        for (list, part) in [slots, steps, tags, hashes, written_slots, written_steps].into_iter().zip(LISTS) {
+            *list = saved.array_or_empty(&format!("{name} {part}"))?;
+        }
+        self.keys = saved.array_or_empty(&format!("{name} keys"))?;
+        self.deferrer.restore(name, saved)
+    }
+
+    pub(crate) fn save_as<'a>(&'a self, name: &str, save: &mut Save<'a>) {
+        let Self { slots, steps, tags, hashes, written_slots, written_steps, .. } = self;
+        for (list, part) in [slots, steps, tags, hashes, written_slots, written_steps].into_iter().zip(LISTS) {
+            save.rewrite(&format!("{name} {part}"), list);
+        }
+        self.deferrer.save(name, save.rewrite(&format!("{name} keys"), &self.keys));
+    }
+
+    /// Gives the sends that were last added tags in place of their step. Either all sends get them, or none.
+    pub(crate) fn tag(&mut self, tags: &[u32]) -> Result<()> {
+        self.tags.extend_from_slice(tags)
     }
 
     /// Adds sends from `slots` to `keys` to the next wave. Replays hand `step` back as the sources' tag.
@@ -112,7 +148,7 @@ impl WaveBuilder {
             crowded,
             logs: logs.as_slice(),
         };
-        let sources = Ends { slots: &self.slots, tags: &self.steps };
+        let sources = Ends { slots: &self.slots, tags: if self.tags.is_empty() { &self.steps } else { &self.tags } };
         let targets = Ends::new(if logs.is_some() { buckets } else { &self.written_slots[were_held..] });
         let layer = world.retain_with_notes(
             &route,
@@ -123,6 +159,9 @@ impl WaveBuilder {
 
         [&mut self.slots, &mut self.steps, &mut self.hashes].into_iter().for_each(|column| keep(column, 1, blocked));
         keep(&mut self.keys, self.words, blocked);
+        if !self.tags.is_empty() {
+            keep(&mut self.tags, 1, blocked);
+        }
         [&mut self.written_slots, &mut self.written_steps].into_iter().for_each(|column| keep(column, 1, held));
         let mut unsent = self.unsent.get();
         unsent.waves = Some((unsent.waves.map_or(layer, |(first, _)| first), layer));

@@ -10,7 +10,7 @@ use crate::limits::{
 };
 use crate::memory::Buffer;
 use crate::vector::bounds;
-use crate::{Result, Save, Saved};
+use crate::{Budget, Result, Save, Saved};
 
 /// How a rank's contributions wait until their slots are needed. Like the waves, it shapes the order of additions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,22 +62,35 @@ pub(super) struct Deferrer {
 }
 
 impl Deferrer {
-    pub fn restore(saved: &mut Saved<'_>, deferral: Deferral) -> Result<Self> {
-        let (deferral, is_draining) = saved.value("wave deferral")?.unwrap_or((deferral, false));
-        let list = |saved: &Saved<'_>| Buffer::named(saved.budget(), "scheduling a wave");
-        Ok(Self {
-            deferral,
-            logs: Logs::restore(saved, "wave slot logs")?,
-            is_draining,
+    pub fn new(budget: &Budget) -> Self {
+        let list = || Buffer::named(budget, "scheduling a wave");
+        Self {
+            deferral: Deferral::default(),
+            logs: Logs::new(budget),
+            is_draining: false,
             needed: Vec::new(),
             crowded: Vec::new(),
-            applied_slots: list(saved),
-            buckets: list(saved),
-        })
+            applied_slots: list(),
+            buckets: list(),
+        }
     }
 
-    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        self.logs.save(save.value("wave deferral", &(self.deferral, self.is_draining)));
+    pub fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
+        (self.deferral, self.is_draining) = saved.value(&format!("{name} deferral"))?.unwrap_or((self.deferral, false));
+        self.logs = Logs::restore(saved, &format!("{name} slot logs"))?;
+        Ok(())
+    }
+
+    pub fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
+        save.value(&format!("{name} deferral"), &(self.deferral, self.is_draining));
+        self.logs.save(&format!("{name} slot logs"), save);
+    }
+
+    /// The first setting that defers anything stays, since the logs are laid out by it.
+    pub fn start(&mut self, deferral: Deferral) {
+        if self.deferral.buckets == 0 {
+            self.deferral = deferral;
+        }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -6,10 +6,9 @@ use zerocopy::IntoBytes;
 
 use crate::limits::{HUGE_FROM_START_BYTES, LOG_CHUNK};
 use crate::memory::{Buffer, Plain};
-use crate::{Result, Save, Saved, prefetch};
+use crate::{Budget, Result, Save, Saved, prefetch};
 
 pub(super) struct Logs<T> {
-    name: &'static str,
     /// Each chunk starts with the top of the one under it in its log, which so costs no cache miss of its own.
     pool: Buffer<T>,
     /// For each bucket, the place in the pool after its last value, or 0 if it has none.
@@ -26,9 +25,13 @@ impl<T: Plain> Logs<T> {
     /// The values in a cache line.
     const LINE: usize = 64usize.div_ceil(size_of::<T>());
 
-    pub fn restore(saved: &mut Saved<'_>, name: &'static str) -> Result<Self> {
+    pub fn new(budget: &Budget) -> Self {
+        let list = || Buffer::new(budget);
+        Self { pool: Buffer::new(budget), tops: list(), depths: list(), free: list() }
+    }
+
+    pub fn restore(saved: &mut Saved<'_>, name: &str) -> Result<Self> {
         let mut logs = Self {
-            name,
             pool: saved.array_or_empty(&format!("{name} pool"))?,
             tops: saved.array_or_empty(&format!("{name} tops"))?,
             depths: saved.array_or_empty(&format!("{name} depths"))?,
@@ -38,9 +41,8 @@ impl<T: Plain> Logs<T> {
         Ok(logs)
     }
 
-    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+    pub fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
         if !self.is_empty() {
-            let name = self.name;
             save.rewrite(&format!("{name} pool"), &self.pool).rewrite(&format!("{name} tops"), &self.tops);
             save.rewrite(&format!("{name} depths"), &self.depths).rewrite(&format!("{name} free"), &self.free);
         }

@@ -7,7 +7,7 @@ use crate::error::require;
 use crate::layer::NO_TAGS;
 use crate::limits::BLOCK;
 use crate::memory::Buffer;
-use crate::{Direction, Entries, Layer, Result, Save, Value, World};
+use crate::{Budget, Direction, Entries, Layer, Result, Save, Saved, Value, World};
 
 /// The values that one wave leaves for a later one. It is empty before a pass over all waves, and after.
 pub struct Carry<V> {
@@ -21,17 +21,25 @@ impl<V: Value> Carry<V> {
     /// The carry as [`save`](Self::save) left it. It is empty in a new job, after the first safe point, and if it is
     /// not the first.
     pub fn restore(world: &mut World) -> Result<Self> {
-        let saved = &mut world.saved_for_first("wave carry");
-        Ok(Self {
-            held: saved.array_or_empty("wave carry")?,
-            logs: Logs::restore(saved, "wave carry logs")?,
-            last: None,
-        })
+        Self::restore_from("wave", &mut world.saved_for_first("wave carry"))
     }
 
     /// Adds it to a cut, as regions whose names start with `wave`.
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        self.logs.save(save.rewrite("wave carry", &self.held));
+        self.save_as("wave", save);
+    }
+
+    pub(crate) fn new(budget: &Budget) -> Self {
+        Self { held: Buffer::new(budget), logs: Logs::new(budget), last: None }
+    }
+
+    pub(crate) fn restore_from(name: &str, saved: &mut Saved<'_>) -> Result<Self> {
+        let held = saved.array_or_empty(&format!("{name} carry"))?;
+        Ok(Self { held, logs: Logs::restore(saved, &format!("{name} carry logs"))?, last: None })
+    }
+
+    pub(crate) fn save_as<'a>(&'a self, name: &str, save: &mut Save<'a>) {
+        self.logs.save(&format!("{name} carry logs"), save.rewrite(&format!("{name} carry"), &self.held));
     }
 
     /// Whether it holds no value.
@@ -57,6 +65,7 @@ impl World {
     /// Replay a builder's waves in order going forward, and in reverse going backward. `carry` must be saved at
     /// safe points between them, and `state` is complete only after the last.
     /// `gather` reads `state` and `scatter` adds to it. A target's position means nothing here.
+    #[doc(hidden)]
     pub fn replay_wave<S: ?Sized, V: Value>(
         &mut self,
         layer: Layer,

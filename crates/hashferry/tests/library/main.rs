@@ -1,5 +1,6 @@
 //! The library through its public interface, with each rank in a thread and real links between them.
 
+mod add_tape;
 mod layers;
 mod mismatches;
 mod model;

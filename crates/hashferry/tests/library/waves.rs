@@ -5,17 +5,17 @@ use proptest::test_runner::RngSeed;
 use crate::model::*;
 
 /// The sends of a step, as source and target. They chain and form cycles, within a step and across steps.
-fn sends(seed: u64, step: u32, keys: u64) -> impl Iterator<Item = (u64, u64)> {
+pub fn sends(seed: u64, step: u32, keys: u64) -> impl Iterator<Item = (u64, u64)> {
     let step = u64::from(step);
     (0..draw([seed, step, 0]) % 9)
         .map(move |at| (draw([seed, step, 2 * at + 1]) % keys, draw([seed, step, 2 * at + 2]) % keys))
 }
 
-fn weight(step: u32) -> u64 {
+pub fn weight(step: u32) -> u64 {
     2 * u64::from(step) + 2
 }
 
-fn step_by_step(seed: u64, steps: impl Iterator<Item = u32>, keys: u64, is_forward: bool) -> Vec<u64> {
+pub fn step_by_step(seed: u64, steps: impl Iterator<Item = u32>, keys: u64, is_forward: bool) -> Vec<u64> {
     let mut values: Vec<u64> = (1..=keys).collect();
     for step in steps {
         let before = values.clone();

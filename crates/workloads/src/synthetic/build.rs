@@ -1,11 +1,10 @@
-//! The build: each sender works out its destination, and the round that takes it there is retained.
+//! The build: each sender works out its destination, and the tape records it.
 
-use hashferry::{Arrivals, Buffer, Ends, Records, Result, RoundKind, WaveBuilder, World};
+use hashferry::{Buffer, Result, World};
 
+use super::Solver;
 use super::number::Number;
 use super::rules::Rules;
-use super::schedule::Schedule;
-use super::{Solver, Stage};
 use crate::job::Pattern;
 
 /// The sends of one rank.
@@ -42,57 +41,29 @@ pub(super) fn has_sparse_index(keys: u64) -> bool {
 }
 
 impl<N: Number> Solver<N> {
-    pub(super) fn build(&mut self, world: &mut World, mut next_layer: u64) -> Result<()> {
+    pub(super) fn build(&mut self, world: &mut World) -> Result<()> {
         let budget = world.budget().clone();
         let mut sends =
             Sends { slots: Buffer::new(&budget), destinations: Buffer::new(&budget), hashes: Buffer::new(&budget) };
-        let mut targets = Buffer::new(&budget);
-        let layers = self.rules.job.layers;
-        let Schedule { layers_per_wave, deferral } = self.progress.schedule;
         if has_sparse_index(self.table.len() as u64) {
             self.table.reserve(self.table.len() / 8 * 11)?;
         }
-        self.waves =
-            self.progress.schedule.has_waves().then(|| WaveBuilder::restore(world, 1, deferral)).transpose()?;
-        while next_layer < layers
-            || self.waves.as_mut().map_or(Ok(false), |waves| waves.is_drained(world).map(|is| !is))?
-        {
-            let end = layers.min(next_layer + layers_per_wave);
-            for layer in next_layer..end {
-                sends.find(&self.rules, self.table.keys(), layer)?;
-                self.progress.contributions += sends.slots.len() as u64;
-                match &mut self.waves {
-                    Some(waves) => waves.add(
-                        if layers_per_wave > 1 { layer as u32 } else { 0 },
-                        &sends.slots,
-                        &sends.hashes,
-                        &sends.destinations,
-                    )?,
-                    None => self.retain_alone(world, layer, &sends, &mut targets)?,
-                }
+        for layer in u64::from(self.tape.layers())..self.rules.job.layers {
+            sends.find(&self.rules, self.table.keys(), layer)?;
+            self.progress.contributions += sends.slots.len() as u64;
+            let (Sends { slots, destinations: keys, hashes }, exchanges) = (&sends, self.tape.progress());
+            let shift = self.rules.linear_hash(self.rules.shift(layer));
+            let sends = hashferry::Sends { slots, keys, hashes, tags: &[], shift };
+            self.tape.record(world, sends, |keys, slots| self.table.find_present(keys, slots))?;
+            // A wave that is half filled would only add to a commit.
+            if self.tape.progress() != exchanges {
+                self.safe_point(world)?;
             }
-            if let Some(waves) = &mut self.waves {
-                let kind = match layers_per_wave {
-                    1 => self.rules.round_kind(next_layer),
-                    _ => RoundKind::Open(self.rules.combining()),
-                };
-                waves.retain(world, kind, |keys, slots| self.table.find_present(keys, slots))?;
-            }
-            next_layer = end;
-            self.progress.retained += 1;
-            self.progress.stage = Stage::Building { next_layer };
+        }
+        while self.tape.finish_some(world, |keys, slots| self.table.find_present(keys, slots))? {
             self.safe_point(world)?;
         }
-        self.waves = None;
         self.table.drop_index();
         Ok(())
-    }
-
-    fn retain_alone(&mut self, world: &mut World, layer: u64, sends: &Sends, targets: &mut Buffer<u32>) -> Result<()> {
-        let records = Records::fixed(&sends.hashes, &sends.destinations, 1);
-        targets.clear();
-        let receive = |keys: Arrivals<'_>| self.table.find_present(keys.elements(), targets);
-        let route = world.round(self.rules.round_kind(layer), records, receive)?;
-        world.retain(&route, Ends::new(&sends.slots), Ends::new(targets)).map(drop)
     }
 }

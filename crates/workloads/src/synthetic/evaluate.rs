@@ -1,8 +1,6 @@
 //! One evaluation: the layers forward, then backward.
 
-use std::ops::Range;
-
-use hashferry::{Direction, Entries, Layer, Result, World};
+use hashferry::{Direction, Entries, Result, World};
 use multiversion::multiversion;
 
 use super::number::Number;
@@ -12,28 +10,17 @@ use super::{Solver, Stage};
 impl<N: Number> Solver<N> {
     /// Runs the present evaluation to its end, from wherever it stands.
     pub(super) fn evaluate(&mut self, world: &mut World) -> Result<()> {
-        let retained = self.progress.retained;
         if self.progress.stage == Stage::BetweenEvaluations {
             self.start_from(Tag::Initial)?;
-            self.progress.stage = Stage::Forward { replayed: 0 };
+            self.progress.stage = Stage::Forward;
         }
-        if let Stage::Forward { replayed } = self.progress.stage {
-            for layer in replayed..retained {
-                self.replay(world, layer, Direction::Forward)?;
-                self.progress.stage = Stage::Forward { replayed: layer + 1 };
-                self.safe_point(world)?;
-            }
+        if self.progress.stage == Stage::Forward {
+            self.replay(world, Direction::Forward)?;
             self.progress.value = self.read_out(world, Tag::Readout)?;
             self.start_from(Tag::Readout)?;
-            self.progress.stage = Stage::Backward { replayed: 0 };
+            self.progress.stage = Stage::Backward;
         }
-        if let Stage::Backward { replayed } = self.progress.stage {
-            for layer in (0..retained - replayed).rev() {
-                self.replay(world, layer, Direction::Backward)?;
-                self.progress.stage = Stage::Backward { replayed: retained - layer };
-                self.safe_point(world)?;
-            }
-        }
+        self.replay(world, Direction::Backward)?;
         let result = [self.progress.value, self.read_out(world, Tag::AdjointReadout)?, self.lap().to_bits()];
         if world.rank() == 0 {
             self.results.push(result)?;
@@ -43,23 +30,15 @@ impl<N: Number> Solver<N> {
         Ok(())
     }
 
-    fn replay(&mut self, world: &mut World, index: u64, direction: Direction) -> Result<()> {
-        // A wave's senders have their layers as tags. A lone layer has no tags, and its own number.
-        let first_layer = if self.progress.schedule.layers_per_wave == 1 { index } else { 0 };
-        let weights = Weights { draw: self.rules.draw(Tag::Weight), keys: self.table.keys(), first_layer };
-        let is_forward = direction == Direction::Forward;
-        world.replay_wave(
-            Layer(index + 1),
-            direction,
-            &mut self.carry,
-            &mut self.values[..],
-            |values, from, sent| {
-                if is_forward { send_weighted(from, weights, values, sent) } else { from.read(1, values, sent) }
-            },
-            |values, to, arrived| {
-                if is_forward { to.add(1, arrived, values) } else { add_weighted(to, weights, arrived, values) }
-            },
-        )
+    fn replay(&mut self, world: &mut World, direction: Direction) -> Result<()> {
+        let (draw, mut draws) = (self.rules.draw(Tag::Weight), [0; Entries::MAX_LEN]);
+        while self.tape.replay_some(world, direction, &mut self.values, |senders, from, to| {
+            draw_for(senders, draw, self.table.keys(), &mut draws);
+            weigh(&draws, from, to);
+        })? {
+            self.safe_point(world)?;
+        }
+        Ok(())
     }
 
     fn start_from(&mut self, tag: Tag) -> Result<()> {
@@ -99,62 +78,21 @@ fn weighted_sum<N: Number>(keys: &[u64], draw: Draw, evaluation: u64, values: &[
     sums.into_iter().fold(N::default(), N::plus)
 }
 
-#[derive(Clone, Copy)]
-struct Weights<'a> {
-    draw: Draw,
-    keys: &'a [u64],
-    first_layer: u64,
-}
-
-type Draws = [u64; Entries::MAX_LEN];
-
-impl Weights<'_> {
-    /// Draws for each sender's weight. Returns the senders' slots if they are consecutive.
-    #[inline(always)]
-    fn draw_for<N>(self, senders: Entries<'_>, values: &[N], draws: &mut Draws) -> Option<Range<usize>> {
-        senders.prefetch(1, self.keys);
-        senders.prefetch(1, values);
-        let run = senders.consecutive();
-        let mut scattered;
-        let keys = match &run {
-            Some(run) => &self.keys[run.clone()],
-            None => {
-                scattered = [0; Entries::MAX_LEN];
-                scattered.iter_mut().zip(senders.slots).for_each(|(key, &slot)| *key = self.keys[slot as usize]);
-                &scattered[..senders.slots.len()]
-            }
-        };
-        self.draw.at_each_tagged(keys, self.first_layer, senders.tags, draws);
-        run
-    }
-}
-
-#[inline(always)]
-fn weigh<N: Number>((&bits, &value): (&u64, &N)) -> N {
-    N::weight(bits).times(value)
-}
-
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn send_weighted<N: Number>(senders: Entries<'_>, weights: Weights<'_>, values: &[N], sent: &mut [N]) {
-    let mut draws = [0; Entries::MAX_LEN];
-    match weights.draw_for(senders, values, &mut draws) {
-        Some(run) => sent.iter_mut().zip(draws.iter().zip(&values[run])).for_each(|(sent, pair)| *sent = weigh(pair)),
+/// Draws for each sender's weight. Its tag is its layer.
+#[inline]
+fn draw_for(senders: Entries<'_>, draw: Draw, keys: &[u64], draws: &mut [u64]) {
+    senders.prefetch(1, keys);
+    match senders.consecutive() {
+        Some(run) => draw.at_each_tagged(&keys[run], 0, senders.tags, draws),
         None => {
-            let values = senders.slots.iter().map(|&slot| &values[slot as usize]);
-            sent.iter_mut().zip(draws.iter().zip(values)).for_each(|(sent, pair)| *sent = weigh(pair));
+            let scattered = &mut [0; Entries::MAX_LEN][..senders.slots.len()];
+            scattered.iter_mut().zip(senders.slots).for_each(|(key, &slot)| *key = keys[slot as usize]);
+            draw.at_each_tagged(scattered, 0, senders.tags, draws);
         }
     }
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn add_weighted<N: Number>(senders: Entries<'_>, weights: Weights<'_>, arrived: &[N], values: &mut [N]) {
-    let mut draws = [0; Entries::MAX_LEN];
-    let run = weights.draw_for(senders, values, &mut draws);
-    let weighted = draws.iter().zip(arrived).map(weigh);
-    match run {
-        Some(run) => values[run].iter_mut().zip(weighted).for_each(|(value, weighted)| value.combine(weighted)),
-        None => {
-            senders.slots.iter().zip(weighted).for_each(|(&slot, weighted)| values[slot as usize].combine(weighted))
-        }
-    }
+fn weigh<N: Number>(draws: &[u64], from: &[N], to: &mut [N]) {
+    to.iter_mut().zip(draws.iter().zip(from)).for_each(|(to, (&bits, &from))| *to = N::weight(bits).times(from));
 }

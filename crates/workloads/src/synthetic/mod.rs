@@ -9,19 +9,16 @@ mod load;
 mod number;
 mod plan;
 mod rules;
-mod schedule;
 
 use std::os::unix::fs::FileExt;
 use std::time::Instant;
 
-use hashferry::{Buffer, Carry, Error, Result, Save, Table, WaveBuilder, World};
+use hashferry::{AddOptions, Additions, Buffer, Error, Load, Part, Result, Save, Table, WaveSchedule, World};
 use serde::{Deserialize, Serialize};
 
 use self::number::Number;
 pub use self::plan::plan;
-use self::rules::Rules;
-use self::schedule::Schedule;
-pub use self::schedule::layers_per_wave;
+use self::rules::{Rules, targets};
 use crate::job::{SyntheticJob, Values};
 use crate::{Answer, PAYLOAD_HEADER_BYTES};
 
@@ -36,39 +33,37 @@ pub fn run(world: &mut World) -> Result<()> {
     world.payload().read_at(&mut bytes, PAYLOAD_HEADER_BYTES)?;
     let job =
         postcard::from_bytes(&bytes).map_err(|error| Error::Malformed(format!("the job does not decode: {error}")))?;
-    match solve(world, &job, layers_per_wave(&job, world.size()))? {
+    match solve(world, &job, schedule(&job, world.size()))? {
         Some(answer) => world.publish(&postcard::to_stdvec(&answer).expect("plain numbers serialise")),
         None => Ok(()),
     }
 }
 
-/// Runs or resumes a job. Returns the answer on rank 0, once it is committed.
-pub fn solve(world: &mut World, job: &SyntheticJob, layers_per_wave: u64) -> Result<Option<Answer>> {
-    solve_as_scheduled(world, job, Schedule::new(job, world.size(), layers_per_wave))
+/// What a tape would choose by itself, known from the job's fields so that its memory can be planned.
+pub fn schedule(job: &SyntheticJob, processes: u32) -> WaveSchedule {
+    WaveSchedule::for_load(Load { slots: job.terms, sending_one_in: job.one_in }, targets(job), processes)
 }
 
-fn solve_as_scheduled(world: &mut World, job: &SyntheticJob, schedule: Schedule) -> Result<Option<Answer>> {
+/// Runs or resumes a job. Returns the answer on rank 0, once it is committed.
+pub fn solve(world: &mut World, job: &SyntheticJob, schedule: WaveSchedule) -> Result<Option<Answer>> {
     match job.values {
         Values::U64 => Solver::<u64>::restore(world, job, schedule)?.solve(world),
         Values::F64 => Solver::<f64>::restore(world, job, schedule)?.solve(world),
     }
 }
 
+/// The region that holds a [`Progress`].
+const PROGRESS: &str = "synthetic progress";
+
 /// Where a rank stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 enum Stage {
     #[default]
     Loading,
-    Building {
-        next_layer: u64,
-    },
+    Building,
     BetweenEvaluations,
-    Forward {
-        replayed: u64,
-    },
-    Backward {
-        replayed: u64,
-    },
+    Forward,
+    Backward,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -77,9 +72,6 @@ struct Progress {
     evaluations: u64,
     /// This rank's sends. After the build, all ranks'.
     contributions: u64,
-    schedule: Schedule,
-    /// The layers that the world retains.
-    retained: u64,
     /// The bits of the forward pass's result, during the backward pass.
     value: u64,
     build_seconds: f64,
@@ -92,9 +84,7 @@ struct Solver<N> {
     progress: Progress,
     table: Table,
     values: Buffer<N>,
-    /// During the build, unless each layer has an exchange to itself.
-    waves: Option<WaveBuilder>,
-    carry: Carry<N>,
+    tape: Additions<N>,
     /// On rank 0, for each evaluation: the bits of its value, its adjoint and its seconds.
     results: Buffer<[u64; 3]>,
     /// When this attempt took up the present build or evaluation.
@@ -102,18 +92,26 @@ struct Solver<N> {
 }
 
 impl<N: Number> Solver<N> {
-    fn restore(world: &mut World, job: &SyntheticJob, schedule: Schedule) -> Result<Self> {
+    fn restore(world: &mut World, job: &SyntheticJob, schedule: WaveSchedule) -> Result<Self> {
+        let options =
+            AddOptions { targets: targets(job), has_fixed_index: true, schedule: Some(schedule), ..Default::default() };
         let mut solver = Self {
             since: Instant::now(),
             rules: Rules::new(job),
-            progress: world.restore_value("progress")?.unwrap_or(Progress { schedule, ..Progress::default() }),
-            table: Table::from_keys(&world.budget().clone(), 1, world.saved().array_or_empty("keys")?),
-            values: world.saved().array_or_empty("values")?,
+            progress: Progress::default(),
+            table: Table::new(world.budget(), 1),
+            values: Buffer::new(world.budget()),
             results: world.restore("results")?,
-            waves: None,
-            carry: Carry::restore(world)?,
+            tape: Additions::new(world.budget(), options)?,
         };
-        if world.inherited_size().is_some() {
+        if world.saved().has(PROGRESS)? {
+            solver.progress = world.restore_value(PROGRESS)?.unwrap_or_default();
+            solver.table = Table::from_keys(&world.budget().clone(), 1, world.saved().array_or_empty("keys")?);
+            solver.values = world.saved().array_or_empty("values")?;
+            if world.saved().has("tape")? {
+                solver.tape.restore("tape", &mut world.saved())?;
+            }
+        } else if world.is_resumed() || world.inherited_size().is_some() {
             solver.inherit(world)?;
         }
         Ok(solver)
@@ -123,11 +121,10 @@ impl<N: Number> Solver<N> {
         if self.progress.stage == Stage::Loading {
             let keys = load::own_keys(world, &self.rules)?;
             self.table = Table::from_keys(world.budget(), 1, keys);
-            self.progress.stage = Stage::Building { next_layer: 0 };
+            self.progress.stage = Stage::Building;
         }
-        if let Stage::Building { next_layer } = self.progress.stage {
-            self.build(world, next_layer)?;
-            world.release_scratch();
+        if self.progress.stage == Stage::Building {
+            self.build(world)?;
             let mut total = [self.progress.contributions];
             world.all_reduce(&mut total, u64::wrapping_add)?;
             self.progress.contributions = total[0];
@@ -141,8 +138,7 @@ impl<N: Number> Solver<N> {
             self.evaluate(world)?;
         }
         // Nothing more can be asked of this job, so its last commit need only hold the results.
-        world
-            .commit(|save| _ = save.omit_layers().value("progress", &self.progress).append("results", &self.results))?;
+        world.commit(|save| _ = save.omit_layers().value(PROGRESS, &self.progress).append("results", &self.results))?;
         Ok((world.rank() == 0).then(|| Answer {
             terms: self.rules.job.terms,
             results: N::results(
@@ -170,12 +166,12 @@ impl<N: Number> Solver<N> {
 
     fn save<'a>(&'a self, save: &mut Save<'a>) {
         let earlier_seconds = self.progress.earlier_seconds + self.since.elapsed().as_secs_f64();
-        save.value("progress", &Progress { earlier_seconds, ..self.progress });
+        save.value(PROGRESS, &Progress { earlier_seconds, ..self.progress });
         save.append("keys", self.table.keys()).append("results", &self.results);
-        if matches!(self.progress.stage, Stage::Forward { .. } | Stage::Backward { .. }) {
-            self.carry.save(save.rewrite("values", &self.values));
+        if matches!(self.progress.stage, Stage::Forward | Stage::Backward) {
+            save.rewrite("values", &self.values);
         }
-        self.waves.iter().for_each(|waves| waves.save(save));
+        self.tape.save("tape", save);
     }
 
     /// Building a layer takes about as long as replaying it so many times.
@@ -184,14 +180,15 @@ impl<N: Number> Solver<N> {
     /// In replays of one layer.
     fn work_done(&self) -> u64 {
         let layers = self.rules.job.layers;
-        let share = |replayed: u64| layers * replayed / self.progress.retained.max(1);
+        let (replayed, exchanges) = self.tape.progress();
+        let share = layers * replayed / exchanges.max(1);
         let before = layers * (Self::BUILD_WORK + 2 * self.progress.evaluations);
         match self.progress.stage {
             Stage::Loading => 0,
-            Stage::Building { next_layer } => Self::BUILD_WORK * next_layer,
+            Stage::Building => Self::BUILD_WORK * u64::from(self.tape.layers()),
             Stage::BetweenEvaluations => before,
-            Stage::Forward { replayed } => before + share(replayed),
-            Stage::Backward { replayed } => before + layers + share(replayed),
+            Stage::Forward => before + share,
+            Stage::Backward => before + layers + share,
         }
     }
 

@@ -4,7 +4,7 @@ use hashferry::Value;
 
 use crate::answer::{Results, Sums};
 
-pub(super) trait Number: Value + Default {
+pub(super) trait Number: Value + Default + Send + Sync {
     fn drawn(bits: u64) -> Self;
     fn weight(bits: u64) -> Self;
     fn times(self, other: Self) -> Self;

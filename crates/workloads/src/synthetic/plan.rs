@@ -3,10 +3,9 @@
 use hashferry::{Entries, Prediction, Sizes, Traffic};
 
 use super::build::has_sparse_index;
-use super::layers_per_wave;
 use super::load::{BUCKET_KEYS, chunk_terms};
 use super::rules::{Rules, TURN};
-use super::schedule::Schedule;
+use super::schedule;
 use crate::job::{Pattern, SyntheticJob};
 
 /// Layers are drawn alike, so this many stand for any more.
@@ -105,11 +104,14 @@ fn sorting(job: &SyntheticJob, processes: u32) -> Prediction {
     with_part(&Sizes { keys: job.terms, bytes_per_key: 8, ..Sizes::default() }, processes, "sorting", bytes)
 }
 
+fn layers_per_wave(job: &SyntheticJob, processes: u32) -> u64 {
+    schedule(job, processes).layers_per_wave.min(job.layers).max(1)
+}
+
 fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) -> [Prediction; 2] {
     let share = |total: f64| Prediction::fullest_share(total as u64, processes) as f64;
-    let steps = layers_per_wave(job, processes);
-    let deferral = Schedule::new(job, processes, steps).deferral;
-    let defers = deferral.buckets > 0;
+    let (steps, schedule) = (layers_per_wave(job, processes), schedule(job, processes));
+    let defers = schedule.waiting_bytes(0, 8) > 0;
     let (is_waved, together) = (steps > 1, steps as f64);
     let heaviest = (together * sends.most).min(together * sends.mean + 5.0 * together.sqrt() * sends.deviation);
     let heaviest = heaviest.max(sends.most);
@@ -160,7 +162,7 @@ fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) ->
     // A wave copies its layers' sends, and keeps the steps of what arrives, marks, and a table of contested slots.
     let scheduling = if is_waved || defers { 16.0 * senders + wave * (16.0 + 100.0 * most_blocked) } else { 0.0 };
     let dropped = if is_waved { 0.0 } else { 12.0 * (senders - wave).max(0.0) };
-    let logs = ("logs".to_owned(), deferral.log_bytes(wave as u64, 8));
+    let logs = ("logs".to_owned(), schedule.waiting_bytes(wave as u64, 8));
     let mut phases =
         [with_part(&building, processes, "scheduling", (scheduling + dropped) as u64), evaluating.predict(processes)];
     phases.iter_mut().for_each(|phase| phase.parts.push(logs.clone()));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hashferry::{Buffer, Combine, LinearHash, Result, RoundKind};
+use hashferry::{Buffer, LinearHash, Result, Targets};
 use multiversion::multiversion;
 
 use crate::job::{Pattern, SyntheticJob};
@@ -74,6 +74,14 @@ fn mix_twice(seed: u64, keys: &[u64], b: u64, tags: &[u32], draws: &mut [u64]) {
     }
 }
 
+pub(super) fn targets(job: &SyntheticJob) -> Targets {
+    match job.pattern {
+        Pattern::Xor => Targets::Shifted,
+        Pattern::Uniform => Targets::Spread,
+        Pattern::Zipf => Targets::Hot,
+    }
+}
+
 pub(super) struct Rules {
     pub job: SyntheticJob,
     key_bits: u32,
@@ -116,19 +124,6 @@ impl Rules {
     /// What `xor` moves every key by in a layer.
     pub fn shift(&self, layer: u64) -> u64 {
         self.draw(Tag::Shift).at(layer % self.job.shifts, 0) & low_bits(self.key_bits.into())
-    }
-
-    /// Looking for equal keys costs time, and only `zipf` has hot ones.
-    pub fn combining(&self) -> Combine {
-        if self.job.pattern == Pattern::Zipf { Combine::Equal } else { Combine::No }
-    }
-
-    /// The round of a layer that has one to itself.
-    pub fn round_kind(&self, layer: u64) -> RoundKind {
-        match self.job.pattern {
-            Pattern::Xor => RoundKind::Shift(self.linear_hash(self.shift(layer))),
-            _ => RoundKind::Open(self.combining()),
-        }
     }
 
     /// How many phases send in a layer.

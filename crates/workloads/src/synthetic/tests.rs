@@ -1,8 +1,7 @@
-use hashferry::{Deferral, local};
+use hashferry::{Deferral, WaveSchedule, local};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use super::Schedule;
 use crate::job::{Pattern, SyntheticJob, Values};
 use crate::{Job, reference};
 
@@ -24,7 +23,9 @@ proptest! {
 
     #[test]
     fn any_job_matches_the_reference_exactly(job in jobs(), processes in 1u32..20, wave in prop::option::of(1u64..50)) {
-        let answer = local::run(processes, |world| super::solve(world, &job, wave.unwrap_or(super::layers_per_wave(&job, processes))))?.remove(0).unwrap();
+        let mut schedule = super::schedule(&job, processes);
+        schedule.layers_per_wave = wave.unwrap_or(schedule.layers_per_wave);
+        let answer = local::run(processes, |world| super::solve(world, &job, schedule))?.remove(0).unwrap();
         prop_assert_eq!(answer.results, reference::solve(&Job::Synthetic(job), u64::MAX).unwrap().answer.results);
     }
 
@@ -32,7 +33,7 @@ proptest! {
     fn deferring_changes_no_answer(job in jobs(), processes in 1u32..6, layers_per_wave in 1u64..4, buckets in 4u32..60, logged_one_in in 1u32..8) {
         let slots = job.terms as u32 / processes;
         let deferral = Deferral { bucket_bits: (slots / buckets + 1).ilog2(), buckets, most_logged: slots / logged_one_in };
-        let answer = local::run(processes, |world| super::solve_as_scheduled(world, &job, Schedule { layers_per_wave, deferral }))?.remove(0).unwrap();
+        let answer = local::run(processes, |world| super::solve(world, &job, WaveSchedule { layers_per_wave, deferral }))?.remove(0).unwrap();
         prop_assert_eq!(answer.results, reference::solve(&Job::Synthetic(job), u64::MAX).unwrap().answer.results);
     }
 }
