@@ -122,15 +122,15 @@ def strike_all(stream: Stream, arguments: argparse.Namespace, state: Path, insid
 
 def watch(stream: Stream, seconds: float) -> dict[float, str]:
     """The restarts that the log tells of meanwhile, by their culprit's fault."""
+    began, moments = time.monotonic(), {}
     time.sleep(seconds)
-    moments = {}
     while not stream.run.lines.empty():
         moment, line = stream.run.lines.get()
         if match := re.search(r"restart \d+: rank \d+ on (\S+) is (.+?) in round", line or ""):
             moments[moment] = f"{match[1]} {match[2]}"
         elif HANDED_BACK in (line or ""):
             moments[moment] = "ranks handed back"
-    return moments
+    return {moment: fault for moment, fault in moments.items() if moment > began}
 
 
 def report(stream: Stream, moments: dict[float, str]) -> None:
