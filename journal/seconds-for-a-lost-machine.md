@@ -1,0 +1,58 @@
+# A lost machine should cost seconds
+
+**The problem.** With default options a silent machine stopped all answers for 32 s, and the leader for 62 s: its successor
+counted the silence afresh. On 256 real machines the restart also named a healthy machine, which "reaches 75 of the 255
+others". A take-over is safe at any time, so the wait was pure cost.
+
+## How long to wait
+
+| option | verdict |
+| --- | --- |
+| A shorter default `--timeout` | It is also the limit for suspended ranks, deadlocks, late hosts and giving up, where haste does harm. |
+| Ask the silent machine's kernel, by a TCP handshake | Tells a busy machine from a dead one, but a frozen one answers too, and must be taken over as quickly. |
+| A fixed 4 s | Agents had been seen silent for seconds at 128 ranks to a core, and a job of 100 GB a machine should not restart for a hiccup. |
+| A detector that fits a distribution to the beats | Beats are regular until the moment that they are not, so the fit says little about the tail. |
+| The longest of 4 s, the cost of a restart, and twice the longest recent silence that ended | Chosen. |
+
+4 s is what a limit of 10 s leaves after a lost evaluation and a restart. The first draft learnt from every silence that ended. Then
+a machine that was frozen for 15 s and thawed would have raised the wait to the timeout for minutes. A silence of twice the
+wait shows that acting was right, so it now teaches nothing.
+
+Acting early is pure loss where the others cannot go on: the attempt is thrown away, and the job waits all the same. The first
+version checked that at the moment of acting, and the simulation failed it: as a 2 against 2 split heals, three machines hear each
+other a few milliseconds before the fourth, and take it over. The condition must now have held for three beats.
+
+## The leader
+
+| change | what it gains, in the simulation of 256 machines |
+| --- | --- |
+| The successor inherits when its predecessor was last heard, who was away, and the wait | One wait in place of two: 4.6 s, where another machine's loss takes 4.2 s. The rest is a beat. |
+| A machine that hears a lower one lets that claim the lead first | 81,000 messages in place of 108,000, and 0.2 s at 1 ms a message. |
+| A new leader blames itself only after the timeout, and once nobody has arrived for three beats | The right culprit when 176 machines answer it 1.9 s late. |
+
+The guess was that the wrong blame came from a storm of 255 claims. The simulation was given a cost for each message, and at up to 1 ms the storm
+still never made a successor blame itself. What does is any delay of over 1.2 s in hearing a majority, whatever its cause,
+so the test holds machines back outright. At 1,000 machines a leader's loss takes 5.0 s and another's 4.8 s.
+
+## Progress under constant faults
+
+A rank that was killed every 3 s let no commit through, since the first came after 9 s. The first cut after a restart now comes after
+1 s, and sooner with each failure in a row. Cutting at once was rejected: it would save nothing, and delay the first answer.
+
+`--max-restarts` forgives all failures at a commit, but not at any commit. A solver that commits its result and then crashes in printing it commits
+again each time that it resumes, perhaps after a reduction, and would restart for ever. So after a solver's own crash the commit must lie over four safe
+points on. That kills needed a guard too was seen only in a log from real machines, where "resumed from round 1130" was followed by
+"committed round 1130".
+
+## Hosts in another order
+
+A folder is named for its machine's number, so a swapped host found none, and intact data was called lost.
+
+| option | verdict |
+| --- | --- |
+| Refuse, and give the right order | Batch systems choose the order. |
+| Read the other folder in place, as an inherited one | A crash before it is removed leaves a stale folder, which looks sound once the hosts are swapped back. |
+| Rename it | Chosen. No folder is counted twice, and recovery fetches what a machine lacks anyway. |
+
+Two hosts that share a disk must not take each other's, so a folder notes its host's name. A host with *another* list than the rest claimed a
+number that was taken, and the agent that had it was called dead. The list is now among the terms that links compare.
