@@ -103,7 +103,8 @@ impl World {
         }
         let bytes = self.shipments.entry((from, epoch)).or_default().pop_front().expect("each parcel is due once");
         let agent = self.agent(machine).expect("it lives");
-        if let Some(store) = agent.crew.as_ref().and_then(|crew| crew.store.as_ref())
+        // A connection ends with the first parcel that cannot be stored.
+        if let Some(store) = agent.crew.as_ref().and_then(|crew| crew.store.as_ref()).filter(|_| !agent.has_failed)
             && store.add_cut(epoch, Parcel::receive(&mut &bytes[..], store, &mut Vec::new())?)?
         {
             agent.node.cuts_are_ready(store.epoch);

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 use std::panic::catch_unwind;
+use std::time::Duration;
 
 use fastrand::Rng;
 
 use super::disk::Restore;
-use super::world::{Checked, World, folder_of, millis};
+use super::world::{Checked, TIMEOUT, World, folder_of, millis};
 use crate::Pace;
 use crate::mutation::{ACTIVE, Mutation};
 
@@ -14,11 +15,17 @@ const QUICK_SEEDS: Range<u64> = 0..600;
 
 /// Runs one job under faults. It must finish, unless more disks were lost at once than two copies allow for.
 fn run_schedule(seed: u64) -> Checked {
+    run_stretched(seed, 1, TIMEOUT)
+}
+
+/// The same, with the faults so many times as long and as far apart.
+fn run_stretched(seed: u64, stretch: u32, timeout: Duration) -> Checked {
     let mut rng = Rng::with_seed(seed);
     let machines = [1, 2, 2, 3, 3, 3, 4, 5, 7][rng.usize(..9)];
     let pace = [Pace::Timed, Pace::EveryRounds(1), Pace::EveryRounds(1), Pace::EveryRounds(5)][rng.usize(..4)];
     let mut world = World::new(rng.u64(..), machines, rng.u32(1..10), pace);
     (world.config.shared_storage, world.loss_percent) = (rng.u8(..8) == 0, [0, 0, 1, 5, 20][rng.usize(..5)]);
+    world.config.timeout = timeout;
     let has_copies = machines > 1 && !world.config.shared_storage;
     let is_reckless = has_copies && rng.u8(..5) == 0;
     // The machine that stays away for good, the one whose disk is always spared, and when a disk was last harmed.
@@ -27,7 +34,7 @@ fn run_schedule(seed: u64) -> Checked {
     world.boot_all();
     for _ in 0..rng.u32(1..30) {
         let most_millis = [30, 300, 2500][rng.usize(..3)];
-        world.wait(millis(rng.u64(..most_millis)))?;
+        world.wait(stretch * millis(rng.u64(..most_millis)))?;
         let (machine, other) = (rng.u16(..machines), rng.u16(..machines));
         let is_repaired = world.whole_since > harmed && lost.is_none();
         let may_harm =
@@ -38,7 +45,7 @@ fn run_schedule(seed: u64) -> Checked {
             2 => world.lose_power(machine),
             3 => world.black_out(),
             4 | 5 => world.light_fuse(machine, rng.u64(..40), rng.u8(..4) > 0),
-            6 => world.pause(machine, millis(rng.u64(..4000))),
+            6 => world.pause(machine, stretch * millis(rng.u64(..4000))),
             7 => world.kill_rank(machine),
             8 => drop(world.cuts.insert((machine, other))),
             9 => world.partition(&[machine, other]),
@@ -83,6 +90,16 @@ fn run_schedule(seed: u64) -> Checked {
 
 #[test]
 fn random_schedules_keep_every_promise() {
+    assert_all_pass(run_schedule);
+}
+
+/// Here others take over long before the timeout.
+#[test]
+fn random_schedules_with_a_long_timeout_keep_every_promise() {
+    assert_all_pass(|seed| run_stretched(seed, 4, 15 * TIMEOUT));
+}
+
+fn assert_all_pass(run: fn(u64) -> Checked) {
     let chosen = std::env::var("HASHFERRY_SEEDS").ok().map(|text| {
         let (from, to) = text.split_once("..").expect("HASHFERRY_SEEDS is a range, such as 0..10000");
         from.parse().unwrap()..to.parse().unwrap()
@@ -90,7 +107,7 @@ fn random_schedules_keep_every_promise() {
     let (seeds, threads) =
         (chosen.unwrap_or(QUICK_SEEDS), std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8)));
     let failure = |seed: u64| {
-        let why = catch_unwind(|| run_schedule(seed)).unwrap_or(Err("it panicked".into())).err()?;
+        let why = catch_unwind(|| run(seed)).unwrap_or(Err("it panicked".into())).err()?;
         Some(format!("HASHFERRY_SEEDS={seed}..{} repeats this: {why}", seed + 1))
     };
     let failures: Vec<_> = std::thread::scope(|scope| {
