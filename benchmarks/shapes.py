@@ -50,6 +50,52 @@ def chemistry(rng: random.Random, is_large: bool) -> Job:
     return job | {"min_coefficient": 4e-6 if is_large else 5e-5}
 
 
+def random_string(rng: random.Random, qubits: range, weight: int) -> str:
+    return " ".join(f"{rng.choice('XYZ')}{q}" for q in rng.sample(qubits, weight))
+
+
+def random_gates(rng: random.Random, strings: list[str], parameters: int) -> list[Job]:
+    return [{"pauli": s, "parameter": rng.randrange(parameters), "scale": rng.uniform(0.5, 1.5)} for s in strings]
+
+
+def scrambling(rng: random.Random, is_large: bool) -> Job:
+    """Random strings, half of which anticommute with any other, so that no run of gates commutes."""
+    qubits = range(12)
+    gates = random_gates(rng, [random_string(rng, qubits, rng.randint(4, 12)) for _ in range(400)], 40)
+    job = pauli(rng, len(qubits), ["Z0", "Z5 Z6"], gates, [rng.uniform(0.08, 0.16) for _ in range(40)])
+    return job | {"min_coefficient": 4e-5 if is_large else 3e-4}
+
+
+def deep(rng: random.Random, is_large: bool) -> Job:
+    """A few qubits under thousands of layers, with nothing cut off."""
+    qubits = range(8 if is_large else 5)
+    gates = random_gates(rng, [random_string(rng, qubits, rng.randint(1, 2)) for _ in range(6000)], 100)
+    return pauli(rng, len(qubits), ["Z0"], gates, [rng.uniform(0.1, 1) for _ in range(100)])
+
+
+def hub(rng: random.Random, is_large: bool) -> Job:
+    """One qubit that every other is coupled to, by gates that do not commute."""
+    spokes = range(1, 60)
+    step = [f"{rng.choice('XYZ')}0 {rng.choice('XYZ')}{q}" for q in spokes] + [f"X{q}" for q in spokes]
+    job = pauli(rng, 60, ["Z0"], random_gates(rng, step * 6, 12), [rng.uniform(0.08, 0.12) for _ in range(12)])
+    return job | {"min_coefficient": 7e-5 if is_large else 6e-4}
+
+
+def wide(rng: random.Random, is_large: bool) -> Job:
+    """The magnetisation of a chain of 400 qubits, whose keys take 13 words."""
+    sites = range(400)
+    step = [f"X{q}" for q in sites] + [f"Z{q} Z{q + 1}" for q in sites[:-1]] + [f"Y{q}" for q in sites]
+    job = pauli(rng, len(sites), [f"Z{q}" for q in sites], random_gates(rng, step * 8, 3), [0.5, 0.45, 0.4])
+    return job | {"min_coefficient": 5e-7 if is_large else 2e-5}
+
+
+def one_coset(rng: random.Random, is_large: bool) -> Job:
+    """Commuting gates that turn one term into millions, all of one coset, and then turn them back."""
+    qubits = range(22 if is_large else 15)
+    gates = [{"pauli": f"X{q}", "parameter": parameter} for parameter in (0, 1) for q in qubits]
+    return pauli(rng, len(qubits), [" ".join(f"Z{q}" for q in qubits)], gates, [-0.6, 0.7])
+
+
 def synthetic(rng: random.Random, pattern: str, terms: int, **shape: int) -> Job:
     """Its values are integers, so that answers can be compared exactly."""
     drawn = {"terms": round(terms * rng.uniform(0.9, 1.1)), "seed": rng.getrandbits(63)}
@@ -75,6 +121,11 @@ def almost_idle(rng: random.Random, is_large: bool) -> Job:
 SHAPES: dict[str, Callable[[random.Random, bool], Job]] = {
     "lattice": lattice,
     "chemistry": chemistry,
+    "scrambling": scrambling,
+    "deep": deep,
+    "hub": hub,
+    "wide": wide,
+    "one-coset": one_coset,
     "hot-keys": hot_keys,
     "huge-layers": huge_layers,
     "almost-idle": almost_idle,

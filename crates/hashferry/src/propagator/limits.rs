@@ -22,6 +22,11 @@ pub const BLOCK_VISITS: usize = 512;
 pub const CLASS_SHARE: u64 = 8 * 4096;
 pub const LEAST_CLASS_LIMIT: u64 = 4096;
 
+/// Terms go through a stage in slices of one in so many of all terms, or of the least below, since each takes about
+/// 70 bytes on its way.
+pub const SLICE_SHARE: u64 = 6;
+pub const LEAST_SLICE_TERMS: u64 = 1 << 17;
+
 /// Two slots of a block are read as one number.
 pub const MOST_CLASS_LIMIT: u64 = 1 << 24;
 

@@ -346,19 +346,12 @@ impl<A: Algebra> Propagator<A> {
         self.evaluations = [self.evaluations[0] + count as u64, self.evaluations[1].saturating_sub(count as u64)];
     }
 
-    /// The points that share the next pass. Two or three never raise the peak for that, since they would gain little.
+    /// The points that share the next pass. Two or three would gain too little for their memory.
     fn lanes(&self, world: &mut World, points: usize) -> Result<usize> {
-        let (budget, replay) = (world.budget(), self.ready().1);
-        let spare_bytes = world.room_bytes() / 4 * 3;
-        let most_bytes = if points < 4 { self.state.progress.peak_bytes.min(spare_bytes) } else { spare_bytes };
-        let fits = |&lanes: &usize| {
-            let bytes = budget.used_bytes() + replay.more_bytes(lanes);
-            lanes <= points
-                && bytes <= most_bytes
-                && bytes + lanes as u64 * self.state.progress.round_bytes <= spare_bytes
-        };
-        let mut lanes = [[8, 4, 2].into_iter().find(fits).unwrap_or(1)];
-        if points > 1 {
+        let spare_bytes = (world.room_bytes() / 4 * 3).saturating_sub(world.budget().used_bytes());
+        let more_bytes = |lanes: usize| self.ready().1.more_bytes(lanes) + lanes as u64 * self.state.progress.round_bytes;
+        let mut lanes = [[8, 4].into_iter().find(|&lanes| lanes <= points && more_bytes(lanes) <= spare_bytes).unwrap_or(1)];
+        if points >= 4 {
             world.all_reduce(&mut lanes, usize::min)?;
         }
         Ok(lanes[0])

@@ -50,13 +50,19 @@ impl PlannedStage {
 pub struct Segment {
     pub stage: u32,
     pub visits: u32,
+    /// The roots whose groups have no output in an earlier segment. All from [`LAST_ROOT_SEGMENT`] on count for that.
+    pub roots: u32,
 }
+
+/// A root has 6 bits for its segment.
+pub const LAST_ROOT_SEGMENT: u32 = 63;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct PlannedVisit {
     /// How far back its parent is, which is 0 for a root.
     pub back: u32,
+    /// The gate that leads from there, or a root's segment.
     pub gate: u16,
     pub has_input: u16,
     pub segment: u32,
@@ -105,18 +111,26 @@ impl Plan {
         self.stage(0).first_input as usize + self.seeds.len()
     }
 
-    /// The most visits and roots in a stage, and the most visits and pairs in a block.
-    pub fn largest(&self) -> [usize; 4] {
-        let most = |a: [usize; 4], b: [usize; 4]| std::array::from_fn(|index| a[index].max(b[index]));
-        let add = |[visits, roots, most_visits, most_pairs]: [usize; 4], block: PlannedBlock<'_>| {
-            [visits + block.visits, roots + block.roots, most_visits.max(block.visits), most_pairs.max(block.pairs)]
+    /// The most visits and roots in a stage, and the most visits, roots and pairs in a block.
+    pub fn largest(&self) -> ([usize; 2], [usize; 3]) {
+        let (mut in_stage, mut in_block) = ([0; 2], [0; 3]);
+        let raise = |most: &mut [usize], counts: &[usize]| {
+            most.iter_mut().zip(counts).for_each(|(most, &count)| *most = count.max(*most))
         };
-        self.stages.iter().map(|&stage| self.open(stage).1.fold([0; 4], add)).fold([0; 4], most)
+        for &stage in self.stages.iter() {
+            let mut sums = [0; 2];
+            for block in self.open(stage).1 {
+                sums = [sums[0] + block.visits, sums[1] + block.roots];
+                raise(&mut in_block, &[block.visits, block.roots, block.pairs]);
+            }
+            raise(&mut in_stage, &sums);
+        }
+        (in_stage, in_block)
     }
 
     pub fn push_segments(&mut self, segments: &[Segment]) -> Result<()> {
-        let numbers = segments.iter().flat_map(|segment| [segment.stage, segment.visits]);
-        bits::append(&mut self.bytes, 32 + 64 * segments.len(), |writer| {
+        let numbers = segments.iter().flat_map(|segment| [segment.stage, segment.visits, segment.roots]);
+        bits::append(&mut self.bytes, 32 + 96 * segments.len(), |writer| {
             [segments.len() as u32].into_iter().chain(numbers).for_each(|number| writer.put(number.into(), 32));
         })
     }
@@ -148,9 +162,13 @@ impl Plan {
     pub fn open(&self, stage: PlannedStage) -> (Vec<Segment>, Blocks<'_>) {
         let mut reader = Reader::new(&self.bytes[stage.start as usize..stage.end as usize]);
         let count = reader.take(32) as usize;
-        let segments = (0..count).map(|_| Segment { stage: reader.take(32) as u32, visits: reader.take(32) as u32 });
+        let segments = (0..count).map(|_| Segment {
+            stage: reader.take(32) as u32,
+            visits: reader.take(32) as u32,
+            roots: reader.take(32) as u32,
+        });
         let segments = segments.collect();
-        let start = stage.start as usize + if count == 0 { 0 } else { 4 + 8 * count };
+        let start = stage.start as usize + if count == 0 { 0 } else { 4 + 12 * count };
         (segments, Blocks { bytes: &self.bytes, places: start..stage.end as usize, segments: count })
     }
 }
@@ -193,9 +211,9 @@ impl<'a> Iterator for Blocks<'a> {
         reader.skip(visits * widths.visit() as usize);
         let pair_fields = reader;
         reader.skip(pairs * 2 * widths.slot as usize);
-        let first_key = self.bytes.len() - reader.rest().len();
-        self.places.start = first_key + key_bytes;
-        Some(PlannedBlock { visits, roots, pairs, first_key, gates, widths, counts, visit_fields, pair_fields })
+        let keys = reader.rest();
+        self.places.start = self.bytes.len() - keys.len() + key_bytes;
+        Some(PlannedBlock { visits, roots, pairs, keys, gates, widths, counts, visit_fields, pair_fields })
     }
 }
 
@@ -204,8 +222,8 @@ pub struct PlannedBlock<'a> {
     pub visits: usize,
     pub roots: usize,
     pub pairs: usize,
-    /// Where among the plan's bytes the keys of its roots start.
-    pub first_key: usize,
+    /// The bytes from the keys of its roots on.
+    pub keys: &'a [u8],
     gates: u64,
     widths: Widths,
     counts: Reader<'a>,

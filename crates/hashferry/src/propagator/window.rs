@@ -1,5 +1,6 @@
 //! The gates of one stage, of which there are 64 at most. A *mask* has a bit for each.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::data::bits::set_bits;
@@ -25,21 +26,44 @@ pub struct Window {
     /// The bits of all shifts, and where each gate's end.
     shift_bits: Vec<u32>,
     shift_ends: Vec<u32>,
-    /// Each bit of a key that some gate tests, ascending, and the mask of those gates.
-    tested_bits: Vec<u32>,
-    testing_gates: Vec<u64>,
+    pub tests: Tests,
+}
+
+/// Each word of a key that some gate tests, ascending, and for each of its bits the mask of those gates.
+#[derive(Default)]
+pub struct Tests(Vec<(usize, [u64; 64])>);
+
+impl Tests {
+    #[inline(always)]
+    pub fn columns(&self) -> &[(usize, [u64; 64])] {
+        &self.0
+    }
+
+    /// Makes one of the maps, which was 0, give the mask of the gates that act on a key.
+    pub fn add_to<const N: usize>(&self, maps: &mut KeyMap<N>, map: usize) {
+        for (word, columns) in &self.0 {
+            maps.add(map, (64 * *word as u32..).zip(columns.iter().copied()).filter(|&(_, gates)| gates != 0));
+        }
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        (self.0.capacity() * size_of::<(usize, [u64; 64])>()) as u64
+    }
 }
 
 impl Window {
     pub fn load(circuit: &Circuit, gates: Range<usize>) -> Result<Self> {
-        let (mut window, mut testing) = (Self::default(), vec![0u64; 64 * circuit.words()]);
+        let (mut window, mut testing) = (Self::default(), BTreeMap::new());
         for (number, gate) in circuit.gates(gates)?.into_iter().enumerate() {
             window.angles.push(gate.angle);
             window.shift_bits.extend(gate.shift);
             window.shift_ends.push(window.shift_bits.len() as u32);
-            gate.test.iter().for_each(|&bit| testing[bit as usize] ^= 1 << number);
+            for bit in gate.test {
+                testing.entry(bit as usize / 64).or_insert([0; 64])[bit as usize % 64] ^= 1 << number;
+            }
         }
-        (window.tested_bits, window.testing_gates) = (0..).zip(testing).filter(|&(_, gates)| gates != 0).unzip();
+        window.tests = Tests(testing.into_iter().collect());
+        window.tests.0.shrink_to_fit();
         Ok(window)
     }
 
@@ -51,7 +75,7 @@ impl Window {
     pub fn truncate(&mut self, gates: usize) {
         self.angles.truncate(gates);
         self.shift_ends.truncate(gates);
-        self.testing_gates.iter_mut().for_each(|mask| *mask &= u64::MAX >> (64 - gates));
+        self.tests.0.iter_mut().flat_map(|(_, columns)| columns).for_each(|mask| *mask &= u64::MAX >> (64 - gates));
     }
 
     /// The bits of a gate's shift.
@@ -72,12 +96,6 @@ impl Window {
         set_bits(path).for_each(|gate| flip(key, self.shift(gate)));
     }
 
-    /// Makes one of the maps, which was 0, give the mask of the gates that act on a key.
-    #[inline(always)]
-    pub fn add_masks<const N: usize>(&self, maps: &mut KeyMap<N>, map: usize) {
-        maps.add(map, self.tested_bits.iter().copied().zip(self.testing_gates.iter().copied()));
-    }
-
     /// Each gate's sine and cosine.
     pub fn turns(&self, radians: impl Fn(Angle) -> f64) -> impl Iterator<Item = (f64, f64)> {
         let mut last = (0.0, (0.0, 1.0));
@@ -89,11 +107,5 @@ impl Window {
             }
             (angle.signum() * last.1.0, last.1.1)
         })
-    }
-
-    /// What the window takes, with room for its lists to have doubled.
-    pub fn memory_bytes(&self) -> u64 {
-        (size_of::<Self>() + 20 * self.angles.capacity() + 4 * self.shift_bits.capacity()) as u64
-            + 12 * self.tested_bits.capacity() as u64
     }
 }

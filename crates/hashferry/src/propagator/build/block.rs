@@ -12,7 +12,7 @@ use crate::propagator::data::forest::Pair;
 use crate::propagator::data::key::{self, KeyMap, flip};
 use crate::propagator::limits::STAGE_GATES;
 use crate::propagator::window::after;
-use crate::{Budget, Buffer, Result};
+use crate::{Budget, Buffer, Result, prefetch};
 
 const NONE: u32 = u32::MAX;
 
@@ -47,7 +47,7 @@ pub struct Gates<'a> {
 impl<'a> Gates<'a> {
     pub fn new(rotations: &'a Rotations, threshold: Threshold, words: usize, maps: &'a mut KeyMap<2>) -> Self {
         maps.clear();
-        rotations.window.add_masks(maps, 0);
+        rotations.window.tests.add_to(maps, 0);
         maps.add(1, (0..64 * words as u32).map(|bit| (bit, mix(u64::from(bit) + 1))));
         let mut shifts = vec![0; words * rotations.window.len()];
         shifts.chunks_mut(words).zip(rotations.window.shifts()).for_each(|(key, bits)| flip(key, bits));
@@ -140,9 +140,11 @@ impl Block {
         self.origins.set_len(offsets.len())?;
         self.origins.iter_mut().zip(0..).for_each(|(origin, term)| *origin = term);
         let (cells, index, acting) = (&mut self.cells[..], &mut self.index[..], &mut self.acting[..]);
-        offsets.iter().take(32).for_each(|&offset| crate::prefetch(arrived, offset as usize + 12));
+        for &offset in offsets {
+            prefetch(arrived, offset as usize);
+            prefetch(arrived, offset as usize + 32);
+        }
         for (term, key) in self.keys.chunks_exact_mut(words).enumerate() {
-            crate::prefetch(arrived, offsets[(term + 32).min(offsets.len() - 1)] as usize + 12);
             let record = Term(&arrived[offsets[term] as usize..]);
             let ([mask, hash], _) = gates.maps.of_packed(record.key());
             key::unpack(record.key(), key);

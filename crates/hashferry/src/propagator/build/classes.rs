@@ -107,7 +107,7 @@ impl Classes {
         let moves =
             |gate| if rotations.can_pair(gate) { maps.of_bits(rotations.window.shift(gate))[COORDINATES] } else { 0 };
         let moves: Vec<u64> = (0..rotations.window.len()).map(moves).collect();
-        Self { free: Tables::new(sets.map(|set| set_bits(set).fold(0, |free, gate| free | moves[gate]))), largest_set }
+        Self { free: Tables::new(&sets.map(|set| set_bits(set).fold(0, |free, gate| free | moves[gate]))), largest_set }
     }
 
     /// A class's hash, from its terms' images and free coordinates.

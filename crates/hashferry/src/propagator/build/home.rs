@@ -6,10 +6,11 @@ use multiversion::multiversion;
 
 use super::classes::{COORDINATES, COSET, Classes, LAST_MASK, MASK};
 use super::directory::{self, Directory};
+use super::exchange::Slice;
 use super::messages::{ASKS, Outbox, Report, Whose, class_tag};
 use super::rotations::{Rotations, Threshold};
 use crate::propagator::data::bits::{Five, from_five, to_five};
-use crate::propagator::data::key::{self, KeyMap};
+use crate::propagator::data::key::KeyMap;
 use crate::propagator::data::tables::{Max, Product, Tables};
 use crate::propagator::limits::BATCH;
 use crate::{Arrivals, Budget, Buffer, Result, prefetch};
@@ -44,6 +45,11 @@ impl Acted {
         self.tags.iter().filter(|&&tag| tag & ASKS != 0).count()
     }
 
+    pub fn release(&mut self) {
+        self.tags.release();
+        self.places.release();
+    }
+
     /// Keeps those whose flag is 1.
     pub fn keep(&mut self, flags: &[u8]) {
         let (tags, places, mut count) = (&mut self.tags[..], &mut self.places[..], 0);
@@ -53,6 +59,8 @@ impl Acted {
         }
         self.tags.truncate(count);
         self.places.truncate(count);
+        self.tags.shrink_to_fit();
+        self.places.shrink_to_fit();
     }
 }
 
@@ -77,22 +85,18 @@ impl Home {
         sweep(self, by, acted)
     }
 
-    /// Writes a record for each of the terms.
-    pub fn send(&self, acted: &Acted, words: usize, outbox: &mut Outbox) -> Result<()> {
-        let (entries, terms, values) = (&self.directory.entries[..], &self.live_terms[..], &self.live_values[..]);
-        let places = &acted.places[..];
-        outbox.clear();
-        for (entry, (&tag, &place)) in acted.tags.iter().zip(places).enumerate() {
-            let ahead = places[(entry + AHEAD).min(places.len() - 1)];
-            prefetch(entries, from_five(terms[ahead as usize]) as usize);
-            let packed = Directory::key_in(entries, from_five(terms[place as usize]) as usize);
-            outbox.push_term(tag, place, values[place as usize], &packed[..key::length(packed, words)])?;
-        }
-        Ok(())
+    /// Writes a record for each of the terms in a slice.
+    pub fn send(&self, acted: &Acted, slice: Slice, outbox: &mut Outbox) -> Result<()> {
+        send(self, acted, slice, outbox)
     }
 
     /// Takes reports in, and gives for each the term's visit before that one, in `width` halves of a word.
     pub fn receive(&mut self, reports: Arrivals<'_>, width: usize, earlier: &mut Buffer<u32>) -> Result<()> {
+        receive(self, reports, width, earlier)
+    }
+
+    #[inline(always)]
+    fn read_reports(&mut self, reports: Arrivals<'_>, width: usize, earlier: &mut Buffer<u32>) -> Result<()> {
         const STEP: usize = 64;
         let mut rest = reports.elements::<u8>();
         for lengths in reports.tags().chunks(STEP) {
@@ -107,9 +111,9 @@ impl Home {
                         prefetch(&self.live_terms, place as usize);
                         prefetch(&self.live_values, place as usize);
                     }
-                    Whose::Key(packed) => {
-                        *hash = directory::hash(packed);
-                        self.directory.fetch_slot(*hash);
+                    Whose::Key(packed, length) => {
+                        *hash = directory::hash(packed, length);
+                        self.directory.fetch_bucket(*hash);
                     }
                 }
             }
@@ -118,7 +122,7 @@ impl Home {
                     Whose::Live(place) => {
                         prefetch(&self.directory.entries, from_five(self.live_terms[place as usize]) as usize);
                     }
-                    Whose::Key(_) => self.directory.fetch_entry(hash),
+                    Whose::Key(..) => self.directory.fetch_entry(hash),
                 }
             }
             for (&(report, hash), earlier) in
@@ -143,8 +147,8 @@ impl Home {
                 (*live, self.live_values[place as usize]) = (to_five(term | SETTLED), report.value);
                 Ok(term as usize)
             }
-            Whose::Key(packed) => {
-                let term = self.directory.find_or_add(packed, hash)?;
+            Whose::Key(packed, length) => {
+                let term = self.directory.find_or_add(packed, length, hash)?;
                 if report.value != 0.0 {
                     self.wake(term, report.value)?;
                 }
@@ -155,10 +159,38 @@ impl Home {
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn send(home: &Home, acted: &Acted, slice: Slice, outbox: &mut Outbox) -> Result<()> {
+    let (entries, terms, values) = (&home.directory.entries[..], &home.live_terms[..], &home.live_values[..]);
+    let mut chosen = [(0, 0); BATCH];
+    outbox.clear();
+    for (tags, places) in acted.tags.chunks(BATCH).zip(acted.places.chunks(BATCH)) {
+        let mut count = 0;
+        for (&tag, &place) in tags.iter().zip(places) {
+            chosen[count % BATCH] = (tag, place);
+            count += usize::from(slice.has(tag));
+        }
+        for &(_, place) in &chosen[..count] {
+            prefetch(entries, from_five(terms[place as usize]) as usize + 8);
+            prefetch(values, place as usize);
+        }
+        for &(tag, place) in &chosen[..count] {
+            let packed = Directory::key_in(entries, from_five(terms[place as usize]) as usize);
+            outbox.push_term(tag, place, values[place as usize], packed, home.directory.words)?;
+        }
+    }
+    Ok(())
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn receive<'a>(home: &mut Home, reports: Arrivals<'a>, width: usize, earlier: &mut Buffer<u32>) -> Result<()> {
+    home.read_reports(reports, width, earlier)
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn sweep<'a>(home: &mut Home, by: &Sweep<'a>, acted: &mut Acted) -> Result<()> {
-    let cosines = Tables::<Product<1>>::new(by.last.turns.iter().map(|&(_, cos)| [cos]));
+    let cosines = Tables::<Product<1>>::new(&Vec::from_iter(by.last.turns.iter().map(|&(_, cos)| [cos])));
     // Numbers that are not negative are ordered as their bits are.
-    let sines = Tables::<Max>::new(by.next.turns.iter().map(|(sin, _)| sin.abs().to_bits()));
+    let sines = Tables::<Max>::new(&Vec::from_iter(by.next.turns.iter().map(|(sin, _)| sin.abs().to_bits())));
     let (entries, terms, values) = (&home.directory.entries[..], &mut home.live_terms[..], &mut home.live_values[..]);
     let (mut images, mut live, mut count) = ([[0; BATCH]; 4], 0, 0);
     for first in (0..terms.len()).step_by(BATCH) {
@@ -192,5 +224,7 @@ fn sweep<'a>(home: &mut Home, by: &Sweep<'a>, acted: &mut Acted) -> Result<()> {
     acted.places.truncate(count);
     home.live_terms.truncate(live);
     home.live_values.truncate(live);
+    home.live_terms.shrink_to_fit();
+    home.live_values.shrink_to_fit();
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! The records of a stage's rounds: terms on their way from home, and reports of visits on their way back.
 
 use super::directory;
-use crate::propagator::data::bits::{load, low_bits};
+use crate::propagator::data::bits::{SLACK, copy_at_least, load, low_bits};
 use crate::propagator::data::key;
 use crate::{Budget, Buffer, Records, Result};
 
@@ -53,7 +53,8 @@ impl<'a> Term<'a> {
 pub enum Whose<'a> {
     /// By the place that it came with.
     Live(u32),
-    Key(&'a [u8]),
+    /// By the bytes from its key on, and the key's length.
+    Key(&'a [u8], usize),
 }
 
 /// A visit and two flags in 5 bytes, the value after the stage unless that is 0, and then the term.
@@ -77,8 +78,11 @@ impl<'a> Report<'a> {
         let head = load(bytes, 0);
         let has_value = u64::from(head & HAS_VALUE != 0);
         let (value, at) = (f64::from_bits(load(bytes, 5) * has_value), 5 + 8 * has_value as usize);
-        let whose =
-            if head & IS_LIVE != 0 { Whose::Live(load(bytes, at) as u32) } else { Whose::Key(&bytes[at..length]) };
+        let whose = if head & IS_LIVE != 0 {
+            Whose::Live(load(bytes, at) as u32)
+        } else {
+            Whose::Key(&bytes[at..], length - at)
+        };
         *bytes = &bytes[length..];
         Self { visit: head >> 2 & low_bits(VISIT_BITS), value, whose }
     }
@@ -102,6 +106,13 @@ impl Outbox {
         self.bytes.clear();
     }
 
+    /// Returns the memory that is not in use.
+    pub fn shrink(&mut self) {
+        self.hashes.shrink_to_fit();
+        self.lengths.shrink_to_fit();
+        self.bytes.shrink_to_fit();
+    }
+
     pub fn records(&self) -> Records<'_> {
         Records::ragged(&self.hashes, &self.bytes, &self.lengths)
     }
@@ -116,35 +127,45 @@ impl Outbox {
     }
 
     #[inline(always)]
-    pub fn push_term(&mut self, tag: u32, place: u32, value: f64, packed: &[u8]) -> Result<()> {
-        self.push(Term::HEAD_BYTES + packed.len(), |record| {
-            record[..4].copy_from_slice(&tag.to_le_bytes());
-            record[4..8].copy_from_slice(&place.to_le_bytes());
-            record[8..Term::HEAD_BYTES].copy_from_slice(&value.to_le_bytes());
-            record[Term::HEAD_BYTES..].copy_from_slice(packed);
-            (tag & !ASKS, record.len())
-        })
+    pub fn push_term(&mut self, tag: u32, place: u32, value: f64, packed: &[u8], words: usize) -> Result<()> {
+        let length = key::length(packed, words);
+        self.push(
+            Term::HEAD_BYTES + length + SLACK,
+            #[inline(always)]
+            |record| {
+                record[..4].copy_from_slice(&tag.to_le_bytes());
+                record[4..8].copy_from_slice(&place.to_le_bytes());
+                record[8..Term::HEAD_BYTES].copy_from_slice(&value.to_le_bytes());
+                copy_at_least(packed, &mut record[Term::HEAD_BYTES..], length);
+                (tag & !ASKS, Term::HEAD_BYTES + length)
+            },
+        )
     }
 
     /// Reports a visit of a term that arrived, or else of the one with this key.
     #[inline(always)]
     pub fn push_report(&mut self, visit: u64, value: f64, arrived: Option<Term<'_>>, key: &[u64]) -> Result<()> {
-        self.push(13 + key::most_bytes(key.len()), |record| {
-            let head = visit << 2 | (HAS_VALUE * u64::from(value != 0.0)) | (IS_LIVE * u64::from(arrived.is_some()));
-            record[..8].copy_from_slice(&head.to_le_bytes());
-            record[5..13].copy_from_slice(&value.to_le_bytes());
-            let at = 5 + 8 * usize::from(value != 0.0);
-            let (packed, length) = match arrived {
-                Some(term) => {
-                    record[at..at + 4].copy_from_slice(&term.place().to_le_bytes());
-                    (&term.key()[..key::length(term.key(), key.len())], 4)
-                }
-                None => {
-                    let length = key::pack(key, &mut record[at..]);
-                    (&record[at..at + length], length)
-                }
-            };
-            ((directory::hash(packed) >> 32) as u32, at + length)
-        })
+        self.push(
+            13 + key::most_bytes(key.len()) + SLACK,
+            #[inline(always)]
+            |record| {
+                let head =
+                    visit << 2 | (HAS_VALUE * u64::from(value != 0.0)) | (IS_LIVE * u64::from(arrived.is_some()));
+                record[..8].copy_from_slice(&head.to_le_bytes());
+                record[5..13].copy_from_slice(&value.to_le_bytes());
+                let at = 5 + 8 * usize::from(value != 0.0);
+                let (hash, length) = match arrived {
+                    Some(term) => {
+                        record[at..at + 4].copy_from_slice(&term.place().to_le_bytes());
+                        (directory::hash(term.key(), key::length(term.key(), key.len())), 4)
+                    }
+                    None => {
+                        let length = key::pack(key, &mut record[at..]);
+                        (directory::hash(&record[at..], length), length)
+                    }
+                };
+                ((hash >> 32) as u32, at + length)
+            },
+        )
     }
 }

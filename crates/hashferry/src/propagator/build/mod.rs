@@ -5,6 +5,7 @@
 mod block;
 mod classes;
 mod directory;
+mod exchange;
 mod home;
 mod messages;
 mod rotations;
@@ -15,19 +16,22 @@ use serde::{Deserialize, Serialize};
 use self::block::Gates;
 use self::classes::{Classes, LAST_MASK, MASK, Reach};
 use self::directory::Directory;
+use self::exchange::{Slice, agree, excess, keep_asking_classes};
 use self::home::{Acted, Home, Sweep};
-use self::messages::{ASKS, Outbox, VISIT_BITS};
+use self::messages::{Outbox, VISIT_BITS};
 use self::rotations::Rotations;
 pub use self::rotations::Threshold;
-use self::work::{Outcome, Sink, Work, find_asking};
+use self::work::{Outcome, Sink, Work};
 use super::data::forest::Forest;
 use super::data::key::{self, KeyMap};
-use super::limits::{BATCH, CLASS_SHARE, LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT, STAGE_GATES};
+use super::limits::{
+    BATCH, CLASS_SHARE, LEAST_CLASS_LIMIT, LEAST_SLICE_TERMS, MOST_CLASS_LIMIT, SLICE_SHARE, STAGE_GATES,
+};
 use super::record::{Ids, Record, Stage};
 use super::window::Window;
 use super::{Algebra, Circuit};
 use crate::error::require;
-use crate::{Buffer, Combine, Records, Result, Save, World};
+use crate::{Buffer, Combine, Result, Save, World};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Position {
@@ -66,7 +70,7 @@ struct Scratch {
     sweep_maps: KeyMap<4>,
     block_maps: KeyMap<2>,
     acted: Acted,
-    outbox: Outbox,
+    reports: Outbox,
     work: Work,
 }
 
@@ -77,17 +81,10 @@ impl Scratch {
             sweep_maps: KeyMap::new(budget, words)?,
             block_maps: KeyMap::new(budget, words)?,
             acted: Acted::new(budget),
-            outbox: Outbox::new(budget),
+            reports: Outbox::new(budget),
             work: Work::new(budget, words),
         })
     }
-}
-
-/// Counts that all ranks add up, and others of which they take the largest.
-fn agree<const N: usize>(world: &mut World, sums: [u64; N], most: [u64; N]) -> Result<([u64; N], [u64; N])> {
-    let mut both: [[u64; 2]; N] = std::array::from_fn(|index| [sums[index], most[index]]);
-    world.all_reduce(&mut both, |a, b| [a[0] + b[0], a[1].max(b[1])])?;
-    Ok((both.map(|pair| pair[0]), both.map(|pair| pair[1])))
 }
 
 impl Build {
@@ -99,10 +96,10 @@ impl Build {
         let (mut record, mut packed) = (Record::new(world), vec![0; key::most_bytes(words)]);
         setting.circuit.each_term(|key, coefficient| {
             let length = key::pack(key, &mut packed);
-            let hash = directory::hash(&packed[..length]);
+            let hash = directory::hash(&packed, length);
             if world.owner((hash >> 32) as u32) == world.rank() {
                 home.directory.make_room(1)?;
-                let term = home.directory.find_or_add(&packed[..length], hash)?;
+                let term = home.directory.find_or_add(&packed, length, hash)?;
                 match home.directory.visit(term, ids.own(record.seeds.len() as u64)) {
                     0 => record.seeds.push(coefficient)?,
                     first => {
@@ -213,11 +210,11 @@ impl Build {
         let mut next = setting.rotations(first..circuit.gate_count().min(first + STAGE_GATES))?;
         let maps = &mut self.scratch.sweep_maps;
         maps.clear();
-        next.window.add_masks(maps, MASK);
+        next.window.tests.add_to(maps, MASK);
         next.truncate(self.position.reach.length(&next, maps));
         maps.clear();
-        last.window.add_masks(maps, LAST_MASK);
-        next.window.add_masks(maps, MASK);
+        last.window.tests.add_to(maps, LAST_MASK);
+        next.window.tests.add_to(maps, MASK);
         let classes = Classes::new(&next, circuit.words(), first as u64, maps);
         let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold };
         self.home.sweep(&sweep, &mut self.scratch.acted)?;
@@ -232,44 +229,51 @@ impl Build {
         rotations: &Rotations,
         algebra: &mut dyn Algebra,
     ) -> Result<(Option<Outcome>, u64)> {
-        let Scratch { block_maps, acted, outbox, work, .. } = &mut self.scratch;
+        let Scratch { block_maps, acted, reports, work, .. } = &mut self.scratch;
         let (words, size) = (setting.circuit.words(), u64::from(world.size()));
         let own = [self.home.directory.terms, acted.tags.len(), acted.askers()].map(|count| count as u64);
-        let ([terms, all_acted, askers], [excess, ..]) = agree(world, own, [excess(world, acted), 0, 0])?;
+        let ([terms, mut all_acted, askers], [excess, ..]) = agree(world, own, [excess(world, acted), 0, 0])?;
         if askers == 0 {
             return Ok((None, 0));
         }
         // The classes of one gate are its pairs, so that always goes through.
         let is_last_resort = rotations.window.len() == 1;
         let limit = (terms / CLASS_SHARE).clamp(LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT);
-        let too_large = Ok((Some(Outcome { largest_class: u64::MAX, ..Outcome::default() }), limit));
         if excess > 8 * limit && !is_last_resort {
-            return too_large;
+            return Ok((Some(Outcome { largest_class: u64::MAX, ..Outcome::default() }), limit));
         }
+        let slice_terms = (terms / SLICE_SHARE).max(LEAST_SLICE_TERMS);
         if 2 * askers < all_acted {
             keep_asking_classes(world, acted)?;
+            if all_acted > slice_terms {
+                ([all_acted], _) = agree(world, [acted.tags.len() as u64], [0])?;
+            }
         }
-        self.home.send(acted, words, outbox)?;
-        let (most_terms, mut count) = (if is_last_resort { u64::MAX } else { all_acted / size * 2 + 8 * limit }, 0);
-        work.arrived.clear();
-        world.open_round(outbox.records(), Combine::No, |terms| {
-            count += terms.len();
-            if count as u64 > most_terms { Ok(()) } else { work.arrived.extend_from_slice(terms.elements()) }
-        })?;
-        if count as u64 > most_terms {
-            return too_large;
+        let (gates, count) =
+            (Gates::new(rotations, setting.threshold, words, block_maps), all_acted.div_ceil(slice_terms));
+        let most_terms = if is_last_resort { u64::MAX } else { all_acted / count / size * 2 + 8 * limit };
+        let mut sink = Sink::new(&mut self.record, reports, Ids::of(world), setting.threshold);
+        let mut terms = Outbox::new(world.budget());
+        for number in 0..count {
+            self.home.send(acted, Slice { number, count }, &mut terms)?;
+            let has_room = work.receive(world, &terms, most_terms)?;
+            if number + 1 == count {
+                acted.release();
+                terms = Outbox::new(world.budget());
+            }
+            if has_room { work.run(&gates, algebra, limit, &mut sink)? } else { sink.outcome.largest_class = u64::MAX }
         }
-        outbox.clear();
-        let gates = Gates::new(rotations, setting.threshold, words, block_maps);
-        let mut sink = Sink { record: &mut self.record, outbox, ids: Ids::of(world), threshold: setting.threshold };
-        Ok((Some(work.run(count, &gates, algebra, limit, &mut sink)?), limit))
+        work.release_terms();
+        let outcome = sink.outcome;
+        reports.shrink();
+        Ok((Some(outcome), limit))
     }
 
     /// Reports the stage's visits to their terms' homes, which reply with the visits before.
     fn link(&mut self, world: &mut World, width: usize) -> Result<()> {
         let (mut replies, mut earlier) = (Buffer::new(world.budget()), Buffer::new(world.budget()));
         let receive = |reports: crate::Arrivals<'_>| self.home.receive(reports, width, &mut replies);
-        let route = world.open_round(self.scratch.outbox.records(), Combine::No, receive)?;
+        let route = world.open_round(self.scratch.reports.records(), Combine::No, receive)?;
         world.backward(&route, width, &replies, &mut earlier)?;
         self.record.push_links(&earlier, width)
     }
@@ -308,7 +312,7 @@ fn each_batch(
     let (words, mut terms, mut batch) = (directory.words, directory.iter(), Vec::new());
     loop {
         batch.clear();
-        for (key, (term, packed, latest)) in keys.chunks_exact_mut(words).zip(&mut terms) {
+        for (key, (term, packed, _, latest)) in keys.chunks_exact_mut(words).zip(&mut terms) {
             key::unpack(packed, key);
             batch.push((term, latest));
         }
@@ -317,26 +321,4 @@ fn each_batch(
         }
         visit(&keys[..batch.len() * words], &batch)?;
     }
-}
-
-/// About how many terms the fullest rank would get beyond three times its share. A home's terms are a fair sample of
-/// all, so it can tell before anything is sent.
-fn excess(world: &World, acted: &Acted) -> u64 {
-    let mut counts = vec![0u32; world.size() as usize];
-    acted.tags.iter().for_each(|&tag| counts[world.owner(tag & !ASKS) as usize] += 1);
-    let (fullest, chance) =
-        (counts.iter().fold(0, |most, &count| count.max(most)), 3 * acted.tags.len() / counts.len() + 24);
-    u64::from(fullest).saturating_sub(chance as u64) * u64::from(world.size())
-}
-
-/// Sends only the tags, and keeps the terms whose classes have one that asks. The others can make no pair.
-fn keep_asking_classes(world: &mut World, acted: &mut Acted) -> Result<()> {
-    let budget = world.budget().clone();
-    let (mut tags, mut replies, mut flags) = (Buffer::new(&budget), Buffer::new(&budget), Buffer::new(&budget));
-    let records = Records::fixed(&acted.tags, &acted.tags, 1);
-    let route = world.open_round(records, Combine::No, |arrived| tags.extend_from_slice(arrived.elements()))?;
-    find_asking(&tags, &budget, &mut replies)?;
-    world.backward(&route, 1, &replies, &mut flags)?;
-    acted.keep(&flags);
-    Ok(())
 }

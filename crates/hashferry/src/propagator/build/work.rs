@@ -11,7 +11,7 @@ use crate::propagator::Algebra;
 use crate::propagator::data::bits::width_of;
 use crate::propagator::data::forest::Forest;
 use crate::propagator::record::{Ids, Record};
-use crate::{Budget, Buffer, Result};
+use crate::{Budget, Buffer, Combine, Result, World};
 
 /// What a rank's part came to.
 #[derive(Clone, Copy, Default)]
@@ -24,16 +24,24 @@ pub struct Outcome {
 
 /// Where the blocks go.
 pub struct Sink<'a> {
-    pub record: &'a mut Record,
-    pub outbox: &'a mut Outbox,
-    pub ids: Ids,
-    pub threshold: Threshold,
+    record: &'a mut Record,
+    reports: &'a mut Outbox,
+    ids: Ids,
+    threshold: Threshold,
+    pub outcome: Outcome,
+}
+
+impl<'a> Sink<'a> {
+    pub fn new(record: &'a mut Record, reports: &'a mut Outbox, ids: Ids, threshold: Threshold) -> Self {
+        reports.clear();
+        Self { record, reports, ids, threshold, outcome: Outcome::default() }
+    }
 }
 
 pub struct Work {
     words: usize,
     /// Terms, back to back.
-    pub arrived: Buffer<u8>,
+    arrived: Buffer<u8>,
     /// Where each starts, in order of classes, and where each bucket of classes ends among those.
     offsets: Buffer<u64>,
     bucket_ends: Buffer<u32>,
@@ -56,20 +64,26 @@ impl Work {
         }
     }
 
-    /// Takes the `count` terms that arrived through the stage. It gives up once a class has over `limit` terms.
-    pub fn run(
-        &mut self,
-        count: usize,
-        gates: &Gates<'_>,
-        algebra: &mut dyn Algebra,
-        limit: u64,
-        sink: &mut Sink<'_>,
-    ) -> Result<Outcome> {
+    /// Sends terms, and takes in those whose classes are this rank's. Returns false if they are over `most_terms`.
+    pub fn receive(&mut self, world: &mut World, outbox: &Outbox, most_terms: u64) -> Result<bool> {
+        let mut count = 0;
+        self.arrived.clear();
+        world.open_round(outbox.records(), Combine::No, |terms| {
+            count += terms.len() as u64;
+            if count > most_terms { Ok(()) } else { self.arrived.extend_from_slice(terms.elements()) }
+        })?;
+        self.offsets.set_len(if count > most_terms { 0 } else { count as usize })?;
+        Ok(count <= most_terms)
+    }
+
+    /// Takes the terms that arrived through the stage. It gives up once a class has over `limit` terms.
+    pub fn run(&mut self, gates: &Gates<'_>, algebra: &mut dyn Algebra, limit: u64, sink: &mut Sink<'_>) -> Result<()> {
+        let count = self.offsets.len();
         sort(self, count)?;
         let aim = algebra.block_terms().max(1) as u64;
-        let (mut outcome, mut bucket, mut start) = (Outcome::default(), 0, 0);
+        let (mut bucket, mut start) = (0, 0);
         let (mut taken, mut grown, mut halves) = (1, 4, Vec::new());
-        while outcome.largest_class <= limit {
+        while sink.outcome.largest_class <= limit {
             let Some(places) = halves.pop().or_else(|| {
                 let (wanted, first) = (start + (aim * taken / grown) as usize, start);
                 while start < count && (start == first || self.bucket_ends[bucket] as usize <= wanted) {
@@ -83,20 +97,25 @@ impl Work {
             if !self.block.run(&self.arrived, offsets, gates, algebra, (limit + 2 * aim) as usize)? {
                 match self.halve(places) {
                     Some([first, second]) => halves.extend([second, first]),
-                    None => outcome.largest_class = u64::MAX,
+                    None => sink.outcome.largest_class = u64::MAX,
                 }
                 continue;
             }
-            report(&self.block, &self.arrived, offsets, &mut self.forest, sink, outcome.visits, self.words)?;
-            outcome.visits += self.block.visits.len() as u64;
-            outcome.pairs += self.block.pairs.len() as u64;
+            report(&self.block, &self.arrived, offsets, &mut self.forest, sink, self.words)?;
+            sink.outcome.visits += self.block.visits.len() as u64;
+            sink.outcome.pairs += self.block.pairs.len() as u64;
             (taken, grown) = (taken + offsets.len() as u64, grown + self.block.cells.len() as u64);
             if 2 * self.block.cells.len() as u64 > limit {
                 let largest = self.largest_class(places)?;
-                outcome.largest_class = outcome.largest_class.max(largest * u64::from(2 * largest > limit));
+                sink.outcome.largest_class = sink.outcome.largest_class.max(largest * u64::from(2 * largest > limit));
             }
         }
-        Ok(outcome)
+        Ok(())
+    }
+
+    pub fn release_terms(&mut self) {
+        self.arrived.release();
+        self.offsets.release();
     }
 
     /// Parts some terms between their classes, unless they are all of one.
@@ -130,7 +149,6 @@ fn sort(work: &mut Work, count: usize) -> Result<()> {
     let buckets = 1 << width_of(count as u64 / 32);
     work.bucket_ends.clear();
     work.bucket_ends.resize(buckets, 0)?;
-    work.offsets.set_len(count)?;
     let (arrived, ends, offsets) = (&work.arrived[..], &mut work.bucket_ends[..], &mut work.offsets[..]);
     let terms = || {
         (0..count).scan(0, |next, _| {
@@ -148,7 +166,7 @@ fn sort(work: &mut Work, count: usize) -> Result<()> {
     Ok(())
 }
 
-/// Records a block, and writes a report for each of its visits. The stage has `earlier_visits` on this rank so far.
+/// Records a block, and writes a report for each of its visits.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn report<'a>(
     block: &Block,
@@ -156,7 +174,6 @@ fn report<'a>(
     offsets: &[u64],
     forest: &mut Forest,
     sink: &mut Sink<'a>,
-    earlier_visits: u64,
     words: usize,
 ) -> Result<()> {
     if block.pairs.is_empty() {
@@ -165,25 +182,11 @@ fn report<'a>(
     let (visits, keys, cells) = (&block.visits[..], &block.keys[..], &block.cells[..]);
     let key_of = |visit: usize| &keys[visits[visit] as usize * words..][..words];
     sink.record.push_block(visits.len(), &block.pairs, forest, key_of)?;
-    let first = sink.record.visits() + earlier_visits;
+    let first = sink.record.visits() + sink.outcome.visits;
     for (visit, &term) in visits.iter().enumerate() {
         let (id, value) = (sink.ids.own(first + visit as u64), sink.threshold.rounded(cells[term as usize].value));
         let record = offsets.get(term as usize).map(|&offset| Term(&arrived[offset as usize..]));
-        sink.outbox.push_report(id, value, record, key_of(visit))?;
+        sink.reports.push_report(id, value, record, key_of(visit))?;
     }
-    Ok(())
-}
-
-/// Sets a flag for each tag whose class has a term that asks, and for a few others.
-pub fn find_asking(tags: &[u32], budget: &Budget, flags: &mut Buffer<u8>) -> Result<()> {
-    let askers = tags.iter().filter(|&&tag| tag & ASKS != 0).count();
-    let mut classes = Buffer::<u64>::zeroed(budget, (askers / 2).max(512).next_power_of_two())?;
-    let (classes, words) = (&mut classes[..], (askers / 2).max(512).next_power_of_two());
-    let place = |tag: u32| ((tag as usize >> 7) & (words - 1), tag >> 1 & 63);
-    for &tag in tags {
-        classes[place(tag).0] |= u64::from(tag & ASKS) << place(tag).1;
-    }
-    flags.set_len(tags.len())?;
-    flags.iter_mut().zip(tags).for_each(|(flag, &tag)| *flag = (classes[place(tag).0] >> place(tag).1 & 1) as u8);
     Ok(())
 }

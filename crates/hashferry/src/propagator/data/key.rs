@@ -44,24 +44,27 @@ fn each_byte(packed: &[u8], words: usize, mut visit: impl FnMut(usize, u8)) -> u
 /// Returns the packed length. There must be room for [`most_bytes`].
 #[inline(always)]
 pub fn pack(key: &[u64], packed: &mut [u8]) -> usize {
-    const LOW: u64 = u64::from_le_bytes([0x7F; 8]);
+    #[cfg(target_arch = "x86_64")]
+    if let Some(length) = super::ssse3::pack(key, packed) {
+        return length;
+    }
+    pack_portably(key, packed)
+}
+
+fn pack_portably(key: &[u64], packed: &mut [u8]) -> usize {
     let mut at = key.len();
-    for (number, words) in key.chunks(8).enumerate() {
-        let mut present = 0;
-        for (index, &word) in words.iter().enumerate() {
-            let top_bits = (((word & LOW) + LOW) | word) & !LOW;
-            let byte = top_bits.wrapping_mul(0x0002_0408_1020_4081) >> 56;
-            packed[8 * number + index] = byte as u8;
-            present |= byte << (8 * index);
-        }
-        for place in set_bits(present) {
-            packed[at] = (words[place / 8] >> (place % 8 * 8)) as u8;
-            at += 1;
+    for (index, word) in key.iter().enumerate() {
+        packed[index] = 0;
+        for (place, byte) in word.to_le_bytes().into_iter().enumerate() {
+            packed[index] |= u8::from(byte != 0) << place;
+            packed[at] = byte;
+            at += usize::from(byte != 0);
         }
     }
     at
 }
 
+#[inline(always)]
 pub fn append(key: &[u64], buffer: &mut Buffer<u8>) -> Result<()> {
     let start = buffer.len();
     let length = pack(key, buffer.extend_by(most_bytes(key.len()))?);
@@ -69,11 +72,34 @@ pub fn append(key: &[u64], buffer: &mut Buffer<u8>) -> Result<()> {
     Ok(())
 }
 
+/// Visits the place and value of each word, and returns the packed length.
+#[inline(always)]
+pub fn each_word(packed: &[u8], words: usize, mut visit: impl FnMut(usize, u64)) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(length) = super::ssse3::each_word(packed, words, &mut visit) {
+        return length;
+    }
+    each_word_portably(packed, words, &mut visit)
+}
+
+#[inline(always)]
+fn each_word_portably(packed: &[u8], words: usize, visit: &mut impl FnMut(usize, u64)) -> usize {
+    let mut bytes = packed[words..].iter();
+    for (index, &present) in packed[..words].iter().enumerate() {
+        visit(
+            index,
+            set_bits(present.into())
+                .zip(&mut bytes)
+                .fold(0, |word, (place, &byte)| word | u64::from(byte) << (8 * place)),
+        );
+    }
+    packed.len() - bytes.len()
+}
+
 /// Returns the packed length.
 #[inline(always)]
 pub fn unpack(packed: &[u8], key: &mut [u64]) -> usize {
-    key.fill(0);
-    each_byte(packed, key.len(), |place, byte| key[place / 8] |= u64::from(byte) << (place % 8 * 8))
+    each_word(packed, key.len(), |index, word| key[index] = word)
 }
 
 /// Flips some bits of a key.
@@ -83,8 +109,11 @@ pub fn flip(key: &mut [u64], bits: &[u32]) {
 }
 
 #[inline(always)]
-fn xor<const N: usize>(a: [u64; N], b: [u64; N]) -> [u64; N] {
-    std::array::from_fn(|index| a[index] ^ b[index])
+fn xor<const N: usize>(mut a: [u64; N], b: [u64; N]) -> [u64; N] {
+    for index in 0..N {
+        a[index] ^= b[index];
+    }
+    a
 }
 
 /// `N` maps from keys to words, linear over GF(2), that are looked up together.
@@ -163,7 +192,11 @@ mod tests {
             let packed_length = packed.len();
             packed.extend_from_slice(&after).unwrap();
             prop_assert_eq!((length(&packed, words), unpack(&packed, &mut unpacked)), (packed_length, packed_length));
-            prop_assert_eq!(unpacked, key);
+            prop_assert_eq!(&unpacked, &key);
+            let (mut again, mut words_again) = (vec![9; most_bytes(words)], Vec::new());
+            prop_assert_eq!(pack_portably(&key, &mut again), packed_length);
+            prop_assert_eq!(each_word_portably(&packed, words, &mut |_, word| words_again.push(word)), packed_length);
+            prop_assert_eq!((&again[..packed_length], words_again), (&packed[..packed_length], key));
 
             let image = |bit: u32| u64::from(bit + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15);
             let mut map = KeyMap::<2>::new(&Budget::unlimited(), words).unwrap();

@@ -5,4 +5,6 @@ mod avx512;
 pub mod bits;
 pub mod forest;
 pub mod key;
+#[cfg(target_arch = "x86_64")]
+mod ssse3;
 pub mod tables;

@@ -6,7 +6,7 @@
 use std::marker::PhantomData;
 
 use multiversion::multiversion;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::bits::set_bits;
 
@@ -15,8 +15,11 @@ pub type Lanes<const L: usize> = [f64; L];
 
 /// Combines two sets of lanes, point by point.
 #[inline(always)]
-pub fn zip<const L: usize>(a: Lanes<L>, b: Lanes<L>, combine: impl Fn(f64, f64) -> f64) -> Lanes<L> {
-    std::array::from_fn(|lane| combine(a[lane], b[lane]))
+pub fn zip<const L: usize>(mut a: Lanes<L>, b: Lanes<L>, combine: impl Fn(f64, f64) -> f64) -> Lanes<L> {
+    for lane in 0..L {
+        a[lane] = combine(a[lane], b[lane]);
+    }
+    a
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,15 +80,22 @@ pub struct Tables<J: Join> {
 impl<J: Join> Tables<J> {
     /// From the entries of up to 64 gates.
     #[inline(always)]
-    pub fn new(entries: impl IntoIterator<Item = J::Entry>) -> Self {
-        let (mut nibbles, mut entries) = ([[[J::NEUTRAL; 16]; 2]; 8], entries.into_iter());
-        for table in nibbles.as_flattened_mut() {
-            for bit in 0..4 {
-                let entry = entries.next().unwrap_or(J::NEUTRAL);
-                (0..1 << bit).for_each(|index| table[index + (1 << bit)] = J::join(table[index], entry));
+    pub fn new(entries: &[J::Entry]) -> Self {
+        let mut all = [J::NEUTRAL; 64];
+        all[..entries.len()].copy_from_slice(entries);
+        let mut tables = Self { nibbles: FromZeros::new_zeroed(), join: PhantomData };
+        tables.set(&all);
+        tables
+    }
+
+    #[inline(always)]
+    pub fn set(&mut self, entries: &[J::Entry; 64]) {
+        for (table, &[a, b, c, d]) in self.nibbles.as_flattened_mut().iter_mut().zip(entries.as_chunks().0) {
+            let (low, high) = ([J::NEUTRAL, a, b, J::join(a, b)], [J::NEUTRAL, c, d, J::join(c, d)]);
+            for index in 0..16 {
+                table[index] = J::join(low[index % 4], high[index / 4]);
             }
         }
-        Self { nibbles, join: PhantomData }
     }
 
     /// Joins to each of `into` the entries of the gates in its mask.
@@ -149,7 +159,7 @@ mod tests {
 
     /// What the chosen version gives, once it has agreed with the portable one.
     fn joined<J: Join>(entries: impl Iterator<Item = J::Entry>, masks: &[u64], start: J::Entry) -> Vec<J::Entry> {
-        let (tables, mut chosen) = (Tables::<J>::new(entries), vec![start; masks.len()]);
+        let (tables, mut chosen) = (Tables::<J>::new(&entries.collect::<Vec<_>>()), vec![start; masks.len()]);
         let mut portable = chosen.clone();
         tables.join(masks, &mut chosen);
         join_portably(&tables, masks, &mut portable);

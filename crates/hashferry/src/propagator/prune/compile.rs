@@ -7,7 +7,7 @@ use crate::propagator::Algebra;
 use crate::propagator::data::forest::Pair;
 use crate::propagator::data::key;
 use crate::propagator::limits::{BLOCK_VISITS, STAGE_GATES};
-use crate::propagator::plan::{Plan, PlannedVisit, Segment};
+use crate::propagator::plan::{LAST_ROOT_SEGMENT, Plan, PlannedVisit, Segment};
 use crate::propagator::record::Ids;
 use crate::propagator::window::Window;
 use crate::{Budget, Buffer, Result};
@@ -30,8 +30,8 @@ pub struct Compiler {
     /// For each output that a stage needs, in the order of segments: a hash that its rank owns, and its slot there.
     pub hashes: Buffer<u32>,
     pub slots: Buffer<u32>,
-    /// For each stage, its segment, or its outputs while they are counted. It is all 0 between stages.
-    segment_of: Buffer<u32>,
+    /// For each stage, its segment, or its outputs and roots while they are counted. It is all 0 between stages.
+    segment_of: Buffer<[u32; 2]>,
     visits: Buffer<PlannedVisit>,
     pairs: Buffer<Pair>,
     sorted_pairs: Buffer<Pair>,
@@ -69,21 +69,35 @@ impl Compiler {
             compile(self, pieces, &segments, target)?;
             self.find_worths(target)?;
         }
-        segments.iter().for_each(|segment| self.segment_of[segment.stage as usize] = 0);
+        segments.iter().for_each(|segment| self.segment_of[segment.stage as usize] = [0; 2]);
         Ok(outputs_for(target.last..target.last + 1))
     }
 
     fn find_segments(&mut self, pieces: &Pieces, last: usize) -> Result<Vec<Segment>> {
-        self.segment_of.resize(last + 1, 0)?;
+        self.segment_of.resize(last + 1, [0; 2])?;
         let (counts, mut stages) = (&mut self.segment_of[..], Vec::new());
-        for stage in pieces.iter().flat_map(|piece| piece.visits).map(|visit| visit.user.stage()) {
-            stages.extend((counts[stage] == 0).then_some(stage));
-            counts[stage] += 1;
+        for piece in pieces.iter() {
+            // Going backward, a root ends its group.
+            let mut furthest = 0;
+            for visit in piece.visits.iter().rev() {
+                let (stage, is_root) = (visit.user.stage(), visit.step == 0);
+                if counts[stage][0] == 0 {
+                    stages.push(stage);
+                }
+                counts[stage][0] += 1;
+                furthest = furthest.max(stage);
+                counts[furthest][1] += u32::from(is_root);
+                furthest *= usize::from(!is_root);
+            }
         }
         stages.sort_unstable_by(|a, b| b.cmp(a));
-        let segment =
-            |(stage, number)| Segment { stage: stage as u32, visits: std::mem::replace(&mut counts[stage], number) };
-        Ok(stages.into_iter().zip(0..).map(segment).collect())
+        let mut segments: Vec<Segment> = Vec::new();
+        for (stage, number) in stages.into_iter().zip(0..) {
+            let [visits, roots] = std::mem::replace(&mut counts[stage], [number, 0]);
+            segments.push(Segment { stage: stage as u32, visits, roots: 0 });
+            segments[number.min(LAST_ROOT_SEGMENT) as usize].roots += roots;
+        }
+        Ok(segments)
     }
 
     /// Lists the keys of a piece's outputs that are for the value.
@@ -151,7 +165,7 @@ fn compile<'a>(compiler: &mut Compiler, pieces: &Pieces, segments: &[Segment], t
         let (segment_of, hashes, slots) = (&compiler.segment_of[..], &mut compiler.hashes[..], &mut compiler.slots[..]);
         for (planned, visit) in compiler.visits.extend_by(piece.visits.len())?.iter_mut().zip(piece.visits) {
             let (stage, has_input) = (visit.user.stage(), target.stage == 0 || visit.earlier != 0);
-            let segment = segment_of[stage];
+            let segment = segment_of[stage][0];
             *planned = PlannedVisit {
                 back: visit.step >> 6,
                 gate: visit.step as u16 % 64,
@@ -170,6 +184,15 @@ fn compile<'a>(compiler: &mut Compiler, pieces: &Pieces, segments: &[Segment], t
                 (hashes[*place], slots[*place]) = (hash, slot as u32);
                 *place += 1;
             }
+        }
+        let mut earliest = LAST_ROOT_SEGMENT;
+        for visit in compiler.visits[first as usize..].iter_mut().rev() {
+            earliest = earliest.min(visit.segment);
+            (visit.gate, earliest) = std::hint::select_unpredictable(
+                visit.back == 0,
+                (earliest as u16, LAST_ROOT_SEGMENT),
+                (visit.gate, earliest),
+            );
         }
         for (moved, pair) in compiler.pairs.extend_by(piece.pairs.len())?.iter_mut().zip(piece.pairs) {
             *moved = Pair { from: first + pair.from, to: first + pair.to, gate: pair.gate };

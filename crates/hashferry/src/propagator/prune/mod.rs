@@ -150,6 +150,8 @@ impl Prune {
         }
         self.waiting.truncate(left);
         self.users.truncate(visits);
+        self.waiting.shrink_to_fit();
+        self.users.shrink_to_fit();
         Ok(())
     }
 

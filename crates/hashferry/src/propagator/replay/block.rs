@@ -6,9 +6,9 @@
 
 use multiversion::multiversion;
 
-use super::outputs::{Outputs, Root};
-use super::turns::{Course, Flows, Turns, rounded};
-use crate::propagator::data::key::{self, KeyMap};
+use super::masks::{MaskMap, Planes};
+use super::outputs::Outputs;
+use super::turns::{ByGate, Turns, rounded};
 use crate::propagator::data::tables::{Lanes, Product, Tables, Xor, sum_by_gate, zip};
 use crate::propagator::limits::STAGE_GATES;
 use crate::propagator::plan::{Blocks, PlannedBlock};
@@ -23,6 +23,9 @@ pub struct Block {
     roots: Buffer<u32>,
     /// The visits that have inputs.
     fed: Buffer<u32>,
+    /// For each root: its segment and then its place among the stage's, its key, and its mask.
+    root_places: Buffer<u32>,
+    root_keys: Planes,
     root_masks: Buffer<u64>,
     pairs: Buffer<[u32; 2]>,
     /// For each visit and then each end: the cosines that are due, their product, and the number that it gives.
@@ -35,27 +38,28 @@ pub struct Block {
 
 /// A stage at `L` points.
 pub struct Stage<'a, const L: usize> {
-    pub course: Course<'a>,
     pub blocks: Blocks<'a>,
     pub turns: &'a Turns,
-    pub map: &'a mut KeyMap<1>,
+    pub map: &'a mut MaskMap,
     /// The slots from the stage's first on.
     pub inputs: &'a mut [Lanes<L>],
 }
 
 struct Lookups<'a, const L: usize> {
-    map: &'a KeyMap<1>,
-    changes: Tables<Xor>,
+    map: &'a MaskMap,
+    changes: Option<Tables<Xor>>,
     products: Tables<Product<L>>,
 }
 
 impl Block {
-    pub fn new(budget: &Budget) -> Self {
+    pub fn new(budget: &Budget, words: usize) -> Self {
         Self {
             places: Buffer::new(budget),
             paths: Buffer::new(budget),
             roots: Buffer::new(budget),
             fed: Buffer::new(budget),
+            root_places: Buffer::new(budget),
+            root_keys: Planes::new(budget, words),
             root_masks: Buffer::new(budget),
             pairs: Buffer::new(budget),
             masks: Buffer::new(budget),
@@ -65,14 +69,15 @@ impl Block {
         }
     }
 
-    /// Sizes all but `fed` and `root_masks` for a block, and gives those room.
     #[inline(always)]
-    pub fn resize(&mut self, visits: usize, pairs: usize, lanes: usize) -> Result<()> {
+    pub fn resize(&mut self, [visits, roots, pairs]: [usize; 3], lanes: usize) -> Result<()> {
         self.places.set_len(visits)?;
         self.paths.set_len(visits)?;
         self.roots.set_len(visits)?;
         self.fed.set_len(visits + 1)?;
-        self.root_masks.set_len(visits)?;
+        self.root_places.set_len(roots + 1)?;
+        self.root_keys.resize(roots)?;
+        self.root_masks.set_len(roots)?;
         self.pairs.set_len(pairs)?;
         self.masks.set_len(visits + 2 * pairs)?;
         self.factors.set_len(self.masks.len() * lanes)?;
@@ -83,13 +88,14 @@ impl Block {
     /// `next_places` has the next place in each segment.
     #[inline(always)]
     fn unpack_visits(&mut self, mut planned: PlannedBlock<'_>, next_places: &mut [u32], lanes: usize) -> Result<()> {
-        self.resize(planned.visits, planned.pairs, lanes)?;
-        let (paths, fed) = (&mut self.paths[..], &mut self.fed[..]);
+        self.resize([planned.visits, planned.roots, planned.pairs], lanes)?;
+        let (paths, fed, root_places) = (&mut self.paths[..], &mut self.fed[..], &mut self.root_places[..]);
         let (mut root_count, mut fed_count) = (0, 0);
         for (number, (place, root)) in self.places.iter_mut().zip(self.roots.iter_mut()).enumerate() {
             let visit = planned.next_visit();
             let path = paths[number - visit.back as usize] ^ 1 << visit.gate;
             paths[number] = std::hint::select_unpredictable(visit.back == 0, 0, path);
+            root_places[root_count as usize] = visit.gate.into();
             root_count += u32::from(visit.back == 0);
             *root = root_count - 1;
             fed[fed_count] = number as u32;
@@ -99,39 +105,34 @@ impl Block {
             *next += 1;
         }
         self.fed.truncate(fed_count);
-        self.root_masks.truncate(root_count as usize);
+        self.root_places.truncate(planned.roots);
         Ok(())
     }
 
     /// Tells the outputs what they need in order to wait.
     #[inline(always)]
-    fn describe(&self, planned: &PlannedBlock<'_>, course: Course<'_>, outputs: &mut Outputs) -> Result<()> {
-        let (first, keys, mut key) = (outputs.roots.len(), &course.plan.bytes[..], planned.first_key);
-        let roots = outputs.roots.extend_by(self.root_masks.len())?;
-        for (root, number) in roots.iter_mut().zip(first as u32..) {
-            *root = Root { key: key as u64, number, first_place: u32::MAX };
-            key += key::length(&keys[key..], course.circuit.words());
+    fn describe(&mut self, planned: &PlannedBlock<'_>, next_roots: &mut [u32], outputs: &mut Outputs) {
+        let root_places = &mut self.root_places[..];
+        for place in &mut *root_places {
+            let next = &mut next_roots[*place as usize];
+            (*place, *next) = (*next, *next + 1);
         }
-        let (paths, root_numbers) = (&mut outputs.paths[..], &mut outputs.root_numbers[..]);
+        outputs.root_keys.unpack(planned.keys, root_places.iter().map(|&place| place as usize));
+        let (paths, roots) = (&mut outputs.paths[..], &mut outputs.roots[..]);
         for ((&place, &path), &root) in self.places.iter().zip(self.paths.iter()).zip(self.roots.iter()) {
-            (paths[place as usize], root_numbers[place as usize]) = (path, first as u32 + root);
-            let first_place = &mut roots[root as usize].first_place;
-            *first_place = place.min(*first_place);
+            (paths[place as usize], roots[place as usize]) = (path, root_places[root as usize]);
         }
-        Ok(())
     }
 
     #[inline(always)]
-    fn find_factors<const L: usize>(&mut self, planned: &PlannedBlock<'_>, keys: &[u8], by: &Lookups<'_, L>) {
-        let (root_masks, mut key) = (&mut self.root_masks[..], planned.first_key);
-        for mask in &mut *root_masks {
-            let length;
-            ([*mask], length) = by.map.of_packed(&keys[key..]);
-            key += length;
-        }
-        let (masks, due) = self.masks.split_at_mut(planned.visits);
+    fn find_factors<const L: usize>(&mut self, planned: &PlannedBlock<'_>, by: &Lookups<'_, L>) {
+        let (root_masks, (masks, due)) = (&mut self.root_masks[..], self.masks.split_at_mut(planned.visits));
+        self.root_keys.unpack(planned.keys, 0..planned.roots);
+        by.map.apply(&self.root_keys, root_masks);
         masks.iter_mut().zip(self.roots.iter()).for_each(|(mask, &root)| *mask = root_masks[root as usize]);
-        by.changes.join(&self.paths, masks);
+        if let Some(changes) = &by.changes {
+            changes.join(&self.paths, masks);
+        }
         let (pairs, due, mut fields) = (&mut self.pairs[..], due.as_chunks_mut::<2>().0, *planned);
         for (gate, run) in planned.runs() {
             for (pair, due) in pairs[run.clone()].iter_mut().zip(&mut due[run]) {
@@ -177,7 +178,7 @@ impl Block {
         planned: &PlannedBlock<'_>,
         turns: &Turns,
         outputs: &mut [Lanes<L>],
-        slopes: &mut Flows<L>,
+        slopes: &mut ByGate<L>,
     ) {
         let (numbers, pairs) = (self.numbers.as_chunks_mut::<L>().0, &self.pairs[..]);
         let (last_factors, factors) = self.factors.as_chunks::<L>().0.split_at(planned.visits);
@@ -219,8 +220,8 @@ fn times<const L: usize>(a: Lanes<L>, b: Lanes<L>) -> Lanes<L> {
 
 impl<'a, const L: usize> Lookups<'a, L> {
     #[inline(always)]
-    fn new(turns: &Turns, map: &'a mut KeyMap<1>) -> Self {
-        Self { changes: turns.masks(turns, map), products: turns.products(), map }
+    fn new(turns: &Turns, map: &'a mut MaskMap) -> Self {
+        Self { changes: map.move_to(&turns.cosines.tests), products: turns.cosines.products(), map }
     }
 }
 
@@ -233,10 +234,11 @@ pub fn forward<'a, const L: usize>(
     waits: bool,
 ) -> Result<()> {
     let (lookups, mut next_places, mut inputs) =
-        (Lookups::new(stage.turns, stage.map), outputs.starts(), &*stage.inputs);
+        (Lookups::new(stage.turns, stage.map), outputs.starts(|segment| segment.visits), &*stage.inputs);
+    let mut next_roots = outputs.starts(|segment| segment.roots);
     for planned in stage.blocks {
         block.unpack_visits(planned, &mut next_places, L)?;
-        block.find_factors::<L>(&planned, &stage.course.plan.bytes, &lookups);
+        block.find_factors::<L>(&planned, &lookups);
         block.rotate(&planned, stage.turns, inputs, false);
         inputs = &inputs[block.fed.len()..];
         let (values, factors) = (block.numbers.as_chunks::<L>().0, block.factors.as_chunks::<L>().0);
@@ -245,7 +247,7 @@ pub fn forward<'a, const L: usize>(
             numbers[place as usize] = rounded(times(value, factor));
         }
         if waits {
-            block.describe(&planned, stage.course, outputs)?;
+            block.describe(&planned, &mut next_roots, outputs);
         }
     }
     Ok(())
@@ -253,16 +255,12 @@ pub fn forward<'a, const L: usize>(
 
 /// Only describes the outputs.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-pub fn describe<'a, 'b>(
-    block: &mut Block,
-    course: Course<'a>,
-    blocks: Blocks<'b>,
-    outputs: &mut Outputs,
-) -> Result<()> {
-    let mut next_places = outputs.starts();
+pub fn describe<'a>(block: &mut Block, blocks: Blocks<'a>, outputs: &mut Outputs) -> Result<()> {
+    let (mut next_places, mut next_roots) =
+        (outputs.starts(|segment| segment.visits), outputs.starts(|segment| segment.roots));
     for planned in blocks {
-        block.unpack_visits(planned, &mut next_places, course.lanes)?;
-        block.describe(&planned, course, outputs)?;
+        block.unpack_visits(planned, &mut next_places, 1)?;
+        block.describe(&planned, &mut next_roots, outputs);
     }
     Ok(())
 }
@@ -275,19 +273,21 @@ pub fn backward<'a, const L: usize>(
     outputs: &mut Outputs,
     gradient: &mut [Lanes<L>],
 ) -> Result<()> {
-    let (lookups, mut next_places, mut inputs) = (Lookups::new(stage.turns, stage.map), outputs.starts(), stage.inputs);
+    let (lookups, mut next_places, mut inputs) =
+        (Lookups::new(stage.turns, stage.map), outputs.starts(|segment| segment.visits), stage.inputs);
     let [mut slopes, mut flows] = [[[0.0; L]; STAGE_GATES]; 2];
     for planned in stage.blocks {
         block.unpack_visits(planned, &mut next_places, L)?;
-        block.find_factors::<L>(&planned, &stage.course.plan.bytes, &lookups);
+        block.find_factors::<L>(&planned, &lookups);
         block.rotate(&planned, stage.turns, inputs, true);
         block.rotate_back(&planned, stage.turns, outputs.numbers.as_chunks_mut().0, &mut slopes);
-        if stage.turns.has_parameters {
+        if stage.turns.cosines.varied != 0 {
             sum_by_gate(&block.masks, block.scaled.as_chunks().0, &mut flows);
         }
         let (adjoints, own) = (block.numbers.as_chunks::<L>().0, inputs.split_off_mut(..block.fed.len()));
         own.into_iter().flatten().zip(block.fed.iter()).for_each(|(input, &visit)| *input = adjoints[visit as usize]);
     }
-    stage.turns.add_slopes(Some(&slopes), &flows, gradient);
+    stage.turns.add_slopes(&slopes, gradient);
+    stage.turns.cosines.add_slopes(&flows, gradient);
     Ok(())
 }

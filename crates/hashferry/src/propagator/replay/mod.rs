@@ -4,16 +4,17 @@
 //! which replaces them with their adjoints. So between stages, the inputs and the sums are the whole state.
 
 mod block;
+mod masks;
 mod outputs;
 mod turns;
 
 use serde::{Deserialize, Serialize};
 
 use self::block::{Block, Stage};
-use self::outputs::Outputs;
-use self::turns::{Course, TurnCache};
+use self::masks::MaskMap;
+use self::outputs::{Outputs, wait};
+use self::turns::{CosineCache, Course, Turns};
 use super::Circuit;
-use super::data::key::KeyMap;
 use super::data::tables::{Lanes, zip};
 use super::limits::WINDOW_CACHE_BYTES;
 use super::plan::{LOCAL_EXIT, Plan, PlannedStage};
@@ -35,8 +36,8 @@ pub struct Replay {
     sums: Buffer<f64>,
     block: Block,
     outputs: Outputs,
-    map: KeyMap<1>,
-    cache: TurnCache,
+    map: MaskMap,
+    cache: CosineCache,
     cache_room: Reservation,
     /// What each further point of a pass takes, and the most points that a pass has had.
     lane_bytes: u64,
@@ -53,20 +54,20 @@ impl Replay {
             points: Buffer::new(budget),
             inputs: Buffer::new(budget),
             sums: Buffer::new(budget),
-            block: Block::new(budget),
-            outputs: Outputs::new(budget),
-            map: KeyMap::new(budget, circuit.words())?,
-            cache: TurnCache::new(cache_bytes),
+            block: Block::new(budget, circuit.words()),
+            outputs: Outputs::new(budget, circuit.words()),
+            map: MaskMap::new(budget, circuit.words())?,
+            cache: CosineCache::new(cache_bytes),
             cache_room: budget.reserve(cache_bytes)?,
             lane_bytes: 0,
             widest: 1,
         };
-        let [visits, roots, block_visits, block_pairs] = plan.largest();
+        let ([visits, roots], in_block) = plan.largest();
         replay.inputs.set_len(plan.inputs())?;
-        replay.outputs.resize(visits, roots)?;
-        replay.block.resize(block_visits, block_pairs, 1)?;
+        replay.outputs.resize(visits, roots, 1)?;
+        replay.block.resize(in_block, 1)?;
         // Rounds hold an output a few times over on its way.
-        let numbers = plan.inputs() + 4 * visits + 3 * block_visits + 4 * block_pairs + 4 * circuit.parameters();
+        let numbers = plan.inputs() + 4 * visits + 3 * in_block[0] + 4 * in_block[2] + 4 * circuit.parameters();
         replay.lane_bytes = 8 * numbers as u64 + 4096;
         Ok(replay)
     }
@@ -101,7 +102,7 @@ impl Replay {
         self.position.map(|position| (position.lanes, position.steps_done))
     }
 
-    /// `lanes` is 1, 2, 4 or 8, and `points` has so many.
+    /// `lanes` is 1, 4 or 8, and `points` has so many.
     pub fn start(&mut self, circuit: &Circuit, plan: &Plan, points: &[f64], lanes: usize) -> Result<()> {
         self.points.clear();
         self.points.extend_from_slice(points)?;
@@ -110,7 +111,7 @@ impl Replay {
         seeded.zip(plan.seeds.iter()).for_each(|(input, seed)| input.fill(seed / circuit.unit()));
         self.sums.clear();
         self.sums.resize((1 + circuit.parameters()) * lanes, 0.0)?;
-        self.cache = TurnCache::new(self.cache_room.bytes());
+        self.cache = CosineCache::new(self.cache_room.bytes());
         (self.position, self.widest) = (Some(Position { lanes, steps_done: 0 }), self.widest.max(lanes));
         Ok(())
     }
@@ -120,7 +121,6 @@ impl Replay {
         let Position { lanes, steps_done } = self.position.expect("an evaluation is under way");
         match lanes {
             1 => self.step_with::<1>(world, circuit, plan, steps_done),
-            2 => self.step_with::<2>(world, circuit, plan, steps_done),
             4 => self.step_with::<4>(world, circuit, plan, steps_done),
             _ => self.step_with::<8>(world, circuit, plan, steps_done),
         }?;
@@ -152,20 +152,34 @@ impl Replay {
         let visits = outputs.segments.iter().map(|segment| segment.visits as usize).sum();
         let (valued, sent) = (outputs.waiting_past(last - 1), outputs.waiting_past(0));
         let waits = outputs.waiting_past(number + 1) > 0;
-        outputs.resize(visits, 0)?;
-        outputs.numbers.set_len(visits * L)?;
+        outputs.resize(visits, outputs.segments.iter().map(|segment| segment.roots as usize).sum(), L)?;
+        let turns = (visits > 0).then(|| Turns::load(course, number)).transpose()?;
+        turns.iter().for_each(|turns| map.start_from(&turns.window));
         let (inputs, worths) = (inputs.as_chunks_mut::<L>().0, &plan.worths[planned.first_worth as usize..][..valued]);
         let (value, gradient) = sums.as_chunks_mut::<L>().0.split_first_mut().expect("there is a value");
         let first_input = planned.first_input as usize;
 
+        if is_forward && std::env::var_os("HF_TRACE").is_some() && world.rank() == 0 {
+            let [p, r, b] = blocks.clone().fold([0; 3], |a, b| [a[0] + b.pairs, a[1] + b.roots, a[2] + 1]);
+            let w: usize = outputs
+                .segments
+                .iter()
+                .map(|s| (s.stage as usize).saturating_sub(number + 1) * s.visits as usize)
+                .sum();
+            eprintln!(
+                "replay {number} visits {visits} pairs {p} roots {r} blocks {b} sent {sent} valued {valued} waits {w} plan {} inputs {} used {}",
+                plan.bytes.len(),
+                inputs.len(),
+                world.budget().used_bytes()
+            );
+        }
         if is_forward {
-            if visits > 0 {
-                let turns = cache.get(course, number)?;
-                let stage = Stage { course, blocks, turns: &turns, map, inputs: &mut inputs[first_input..] };
+            if let Some(turns) = &turns {
+                let stage = Stage { blocks, turns, map, inputs: &mut inputs[first_input..] };
                 block::forward(block, stage, outputs, waits)?;
             }
             if waits {
-                outputs.wait::<L>(course, number, cache, map, None)?;
+                wait::<L>(outputs, course, number, cache, map, None)?;
             }
             let numbers = outputs.numbers.as_chunks_mut::<L>().0;
             for (&number, worth) in numbers.iter().zip(worths) {
@@ -179,15 +193,14 @@ impl Replay {
         numbers[sent..].fill([0.0; L]);
         cross(world, plan, planned, Direction::Backward, numbers, valued..sent, inputs)?;
         if waits {
-            block::describe(block, course, blocks.clone(), outputs)?;
-            outputs.wait::<L>(course, number, cache, map, None)?;
+            block::describe(block, blocks.clone(), outputs)?;
+            wait::<L>(outputs, course, number, cache, map, None)?;
         }
-        if visits > 0 {
-            let turns = cache.get(course, number)?;
-            let stage = Stage { course, blocks, turns: &turns, map, inputs: &mut inputs[first_input..] };
+        if let Some(turns) = &turns {
+            let stage = Stage { blocks, turns, map, inputs: &mut inputs[first_input..] };
             block::backward(block, stage, outputs, gradient)?;
         }
-        if waits { outputs.wait(course, number, cache, map, Some(gradient)) } else { Ok(()) }
+        if waits { wait(outputs, course, number, cache, map, Some(gradient)) } else { Ok(()) }
     }
 }
 
