@@ -14,7 +14,7 @@ pub const GATES_PER_RECORD: usize = 8;
 
 /// The terms that the build takes through a stage together, and the visits that a replay does. With their keys or
 /// their pairs, they take about 100 KiB.
-pub const BLOCK_TERMS: usize = 768;
+pub const BLOCK_TERMS: usize = 512;
 pub const BLOCK_VISITS: usize = 512;
 
 /// A stage is cut short once a class holds more than one in so many of all terms, and more than the least below. That
@@ -22,10 +22,10 @@ pub const BLOCK_VISITS: usize = 512;
 pub const CLASS_SHARE: u64 = 8 * 4096;
 pub const LEAST_CLASS_LIMIT: u64 = 4096;
 
-/// Terms go through a stage in slices of one in so many of all terms, or of the least below, since each takes about
-/// 70 bytes on its way.
-pub const SLICE_SHARE: u64 = 6;
-pub const LEAST_SLICE_TERMS: u64 = 1 << 17;
+/// A record takes about 100 bytes on its way, so a large stage's rounds go in slices: of this share of all terms, and
+/// of no fewer records for each rank than the least below.
+pub const LEAST_SLICE_SHARE: f64 = 1.0 / 8.0;
+pub const LEAST_SLICE_RECORDS: u64 = 2048;
 
 /// Two slots of a block are read as one number.
 pub const MOST_CLASS_LIMIT: u64 = 1 << 24;

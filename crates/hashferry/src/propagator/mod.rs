@@ -349,8 +349,10 @@ impl<A: Algebra> Propagator<A> {
     /// The points that share the next pass. Two or three would gain too little for their memory.
     fn lanes(&self, world: &mut World, points: usize) -> Result<usize> {
         let spare_bytes = (world.room_bytes() / 4 * 3).saturating_sub(world.budget().used_bytes());
-        let more_bytes = |lanes: usize| self.ready().1.more_bytes(lanes) + lanes as u64 * self.state.progress.round_bytes;
-        let mut lanes = [[8, 4].into_iter().find(|&lanes| lanes <= points && more_bytes(lanes) <= spare_bytes).unwrap_or(1)];
+        let more_bytes =
+            |lanes: usize| self.ready().1.more_bytes(lanes) + lanes as u64 * self.state.progress.round_bytes;
+        let mut lanes =
+            [[8, 4].into_iter().find(|&lanes| lanes <= points && more_bytes(lanes) <= spare_bytes).unwrap_or(1)];
         if points >= 4 {
             world.all_reduce(&mut lanes, usize::min)?;
         }

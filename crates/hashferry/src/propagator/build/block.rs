@@ -10,14 +10,11 @@ use crate::propagator::Algebra;
 use crate::propagator::data::bits::set_bits;
 use crate::propagator::data::forest::Pair;
 use crate::propagator::data::key::{self, KeyMap, flip};
-use crate::propagator::limits::STAGE_GATES;
+use crate::propagator::limits::{BLOCK_TERMS, STAGE_GATES};
 use crate::propagator::window::after;
 use crate::{Budget, Buffer, Result, prefetch};
 
 const NONE: u32 = u32::MAX;
-
-/// Askers in one call of the algebra, at most.
-const ASKERS: usize = 4096;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -91,8 +88,8 @@ impl Block {
             askers: Buffer::new(budget),
             asker_keys: Buffer::new(budget),
             partner_keys: Buffer::new(budget),
-            is_kept: vec![false; ASKERS],
-            is_negative: vec![false; ASKERS],
+            is_kept: Vec::new(),
+            is_negative: Vec::new(),
         }
     }
 
@@ -113,7 +110,7 @@ impl Block {
     fn make_room(&mut self, more: usize) -> Result<()> {
         let terms = self.cells.len() + more;
         self.acting.resize(terms.div_ceil(64).max(self.acting.len()), [0; STAGE_GATES])?;
-        if 2 * terms > self.index.len() {
+        if 8 * terms > 5 * self.index.len() {
             self.index.clear();
             self.index.resize((2 * terms).next_power_of_two(), NONE)?;
             let index = &mut self.index[..];
@@ -127,7 +124,7 @@ impl Block {
     #[inline(always)]
     fn load(&mut self, arrived: &[u8], offsets: &[u64], gates: &Gates<'_>, words: usize) -> Result<()> {
         // The next block is likely to grow as the last did.
-        let slots = (3 * self.cells.len()).max(2 * offsets.len()).next_power_of_two();
+        let slots = (2 * self.cells.len()).min(2 * BLOCK_TERMS).max(2 * offsets.len()).next_power_of_two();
         self.cells.clear();
         self.acting.clear();
         self.visits.clear();
@@ -178,14 +175,16 @@ impl Block {
         let words = shift.len();
         self.asker_keys.set_len(count * words)?;
         self.partner_keys.set_len(count * words)?;
+        self.is_kept.resize(count, false);
+        self.is_negative.resize(count, false);
         let keys = &self.keys[..];
         let copies = self.asker_keys.chunks_exact_mut(words).zip(self.partner_keys.chunks_exact_mut(words));
         for ((own, partner), &asker) in copies.zip(&self.askers[first..]) {
             let key = &keys[asker as usize * words..][..words];
             (0..words).for_each(|word| (own[word], partner[word]) = (key[word], key[word] ^ shift[word]));
         }
-        algebra.keep(&self.partner_keys, &mut self.is_kept[..count])?;
-        algebra.signs(shift, &self.asker_keys, &mut self.is_negative[..count])
+        algebra.keep(&self.partner_keys, &mut self.is_kept)?;
+        algebra.signs(shift, &self.asker_keys, &mut self.is_negative)
     }
 
     /// Pairs the askers that were last consulted about.
@@ -300,10 +299,11 @@ fn run_with(
         return Ok(false);
     }
     block.load(arrived, offsets, gates, words)?;
+    let batch = (algebra.block_terms() / 4).max(1);
     for (gate, &turn) in gates.rotations.turns.iter().enumerate() {
         block.scale(gate, turn, gates.threshold.least())?;
-        for first in (0..block.askers.len()).step_by(ASKERS) {
-            let count = ASKERS.min(block.askers.len() - first);
+        for first in (0..block.askers.len()).step_by(batch) {
+            let count = batch.min(block.askers.len() - first);
             block.consult(first, count, &gates.shifts[gate * words..][..words], algebra)?;
             block.pair(first, count, gate, gates, words)?;
             if block.cells.len() > most_terms {

@@ -2,6 +2,7 @@
 
 use super::home::Acted;
 use super::messages::ASKS;
+use crate::propagator::limits::{LEAST_SLICE_RECORDS, LEAST_SLICE_SHARE};
 use crate::{Buffer, Combine, Records, Result, World};
 
 /// Counts that all ranks add up, and others of which they take the largest.
@@ -21,23 +22,79 @@ pub fn excess(world: &World, acted: &Acted) -> u64 {
     u64::from(fullest).saturating_sub(chance as u64) * u64::from(world.size())
 }
 
-/// Sends only the tags, and keeps the terms whose classes have one that asks. The others can make no pair.
-pub fn keep_asking_classes(world: &mut World, acted: &mut Acted) -> Result<()> {
-    let budget = world.budget().clone();
-    let (mut tags, mut flags) = (Buffer::<u32>::new(&budget), Buffer::new(&budget));
-    let records = Records::fixed(&acted.tags, &acted.tags, 1);
-    let route = world.open_round(records, Combine::No, |arrived| tags.extend_from_slice(arrived.elements()))?;
+/// A set of classes, which also has one in a few hundred of the others by chance.
+struct Asking(Buffer<u64>);
 
-    // A bit for each class that asks, and by chance for one in 32 of the others at most.
-    let words = (tags.iter().filter(|&&tag| tag & ASKS != 0).count() / 2).max(512).next_power_of_two();
-    let mut asking = Buffer::<u64>::zeroed(&budget, words)?;
-    let (asking, place) = (&mut asking[..], |tag: u32| ((tag as usize >> 7) & (words - 1), tag >> 1 & 63));
-    tags.iter().for_each(|&tag| asking[place(tag).0] |= u64::from(tag & ASKS) << place(tag).1);
-    let replies = Buffer::collect(&budget, tags.iter().map(|&tag| (asking[place(tag).0] >> place(tag).1 & 1) as u8))?;
-    drop(tags);
-    world.backward(&route, 1, &replies, &mut flags)?;
+impl Asking {
+    /// Has the classes of those tags that ask, with room for so many.
+    fn new(world: &World, askers: u64, tags: &[u32]) -> Result<Self> {
+        let mut words = Buffer::zeroed(world.budget(), (askers as usize / 2).max(64))?;
+        let all = &mut words[..];
+        for &tag in tags {
+            let (word, bits) = Self::place(tag, all.len());
+            all[word] |= bits * u64::from(tag & ASKS);
+        }
+        Ok(Self(words))
+    }
+
+    #[inline(always)]
+    fn place(tag: u32, words: usize) -> (usize, u64) {
+        let hash = u64::from(tag & !ASKS).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        ((((hash >> 32) * words as u64) >> 32) as usize, 1 << (hash >> 26 & 63) | 1 << (hash >> 20 & 63))
+    }
+
+    fn flags(&self, tags: &[u32], flags: &mut [u8]) {
+        let all = &self.0[..];
+        for (flag, &tag) in flags.iter_mut().zip(tags) {
+            let (word, bits) = Self::place(tag, all.len());
+            *flag = u8::from(all[word] & bits == bits);
+        }
+    }
+}
+
+/// Keeps the terms whose classes have one that asks. The others can make no pair.
+///
+/// If few ask, all ranks learn their classes. Otherwise each term's tag goes to its class's rank, in so many slices.
+pub fn keep_asking_classes(
+    world: &mut World,
+    acted: &mut Acted,
+    [all_acted, askers]: [u64; 2],
+    slices: u64,
+) -> Result<()> {
+    let budget = world.budget().clone();
+    let mut flags = Buffer::zeroed(&budget, acted.tags.len())?;
+    if askers * u64::from(world.size()) <= 2 * all_acted {
+        let mut asking = Asking::new(world, askers, &acted.tags)?;
+        world.all_reduce(&mut asking.0, |a, b| a | b)?;
+        asking.flags(&acted.tags, &mut flags);
+        acted.keep(&flags);
+        return Ok(());
+    }
+    let (mut sent, mut tags) = (Buffer::new(&budget), Buffer::<u32>::new(&budget));
+    let (mut replies, mut answers) = (Buffer::new(&budget), Buffer::new(&budget));
+    for slice in (0..slices).map(|number| Slice { number, count: slices }) {
+        sent.clear();
+        tags.clear();
+        acted.tags.iter().filter(|&&tag| slice.has(tag)).try_for_each(|&tag| sent.push(tag))?;
+        let records = Records::fixed(&sent, &sent, 1);
+        let route = world.open_round(records, Combine::No, |arrived| tags.extend_from_slice(arrived.elements()))?;
+        replies.set_len(tags.len())?;
+        let askers = tags.iter().filter(|&&tag| tag & ASKS != 0).count();
+        Asking::new(world, askers as u64, &tags)?.flags(&tags, &mut replies);
+        world.backward(&route, 1, &replies, &mut answers)?;
+        let places = flags.iter_mut().zip(acted.tags.iter()).filter(|&(_, &tag)| slice.has(tag));
+        places.zip(answers.iter()).for_each(|((flag, _), &answer)| *flag = answer);
+    }
     acted.keep(&flags);
     Ok(())
+}
+
+/// The most records in one round, over all ranks, for a build that has so many terms and has come so far, from 0 to 1.
+///
+/// A build's memory only grows, so its first stages can afford larger rounds.
+pub fn slice_records(terms: u64, progress: f64, processes: u32) -> u64 {
+    let share = (0.5 - 1.5 * progress).max(LEAST_SLICE_SHARE);
+    ((terms as f64 * share) as u64).max(LEAST_SLICE_RECORDS * u64::from(processes.max(8)))
 }
 
 /// One of so many equal parts of the classes, which has nothing to do with their ranks.

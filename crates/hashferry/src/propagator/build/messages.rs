@@ -117,6 +117,17 @@ impl Outbox {
         Records::ragged(&self.hashes, &self.bytes, &self.lengths)
     }
 
+    /// The records, in so many parts.
+    pub fn slices(&self, count: usize) -> impl Iterator<Item = Records<'_>> {
+        let mut bytes = &self.bytes[..];
+        (0..count).map(move |slice| {
+            let places = self.hashes.len() * slice / count..self.hashes.len() * (slice + 1) / count;
+            let lengths = &self.lengths[places.clone()];
+            let own = bytes.split_off(..lengths.iter().map(|&length| length as usize).sum()).expect("they add up");
+            Records::ragged(&self.hashes[places], own, lengths)
+        })
+    }
+
     #[inline(always)]
     fn push(&mut self, most_bytes: usize, write: impl FnOnce(&mut [u8]) -> (u32, usize)) -> Result<()> {
         let start = self.bytes.len();

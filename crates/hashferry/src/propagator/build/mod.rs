@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use self::block::Gates;
 use self::classes::{Classes, LAST_MASK, MASK, Reach};
 use self::directory::Directory;
-use self::exchange::{Slice, agree, excess, keep_asking_classes};
+use self::exchange::{Slice, agree, excess, keep_asking_classes, slice_records};
 use self::home::{Acted, Home, Sweep};
 use self::messages::{Outbox, VISIT_BITS};
 use self::rotations::Rotations;
@@ -24,9 +24,7 @@ pub use self::rotations::Threshold;
 use self::work::{Outcome, Sink, Work};
 use super::data::forest::Forest;
 use super::data::key::{self, KeyMap};
-use super::limits::{
-    BATCH, CLASS_SHARE, LEAST_CLASS_LIMIT, LEAST_SLICE_TERMS, MOST_CLASS_LIMIT, SLICE_SHARE, STAGE_GATES,
-};
+use super::limits::{BATCH, CLASS_SHARE, LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT, STAGE_GATES};
 use super::record::{Ids, Record, Stage};
 use super::window::Window;
 use super::{Algebra, Circuit};
@@ -42,6 +40,17 @@ struct Position {
     /// Over all ranks.
     pairs: u64,
     largest_id: u64,
+    /// The largest slice since the rounds' buffers were last freed.
+    slice: u64,
+}
+
+/// What a stage is held to.
+#[derive(Clone, Copy)]
+struct Bounds {
+    /// The terms of a class.
+    limit: u64,
+    /// The records of a round, over all ranks.
+    slice: u64,
 }
 
 /// What is the same for all stages.
@@ -125,7 +134,7 @@ impl Build {
         let stage = Stage { first_gate: 0, end_gate: 0, all_visits, first_visit: 0, visits, start: 0, links_start };
         record.stages.push(stage)?;
         let (reach, own_terms) = (Reach::FULL, terms.len());
-        let position = Position { reach, owes_cosines: false, own_terms, pairs: 0, largest_id };
+        let position = Position { reach, owes_cosines: false, own_terms, pairs: 0, largest_id, slice: 0 };
         Ok(Self { position, home, record, scratch: Scratch::new(world, words)? })
     }
 
@@ -175,7 +184,7 @@ impl Build {
         let (rotations, classes) = self.sweep(setting)?;
         let (first, gates) = (self.gates_done(), rotations.window.len());
         let (start, first_visit) = (self.record.bytes.len() as u64, self.record.visits());
-        let (outcome, limit) = self.try_stage(world, setting, &rotations, algebra)?;
+        let (outcome, Bounds { limit, slice }) = self.try_stage(world, setting, &rotations, algebra)?;
         let links_start = self.record.bytes.len() as u64;
 
         let (mut all_visits, position) = (0, &mut self.position);
@@ -193,7 +202,7 @@ impl Build {
             let width = if position.largest_id >> 32 == 0 { 1 } else { 2 };
             (all_visits, position.pairs, position.largest_id) = (sums[0], position.pairs + sums[1], largest_id);
             if all_visits > 0 {
-                self.link(world, width)?;
+                self.link(world, width, all_visits.div_ceil(slice))?;
             }
         }
         self.position.owes_cosines = true;
@@ -221,36 +230,44 @@ impl Build {
         Ok((next, classes))
     }
 
-    /// Returns this rank's outcome, or `None` if no term anywhere asks, and the most terms that a class may have.
+    /// Returns this rank's outcome, or `None` if no term anywhere asks.
     fn try_stage(
         &mut self,
         world: &mut World,
         setting: Setting<'_>,
         rotations: &Rotations,
         algebra: &mut dyn Algebra,
-    ) -> Result<(Option<Outcome>, u64)> {
+    ) -> Result<(Option<Outcome>, Bounds)> {
+        let progress = self.gates_done() as f64 / setting.circuit.gate_count() as f64;
         let Scratch { block_maps, acted, reports, work, .. } = &mut self.scratch;
         let (words, size) = (setting.circuit.words(), u64::from(world.size()));
         let own = [self.home.directory.terms, acted.tags.len(), acted.askers()].map(|count| count as u64);
         let ([terms, mut all_acted, askers], [excess, ..]) = agree(world, own, [excess(world, acted), 0, 0])?;
+        let limit = (terms / CLASS_SHARE).clamp(LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT);
+        let slice = slice_records(terms, progress, world.size());
+        // What the rounds of a larger slice have left would count toward the peak.
+        if slice < self.position.slice / 4 * 3 {
+            world.release_scratch();
+            self.position.slice = 0;
+        }
+        self.position.slice = self.position.slice.max(slice);
+        let bounds = Bounds { limit, slice };
         if askers == 0 {
-            return Ok((None, 0));
+            return Ok((None, bounds));
         }
         // The classes of one gate are its pairs, so that always goes through.
         let is_last_resort = rotations.window.len() == 1;
-        let limit = (terms / CLASS_SHARE).clamp(LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT);
         if excess > 8 * limit && !is_last_resort {
-            return Ok((Some(Outcome { largest_class: u64::MAX, ..Outcome::default() }), limit));
+            return Ok((Some(Outcome { largest_class: u64::MAX, ..Outcome::default() }), bounds));
         }
-        let slice_terms = (terms / SLICE_SHARE).max(LEAST_SLICE_TERMS);
-        if 2 * askers < all_acted {
-            keep_asking_classes(world, acted)?;
-            if all_acted > slice_terms {
+        if 2 * askers < all_acted && all_acted > 32 * size {
+            // A tag takes a quarter of what a term does.
+            keep_asking_classes(world, acted, [all_acted, askers], all_acted.div_ceil(4 * slice))?;
+            if all_acted > slice {
                 ([all_acted], _) = agree(world, [acted.tags.len() as u64], [0])?;
             }
         }
-        let (gates, count) =
-            (Gates::new(rotations, setting.threshold, words, block_maps), all_acted.div_ceil(slice_terms));
+        let (gates, count) = (Gates::new(rotations, setting.threshold, words, block_maps), all_acted.div_ceil(slice));
         let most_terms = if is_last_resort { u64::MAX } else { all_acted / count / size * 2 + 8 * limit };
         let mut sink = Sink::new(&mut self.record, reports, Ids::of(world), setting.threshold);
         let mut terms = Outbox::new(world.budget());
@@ -263,18 +280,22 @@ impl Build {
             }
             if has_room { work.run(&gates, algebra, limit, &mut sink)? } else { sink.outcome.largest_class = u64::MAX }
         }
-        work.release_terms();
+        work.release_terms(world.budget(), algebra.block_terms());
         let outcome = sink.outcome;
         reports.shrink();
-        Ok((Some(outcome), limit))
+        Ok((Some(outcome), bounds))
     }
 
     /// Reports the stage's visits to their terms' homes, which reply with the visits before.
-    fn link(&mut self, world: &mut World, width: usize) -> Result<()> {
-        let (mut replies, mut earlier) = (Buffer::new(world.budget()), Buffer::new(world.budget()));
-        let receive = |reports: crate::Arrivals<'_>| self.home.receive(reports, width, &mut replies);
-        let route = world.open_round(self.scratch.reports.records(), Combine::No, receive)?;
-        world.backward(&route, width, &replies, &mut earlier)?;
+    fn link(&mut self, world: &mut World, width: usize, slices: u64) -> Result<()> {
+        let [mut replies, mut answers, mut earlier] = [(); 3].map(|()| Buffer::new(world.budget()));
+        for reports in self.scratch.reports.slices(slices as usize) {
+            replies.clear();
+            let route =
+                world.open_round(reports, Combine::No, |reports| self.home.receive(reports, width, &mut replies))?;
+            world.backward(&route, width, &replies, &mut answers)?;
+            earlier.extend_from_slice(&answers)?;
+        }
         self.record.push_links(&earlier, width)
     }
 

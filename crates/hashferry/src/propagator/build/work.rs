@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use multiversion::multiversion;
 
-use super::block::{Block, Gates};
+use super::block::{Block, Cell, Gates};
 use super::messages::{ASKS, Outbox, Term};
 use super::rotations::Threshold;
 use crate::propagator::Algebra;
@@ -113,7 +113,12 @@ impl Work {
         Ok(())
     }
 
-    pub fn release_terms(&mut self) {
+    /// Frees the terms, and what a large class has added to the block.
+    pub fn release_terms(&mut self, budget: &Budget, block_terms: usize) {
+        if self.block.cells.charged_bytes() > 3 * (block_terms * size_of::<Cell>()) as u64 / 2 {
+            (self.block, self.forest, self.sizes) =
+                (Block::new(budget, self.words), Forest::new(budget), Buffer::new(budget));
+        }
         self.arrived.release();
         self.offsets.release();
     }
