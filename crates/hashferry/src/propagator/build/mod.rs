@@ -40,8 +40,6 @@ struct Position {
     /// Over all ranks.
     pairs: u64,
     largest_id: u64,
-    /// The largest slice since the rounds' buffers were last freed.
-    slice: u64,
 }
 
 /// What a stage is held to.
@@ -81,6 +79,8 @@ struct Scratch {
     acted: Acted,
     reports: Outbox,
     work: Work,
+    /// In one round on this rank, since the rounds' buffers were last freed.
+    most_records: u64,
 }
 
 impl Scratch {
@@ -92,6 +92,7 @@ impl Scratch {
             acted: Acted::new(budget),
             reports: Outbox::new(budget),
             work: Work::new(budget, words),
+            most_records: 0,
         })
     }
 }
@@ -134,7 +135,7 @@ impl Build {
         let stage = Stage { first_gate: 0, end_gate: 0, all_visits, first_visit: 0, visits, start: 0, links_start };
         record.stages.push(stage)?;
         let (reach, own_terms) = (Reach::FULL, terms.len());
-        let position = Position { reach, owes_cosines: false, own_terms, pairs: 0, largest_id, slice: 0 };
+        let position = Position { reach, owes_cosines: false, own_terms, pairs: 0, largest_id };
         Ok(Self { position, home, record, scratch: Scratch::new(world, words)? })
     }
 
@@ -239,18 +240,17 @@ impl Build {
         algebra: &mut dyn Algebra,
     ) -> Result<(Option<Outcome>, Bounds)> {
         let progress = self.gates_done() as f64 / setting.circuit.gate_count() as f64;
-        let Scratch { block_maps, acted, reports, work, .. } = &mut self.scratch;
+        let Scratch { block_maps, acted, reports, work, most_records, .. } = &mut self.scratch;
         let (words, size) = (setting.circuit.words(), u64::from(world.size()));
         let own = [self.home.directory.terms, acted.tags.len(), acted.askers()].map(|count| count as u64);
         let ([terms, mut all_acted, askers], [excess, ..]) = agree(world, own, [excess(world, acted), 0, 0])?;
         let limit = (terms / CLASS_SHARE).clamp(LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT);
         let slice = slice_records(terms, progress, world.size());
-        // What the rounds of a larger slice have left would count toward the peak.
-        if slice < self.position.slice / 4 * 3 {
+        // What a round of far more than this rank's share has left would count toward the peak.
+        if 2 * *most_records > 3 * slice / size {
             world.release_scratch();
-            self.position.slice = 0;
+            *most_records = 0;
         }
-        self.position.slice = self.position.slice.max(slice);
         let bounds = Bounds { limit, slice };
         if askers == 0 {
             return Ok((None, bounds));
@@ -273,12 +273,17 @@ impl Build {
         let mut terms = Outbox::new(world.budget());
         for number in 0..count {
             self.home.send(acted, Slice { number, count }, &mut terms)?;
-            let has_room = work.receive(world, &terms, most_terms)?;
+            let arrived = work.receive(world, &terms, most_terms)?;
+            *most_records = arrived.max(*most_records);
             if number + 1 == count {
                 acted.release();
                 terms = Outbox::new(world.budget());
             }
-            if has_room { work.run(&gates, algebra, limit, &mut sink)? } else { sink.outcome.largest_class = u64::MAX }
+            if arrived <= most_terms {
+                work.run(&gates, algebra, limit, &mut sink)?
+            } else {
+                sink.outcome.largest_class = u64::MAX
+            }
         }
         work.release_terms(world.budget(), algebra.block_terms());
         let outcome = sink.outcome;
@@ -291,6 +296,7 @@ impl Build {
         let [mut replies, mut answers, mut earlier] = [(); 3].map(|()| Buffer::new(world.budget()));
         for reports in self.scratch.reports.slices(slices as usize) {
             replies.clear();
+            self.scratch.most_records = self.scratch.most_records.max(reports.len() as u64);
             let route =
                 world.open_round(reports, Combine::No, |reports| self.home.receive(reports, width, &mut replies))?;
             world.backward(&route, width, &replies, &mut answers)?;

@@ -64,8 +64,9 @@ impl Work {
         }
     }
 
-    /// Sends terms, and takes in those whose classes are this rank's. Returns false if they are over `most_terms`.
-    pub fn receive(&mut self, world: &mut World, outbox: &Outbox, most_terms: u64) -> Result<bool> {
+    /// Sends terms, and takes in those whose classes are this rank's. Returns how many came, but keeps none of
+    /// them if they are over `most_terms`.
+    pub fn receive(&mut self, world: &mut World, outbox: &Outbox, most_terms: u64) -> Result<u64> {
         let mut count = 0;
         self.arrived.clear();
         world.open_round(outbox.records(), Combine::No, |terms| {
@@ -73,7 +74,7 @@ impl Work {
             if count > most_terms { Ok(()) } else { self.arrived.extend_from_slice(terms.elements()) }
         })?;
         self.offsets.set_len(if count > most_terms { 0 } else { count as usize })?;
-        Ok(count <= most_terms)
+        Ok(count)
     }
 
     /// Takes the terms that arrived through the stage. It gives up once a class has over `limit` terms.
