@@ -49,6 +49,10 @@ was timed: with one limit, the stages, and so all totals, are the same at every 
 P, and blocks always fit the cache. That needed the test for a class that is too large to be exact, so a block that
 overflows is split between its classes until one alone does.
 
+The least limit is 4,096 terms. A class is the unit of a rank's scratch in every phase, at about 150 bytes a term, which at
+P = 4,096 is half as much as all of the rank's data, so a lower one was tried. At 2,560 the jobs `ising-10m` and
+`lattice-large` took only 2% to 3% more rounds, but `ising-91m` took 28% more.
+
 ### 64 gates
 
 A mask is one word. That gives 62 stages on `ising-91m`, where unlimited ones were counted at 37 to 44, and 0.41 moves for

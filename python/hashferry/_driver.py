@@ -3,7 +3,7 @@
 import json
 import os
 import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -14,6 +14,9 @@ from hashferry._native import InputError, UsageError
 
 # Libraries keep coefficients as complex numbers, and their arithmetic leaves imaginary parts up to about this size.
 ROUNDING = 1e-14
+
+# The launcher reads so many points ahead of its answers, so writing them never waits for a reply to be read.
+POINTS_AT_ONCE = 16
 
 
 class PauliJob:
@@ -67,17 +70,31 @@ class PauliJob:
 
     def __call__(self, parameters: ArrayLike) -> tuple[float, NDArray[np.float64]]:
         """The value at a point, and its gradient."""
+        values, gradients = self.evaluate_all([np.asarray(parameters)])
+        return float(values[0]), gradients[0]
+
+    def evaluate_all(self, points: Iterable[ArrayLike]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """The value at each point, and a row for each gradient. Where memory allows, up to eight share a pass."""
+        checked = [self._checked(point) for point in points]
+        if not self._close.alive:
+            raise UsageError("the job is closed")
+        replies = []
+        for first in range(0, len(checked), POINTS_AT_ONCE):
+            replies += self._launcher.ask(checked[first : first + POINTS_AT_ONCE])
+        for reply in replies:
+            if "error" in reply:
+                raise ValueError(reply["error"])
+        gradients = np.array([reply["gradient"] for reply in replies], dtype=np.float64)
+        values = np.array([reply["value"] for reply in replies], dtype=np.float64)
+        return values, gradients.reshape(len(replies), len(self.parameters))
+
+    def _checked(self, parameters: ArrayLike) -> object:
         point = np.asarray(parameters).astype(np.float64, casting="same_kind")
         if point.shape != self.parameters.shape:
             raise ValueError(f"the job's parameters have shape {self.parameters.shape}, not {point.shape}")
         if not np.isfinite(point).all():
             raise ValueError(f"the parameters must be finite, not {point}")
-        if not self._close.alive:
-            raise UsageError("the job is closed")
-        reply = self._launcher.ask(point.tolist())
-        if "error" in reply:
-            raise ValueError(reply["error"])
-        return reply["value"], np.array(reply["gradient"], dtype=np.float64)
+        return point.tolist()
 
     def close(self) -> None:
         """Ends the ranks, and waits until they have gone. Dropping the job, or leaving Python, does the same."""

@@ -69,10 +69,10 @@ class Launcher:
             self._stop()
             raise
 
-    def ask(self, request: object) -> dict[str, Any]:
+    def ask(self, requests: Sequence[object]) -> list[dict[str, Any]]:
         if self._is_inherited:
             raise UsageError("a job can be used only by the process that started it")
-        return self._exchanges.submit(self._exchange, json.dumps(request)).result()
+        return self._exchanges.submit(self._exchange, [json.dumps(request) for request in requests]).result()
 
     def close(self) -> dict[str, Any] | None:
         """Ends the input, and returns the last line. It is `None` if the job had stopped before."""
@@ -116,11 +116,11 @@ class Launcher:
             LOG.info("%s", line)
         self.process.wait()
 
-    def _exchange(self, line: str) -> dict[str, Any]:
+    def _exchange(self, lines: Sequence[str]) -> list[dict[str, Any]]:
         # A launcher that has gone explains itself when its reply is missed.
         with contextlib.suppress(BrokenPipeError):
-            print(line, file=self._requests, flush=True)
-        return self._reply()
+            print(*lines, sep="\n", file=self._requests, flush=True)
+        return [self._reply() for _ in lines]
 
     def _reply(self) -> dict[str, Any]:
         line = self._replies.readline()

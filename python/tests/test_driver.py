@@ -208,3 +208,13 @@ def test_a_driver_whose_host_is_paused_gets_its_answer(monkeypatch: pytest.Monke
             assert job([0.1, 0.2])[0] == value
         assert has_waited
         assert [other.wait() for other in others] == [0, 0]
+
+
+def test_many_points_have_the_bits_that_they_have_alone() -> None:
+    points = np.random.default_rng(1).uniform(0, 1.5, (21, 2))
+    with PauliJob(RING_JOB, 3) as job:
+        values, gradients = job.evaluate_all(points)
+        alone = [job(point) for point in points]
+        assert job.evaluate_all([])[1].shape == (0, 2)
+    assert values.tolist() == [value for value, _ in alone]
+    assert gradients.tolist() == [gradient.tolist() for _, gradient in alone]

@@ -218,3 +218,6 @@ pub const UPDATE_WINDOW: Duration = Duration::from_secs(1);
 
 /// How many changed files a refusal names.
 pub const MAX_NAMED_CHANGES: usize = 8;
+
+/// The requests that rank 0 is shown at a time, so that it can answer them in one pass.
+pub const REQUESTS_AT_ONCE: usize = 8;

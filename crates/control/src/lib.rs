@@ -16,12 +16,12 @@ pub use address_space::address_space_bytes;
 pub use adopt::{Adoption, Doorstep, Settings};
 pub use board::{Board, Order, Post, Reading, Wait};
 pub use exposure::{Exposure, MAX_EXPOSURE};
-pub use message::{Cut, Edit, Failure, Resume, Sizing, Stats, ToAgent, ToRank, Welcome};
+pub use message::{Cut, Edit, Failure, Requests, Resume, Sizing, Stats, ToAgent, ToRank, Welcome};
 pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 
 /// The most processes in one job.
 pub const MAX_PROCESSES: u32 = 1 << 20;

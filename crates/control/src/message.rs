@@ -10,6 +10,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+/// The id of a request, and its bytes with those of a few that follow it, whose ids count up. An id is never used twice
+/// in one state folder.
+pub type Requests = (u64, Vec<Vec<u8>>);
+
 /// From a rank to its agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToAgent {
@@ -88,8 +92,8 @@ pub enum ToRank {
     Committed,
     /// The bytes that were asked for follow raw. The agent has verified their checksums.
     Data,
-    /// A request's id and bytes, or `None` when no more will come. An id is never used twice in one state folder.
-    Request(Option<(u64, Vec<u8>)>),
+    /// The oldest requests, or `None` when no more will come.
+    Request(Option<Requests>),
     /// The job is over, and the rank may exit.
     Release,
     /// The attempt is over, for this reason. It may come at any time between messages.

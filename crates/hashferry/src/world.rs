@@ -137,6 +137,12 @@ impl World {
     ///
     /// Call it on rank 0, and broadcast what the others need.
     pub fn next_request(&mut self) -> Result<Option<(u64, Vec<u8>)>> {
+        Ok(self.next_requests()?.map(|(id, mut requests)| (id, requests.swap_remove(0))))
+    }
+
+    /// Like [`next_request`](Self::next_request), with up to seven more if they are waiting. Their ids count up from
+    /// the first, and they must be answered in order.
+    pub fn next_requests(&mut self) -> Result<Option<(u64, Vec<Vec<u8>>)>> {
         // Running the solver again would get a later request.
         self.links.journal.abandon();
         self.with_agent(|agent| {

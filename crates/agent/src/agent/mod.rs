@@ -41,7 +41,7 @@ pub enum Up {
 /// From a launcher to its agent.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Down {
-    Request(Option<(u64, Vec<u8>)>),
+    Request(Option<hashferry_control::Requests>),
     /// Commit, then stop, on every machine.
     Stop,
     /// Stop now, on this machine.

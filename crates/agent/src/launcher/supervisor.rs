@@ -226,7 +226,8 @@ impl<'a> Supervisor<'a> {
             && let Some(request) = self.requests.front()
             && let Some(orders) = self.asking.take().and_then(|place| self.wards[place].orders.as_ref())
         {
-            let _ = orders.send(Down::Request(request.clone().map(|request| (self.request_id, request))));
+            let waiting = self.requests.iter().flatten().take(crate::bounds::REQUESTS_AT_ONCE).cloned();
+            let _ = orders.send(Down::Request(request.is_some().then(|| (self.request_id, waiting.collect()))));
         }
         Ok(())
     }

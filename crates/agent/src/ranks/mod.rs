@@ -196,7 +196,7 @@ impl Crew {
         self.call(Call::Say(wire::encode(message).into()));
     }
 
-    pub fn request(&self, request: Option<(u64, Vec<u8>)>) {
+    pub fn request(&self, request: Option<hashferry_control::Requests>) {
         self.call(Call::Request(wire::encode(&ToRank::Request(request)).into()));
     }
 

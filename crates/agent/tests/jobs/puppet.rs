@@ -125,8 +125,9 @@ impl Puppet {
         if self.rank == 0 {
             self.tell(&ToAgent::Publish(b"result".into()))?;
             while self.script.serves
-                && let ToRank::Request(Some((id, bytes))) = self.ask(&ToAgent::NextRequest)?
+                && let ToRank::Request(Some((id, mut requests))) = self.ask(&ToAgent::NextRequest)?
             {
+                let bytes = requests.swap_remove(0);
                 self.misbehave(self.script.rounds + u64::from(bytes[0]), welcome.size, post)?;
                 self.tell(&ToAgent::Answer { id, bytes: bytes.into_iter().rev().collect() })?;
             }

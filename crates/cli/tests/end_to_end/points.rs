@@ -66,3 +66,21 @@ fn refused_points_are_counted_and_a_file_of_nothing_else_is_an_error() {
     solve("[0.1, 0.2]\n\n[0.3]\n").expect(0, &["1 of 2 points were refused, the first at line 3, column 1"]);
     assert!(!solve("\n").expect(0, &[]).stderr.contains("refused"));
 }
+
+#[test]
+fn points_that_wait_share_passes_and_keep_their_bits() {
+    let scratch = Scratch::new();
+    let answers = expected(&scratch).1;
+    let rounds = |repeats: usize| {
+        let lines: Vec<_> = POINTS.iter().cycle().take(repeats).map(|point| format!("{point:?}\n")).collect();
+        std::fs::write(scratch.path("points"), lines.concat()).unwrap();
+        let stdout =
+            scratch.start("solve ising-ring.json -n 4 --points points --json").finish().expect(0, &[]).stdout.clone();
+        let replies: Vec<Value> = stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        assert!(replies[1..=repeats].iter().eq(answers.iter().cycle().take(repeats)));
+        replies[repeats + 1]["rounds"].as_u64().unwrap()
+    };
+    let (one, two) = (rounds(1), rounds(2));
+    assert!(two > one);
+    assert_eq!(rounds(15), two);
+}

@@ -231,11 +231,13 @@ impl<A: Algebra> Propagator<A> {
             return Ok(Vec::new());
         }
         self.build(world)?;
-        let first = |lanes: usize| -> Vec<f64> { points.iter().take(lanes).flat_map(AsRef::as_ref).copied().collect() };
+        // Lanes that are left over repeat the first points.
+        let first =
+            |lanes: usize| -> Vec<f64> { points.iter().cycle().take(lanes).flat_map(AsRef::as_ref).copied().collect() };
         // A journal may hold the rest of an evaluation that was cut, so that is finished whatever its points are.
         if let Some((lanes, _)) = self.ready().1.progress() {
-            let is_wanted = lanes <= points.len() && first(lanes).as_bytes() == self.ready().1.points.as_bytes();
-            let evaluations = self.replay(world)?;
+            let is_wanted = first(lanes).as_bytes() == self.ready().1.points.as_bytes();
+            let evaluations = self.replay(world, if is_wanted { points.len() } else { 0 })?;
             if is_wanted {
                 return Ok(evaluations);
             }
@@ -245,7 +247,7 @@ impl<A: Algebra> Propagator<A> {
         world.links.journal.abandon();
         let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
         replay.start(&self.circuit, plan, &first(lanes), lanes)?;
-        self.replay(world)
+        self.replay(world, points.len())
     }
 
     /// Returns once the build and the evaluations so far are durable everywhere.
@@ -351,21 +353,24 @@ impl<A: Algebra> Propagator<A> {
         let spare_bytes = (world.room_bytes() / 4 * 3).saturating_sub(world.budget().used_bytes());
         let more_bytes =
             |lanes: usize| self.ready().1.more_bytes(lanes) + lanes as u64 * self.state.progress.round_bytes;
-        let mut lanes =
-            [[8, 4].into_iter().find(|&lanes| lanes <= points && more_bytes(lanes) <= spare_bytes).unwrap_or(1)];
+        let mut lanes = [[8, 4]
+            .into_iter()
+            .find(|&lanes| points > (lanes / 2).max(3) && more_bytes(lanes) <= spare_bytes)
+            .unwrap_or(1)];
         if points >= 4 {
             world.all_reduce(&mut lanes, usize::min)?;
         }
         Ok(lanes[0])
     }
 
-    /// Runs the evaluation that is under way to its end.
-    fn replay(&mut self, world: &mut World) -> Result<Vec<Evaluation>> {
+    /// Runs the evaluation that is under way to its end, and returns no more than `wanted` of its points.
+    fn replay(&mut self, world: &mut World, wanted: usize) -> Result<Vec<Evaluation>> {
         self.clock = Instant::now();
         loop {
             let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
             let goes_on = replay.step(world, &self.circuit, plan)?;
             let (lanes, steps) = replay.progress().unwrap_or_default();
+            let lanes = lanes.min(wanted);
             if goes_on {
                 let work = self.evaluations[0] as f64 + (lanes * steps) as f64 / (2 * plan.stages.len()) as f64;
                 self.pass(world, BUILD_WORK + PRUNE_WORK + work)?;
@@ -378,7 +383,7 @@ impl<A: Algebra> Propagator<A> {
                 gradient: sums,
                 seconds: seconds / lanes as f64,
             };
-            let evaluations = sums.map(evaluation).collect();
+            let evaluations = sums.take(lanes).map(evaluation).collect();
             self.count_evaluations(lanes);
             return Ok(evaluations);
         }

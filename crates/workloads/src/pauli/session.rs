@@ -28,33 +28,30 @@ pub fn serve(world: &mut World, payload: &Payload, mut propagator: Propagator<Pa
     let summary = propagator.build(world)?;
     propagator.commit(world)?;
     let answer = publish(world, summary, Vec::new())?;
-    while let Some((id, point)) = next_request(world, payload.header.parameters)? {
-        let Evaluation { value, gradient, .. } = propagator.evaluate_some(world, &[point])?.remove(0);
+    while let Some((first_id, points)) = next_requests(world, payload.header.parameters)? {
+        let evaluations = propagator.evaluate_some(world, &points)?;
         propagator.commit(world)?;
-        if world.rank() == 0 {
-            world.answer(id, &[value].iter().chain(&gradient).flat_map(|sum| sum.to_le_bytes()).collect::<Vec<_>>())?;
+        for (id, Evaluation { value, gradient, .. }) in (first_id..).zip(evaluations) {
+            if world.rank() == 0 {
+                world.answer(
+                    id,
+                    &[value].iter().chain(&gradient).flat_map(|sum| sum.to_le_bytes()).collect::<Vec<_>>(),
+                )?;
+            }
         }
     }
     Ok(answer)
 }
 
-/// Gives every rank the next request's id and point.
-fn next_request(world: &mut World, parameters: usize) -> Result<Option<(u64, Vec<f64>)>> {
-    let mut words = vec![0; 2 + parameters];
-    if world.rank() == 0
-        && let Some((id, bytes)) = world.next_request()?
-    {
-        if bytes.len() != 8 * parameters {
-            return Err(Error::Input(format!(
-                "a point takes {} bytes, but a request has {}",
-                8 * parameters,
-                bytes.len()
-            )));
-        }
-        words = [1, id].into_iter().chain(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes)).collect();
-    }
-    world.broadcast(0, &mut words)?;
-    Ok((words[0] == 1).then(|| (words[1], words[2..].iter().copied().map(f64::from_bits).collect())))
+/// Gives every rank the points that are waiting, and the id of the first.
+fn next_requests(world: &mut World, parameters: usize) -> Result<Option<(u64, Vec<Vec<f64>>)>> {
+    let requests = if world.rank() == 0 { world.next_requests()? } else { None };
+    let Some((id, requests)) = world.broadcast_value(&requests)? else { return Ok(None) };
+    let point = |bytes: Vec<u8>| match bytes.len() {
+        length if length == 8 * parameters => Ok(bytes.as_chunks().0.iter().copied().map(f64::from_le_bytes).collect()),
+        length => Err(Error::Input(format!("a point takes {} bytes, but a request has {length}", 8 * parameters))),
+    };
+    Ok(Some((id, requests.into_iter().map(point).collect::<Result<_>>()?)))
 }
 
 fn publish(world: &mut World, summary: Summary, evaluations: Vec<Evaluation>) -> Result<Answer> {
