@@ -46,8 +46,8 @@ fn counting_a_pauli_job_leaves_the_agent_small() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-1m").stdout);
     // Only an exact count can accept the smallest budget.
-    let budget_bytes = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
-    let result = scratch.json(&format!("solve job.json -n 2 --no-commit --memory {}", budget_bytes * 21 / 20));
+    let budget_bytes = scratch.json("plan job.json -n 1")["peak_rss_bytes"].as_u64().unwrap();
+    let result = scratch.json(&format!("solve job.json -n 1 --no-commit --memory {}", budget_bytes * 21 / 20));
     assert!(budget_bytes > 32 << 20 && result["agent_peak_rss_bytes"].as_u64().unwrap() < 16 << 20, "{result}");
 }
 
