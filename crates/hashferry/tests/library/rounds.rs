@@ -207,7 +207,10 @@ fn outside_memory_and_declared_sizes_meet_the_same_budget() {
         let sizes = |keys| Sizes { keys, bytes_per_key: 100, traffic: Traffic::Open, ..Sizes::default() };
         world.declare(&sizes(1000))?;
         let refusal = world.declare(&sizes(1_000_000)).unwrap_err().to_string();
-        assert!(refusal.contains("keys and values") && refusal.contains("or 9 processes"), "{refusal}");
+        // The floor depends on the kernel. The advice keeps 384 KiB spare, since processes differ in size.
+        let enough = (1..).find(|&size| sizes(1_000_000).predict(size).peak_bytes() + (384 << 10) <= 16 << 20);
+        let advice = format!("or {} processes", enough.unwrap());
+        assert!(refusal.contains("keys and values") && refusal.contains(&advice), "{refusal}");
         Ok(())
     })
     .unwrap();
