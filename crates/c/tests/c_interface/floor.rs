@@ -15,6 +15,10 @@ fn a_rank_holds_little_code_however_it_is_linked() {
     std::fs::write(project.path().join("CMakeLists.txt"), [head.into(), kinds.map(program).concat()].concat()).unwrap();
     succeed(command("cmake").arg(".").current_dir(&project).env("CMAKE_PREFIX_PATH", &*PREFIX));
     succeed(command("cmake").args(["--build", ".", "--parallel"]).current_dir(&project));
+    // The plan allows for more code on a kernel that maps it in blocks, as those before Linux 6.7 do.
+    let job = format!("{CRATE}/../../examples/jobs/three-qubits.json");
+    let plan = json(&succeed(command("hashferry").args(["plan", &job, "-n", "1", "--json"])));
+    let most_code_kib = if plan["peak_rss_bytes"].as_u64().unwrap() < 4 << 20 { 1024 } else { 2048 };
     for kind in kinds {
         let report = json(&succeed(
             command("hashferry").args(["run", "-n", "2", "--json", "--"]).arg(project.path().join(kind)),
@@ -22,6 +26,6 @@ fn a_rank_holds_little_code_however_it_is_linked() {
         let code_kib: u64 = report["result"].as_str().unwrap().parse().unwrap();
         let peak_kib = report["peak_rss_bytes"]["max"].as_u64().unwrap() >> 10;
         eprintln!("{kind}: {code_kib} KiB of code after joining, and a peak of {peak_kib}");
-        assert!(code_kib < 1024 && (kind != "standalone" || peak_kib < 2560));
+        assert!(code_kib < most_code_kib && (kind != "standalone" || peak_kib < 2560));
     }
 }

@@ -78,5 +78,6 @@ fn free_memory_disk_and_file_descriptors_are_budgets_too() {
 #[test]
 fn a_rank_with_next_to_no_data_stays_under_three_mebibytes() {
     let result = Scratch::new().json("solve three-qubits.json -n 8");
-    assert!(result["peak_rss_bytes"]["max"].as_u64().unwrap() < 3 << 20, "{result}");
+    let most_kib = if crate::platform::code_is_mapped_by_page() { 3072 } else { 4608 };
+    assert!(result["peak_rss_bytes"]["max"].as_u64().unwrap() < most_kib << 10, "{result}");
 }

@@ -20,6 +20,9 @@ const PROCESS_BYTES: u64 = 1920 << 10;
 /// What a kernel maps besides, if it cannot map code a page at a time.
 const UNUSED_CODE_BYTES: u64 = 2432 << 10;
 
+/// The most that such a rank holds before it can ask for that. It is gone before the job's data comes.
+const STARTING_BYTES: u64 = 2688 << 10;
+
 const RINGS: &str = "shared memory";
 
 /// The mappings of such a rank, each of which ends in a page that it may hardly use. The figure above is for pages of
@@ -175,13 +178,14 @@ impl Sizes {
     pub fn predict(&self, processes: u32) -> Prediction {
         let keys = Prediction::fullest_share(self.keys, processes);
         let (state, layers) = (keys.saturating_mul(self.bytes_per_key), self.layer_bytes(processes));
-        let parts = [
+        let mut parts = [
             ("process", (process_bytes() + address_bytes(processes)).saturating_add(self.fixed_bytes)),
             (RINGS, shared_bytes(processes) as u64),
             ("keys and values", Prediction::grown(state)),
             ("layers", Prediction::grown(layers)),
             (Prediction::ROUNDS, self.round_bytes(processes)),
         ];
+        parts[0].1 += parts.iter().fold(STARTING_BYTES, |rest, (_, bytes)| rest.saturating_sub(*bytes));
         Prediction {
             parts: parts.into_iter().map(|(name, bytes)| (name.to_owned(), bytes)).collect(),
             disk_bytes: state

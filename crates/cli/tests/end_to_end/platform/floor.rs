@@ -1,9 +1,31 @@
 //! The code in a rank's resident size, on kernels that can map it a page at a time and on those that cannot.
 
+use std::sync::LazyLock;
+
 use serde_json::json;
 
 use super::seccomp::{Calls, fail_calls};
 use crate::support::{Running, Scratch};
+
+/// Tests of the smallest sizes hold only where this is so, which is from Linux 6.7. Elsewhere they say so.
+pub fn code_is_mapped_by_page() -> bool {
+    static IS_SO: LazyLock<bool> = LazyLock::new(|| {
+        let is_so = Scratch::new().json("plan three-qubits.json -n 1")["peak_rss_bytes"].as_u64().unwrap() < 4 << 20;
+        let release = rustix::system::uname().release().to_string_lossy().into_owned();
+        if !is_so {
+            eprintln!("skipped in part: Linux {release} maps code in blocks here, so a rank's floor is higher");
+        }
+        is_so
+    });
+    *IS_SO
+}
+
+#[test]
+fn the_smallest_job_is_within_its_plan() {
+    let [planned, solved] = ["plan", "solve"]
+        .map(|command| Scratch::new().json(&format!("{command} three-qubits.json -n 1"))["peak_rss_bytes"].clone());
+    assert!(solved["max"].as_u64().unwrap() <= planned.as_u64().unwrap(), "{solved} is over {planned}");
+}
 
 #[test]
 fn a_job_keeps_to_the_planned_budget_on_a_kernel_that_maps_code_in_blocks() {

@@ -7,4 +7,6 @@ mod missing_calls;
 mod seccomp;
 mod shared_storage;
 
+pub use floor::code_is_mapped_by_page;
+
 const JOB: &str = "solve shifts.json -n 4 --json";
