@@ -45,3 +45,24 @@ fn every_pass_resumes_with_the_same_bits() {
         }
     });
 }
+
+#[test]
+fn a_pass_of_eight_points_resumes_within_the_budget_of_one() {
+    let scratch = Scratch::new();
+    let mut job: serde_json::Value = serde_json::from_str(&scratch.run("example ising-1m").stdout).unwrap();
+    job["evaluate_at"] = (1..8).map(|step| json!([0.7 + 0.01 * f64::from(step), 1.4])).collect();
+    scratch.write("job.json", job.to_string());
+    let options = "job.json -n 2 --count count --commit-every 4";
+    let need_bytes = scratch.json(&format!("plan {options}"))["peak_rss_bytes"].as_u64().unwrap();
+    let whole = scratch.json("solve job.json -n 2");
+    assert!(whole["peak_rss_bytes"]["max"].as_u64().unwrap() > need_bytes, "the points should share a pass");
+
+    let mut run = scratch.start(&format!("solve {options} --dir state"));
+    let last_round = whole["rounds"].as_u64().unwrap();
+    run.hold_after_commit(last_round - 80);
+    assert!(run.committed_round() < last_round);
+    run.kill_all();
+    let resumed = scratch.json(&format!("solve {options} --dir state --memory {need_bytes}"));
+    assert_eq!(resumed["evaluations"], whole["evaluations"]);
+    assert!(resumed["peak_rss_bytes"]["max"].as_u64().unwrap() <= need_bytes);
+}

@@ -25,6 +25,13 @@ impl World {
         Saved { world: self, source: Source::Own }
     }
 
+    /// Goes on from the image in another way than the journal recorded. All ranks must call it.
+    pub(crate) fn discard_journal(&mut self) {
+        self.links.journal.discard();
+        // No cut is made before the last one's round.
+        self.skip_to_round(self.commits.last_cut_round);
+    }
+
     /// Short for [`Saved::array`].
     pub fn restore<T: Plain>(&mut self, name: &str) -> Result<Buffer<T>> {
         self.saved().array(name)
@@ -49,7 +56,7 @@ impl World {
     /// an earlier version of itself has built. All ranks must call it, before any round.
     pub fn discard_saved_work(&mut self) {
         self.drop_layers_from(crate::Layer(1));
-        self.links.journal.discard();
+        self.discard_journal();
     }
 
     /// For a part of the library that a solver may make many times. Only the first of its `kind`, made before the

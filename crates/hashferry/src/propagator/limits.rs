@@ -20,7 +20,7 @@ pub const BLOCK_VISITS: usize = 512;
 /// A stage is cut short once a class holds more than one in so many of all terms, and more than the least below. That
 /// is an eighth of a rank's share at P = 4,096. It is the same at every P, so the stages and their sizes are too.
 pub const CLASS_SHARE: u64 = 8 * 4096;
-pub const LEAST_CLASS_LIMIT: u64 = 4096;
+pub const LEAST_CLASS_LIMIT: u64 = 5120;
 
 /// A record takes about 100 bytes on its way, so a large stage's rounds go in slices: of this share of all terms, and
 /// of no fewer records for each rank than the least below.

@@ -242,7 +242,9 @@ impl<A: Algebra> Propagator<A> {
                 return Ok(evaluations);
             }
         }
-        let lanes = self.lanes(world, points.len())?;
+        // Two or three points would gain too little for their memory.
+        let choices: Vec<usize> = [8, 4].into_iter().filter(|lanes| points.len() > (lanes / 2).max(3)).collect();
+        let lanes = most_lanes(world, self.ready().1, self.state.progress, &choices)?;
         // Another launch may have other points or another budget, so no journal may reach back past here.
         world.links.journal.abandon();
         let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
@@ -277,7 +279,7 @@ impl<A: Algebra> Propagator<A> {
     fn forget_build(&mut self, world: &mut World) {
         if !matches!(self.state.phase, Phase::Unbuilt) {
             world.drop_layers_from(Layer(self.state.progress.first_layer));
-            world.links.journal.discard();
+            world.discard_journal();
         }
         (self.state.phase, self.state.progress) =
             (Phase::Unbuilt, Progress { build: self.digest(), ..Progress::default() });
@@ -348,21 +350,6 @@ impl<A: Algebra> Propagator<A> {
         self.evaluations = [self.evaluations[0] + count as u64, self.evaluations[1].saturating_sub(count as u64)];
     }
 
-    /// The points that share the next pass. Two or three would gain too little for their memory.
-    fn lanes(&self, world: &mut World, points: usize) -> Result<usize> {
-        let spare_bytes = (world.room_bytes() / 4 * 3).saturating_sub(world.budget().used_bytes());
-        let more_bytes =
-            |lanes: usize| self.ready().1.more_bytes(lanes) + lanes as u64 * self.state.progress.round_bytes;
-        let mut lanes = [[8, 4]
-            .into_iter()
-            .find(|&lanes| points > (lanes / 2).max(3) && more_bytes(lanes) <= spare_bytes)
-            .unwrap_or(1)];
-        if points >= 4 {
-            world.all_reduce(&mut lanes, usize::min)?;
-        }
-        Ok(lanes[0])
-    }
-
     /// Runs the evaluation that is under way to its end, and returns no more than `wanted` of its points.
     fn replay(&mut self, world: &mut World, wanted: usize) -> Result<Vec<Evaluation>> {
         self.clock = Instant::now();
@@ -396,17 +383,27 @@ fn outgrown(work: f64) -> Error {
     Error::Budget(format!("a trial ran out of memory with {percent}% of the gates built, and committed nothing"))
 }
 
+/// The first of some numbers of points that all ranks have room for in one pass, or else 1.
+fn most_lanes(world: &mut World, replay: &Replay, progress: Progress, choices: &[usize]) -> Result<usize> {
+    let spare_bytes = (world.room_bytes() / 4 * 3).saturating_sub(world.budget().used_bytes());
+    let fits = |&lanes: &usize| replay.more_bytes(lanes) + lanes as u64 * progress.round_bytes <= spare_bytes;
+    let mut lanes = [choices.iter().copied().find(fits).unwrap_or(1)];
+    if !choices.is_empty() {
+        world.all_reduce(&mut lanes, usize::min)?;
+    }
+    Ok(lanes[0])
+}
+
 fn restore(world: &mut World, circuit: &Circuit) -> Result<State> {
     let (log, words) = (Log::restore(world, circuit.parameters())?, circuit.words());
     if !world.saved().has("propagator")? {
         if world.is_resumed() {
             // The layers and the journal are those of the engine of release 0.1.0.
-            world.drop_layers_from(Layer(1));
-            world.links.journal.discard();
+            world.discard_saved_work();
         }
         return Ok(State { progress: Progress::default(), phase: Phase::Unbuilt, log });
     }
-    let progress = world.restore_value("propagator")?.unwrap_or_default();
+    let mut progress: Progress = world.restore_value("propagator")?.unwrap_or_default();
     let phase = if let Some(build) = Build::restore(world, words)? {
         Phase::Building(Box::new(build))
     } else if let Some(prune) = Prune::restore(world, words)? {
@@ -414,7 +411,14 @@ fn restore(world: &mut World, circuit: &Circuit) -> Result<State> {
     } else if world.saved().has("planned stages")? {
         let plan = Plan::restore(world)?;
         let mut replay = Replay::new(world, circuit, &plan)?;
-        replay.restore(world)?;
+        let lanes = world.saved().array_or_empty::<f64>("stage sums")?.len() / (1 + circuit.parameters());
+        // This attempt may have less room than the one that began a pass of several points.
+        if lanes <= 1 || most_lanes(world, &replay, progress, &[lanes])? == lanes {
+            replay.restore(world)?;
+        } else {
+            world.discard_journal();
+            progress.seconds = 0.0;
+        }
         Phase::Ready(Box::new(plan), Box::new(replay))
     } else {
         Phase::Unbuilt

@@ -51,16 +51,16 @@ impl Reach {
     pub fn shorten(&mut self, gates: usize, largest_set: usize) {
         // A lone gate is a set, which no reach rules out.
         let needed = if largest_set > 1 { gates.max(4 * largest_set) } else { gates };
-        *self = Self { gates: (needed.min(self.gates) * 5 / 8).max(1), pause: 3 };
+        *self = Self { gates: (needed.min(self.gates) * 5 / 8).max(1), pause: 2 };
     }
 
     /// After a stage whose largest class had so many terms.
     pub fn adapt(&mut self, largest: u64, limit: u64) {
         self.pause = self.pause.saturating_sub(1);
-        if 4 * largest > 3 * limit {
+        if 8 * largest > 7 * limit {
             self.gates = (self.gates * 7 / 8).max(1);
         } else if 2 * largest <= limit && self.pause == 0 {
-            self.gates = (self.gates + self.gates.div_ceil(4)).min(Self::FULL.gates);
+            self.gates = (self.gates + self.gates.div_ceil(3)).min(Self::FULL.gates);
         }
     }
 }

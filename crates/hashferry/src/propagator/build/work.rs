@@ -95,7 +95,7 @@ impl Work {
                 break;
             };
             let offsets = &self.offsets[places.clone()];
-            if !self.block.run(&self.arrived, offsets, gates, algebra, (limit + 2 * aim) as usize)? {
+            if !self.block.run(&self.arrived, offsets, gates, algebra, limit.max(4 * aim) as usize)? {
                 match self.halve(places) {
                     Some([first, second]) => halves.extend([second, first]),
                     None => sink.outcome.largest_class = u64::MAX,
