@@ -35,10 +35,12 @@ RUNNERS = {
     "builds": builds.run,
 }
 # These judge how soon a fault is named, so they run with no other trial beside them.
-ALONE = ("frames", "timed")
+ALONE = ("frames", "timed", "takeover")
+# With these short trials, `--quick` takes about a minute on two cores. None judges how soon a fault is named.
+QUICK, QUICK_S = ("edited", "points", "stages", "tight", "backups", "circuits"), 6.0
 
 
-def perform(name: str, folder: Path, binaries: Path) -> None:
+def perform(name: str, folder: Path, binaries: Path, seconds: float) -> None:
     """Makes one trial's record. Its name is its seed."""
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     kind = name.split("-")[0]
@@ -46,12 +48,17 @@ def perform(name: str, folder: Path, binaries: Path) -> None:
         sizes.run(binaries, folder, name)
         return
     if kind in RUNNERS:
-        RUNNERS[kind](binaries, folder, name, TRIAL_S)
+        RUNNERS[kind](binaries, folder, name, seconds)
         return
-    trial = (PointsTrial if kind == "points" else Trial)(binaries, folder, name, TRIAL_S)
+    trial = (PointsTrial if kind == "points" else Trial)(binaries, folder, name, seconds)
     if kind == "timed":
         trial.pace, trial.machines, trial.processes = 7, 4, 7
-    faults.run(trial, TRIAL_S, is_timed=kind == "timed")
+    if kind == "edited":
+        trial.is_edited = True
+    if kind == "beyond":
+        # Open rounds change their form beyond 64 processes.
+        trial.processes, trial.steps, trial.has_small_disk = trial.random.randint(65, 130), 1200, False
+    faults.run(trial, seconds, is_timed=kind == "timed")
 
 
 def summary(record: judge.Record) -> str:
@@ -68,6 +75,8 @@ def summary(record: judge.Record) -> str:
         text += f"{sum(case['reference'].get('contributions') or case['reference'].get('pairs', 0) for case in cases)}"
         images = Counter(event["of"] for event in of_kind(events, "image"))
         text += " contributions a pass" + f"; images by pass: {dict(images)}" * bool(images)
+        if shared := Counter(judge.points_in_a_pass(events)):
+            text += f"; results by most points in a pass: {dict(shared)}"
         cuts = [period for period in periods(events, "fault") if "ends" in period[0]]
         named = [f"{lines[0][0] - period[0]['time']:.2f}" for period in cuts if (lines := logged(period, RESTART))]
         return text + f"; named in {' '.join(named)} s" * bool(named)
@@ -81,6 +90,8 @@ def summary(record: judge.Record) -> str:
     text += f"{len(of_kind(events, 'fault'))} faults, {len(logged(events, COMMIT))} commits, "
     text += f"{applied} contributions" if logs else f"{len(of_kind(events, 'point'))} points"
     delays = judge.naming_delays(record) if trial["is_timed"] else []
+    if deadlines := of_kind(events, "deadline"):
+        text += "; answered in " + " ".join(f"{each['took']:.1f}" for each in deadlines) + " s"
     return text + "".join(f"\n  {fault['name']}: named in {delay:.2f} s" for fault, delay in delays)
 
 
@@ -106,6 +117,7 @@ def check(name: str, options: argparse.Namespace, is_doctored: bool = True) -> b
     folder = options.out / name
     folder.mkdir()
     command = [sys.executable, str(Path(__file__).parent), "--binaries", str(options.binaries)]
+    command += ["--quick"] * options.quick
     with open(options.quiet_lock if name.startswith(ALONE) else os.devnull, "a") as lock:
         if lock.name != os.devnull:
             fcntl.flock(lock, fcntl.LOCK_EX)
@@ -129,6 +141,7 @@ def main() -> bool:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=40, help="how long faults hit each lane of jobs")
     parser.add_argument("--lanes", type=int, default=4, help="jobs at a time; every third answers points")
+    parser.add_argument("--quick", action="store_true", help="shorten the trials, and by default run only a few")
     parser.add_argument("--trial", action="append", help="run only the trial of this name")
     parser.add_argument("--binaries", type=Path, help="a folder with hashferry and witness; by default they are built")
     parser.add_argument("--quiet-lock", default=os.devnull, help="a file to flock while time limits are judged")
@@ -140,7 +153,7 @@ def main() -> bool:
     if options.judge:
         return assess(options.judge, is_doctored=options.forge)
     if options.perform:
-        perform(options.perform.name, options.perform, options.binaries)
+        perform(options.perform.name, options.perform, options.binaries, QUICK_S if options.quick else TRIAL_S)
         return True
     if not options.binaries:
         build = ["cargo", "build", "--quiet", "--release", "-p", "hashferry-cli", "-p", "hashferry-witness"]
@@ -148,14 +161,15 @@ def main() -> bool:
     options.binaries = (options.binaries or ROOT / "target/release").resolve()
     options.out, start = Path(tempfile.mkdtemp(prefix="hashferry-check-")), time.time()
     with ThreadPoolExecutor(options.lanes + 1) as pool:
-        if options.trial:
-            results = list(pool.map(lambda name: check(name, options), options.trial))
+        if options.trial or options.quick:
+            names = options.trial or [f"{kind}-{options.seed}-0" for kind in QUICK]
+            results = list(pool.map(lambda name: check(name, options), names))
         else:
             memory = pool.submit(check, f"sizes-{options.seed}-0", options)
             kinds = ["points" if number % 3 == 1 else "witness" for number in range(options.lanes)]
             lanes = [pool.submit(lane, kind, number, options) for number, kind in enumerate(kinds)]
             results = [memory.result(), *(result for each in lanes for result in each.result())]
-            names = [f"{kind}-{options.seed}-0" for kind in RUNNERS if kind not in ALONE]
+            names = [f"{kind}-{options.seed}-0" for kind in ("beyond", "edited", *RUNNERS) if kind not in ALONE]
             results += pool.map(lambda name: check(name, options), names)
             results += [check(f"{kind}-{options.seed}-0", options) for kind in ALONE]
     print(f"{sum(results)} of {len(results)} trials passed in {time.time() - start:.0f} s")

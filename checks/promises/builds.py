@@ -41,7 +41,12 @@ def run(binaries: Path, folder: Path, seed: str, seconds: float) -> None:
     for job in (ising, synthetic):
         (folder / "job.json").write_text(json.dumps(job))
         core = draw.choice(sorted(os.sched_getaffinity(0)))
-        arguments = f"solve job.json -n {draw.randint(2, 4)} --dir state --json".split()
+        sizes = f"job.json -n {draw.randint(2, 4)}"
+        if job is ising:
+            # A build commits only once its size is known.
+            sizes += " --count count"
+            subprocess.run([binary, "plan", *sizes.split()], cwd=folder, capture_output=True, check=True)
+        arguments = f"solve {sizes} --dir state --json".split()
         launch = Launch(["taskset", "-c", str(core), binary, *arguments], folder, recorder)
         deadline, seen = time.time() + 4 * WATCH_S, len(recorder.events)
         while len(recorder.events) == seen and time.time() < deadline:

@@ -305,6 +305,58 @@ def relaunched_behind_a_commit(record: Record) -> None:
     record.events += [line("committed round 1000000000", 0), {"kind": "launch"}, line("resumed from round 1", 0)]
 
 
+def miss_a_deadline(record: Record) -> None:
+    deadline = of_kind(record.events, "deadline")[0]
+    deadline["took"] += deadline["limit"]
+
+
+for number, kind in [(31, "connections"), (31, "openings"), (32, "stops"), (32, "unread"), (37, "takeover")]:
+    forges(number, kind)(miss_a_deadline)
+forges(33, "changes")(silence)
+forges(18, "squatter")(silence)
+forges(3, "edited")(restored_another_state)
+forges(9, "beyond")(round_with_partial_data)
+
+
+def last_stream(record: Record) -> list[Event]:
+    """The answers of the last reader that succeeded."""
+    readers = [judge.of_launch(record.events, each) for each in of_kind(record.events, "stream") if each["asked"]]
+    whole = [own for own in readers if any(event["status"] == 0 for event in of_kind(own, "exit"))]
+    return [event for event in of_kind(whole[-1], "stdout") if event["line"].startswith('{"value"')]
+
+
+@forges(34, "reader")
+def success_with_a_point_unanswered(record: Record) -> None:
+    record.events.remove(last_stream(record)[-1])
+
+
+@forges(34, "reader")
+def answer_to_another_point(record: Record) -> None:
+    shift_value(last_stream(record)[0], 0.5)
+
+
+@forges(35, "backups")
+def backup_made_a_majority(record: Record) -> None:
+    at = record.events.index(of_kind(record.events, "expected")[0])
+    record.events.insert(at, line("resumed from round 1", 0))
+
+
+@forges(35, "rollback")
+def commits_undone_in_silence(record: Record) -> None:
+    reword(record, "undone", "")
+
+
+@forges(36, "tight")
+def out_of_memory_after_a_commit(record: Record) -> None:
+    refused = next(event for event in of_kind(record.events, "exit") if event["status"] == 3)
+    record.events.append(line("committed round 1", 0) | {"launch": refused["launch"]})
+
+
+@forges(38, "harried")
+def no_progress_between_kills(record: Record) -> None:
+    reword(record, "committed", "")
+
+
 @forges(19, "pauses")
 def bystander_held_up(record: Record) -> None:
     pause = of_kind(record.events, "pause")[0]
@@ -314,7 +366,8 @@ def bystander_held_up(record: Record) -> None:
 def verdicts(record: Record, kind: str) -> dict[str, bool]:
     """Whether each forgery for this kind of record is caught."""
     clean, known, caught = pickle.dumps(record), set(judge.violations(record)), {}
-    shared = FORGERIES["relaunch"] if record.trial["workload"] == "relaunch" else []
+    # A stream's result has no evaluations to forge.
+    shared = FORGERIES["relaunch"] if record.trial["workload"] == "relaunch" and kind != "reader" else []
     for statement, forgery in FORGERIES.get(kind, []) + shared:
         forged = pickle.loads(clean)
         forgery(forged)

@@ -40,10 +40,17 @@ def wait_for_death(pids: list[int]) -> None:
 
 
 @contextlib.contextmanager
-def until_named(trial: Trial) -> Iterator[None]:
-    seen = len(trial.recorder.events)
+def until_named(trial: Trial, may_be_idle: bool = False) -> Iterator[None]:
+    """A link that may be idle need not be named, if the job still makes progress once a name is overdue."""
+    events, seen, due = trial.recorder.events, len(trial.recorder.events), time.time() + TIMEOUT_S + 2
     yield
-    trial.wait("a culprit", lambda: logged(trial.recorder.events[seen:], RESTART))
+
+    def goes_on() -> bool:
+        return may_be_idle and trial.shows_progress([event for event in events[seen:] if event["time"] > due])
+
+    trial.wait("a culprit", lambda: logged(events[seen:], RESTART) or goes_on())
+    if not logged(events[seen:], RESTART):
+        trial.recorder.add("idle")
 
 
 @contextlib.contextmanager
@@ -131,7 +138,8 @@ def cut(trial: Trial, name: str, machines: list[int], outward: list[tuple[int, i
     way, pairs = trial.random.choice([("both ways", outward + inward), ("outward", outward), ("inward", inward)])
     announce(trial, f"{name}, {way}", on_machines(trial, *machines), ["cut off"], TIMEOUT_S + 2)
     with contextlib.ExitStack() as stack:
-        with until_named(trial):
+        # A small replay of `pauli` runs on a few ranks. The witness uses every link.
+        with until_named(trial, may_be_idle=trial.workload == "points" and len(outward) < trial.machines - 1):
             stack.enter_context(dropping(pairs))
         linger(trial)
 

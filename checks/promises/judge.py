@@ -3,7 +3,7 @@
 import itertools
 import json
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -91,7 +91,7 @@ def culprits(record: Record) -> Violations:
                 yield 12, f"{fault['name']} led to a restart: {line}"
             elif not found or [int(found[1]), int(found[2])] not in fault["victims"] or found[3] not in fault["words"]:
                 yield 10, f"{fault['name']} was blamed on: {line}"
-        if fault["limit"] and len(restarts) != 1:
+        if fault["limit"] and len(restarts) != 1 and (restarts or not of_kind(rest, "idle")):
             yield 10, f"{fault['name']} led to {len(restarts)} errors: {restarts}"
         for _, line in logged(rest, WAITING) if record.trial["is_timed"] else []:
             if (found := CULPRIT.match(line)) and int(found[2]) not in [machine for _, machine in fault["victims"]]:
@@ -113,14 +113,18 @@ def contributions(record: Record) -> Violations:
     history, total = models.witness(record.trial["steps"])
     owners = models.witness_owners(record.trial["processes"])
     calm = next(iter(record.calm_attempts.values()))
+    sends, arrivals = defaultdict(list), defaultdict(list)
+    for step, sent_in_step in enumerate(history):
+        for source, to, amount in sent_in_step:
+            sends[step, owners[source]].append((source, amount))
+            arrivals[step, owners[to]].append((to, source, amount, 1, step))
     for attempt, ranks in [*record.attempts.items(), *record.calm_attempts.items()]:
         for rank, log in ranks.items():
             for step, applied in log.applied.items():
                 where = f"rank {rank}, step {step}, attempt {attempt}"
-                sent = [(source, amount) for source, _, amount in history[step] if owners[source] == rank]
+                sent, due = sends[step, rank], arrivals[step, rank]
                 if sorted(log.sent[step]) != sorted(sent):
                     yield 7, f"{where} sent from a wrong state"
-                due = [(to, source, amount, 1, step) for source, to, amount in history[step] if owners[to] == rank]
                 is_combined = step % 3 == 2
                 if by_target(applied.rows) != by_target(due) if is_combined else sorted(applied.rows) != sorted(due):
                     count = sum(row[3] for row in applied.rows)
@@ -268,8 +272,9 @@ def relaunches(record: Record) -> Violations:
     for case, *events in periods(record.events, "case"):
         where, reference = f"{case['name']} at pace {case['pace']}", case["reference"]
         calm = {event["result"]["processes"]: event["result"] for event in of_kind(events, "calm")}
-        results = printed(events, "evaluations")
-        if len(results) < sum(event["status"] == 0 for event in of_kind(events, "exit")):
+        results = [result for result in printed(events, "evaluations") if result["evaluations"]]
+        streams = {event["launch"] for event in of_kind(events, "stream")}
+        if len(results) < sum(e["status"] == 0 and e["launch"] not in streams for e in of_kind(events, "exit")):
             yield 7, f"{where}: a launcher succeeded and printed no result"
         for result in [*results, *calm.values()]:
             for count in ("terms", "contributions", "pairs"):
@@ -290,13 +295,55 @@ def relaunches(record: Record) -> Violations:
         # Hosts print with different delays, so only what was reported before a fault binds the attempts after it.
         highest = binding = 0
         for event in events:
-            if event["kind"] in ("resize", "loss"):
+            if event["kind"] in ("resize", "loss", "afresh"):
                 highest = binding = 0
             if event["kind"] in ("fault", "launch"):
                 binding = highest
             highest = max([highest, *(int(round_) for _, round_ in logged([event], COMMIT))])
             if any(int(round_) < binding for _, round_ in logged([event], RESUME) + logged([event], COMMIT)):
                 yield 2, f"{where}: {event['line']!r} comes after round {binding} was reported"
+
+
+def of_launch(events: list[Event], mark: Event) -> list[Event]:
+    return [event for event in events if event.get("launch") == mark["launch"]]
+
+
+def streams(record: Record) -> Violations:
+    """`relaunches` holds the undisturbed run against the reference."""
+    for case in periods(record.events, "case"):
+        for stream in [event for event in of_kind(case, "stream") if event["asked"]]:
+            calm, own = of_kind(case, "calm")[0]["result"]["evaluations"], of_launch(case, stream)
+            answers, due = printed(own, "value"), [calm[point] for point in stream["asked"]]
+            for index, (answer, right) in enumerate(zip(answers, [*due, None], strict=False)):
+                if repr(answer) != repr(right):
+                    yield 34, f"answer {index} is {answer}, not {right}"
+            # No host may succeed, until the reader is started again, unless this life of it answered every point.
+            later = case[case.index(stream) + 1 :]
+            life = list(itertools.takewhile(lambda event: not event.get("asked"), later))
+            if any(event["status"] == 0 for event in of_kind(life, "exit")) and len(answers) != len(due):
+                yield 34, f"a host exited with 0 after {len(answers)} of {len(due)} answers"
+
+
+def budgets(record: Record) -> Violations:
+    for budget in of_kind(record.events, "budget"):
+        own, where = of_launch(record.events, budget), f"with {budget['bytes']} bytes of the {budget['least']} planned"
+        if logged(own, COMMIT) and any(event["status"] == 3 for event in of_kind(own, "exit")):
+            yield 36, f"{where}, a job committed and then stopped: {of_kind(own, 'stderr')[-1]['line']}"
+        for result in printed(own, "peak_rss_bytes"):
+            if result["peak_rss_bytes"]["max"] > budget["bytes"]:
+                yield 17, f"{where}, a rank took {result['peak_rss_bytes']['max']}"
+
+
+def deadlines(record: Record) -> Violations:
+    for event in of_kind(record.events, "deadline"):
+        if event["took"] > event["limit"]:
+            yield event["statement"], f"{event['name']} took {event['took']:.2f} s, and the limit is {event['limit']} s"
+
+
+def points_in_a_pass(events: list[Event]) -> list[int]:
+    """The most for each `pauli` result. Points that shared a pass show the very same time."""
+    times = [result["seconds"]["evaluations"] for result in printed(events, "pairs") if "seconds" in result]
+    return [max(Counter(each).values()) for each in times if each]
 
 
 def pauses(record: Record) -> Violations:
@@ -342,9 +389,19 @@ def large_frames(record: Record) -> Violations:
 
 JUDGES = {
     "builds": [pace],
-    "relaunch": [endings, relaunches, expectations, large_frames],
+    "relaunch": [endings, relaunches, expectations, large_frames, streams, budgets, deadlines],
     "pauses": [pauses],
-    "witness": [endings, reported_commits, culprits, contributions, lineage, surviving_history, expectations, pace],
+    "witness": [
+        endings,
+        reported_commits,
+        culprits,
+        contributions,
+        lineage,
+        surviving_history,
+        expectations,
+        pace,
+        deadlines,
+    ],
     "points": [endings, reported_commits, culprits, points],
     "sizes": [sizes],
 }

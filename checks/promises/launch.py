@@ -73,7 +73,7 @@ class Launch:
     def _copy(self, kind: str, stream: IO[bytes]) -> None:
         for line in open(stream.fileno(), errors="replace", closefd=False):  # noqa: SIM115
             if line.endswith("\n"):
-                self.recorder.add(kind, line=line[:-1])
+                self.recorder.add(kind, line=line[:-1], launch=self.launcher.pid)
 
     def processes(self) -> list[Process]:
         return [process for pid in descendants(self.launcher.pid) if (process := identify(pid))]
@@ -98,4 +98,4 @@ class Launch:
         status = self.launcher.wait()
         for reader in self._readers:
             reader.join()
-        self.recorder.add("exit", status=status, expected=expected)
+        self.recorder.add("exit", status=status, expected=expected, launch=self.launcher.pid)

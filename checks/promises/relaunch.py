@@ -4,15 +4,18 @@ import contextlib
 import json
 import os
 import random
-import re
 import shutil
 import subprocess
 import time
 from pathlib import Path
 from signal import SIGKILL
 
+import backups
+import budgets
 import shapes
+import streams
 from case import Case
+from connections import established
 from faults import filtering, suspended
 from launch import Launch, send
 from record import COMMIT, RESTART, RESUME, Recorder, logged
@@ -115,8 +118,7 @@ def passes(case: Case) -> None:
             case.stop("SIGTERM", launch)
         else:
             case.kill("kill everything", [launch])
-        index = (case.folder / "state/machine-0/index").read_bytes()
-        case.recorder.add("image", of=re.findall(rb"(build|prune|replay|session) position", index)[-1].decode())
+        budgets.note_image(case)
     else:
         launch = case.start(f"--dir state --machines {min(2, case.processes)}")
     case.finish([launch])
@@ -171,36 +173,36 @@ def lossy(case: Case) -> None:
 
 
 def firewall(case: Case) -> None:
-    names = case.any_hosts()
-    walled, verdict = case.random.choice(names[1:]), case.random.choice(["drop", "reject", "reject with tcp reset"])
-    name = f"a firewall on {walled} of {names}: {verdict}"
+    """First the wall admits nothing, and then only the agents' port."""
+    names = case.any_hosts()[:2]
+    walled, verdict = names[1], case.random.choice(["drop", "reject", "reject with tcp reset"])
+    name, rule = f"a firewall on {walled} of {names}: {verdict}", f"ip daddr {walled} tcp flags syn / syn,ack"
     case.recorder.add("fault", name=name)
     with (
-        filtering(f"ip daddr {walled} tcp flags syn / syn,ack tcp dport != 7431 {verdict}\n"),
+        filtering(f"{rule} {verdict}\n"),
         case.recorder.expecting(10, name, says=[rf"error: .*on {walled} is cut off"], never=["is dead"]),
     ):
         case.finish([case.start_host(names, k, f"--dir host-{k} --max-restarts 1") for k in range(len(names))], 75)
-    case.finish([case.start_host(names, k, f"--dir host-{k}") for k in range(len(names))])
-
-
-def agent_ports(launch: Launch) -> str:
-    agents = {process.pid for process in launch.processes() if process.rank is None}
-    sockets = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True, check=True).stdout
-    return ",".join(port for port, pid in re.findall(r":(\d+) .*pid=(\d+)", sockets) if int(pid) in agents)
+    names += [f"127.0.0.{20 + k}" for k in range(case.random.randint(0, 2))]
+    with (
+        filtering(f"tcp flags syn / syn,ack tcp dport != 7431 {verdict}\n"),
+        case.recorder.expecting(12, "firewalls that admit one port", never=[RESTART.pattern]),
+    ):
+        case.finish([case.start_host(names, k, f"--dir host-{k}") for k in range(len(names))])
 
 
 def frames(case: Case) -> None:
     """One machine's large packets to another are lost, as with a wrong MTU. Handshakes and heartbeats still pass."""
     machines = case.random.randint(2, 4)
-    (a, b), spares_agents = case.random.sample(range(machines), 2), case.random.random() < 0.7
+    (a, b), spares_heartbeats = case.random.sample(range(machines), 2), case.random.random() < 0.7
     rule = f"ip saddr 127.0.0.{a + 1} ip daddr 127.0.0.{b + 1} meta length > {case.random.choice([600, 1500])}"
     launch = case.start(f"--dir state --machines {machines}")
     case.wait_for_commit(launch)
-    if spares_agents and (ports := agent_ports(launch)):
-        rule += f" tcp sport != {{ {ports} }} tcp dport != {{ {ports} }}"
-    with filtering(f"{rule} drop\n"):
+    # The quietest connection of a pair carries its heartbeats.
+    quietest = [each for each in established() if set(each.machines) == {a, b}][: int(spares_heartbeats)]
+    with filtering("".join(each.rules("accept") for each in quietest) + f"{rule} drop\n"):
         seen = len(case.recorder.events)
-        case.recorder.add("fault", name=f"drop {rule}", ends=[a, b], limit=case.timeout_s + 2)
+        case.recorder.add("fault", name=f"drop {rule}, but {quietest}", ends=[a, b], limit=case.timeout_s + 2)
         case.wait("a culprit", lambda: launch.has_ended() or logged(case.recorder.events[seen:], RESTART))
     case.finish([launch])
 
@@ -283,6 +285,14 @@ SCENARIOS = {
     "deep": (shapes.deep, kills),
     "lattice": (shapes.lattice, kills),
     "crowded": (shapes.chatty, crowded),
+    "stages": (shapes.staged, budgets.stages),
+    "batches": (shapes.batched, budgets.stages),
+    "tight": (shapes.any_circuit, budgets.tight),
+    "reader": (shapes.served, streams.reader),
+    "unread": (shapes.served, streams.unread),
+    "backups": (shapes.lasting, backups.backups),
+    "rollback": (shapes.lasting, backups.rollback),
+    "squatter": (shapes.lasting, backups.squatter),
 }
 
 

@@ -1,39 +1,24 @@
 """Trials of the witness that follow a script: failing or slow disks, ranks that are early or absent, and the pace."""
 
 import contextlib
-import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from signal import SIGKILL
 
+from changes import changes
+from connections import connections, openings
 from faults import SHORT_S, announce, any_machine, suspended, wait_for_death
-from launch import Process
 from record import COMMIT, WAITED, WAITING, WAIVER, logged
 from shapes import LONG_TIMEOUT_S
+from stops import stops
+from takeovers import harried, takeover
+from tampering import HANG, SYNCS, WRITES, tampering
 from trial import TIMEOUT_S, Stuck, Trial
 
-SYNCS, WRITES = "fsync,fdatasync", "pwrite64"
-HANG = "delay_enter=600s"
 PACE_S = 32.0
 # At a pace of 100 rounds the witness cuts every second, and `strace` takes a moment to attach.
 NEXT_CUT_S = 1.5
-
-
-@contextlib.contextmanager
-def tampering(machine: list[Process], calls: str, how: str) -> Iterator[None]:
-    """Has `strace` delay or fail these calls of a machine's agent."""
-    agent = next(process.pid for process in machine if process.rank is None)
-    command = f"strace -qq -o /dev/null -f -p {agent} -e trace={calls} -e inject={calls}:{how}"
-    with subprocess.Popen(command.split()) as tracer:
-        try:
-            yield
-        finally:
-            tracer.terminate()
-            # If the agent was killed within a delayed call, `strace` can wait for it for ever.
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                tracer.wait(5)
-            tracer.kill()
 
 
 def hang_disk(trial: Trial, calls: str) -> None:
@@ -231,17 +216,27 @@ def absent(trial: Trial) -> None:
 
 SCRIPTS: dict[str, Callable[[Trial], None]] = {
     script.__name__: script for script in (waiver, disks, late, syncs, named, nap, pace, hasty, early, absent)
-}
+} | {script.__name__: script for script in (stops, connections, openings, changes, harried, takeover)}
 
 
 def run(binaries: Path, folder: Path, seed: str, seconds: float) -> None:
     kind = seed.split("-")[0]
-    trial = Trial(binaries, folder, seed, 4 * seconds if kind in ("disks", "waiver") else seconds)
+    trial = Trial(
+        binaries,
+        folder,
+        seed,
+        4 * seconds if kind in ("disks", "waiver", "stops", "connections", "openings") else seconds,
+    )
     trial.has_small_disk = False
     trial.pace = trial.random.choice([1, 7, None]) if kind == "disks" else None
     if kind == "syncs":
         trial.pace = trial.random.choice([40, 100])
-    if kind in ("late", "waiver", "nap"):
+    if kind in ("stops", "connections", "openings", "changes"):
+        trial.pace = 7
+    if kind in ("stops", "connections", "openings", "takeover"):
+        trial.machines = {"connections": 3, "openings": 5}.get(kind) or trial.random.randint(3, 4)
+        trial.processes = trial.random.randint(trial.machines, 9)
+    if kind in ("late", "waiver", "nap", "takeover", "harried"):
         trial.timeout_s = LONG_TIMEOUT_S
     if kind in ("early", "absent"):
         trial.processes, trial.steps = 8, 60

@@ -139,6 +139,16 @@ def circuit(draw: Random, qubits: int, gates: int, **cut_offs: object) -> Job:
     }
 
 
+def sudden(draw: Random) -> Job:
+    """Next to nothing happens until the last gates of the build, each of which doubles the terms."""
+    qubits = draw.randint(13, 17)
+    small = [{"pauli": f"X{a} Z{b}", "angle": 1e-7} for b in range(qubits, qubits + 20) for a in range(qubits)]
+    large = [{"pauli": f"X{qubit}", "parameter": 0} for qubit in range(qubits)]
+    observable = [{"pauli": " ".join(f"Z{qubit}" for qubit in range(qubits)), "coefficient": 1.0}]
+    fields = {"observable": observable, "gates": large + small, "parameters": [0.7]}
+    return {"kind": "pauli", "qubits": qubits + 20, **fields, "min_coefficient": 2e-3 / 2 ** (qubits / 2)}
+
+
 def small_circuit(draw: Random) -> Shape:
     qubits, weight = draw.randint(1, 7), draw.choice([None, None, 1, 2, 3, 5])
     cut_offs = {"max_weight": weight, "min_coefficient": draw.choice([None, 1.1e-7, 1.1e-3, 0.03, 0.2])}
@@ -176,3 +186,38 @@ def kicked_ring(draw: Random) -> Job:
 def lattice(draw: Random) -> Shape:
     """Enough terms to fill the vector kernels' blocks, on either side of the 64 processes where their tables change."""
     return Shape(kicked_ring(draw), draw.choice([1, 2, 3, 4, 7, 8, 16, 65]), draw.choice([100, 500]), LONG_TIMEOUT_S)
+
+
+def with_points(draw: Random, job: Job, count: int) -> Job:
+    points = [[any_angle(draw, draw.choice([0, 0, 0.5])) for _ in job["parameters"]] for _ in range(count)]
+    return job | {"evaluate_at": points}
+
+
+def staged(draw: Random) -> Shape:
+    """Two passes of eight points and one of one, on either side of 64 processes."""
+    job = with_points(draw, kicked_ring(draw) | {"min_coefficient": draw.choice([1.1e-3, 2e-3])}, 16)
+    return Shape(job, draw.choice([2, 3, 4, 7, 16, 65, 70]), draw.choice([None, 1, 1, 5, 5, 20]), LONG_TIMEOUT_S)
+
+
+def batched(draw: Random) -> Shape:
+    """The ring nearly turns back, so that little is pruned, and most rounds are those of passes of eight points."""
+    job = with_points(draw, kicked_ring(draw) | {"min_coefficient": 4e-3}, 63)
+    half = job["gates"][: len(job["gates"]) // 2]
+    job["gates"] = half + [gate | {"scale": -0.9} for gate in reversed(half)]
+    return Shape(job, draw.choice([2, 3, 4, 7, 66]), draw.choice([None, 1, 5, 20]), LONG_TIMEOUT_S)
+
+
+def any_circuit(draw: Random) -> Shape:
+    job = draw.choice([kicked_ring(draw), kicked_ring(draw), large_circuit(draw).job, sudden(draw)])
+    job = with_points(draw, job, draw.choice([0, 3, 9]))
+    return Shape(job, draw.choice([1, 2, 3, 4, 7, 16, 66]), draw.choice([None, 1, 10, 10]), LONG_TIMEOUT_S)
+
+
+def served(draw: Random) -> Shape:
+    job = kicked_ring(draw) | {"min_coefficient": 0.01}
+    return Shape(with_points(draw, job, 12), draw.randint(3, 7), draw.choice([None, 7]))
+
+
+def lasting(draw: Random) -> Shape:
+    """It outlasts several launches, since a rank runs only so many cuts ahead of the last commit."""
+    return Shape(synthetic(draw, 8, terms=20_000, evaluations=25), draw.randint(4, 8), draw.choice([1, 2]))

@@ -59,8 +59,10 @@ class Sizes:
         first = self.random.choice([2, 3])
         for processes in (first, 2 * first, 4 * first, 8 * first):
             options = f"job.json -n {processes} --json"
-            budget = self.run(f"plan {options}", job)["result"]["peak_rss_bytes"]
-            self.refusal("half the memory", f"solve {options} --dir unmade --memory {budget // 2}", 3, "budget")
+            # Without a count, the job is refused only once it has run out. The `tight` trial has that case.
+            count = f"--count count-{processes}" if job["kind"] == "pauli" else ""
+            budget = self.run(f"plan {options} {count}", job)["result"]["peak_rss_bytes"]
+            self.refusal("half the memory", f"solve {options} {count} --dir unmade --memory {budget // 2}", 3, "budget")
             outcome = self.run(f"solve {options} --memory {budget}")
             self.recorder.add("memory", name=name, processes=processes, budget=budget, **outcome)
 

@@ -38,6 +38,7 @@ class Trial:
         self.has_small_disk = self.random.random() < 0.3
         # While it is held, the witness takes 15 ms a step or more, so it outlasts the faults.
         self.steps = int((seconds + 20) / 0.015)
+        self.program, self.arguments, self.is_edited = binaries / "witness", list[str](), False
 
     def describe(self) -> dict[str, Any]:
         sizes = {"processes": self.processes, "machines": self.machines, "pace": self.pace, "steps": self.steps}
@@ -45,12 +46,14 @@ class Trial:
 
     def command(self, options: str, logs: str) -> list[str]:
         arguments = f"run -n {self.processes} --json {options} --".split()
-        return [str(self.binaries / "hashferry"), *arguments, str(self.binaries / "witness"), logs, str(self.steps)]
+        return [str(self.binaries / "hashferry"), *arguments, str(self.program), logs, str(self.steps), *self.arguments]
 
     def prepare(self) -> None:
         """Makes the undisturbed run, on one machine and with no commits."""
         calm = self.folder / "calm"
         calm.mkdir()
+        for folder in (calm, self.folder) * self.is_edited:
+            (folder / "edited").touch()
         self.launch = Launch(self.command("--no-commit", "."), calm, Recorder(calm))
         self.feed_calm_run()
         self.finish(0)
@@ -62,9 +65,9 @@ class Trial:
     def feed_calm_run(self) -> None:
         pass
 
-    def start(self, max_restarts: int = 1000) -> None:
+    def start(self, max_restarts: int = 1000, more: str = "") -> None:
         options = f"--dir disk/state --machines {self.machines} --timeout {self.timeout_s}s"
-        options += f" --max-restarts {max_restarts}"
+        options += f" --max-restarts {max_restarts} {more}"
         options += f" --commit-every {self.pace}" if self.pace else ""
         self.launch = Launch(self.command(options, "."), self.folder, self.recorder)
 
@@ -171,9 +174,9 @@ class PointsTrial(Trial):
                     in_flight += 1
                 time.sleep(0.005)
 
-    def start(self, max_restarts: int = 1000) -> None:
+    def start(self, max_restarts: int = 1000, more: str = "") -> None:
         seen = len(self.recorder.events)
-        super().start(max_restarts)
+        super().start(max_restarts, more)
         arguments = (self.launch, seen, random.Random(self.random.random()))
         self._feeder = threading.Thread(target=self._feed, args=arguments, daemon=True)
         self._feeder.start()

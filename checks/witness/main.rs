@@ -1,4 +1,4 @@
-//! A solver that logs every contribution that it sends or applies: `witness FOLDER STEPS`.
+//! A solver that logs every contribution that it sends or applies: `witness FOLDER STEPS [INPUT OUTPUT]`.
 //!
 //! Six steps make a cycle. Three build a layer (open, shift, open with hot keys combined), and three replay the layers
 //! of the cycle before. `checks/promises/models.py` defines the same arithmetic, and `witness_log.py` reads the logs.
@@ -15,6 +15,7 @@ const KEYS: u64 = 1 << 15;
 const SENDS: u64 = 64;
 const HOT_KEYS: u64 = 5;
 const HASTY_MS: u64 = 6000;
+const EDITED_WORDS: u64 = 50_001;
 
 /// Source key, amount, 1 and step. Combining adds each, so the 1 counts the contributions that were merged.
 type Contribution = [u64; 4];
@@ -43,12 +44,45 @@ fn now_ns() -> u64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as u64)
 }
 
+/// A large region that is saved as though it only grew, and is changed in place by a word or two a step.
+struct Edited {
+    words: Buffer<u64>,
+    /// Computed from all words when they are restored, and kept up to date from then on.
+    digest: u64,
+}
+
+impl Edited {
+    fn new(words: Buffer<u64>) -> Self {
+        let digest = (0..).zip(words.iter()).fold(0, |digest, (at, word)| digest ^ mix(mix(at) ^ word));
+        Self { words, digest }
+    }
+
+    fn set(&mut self, at: u64, word: u64) {
+        let old = std::mem::replace(&mut self.words[at as usize], word);
+        self.digest ^= mix(mix(at) ^ old) ^ mix(mix(at) ^ word);
+    }
+
+    /// Flips a bit, flips it back, or swaps two neighbours, which a plain sum would miss.
+    fn change(&mut self, step: u64) {
+        let at = mix(step / 2) % (EDITED_WORDS - 1);
+        match self.words.get(at as usize..at as usize + 2) {
+            Some(&[first, second]) if step.is_multiple_of(5) => {
+                self.set(at, second);
+                self.set(at + 1, first);
+            }
+            Some(&[first, _]) => self.set(at, first ^ 1 << (step / 2 % 64)),
+            _ => {}
+        }
+    }
+}
+
 struct Witness {
     log: File,
     keys: Vec<u64>,
     values: Buffer<u64>,
     /// One word a step, which depends on the order of all arrivals so far.
     trail: Buffer<u64>,
+    edited: Edited,
 }
 
 impl Witness {
@@ -61,10 +95,11 @@ impl Witness {
 
     fn save<'a>(&'a self, save: &mut Save<'a>, position: (u64, u64)) {
         save.value("position", &position).rewrite("values", &self.values).append("trail", &self.trail);
+        save.append("edited", &self.edited.words);
     }
 
     fn digest(&self) -> u64 {
-        self.values.iter().chain(self.trail.iter()).fold(0, |digest, word| mix(digest ^ word))
+        self.values.iter().chain(self.trail.iter()).fold(self.edited.digest, |digest, word| mix(digest ^ word))
     }
 
     /// A key that is not this rank's gets a slot out of range, and ends the job.
@@ -128,6 +163,7 @@ impl Witness {
             rows.extend(contribution);
         }
         self.trail.push(order)?;
+        self.edited.change(step);
         self.note(Entry::Applied, &[step, world.rounds(), self.digest(), now_ns(), world.stats()?.messages], &rows)
     }
 }
@@ -169,14 +205,18 @@ fn epilogue(world: &mut World, folder: &Path) -> Result<()> {
 fn solve(world: &mut World, folder: &Path, steps: u64) -> Result<()> {
     let keys: Vec<u64> = (0..KEYS).filter(|&key| world.owner(hash(key)) == world.rank()).collect();
     let (mut values, trail) = (world.restore("values")?, world.restore("trail")?);
+    let mut edited = world.restore("edited")?;
     let (parent, first): (u64, u64) = world.restore_value("position")?.unwrap_or_default();
     if !world.is_resumed() {
         keys.iter().try_for_each(|&key| values.push(mix(key)))?;
+        if folder.join("edited").exists() {
+            (0..EDITED_WORDS).try_for_each(|at| edited.push(mix(at)))?;
+        }
     }
     let attempt = world.broadcast_value(&(RandomState::new().hash_one(0) >> 16))?;
     let rank = world.rank();
     let log = File::create_new(folder.join(format!("{attempt}-{rank}.witness")))?;
-    let mut witness = Witness { log, keys, values, trail };
+    let mut witness = Witness { log, keys, values, trail, edited: Edited::new(edited) };
     let start =
         [attempt, rank.into(), now_ns(), parent, first, world.rounds(), witness.digest(), world.stats()?.messages];
     witness.note(Entry::Start, &start, &[])?;
@@ -210,11 +250,19 @@ fn solve(world: &mut World, folder: &Path, steps: u64) -> Result<()> {
 
 fn main() -> std::process::ExitCode {
     let arguments: Vec<String> = std::env::args().collect();
-    let steps = arguments.get(2).and_then(|steps| steps.parse().ok()).expect("usage: witness FOLDER STEPS");
+    let steps =
+        arguments.get(2).and_then(|steps| steps.parse().ok()).expect("usage: witness FOLDER STEPS [INPUT OUTPUT]");
     // `absent-R` keeps rank R from joining.
     let rank = std::env::var("HASHFERRY_RANK").unwrap_or_default();
     while Path::new(&arguments[1]).join(format!("absent-{rank}")).exists() {
         std::thread::sleep(Duration::from_millis(15));
     }
-    hashferry::run("witness", |world| solve(world, Path::new(&arguments[1]), steps))
+    hashferry::run("witness", |world| {
+        // The input is only read, and the output gets a line in each attempt.
+        if let [input, output] = &arguments[3..] {
+            std::fs::read(input)?;
+            File::options().create(true).append(true).open(output)?.write_all(b"joined\n")?;
+        }
+        solve(world, Path::new(&arguments[1]), steps)
+    })
 }

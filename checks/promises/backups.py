@@ -1,0 +1,80 @@
+"""Folders that are put back from a backup, and a launch into the shared folder of a live job."""
+
+import shutil
+import time
+
+from case import Case
+from faults import suspended
+from launch import Launch
+from record import COMMIT, RESUME, logged
+
+HOSTS = [f"127.0.0.{k + 1}" for k in range(3)]
+
+
+def start(case: Case, *machines: int) -> list[Launch]:
+    return [case.start_host(HOSTS, k, f"--dir host-{k}") for k in machines]
+
+
+def put_back(case: Case, machine: int) -> None:
+    """With the files' own times: over the folder, in its place, or by a rename."""
+    how, folder = case.random.choice(["over", "anew", "rename"]), case.folder / f"host-{machine}"
+    backup = case.folder / f"backup-{machine}"
+    case.recorder.add("fault", name=f"put back host {machine}, {how}")
+    if how != "over":
+        shutil.rmtree(folder)
+    if how == "rename":
+        backup.rename(folder)
+    else:
+        shutil.copytree(backup, folder, dirs_exist_ok=True)
+
+
+def back_up_early(case: Case) -> None:
+    launches = start(case, 0, 1, 2)
+    case.wait_for_commit(launches[0])
+    case.kill("kill every host, and back up", launches)
+    for k in range(len(HOSTS)):
+        shutil.copytree(case.folder / f"host-{k}", case.folder / f"backup-{k}")
+
+
+def advance(case: Case, *machines: int) -> None:
+    seen, launches = len(case.recorder.events), start(case, *machines)
+    case.wait("the resumption", lambda: logged(case.recorder.events[seen:], RESUME))
+    for _ in range(4):
+        case.wait_for_commit(launches[0])
+    case.kill("kill every host", launches)
+
+
+def backups(case: Case) -> None:
+    """One host misses some commits. With another's backup, it would make a majority that knows nothing of them."""
+    witness, restored, away = case.random.sample(range(len(HOSTS)), 3)
+    back_up_early(case)
+    advance(case, witness, restored)
+    put_back(case, restored)
+    with case.recorder.expecting(35, "a backup and an old folder", never=[COMMIT.pattern, RESUME.pattern]):
+        launches = start(case, restored, away)
+        time.sleep(2.5 * case.timeout_s)
+    case.finish(launches + start(case, witness))
+
+
+def rollback(case: Case) -> None:
+    """Every folder is put back, which undoes reported commits."""
+    back_up_early(case)
+    advance(case, 0, 1, 2)
+    for k in range(len(HOSTS)):
+        put_back(case, k)
+    case.recorder.add("loss")
+    with case.recorder.expecting(35, "every folder put back", says=["undone"]):
+        case.finish(start(case, 0, 1, 2))
+
+
+def squatter(case: Case) -> None:
+    """Host 0 is taken over, which leaves its part of the shared folder unlocked."""
+    launches = [case.start_host(HOSTS, k, "--dir state --shared-storage") for k in range(len(HOSTS))]
+    case.wait_for_commit(launches[0])
+    seen = len(case.recorder.events)
+    case.kill("kill host 0 for good", [launches.pop(0)])
+    case.wait("the take-over", lambda: launches[0].has_ended() or logged(case.recorder.events[seen:], RESUME))
+    ranks = [rank.pid for launch in launches for rank in launch.ranks()]
+    with suspended(ranks), case.recorder.expecting(18, "a second launch", says=["error: .*state"]):
+        case.finish([case.start(f"--dir state {case.random.choice(['', '--shared-storage'])}")], 2)
+    case.finish(launches)

@@ -1,0 +1,26 @@
+"""Hangs or fails an agent's calls to its disk."""
+
+import contextlib
+import subprocess
+from collections.abc import Iterator
+
+from launch import Process
+
+SYNCS, WRITES = "fsync,fdatasync", "pwrite64"
+HANG = "delay_enter=600s"
+
+
+@contextlib.contextmanager
+def tampering(machine: list[Process], calls: str, how: str) -> Iterator[None]:
+    """Has `strace` delay or fail these calls of a machine's agent."""
+    agent = next(process.pid for process in machine if process.rank is None)
+    command = f"strace -qq -o /dev/null -f -p {agent} -e trace={calls} -e inject={calls}:{how}"
+    with subprocess.Popen(command.split()) as tracer:
+        try:
+            yield
+        finally:
+            tracer.terminate()
+            # If the agent was killed within a delayed call, `strace` can wait for it for ever.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                tracer.wait(5)
+            tracer.kill()
