@@ -8,7 +8,7 @@
 //! | [`Keys`] | this process's keys, each with a slot; the solver keeps its values in [columns](Keys::column) by slot |
 //! | round | one exchange, [open](World::open_round) or by a [shift](World::shift_round), which leaves a [`Route`] |
 //! | [`Layer`] | a round that was [retained](World::retain), and [replays](World::begin) with values only |
-//! | tape | the solver's layers, which the library schedules and replays: an [`AddTape`] |
+//! | tape | the solver's layers, which the library schedules and replays: an [`AddTape`] or a [`PairTape`] |
 //! | [step](World::steps) | a piece of work that ends in a safe point, where all declared state may be saved |
 //! | commit | the last safe point that is durable everywhere; a restart carries on from it |
 //!
@@ -34,6 +34,7 @@ mod owner;
 mod propagator;
 mod round;
 mod signals;
+mod span;
 mod state;
 mod table;
 mod tape;
@@ -54,7 +55,10 @@ pub use propagator::{
 pub use round::{Arrivals, Combine, Direction, Records, RoundKind, Route, Value};
 pub use state::{Cells, Column, Declared, Keys, Part, Replicated, Section, Variable};
 pub use table::Table;
-pub use tape::{AddOptions, AddTape, Additions, Load, Sends, Targets, WaveSchedule};
+pub use tape::{
+    AddOptions, AddTape, Additions, Asks, Idle, Load, PairCounts, PairKernel, PairOptions, PairTape, Pairings, Pairs,
+    Sends, Targets, Terms, WaveSchedule,
+};
 pub use vector::prefetch;
 #[doc(hidden)]
 pub use wave::{Carry, Deferral, WaveBuilder};

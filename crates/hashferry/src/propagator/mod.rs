@@ -13,7 +13,7 @@ mod algebra;
 mod angle;
 mod build;
 mod circuit;
-mod data;
+pub(crate) mod data;
 mod limits;
 mod log;
 mod plan;

@@ -3,15 +3,20 @@
 //! | tape | a layer | replayed in |
 //! | --- | --- | --- |
 //! | [`AddTape`] | adds a multiple of each sender to its target | waves |
+//! | [`PairTape`] | turns pairs of terms into each other | stages |
 
 mod add;
+mod pairs;
 mod reel;
 
+use serde::de::DeserializeOwned;
+
 pub use self::add::{AddOptions, AddTape, Additions, Load, Sends, Targets, WaveSchedule};
+pub use self::pairs::{Asks, Idle, PairCounts, PairKernel, PairOptions, PairTape, Pairings, Pairs, Terms};
 use crate::error::require;
 use crate::state::cannot_move;
 use crate::vector::bounds;
-use crate::{Buffer, Error, Result, Table};
+use crate::{Buffer, Result, Table, World};
 
 /// The solver's index: appends the slot of each key, as [`Table::insert`] does.
 type Resolve<'a> = &'a mut dyn FnMut(&[u64], &mut Buffer<u32>) -> Result<()>;
@@ -30,6 +35,39 @@ fn slots_needed(slots: &[u32]) -> Result<u32> {
     Ok(last + 1)
 }
 
-fn belongs_to_one_size(name: &str) -> Error {
-    cannot_move(&format!("{name:?}"), "a tape is scheduled for one number")
+/// Refuses a resize unless the tape had no layers.
+fn check_was_empty<H: DeserializeOwned>(world: &mut World, name: &str, layers: fn(H) -> u32) -> Result<()> {
+    for old_rank in world.inherited_ranks() {
+        if world.inherited(old_rank)?.value(name)?.is_some_and(|head| layers(head) > 0) {
+            return Err(cannot_move(&format!("{name:?}"), "a tape is scheduled for one number"));
+        }
+    }
+    Ok(())
 }
+
+/// A struct of buffers, each given by its element, that are saved as regions named after them.
+macro_rules! arrays {
+    (pub struct $name:ident { $($(#[$doc:meta])* $field:ident: $element:ty,)+ }) => {
+        pub struct $name {
+            $($(#[$doc])* pub $field: crate::Buffer<$element>,)+
+        }
+
+        impl $name {
+            pub fn new(budget: &crate::Budget) -> Self {
+                Self { $($field: crate::Buffer::named(budget, "a tape"),)+ }
+            }
+        }
+
+        impl crate::Part for $name {
+            fn save<'a>(&'a self, name: &str, save: &mut crate::Save<'a>) {
+                $(self.$field.save(&format!("{name} {}", stringify!($field)), save);)+
+            }
+
+            fn restore(&mut self, name: &str, saved: &mut crate::Saved<'_>) -> crate::Result<()> {
+                $(self.$field.restore(&format!("{name} {}", stringify!($field)), saved)?;)+
+                Ok(())
+            }
+        }
+    };
+}
+use arrays;

@@ -4,6 +4,7 @@ mod add_tape;
 mod layers;
 mod mismatches;
 mod model;
+mod pair_tape;
 mod prior_faults;
 mod rounds;
 mod spreads;

@@ -13,6 +13,7 @@ use crate::propagator::data::bits::set_bits;
 use crate::propagator::data::key::{KeyMap, flip};
 use crate::propagator::data::tables::{Or, Tables};
 use crate::propagator::limits::STAGE_GATES;
+use crate::span::{make_blind, reduced_basis};
 
 /// The maps of a key in a sweep: the gates that acted on it in the last stage, and those that act in this one; a hash
 /// that is 0 on this stage's shifts; and how much of each shift is in the key.
@@ -93,14 +94,16 @@ pub struct Classes {
 impl Classes {
     /// Adds the maps for cosets and coordinates to those for masks. `salt` differs from stage to stage.
     pub fn new(rotations: &Rotations, words: usize, salt: u64, maps: &mut KeyMap<4>) -> Self {
-        let random = |bit: usize| mix(mix(salt) ^ (bit as u64 + 1));
-        let bits = || 0..64 * words;
-        maps.add(COSET, bits().map(|bit| (bit as u32, random(bit))));
-        for row in reduced_basis(rotations, words) {
-            let hash = bits().filter(|&bit| row.has(bit)).fold(0, |hash, bit| hash ^ random(bit));
-            maps.add(COSET, [(row.pivot as u32, hash)]);
-            maps.add(COORDINATES, [(row.pivot as u32, row.gates)]);
-        }
+        let pairing = rotations.window.shifts().enumerate().filter(|&(gate, _)| rotations.can_pair(gate));
+        let basis = reduced_basis(pairing.map(|(gate, shift)| {
+            let mut key = vec![0; words];
+            flip(&mut key, shift);
+            (key, 1 << gate)
+        }));
+        let mut columns: Vec<u64> = (0..64 * words as u64).map(|bit| mix(mix(salt) ^ (bit + 1))).collect();
+        make_blind(&mut columns, &basis);
+        maps.add(COSET, (0..).zip(columns));
+        maps.add(COORDINATES, basis.iter().map(|row| (row.pivot as u32, row.label)));
         let mut sets = [0; STAGE_GATES];
         let sizes = links(rotations, maps).into_iter().enumerate().map(|(gate, links)| link(&mut sets, gate, links));
         let largest_set = sizes.max().unwrap_or(0);
@@ -115,39 +118,4 @@ impl Classes {
     pub fn hash(coset: u64, coordinates: u64, free: u64) -> u32 {
         (mix(coset ^ mix(coordinates & !free)) >> 32) as u32
     }
-}
-
-/// A sum of shifts, which alone among the rows has its pivot bit.
-struct Row {
-    key: Vec<u64>,
-    gates: u64,
-    pivot: usize,
-}
-
-impl Row {
-    fn has(&self, bit: usize) -> bool {
-        self.key[bit / 64] >> (bit % 64) & 1 != 0
-    }
-
-    fn clear_pivot_of(&mut self, other: &Self) {
-        if self.has(other.pivot) {
-            self.key.iter_mut().zip(&other.key).for_each(|(word, other)| *word ^= other);
-            self.gates ^= other.gates;
-        }
-    }
-}
-
-fn reduced_basis(rotations: &Rotations, words: usize) -> Vec<Row> {
-    let mut rows: Vec<Row> = Vec::new();
-    for (gate, shift) in rotations.window.shifts().enumerate().filter(|&(gate, _)| rotations.can_pair(gate)) {
-        let mut row = Row { key: vec![0; words], gates: 1 << gate, pivot: 0 };
-        flip(&mut row.key, shift);
-        rows.iter().for_each(|other| row.clear_pivot_of(other));
-        if let Some(word) = row.key.iter().position(|&word| word != 0) {
-            row.pivot = 64 * word + row.key[word].trailing_zeros() as usize;
-            rows.iter_mut().for_each(|other| other.clear_pivot_of(&row));
-            rows.push(row);
-        }
-    }
-    rows
 }

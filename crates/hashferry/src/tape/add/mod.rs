@@ -9,7 +9,7 @@ use std::ops::DerefMut;
 use serde::{Deserialize, Serialize};
 
 pub use self::schedule::{Load, Targets, WaveSchedule};
-use super::belongs_to_one_size;
+use super::check_was_empty;
 use super::reel::Reel;
 use crate::error::require;
 use crate::wave::{Carry, WaveBuilder};
@@ -136,12 +136,7 @@ impl<V: Value + Send + Sync> Part for Additions<V> {
     }
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        for old_rank in world.inherited_ranks() {
-            if world.inherited(old_rank)?.value::<Head>(name)?.is_some_and(|head| head.layers > 0) {
-                return Err(belongs_to_one_size(name));
-            }
-        }
-        Ok(())
+        check_was_empty(world, name, |head: Head| head.layers)
     }
 }
 
