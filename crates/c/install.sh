@@ -1,5 +1,5 @@
 #!/bin/sh
-# Builds and installs the C library, its header, its pkg-config and CMake files, and the hashferry command.
+# Builds and installs the C library, its C and C++ headers, its pkg-config and CMake files, and the hashferry command.
 # usage: install.sh PREFIX [CARGO_PROFILE]
 set -eu
 
@@ -18,7 +18,8 @@ version=$("$cargo" pkgid --manifest-path "$here/Cargo.toml" | sed 's/.*[#@]//')
 abi=${version%.*}
 
 install -D -m 755 "$built/hashferry" "$prefix/bin/hashferry"
-install -D -m 644 "$here/include/hashferry.h" "$prefix/include/hashferry.h"
+install -D -m 644 -t "$prefix/include" "$here/include/hashferry.h" "$here/include/hashferry.hpp"
+install -D -m 644 -t "$prefix/include/hashferry" "$here"/include/hashferry/*.hpp
 install -D -m 644 "$built/libhashferry_c.a" "$prefix/lib/libhashferry.a"
 install -D -m 755 "$built/libhashferry_c.so" "$prefix/lib/libhashferry.so.$abi"
 ln -sf "libhashferry.so.$abi" "$prefix/lib/libhashferry.so"

@@ -14,13 +14,16 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 __all__ = [
     "Budget",
     "BudgetError",
+    "Circuit",
     "Column",
     "Error",
+    "Evaluation",
     "InputError",
     "Keys",
     "LinearHash",
     "OpenLayer",
     "PartnerLostError",
+    "Propagator",
     "Replay",
     "Reservation",
     "Route",
@@ -42,6 +45,7 @@ _Records = TypeVar("_Records", bound=NDArray[Any] | list[bytes])
 _Reduced = TypeVar("_Reduced", bound=NDArray[np.number[Any]] | np.number[Any] | complex)
 _U32: TypeAlias = NDArray[np.uint32]
 _Keys: TypeAlias = NDArray[np.uint64] | NDArray[np.int64]
+_Point: TypeAlias = Sequence[float] | NDArray[np.float64]
 _Indices: TypeAlias = NDArray[np.integer[Any]]
 _Direction: TypeAlias = Literal["forward", "backward", "both"]
 
@@ -400,3 +404,86 @@ class World:
         """Hands the result to the launcher, which prints it once. Call it on rank 0, after a commit that covers it."""
     def stats(self) -> dict[str, int]:
         """This rank's `peak_rss_bytes`, `routing_bytes`, `local_bytes`, `traffic_bytes`, `messages` and `links`."""
+
+@final
+class Circuit:
+    """An observable's terms, and then the gates in the order in which they act on those. Every rank writes the same.
+
+    A key is an integer, or an array of its 64-bit words with the lowest first.
+    """
+
+    def __new__(cls, words: int, parameters: int) -> Circuit: ...
+    @property
+    def words(self) -> int: ...
+    @property
+    def parameters(self) -> int: ...
+    def term(self, key: int | _Keys, coefficient: float) -> None:
+        """Adds a term of the observable. Terms with one key add up."""
+    def gate(
+        self,
+        shift: int | _Keys,
+        test: int | _Keys,
+        *,
+        angle: float | None = None,
+        parameter: int | None = None,
+        scale: float | None = None,
+    ) -> None:
+        """Adds a rotation by `angle`, or by `scale * point[parameter]`, where `scale` is 1 unless it is given.
+
+        It acts on the terms whose keys have an odd number of the bits of `test`, and pairs each with `key ^ shift`.
+        """
+
+@final
+class Evaluation:
+    """The result at one point. Points that share a pass share its `seconds`."""
+
+    @property
+    def value(self) -> float: ...
+    @property
+    def gradient(self) -> NDArray[np.float64]: ...
+    @property
+    def seconds(self) -> float: ...
+
+@final
+class Propagator:
+    """Propagates an observable through a circuit, which it uses up. All ranks must make the same calls.
+
+    It owns the job's state and its safe points, so a job has one, and no steps. A resumed program runs from its top,
+    and gets the evaluations that were finished at once.
+
+    The pairs are those that terms ask for at `point`. A term asks if its coefficient times the sine is larger in size
+    than `min_coefficient`. Each rule gets a block of keys, one to a row, and returns an element for each:
+
+    - `is_negative(shift, keys)`: whether `key ^ shift` gains -sin, and not +sin, times the key's coefficient.
+    - `worth(keys)`: what a coefficient of 1 adds to the value.
+    - `keep(keys)`: whether a term may ask for a partner with this key.
+
+    The build takes `block_terms` terms through a stage together. More make for fewer, larger calls.
+    """
+
+    def __new__(
+        cls,
+        world: World,
+        circuit: Circuit,
+        point: _Point,
+        *,
+        is_negative: Callable[[NDArray[np.uint64], NDArray[np.uint64]], ArrayLike],
+        worth: Callable[[NDArray[np.uint64]], ArrayLike],
+        keep: Callable[[NDArray[np.uint64]], ArrayLike] | None = None,
+        min_coefficient: float | None = None,
+        block_terms: int | None = None,
+    ) -> Propagator: ...
+    def __call__(self, point: _Point) -> tuple[float, NDArray[np.float64]]:
+        """The value and its exact gradient, on every rank, as `scipy.optimize.minimize(jac=True)` takes them."""
+    def evaluate_all(self, points: Sequence[_Point] | NDArray[np.float64]) -> list[Evaluation]:
+        """The same bits for each point. Up to eight share a pass."""
+    def summary(self) -> dict[str, float]:
+        """The `terms`, `pairs` and `seconds` of the build, which is made unless they are known."""
+    def move_to(self, point: _Point) -> None:
+        """Makes later evaluations use the pairs of another point, which takes a new build."""
+    def expect(self, evaluations: int) -> None:
+        """Says how many evaluations are to come, for the progress display."""
+    def commit(self) -> None:
+        """Returns once the build and the evaluations so far are durable everywhere."""
+    def finish(self) -> None:
+        """A last commit, which leaves the build out unless the job's folder is kept. Call it before `publish`."""

@@ -1,7 +1,9 @@
 //! `hashferry._native`: the library over numpy arrays. `hashferry/_native.pyi` documents it.
 
+mod algebra;
 mod array;
 mod budget;
+mod circuit;
 mod collective;
 mod error;
 mod hash;
@@ -9,6 +11,7 @@ mod join;
 mod keys;
 mod layer;
 mod number;
+mod propagator;
 mod replay;
 mod resize;
 mod round;
@@ -25,11 +28,13 @@ mod _native {
     #[pymodule_export]
     use super::{
         budget::{PyBudget, PyReservation},
+        circuit::PyCircuit,
         error::{BudgetError, Error, InputError, PartnerLostError, UsageError},
         hash::{PyLinearHash, mixing_hash, owner},
         join::{join, join_gathered, local_worlds},
         keys::{PyColumn, PyKeys},
         layer::PyOpenLayer,
+        propagator::{PyEvaluation, PyPropagator},
         replay::PyReplay,
         round::PyRoute,
         table::PyTable,

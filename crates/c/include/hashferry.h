@@ -2,7 +2,7 @@
 //
 // - A call that can fail returns an hf_status, and hf_error_message() then says why.
 // - An array is a pointer and a count. The pointer may be NULL if the count is 0. Text is UTF-8.
-// - No pointer is kept after a call returns, and a pointer that a callback gets lasts until it returns.
+// - No pointer is kept after a call returns, but for an hf_algebra's. One that a callback gets lasts until it returns.
 // - A callback returns 0, or anything else to fail the call. It must not throw or longjmp.
 // - "Collective" means that all ranks make the call, in the same order.
 // - A bad pointer, code or count is refused before anything changes. After a failure in the middle of a collective
@@ -23,11 +23,17 @@
 // What `hf_keys_find` gives for a key that is not there.
 #define HF_ABSENT 4294967295
 
+// The `parameter` of a gate whose angle is the same at every point.
+#define HF_NO_PARAMETER 4294967295
+
 // Where `HF_ARRAY_OF` puts the type.
 #define HF_TYPE_SHIFT 8
 
 // A column, a variable or a rank's own array. It is charged to the budget, and saved until it is freed.
 typedef struct hf_array hf_array;
+
+// An observable's terms, and then the gates in the order in which they act on those. Every rank writes the same.
+typedef struct hf_circuit hf_circuit;
 
 // This rank's keys, as declared state. Slots count from 0 in order of insertion. The calls that take no world may be
 // made in a callback.
@@ -35,6 +41,10 @@ typedef struct hf_keys hf_keys;
 
 // A hash with `hash(k ^ g) == hash(k) ^ hash(g)`. A round that moves every key by `g` is then a shift round.
 typedef struct hf_linear_hash hf_linear_hash;
+
+// Propagates an observable through a circuit. It owns the job's state and its safe points, so a job has one, and no
+// steps. A resumed program runs from its top, and gets the evaluations that were finished at once.
+typedef struct hf_propagator hf_propagator;
 
 // The ways that a round's records took. Values follow them with no keys.
 typedef struct hf_route hf_route;
@@ -184,6 +194,41 @@ typedef struct hf_round_kind {
 
 // Fills in `kind`, which starts as an open round that does not combine.
 typedef int (*hf_describe)(void *context, hf_layer layer, struct hf_round_kind *kind);
+
+// Sets whether the partner `key ^ shift` gains `-sin θ` times the key's coefficient, and not `+sin θ` times it. The
+// gate acts on every key that is given.
+typedef int (*hf_signs)(void *context, const uint64_t *shift, const uint64_t *keys, size_t count, bool *is_negative);
+
+// Sets whether a term may ask for a partner with each key.
+typedef int (*hf_keep)(void *context, const uint64_t *keys, size_t count, bool *is_kept);
+
+// Sets what a coefficient of 1 on each key adds to the value.
+typedef int (*hf_worth)(void *context, const uint64_t *keys, size_t count, double *worths);
+
+// The rules of a solver's terms. Each callback gets `count` keys that lie back to back, and its answer for a key
+// depends on nothing but that key and the shift.
+typedef struct hf_algebra {
+    // The sign of a pair.
+    hf_signs signs;
+    // The truncation, or NULL for none.
+    hf_keep keep;
+    // The state.
+    hf_worth worth;
+    // Passed to each. It must last as long as the propagator.
+    void *context;
+    // The terms to take through a stage together, or 0 for as many as fit the cache. More make for larger calls.
+    size_t block_terms;
+} hf_algebra;
+
+// The sizes of a build, over all ranks.
+typedef struct hf_summary {
+    // The terms that it made, the observable's included.
+    uint64_t terms;
+    // The pairs, over all gates and before pruning.
+    uint64_t pairs;
+    // The time that it took.
+    double seconds;
+} hf_summary;
 
 // What a region is. Use `HF_ARRAY_OF(type)` for numbers, so that they cannot be restored as anything else.
 //
@@ -655,6 +700,62 @@ hf_status hf_end_once(struct hf_world *world, void *result, size_t bytes);
 
 // Commits the declared state, and returns once that is durable everywhere. Collective, and between steps.
 hf_status hf_checkpoint(struct hf_world *world);
+
+// Starts a circuit for keys of `words` 64-bit words, and points of `parameters` numbers.
+hf_status hf_circuit_new(size_t words, size_t parameters, struct hf_circuit **circuit);
+
+// Adds a term of the observable. Terms with one key add up.
+hf_status hf_circuit_term(struct hf_circuit *circuit, const uint64_t *key, double coefficient);
+
+// Adds a rotation by `scale * point[parameter]`, or by `scale` with `HF_NO_PARAMETER`. It acts on the terms whose keys
+// have an odd number of the bits of `test`, and pairs each with `key ^ shift`. An even number of bits are in both.
+hf_status hf_circuit_gate(struct hf_circuit *circuit,
+                          const uint64_t *shift,
+                          const uint64_t *test,
+                          uint32_t parameter,
+                          double scale);
+
+// Frees a circuit, or NULL.
+void hf_circuit_free(struct hf_circuit *circuit);
+
+// Makes a propagator whose pairs are those that terms ask for at `point`. Collective. A term asks if its coefficient
+// times the sine is larger in size than `*min_coefficient`, or always if that is NULL. It empties the circuit, which
+// must still be freed. Nothing is built until it is needed.
+hf_status hf_propagator_new(struct hf_world *world,
+                            struct hf_circuit *circuit,
+                            const struct hf_algebra *algebra,
+                            const double *point,
+                            const double *min_coefficient,
+                            struct hf_propagator **propagator);
+
+// Says how many evaluations are to come, for the progress display.
+hf_status hf_propagator_expect(struct hf_world *world, struct hf_propagator *propagator, uint64_t evaluations);
+
+// Evaluates `count` points that lie back to back. Collective. Every rank gets a value, a gradient and a time for each,
+// where the array is not NULL. Up to eight points share a pass, which changes no bit.
+hf_status hf_propagator_evaluate(struct hf_world *world,
+                                 struct hf_propagator *propagator,
+                                 const double *points,
+                                 size_t count,
+                                 double *values,
+                                 double *gradients,
+                                 double *seconds);
+
+// The sizes of the build, which is made unless they are known. Collective.
+hf_status hf_propagator_summary(struct hf_world *world, struct hf_propagator *propagator, struct hf_summary *summary);
+
+// Makes later evaluations use the pairs of another point, which takes a new build. All ranks must do the same.
+hf_status hf_propagator_move_to(struct hf_world *world, struct hf_propagator *propagator, const double *point);
+
+// Returns once the build and the evaluations so far are durable everywhere. Collective.
+hf_status hf_propagator_commit(struct hf_world *world, struct hf_propagator *propagator);
+
+// A last commit, which leaves the build out unless the job's folder is kept. Collective, and before `hf_publish`.
+// The propagator can then only be freed.
+hf_status hf_propagator_finish(struct hf_world *world, struct hf_propagator *propagator);
+
+// Frees a propagator, or NULL.
+void hf_propagator_free(struct hf_propagator *propagator);
 
 // Marks a place from which the solver can resume, given these regions and its layers. Collective, but it mostly
 // stores nothing, and waits for a commit only after running for 9.5 s past the last one. `prepare` may be NULL.

@@ -29,6 +29,9 @@ mod keys;
 mod array;
 mod steps;
 
+mod circuit;
+mod propagator;
+
 mod commit;
 mod resize;
 

@@ -1,15 +1,6 @@
 //! Declared state and steps, from C.
 
-use std::path::Path;
-use std::process::Command;
-
 use crate::support::*;
-
-fn launch(words: &str, folder: &Path, program: &Path) -> Command {
-    let mut launch = command("hashferry");
-    launch.current_dir(folder).args(words.split(' ')).arg("--").arg(program);
-    launch
-}
 
 #[test]
 fn every_kind_of_state_resumes_from_every_safe_point_and_moves() {

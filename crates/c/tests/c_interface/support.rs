@@ -40,6 +40,13 @@ pub fn command(program: impl AsRef<OsStr>) -> Command {
     command
 }
 
+/// `hashferry WORDS -- PROGRAM`, in a folder.
+pub fn launch(words: &str, folder: &Path, program: &Path) -> Command {
+    let mut launch = command("hashferry");
+    launch.current_dir(folder).args(words.split(' ')).arg("--").arg(program);
+    launch
+}
+
 /// `mpirun` on this machine and its loopback alone, as any user and with any number of cores.
 pub fn mpirun(processes: u32, program: &Path) -> Command {
     let mut command = command("mpirun");
@@ -61,8 +68,9 @@ pub fn compile(compiler: &str, name: &str) -> PathBuf {
 /// The same for a path within this crate.
 pub fn compile_file(compiler: &str, path: &str) -> PathBuf {
     let program = PREFIX.join("bin").join(Path::new(path).file_stem().unwrap());
-    let line = r#"eval "\"\$@\" $(pkg-config --cflags --libs hashferry)""#;
-    let strict = ["-std=c99", "-pedantic", "-O1", "-Wall", "-Wextra", "-Werror", "-o"];
+    let line = r#"eval "\"\$@\" $(pkg-config --cflags --libs hashferry) -lm""#;
+    let standard = if path.ends_with(".cpp") { "-std=c++20" } else { "-std=c99" };
+    let strict = [standard, "-pedantic", "-O1", "-Wall", "-Wextra", "-Werror", "-o"];
     let source = format!("{CRATE}/{path}");
     succeed(command("sh").args(["-c", line, "sh", compiler]).args(strict).arg(&program).arg(source));
     program

@@ -27,7 +27,7 @@ struct arrivals {
 };
 
 static inline int collect(void* context, size_t count, const void* data, const uint32_t* marks) {
-    struct arrivals* arrivals = context;
+    struct arrivals* arrivals = (struct arrivals*)context;
     EXPECT(arrivals->count + count <= MOST_ARRIVALS);
     memcpy(arrivals->keys + arrivals->count, data, count * sizeof(uint32_t));
     if (marks) memcpy(arrivals->marks + arrivals->count, marks, count * sizeof(uint32_t));

@@ -12,6 +12,7 @@ mod first_host;
 mod growing;
 mod late_commits;
 mod memory;
+mod own_propagator;
 mod own_solvers;
 mod pagerank;
 mod pauli_stops;

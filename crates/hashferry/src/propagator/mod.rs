@@ -22,6 +22,7 @@ mod record;
 mod replay;
 mod size;
 mod window;
+mod words;
 
 use std::time::Instant;
 
@@ -32,7 +33,7 @@ pub use self::algebra::Algebra;
 pub use self::angle::Angle;
 use self::build::{Build, Setting, Threshold};
 pub use self::circuit::{Circuit, CircuitWriter, Gate};
-pub use self::limits::MOST_POINTS;
+pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
 use self::limits::{BUILD_WORK, PRUNE_WORK};
 pub use self::log::Evaluation;
 use self::log::Log;
@@ -265,9 +266,11 @@ impl<A: Algebra> Propagator<A> {
         world.commit(|save| self.state.save_results(save.omit_layers()))
     }
 
-    fn check(&self, point: &[f64]) -> Result<()> {
+    /// Refuses a point of the wrong length, or one that is not finite. It involves no other rank.
+    pub fn check(&self, point: &[f64]) -> Result<()> {
         let parameters = self.circuit.parameters();
         require!(point.len() == parameters, "a point has {parameters} numbers, not {}", point.len());
+        require!(point.iter().all(|number| number.is_finite()), "a point has a number that is not finite");
         Ok(())
     }
 

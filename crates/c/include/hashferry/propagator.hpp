@@ -1,0 +1,194 @@
+// Part of hashferry.hpp: operator propagation for any algebra of bit strings. docs/propagator.md is the guide.
+
+#ifndef HASHFERRY_PROPAGATOR_HPP
+#define HASHFERRY_PROPAGATOR_HPP
+
+#include <concepts>
+#include <optional>
+
+#include "world.hpp"
+
+namespace hf {
+
+using Point = std::span<const double>;
+
+// A gate's angle: `scale * point[parameter]`, or just `scale` if there is no parameter.
+struct Angle {
+    uint32_t parameter = HF_NO_PARAMETER;
+    double scale = 1;
+};
+
+// An observable's terms, and then the gates in the order in which they act on those. Every rank writes the same.
+class Circuit {
+public:
+    // For keys of so many 64-bit words, and points of so many numbers.
+    Circuit(size_t words, size_t parameters)
+        : words_(words),
+          parameters_(parameters),
+          handle_(detail::make<Handle>([&](auto circuit) { return hf_circuit_new(words, parameters, circuit); })) {}
+
+    // Terms with one key add up.
+    void term(Words key, double coefficient) { check(hf_circuit_term(get(), whole(key), coefficient)); }
+
+    // It acts on the terms whose keys have an odd number of the bits of `test`, and pairs each with `key ^ shift`.
+    void gate(Words shift, Words test, Angle angle) {
+        check(hf_circuit_gate(get(), whole(shift), whole(test), angle.parameter, angle.scale));
+    }
+
+    size_t words() const noexcept { return words_; }
+    size_t parameters() const noexcept { return parameters_; }
+    hf_circuit* get() const noexcept { return handle_.get(); }
+
+private:
+    using Handle = detail::Handle<hf_circuit, hf_circuit_free>;
+
+    const uint64_t* whole(Words key) const {
+        detail::require(key.size() == words_, "a key must have as many words as its circuit's");
+        return key.data();
+    }
+
+    size_t words_, parameters_;
+    Handle handle_;
+};
+
+// The rules of a solver's terms, for one key. They are compiled into loops over blocks of keys.
+//   bool is_negative(Words shift, Words key)   whether `key ^ shift` gains -sin θ, not +sin θ, times the key's
+//   coefficient double worth(Words key)                    what a coefficient of 1 adds to the value bool keep(Words
+//   key)                       optional: whether a term may ask for a partner with this key
+template <class A>
+concept Algebra = requires(A algebra, Words key) {
+    { algebra.is_negative(key, key) } -> std::convertible_to<bool>;
+    { algebra.worth(key) } -> std::convertible_to<double>;
+};
+
+struct Evaluation {
+    double value;
+    std::vector<double> gradient;
+};
+
+// It owns the job's state and its safe points, so a job has one, and no steps. A resumed program runs from its top,
+// and gets the evaluations that were finished at once. All ranks must make the same calls.
+template <Algebra A>
+class Propagator {
+public:
+    // The pairs are those that terms ask for at `point`. A term asks if its coefficient times the sine is larger in
+    // size than `min_coefficient`, or always if there is none. Nothing is built until it is needed.
+    Propagator(World& world, Circuit circuit, A algebra, Point point, std::optional<double> min_coefficient = {})
+        : world_(&world),
+          parameters_(circuit.parameters()),
+          rules_(new Rules{std::move(algebra), circuit.words(), {}}) {
+        hf_algebra callbacks{signs, nullptr, worth, rules_.get(), 0};
+        // Asking only for the name makes a `keep` of the wrong shape fail to compile.
+        if constexpr (requires { &A::keep; } || requires(Words key) { algebra.keep(key); }) callbacks.keep = keep;
+        const double* least = min_coefficient ? &*min_coefficient : nullptr;
+        handle_ = detail::make<Handle>([&](auto handle) {
+            return hf_propagator_new(world.get(), circuit.get(), &callbacks, whole(point), least, handle);
+        });
+    }
+
+    // The value and its exact gradient, on every rank.
+    Evaluation evaluate(Point point) { return std::move(evaluate_all(std::span(&point, 1))[0]); }
+
+    // The same bits for each of a range of points. Up to eight share a pass.
+    std::vector<Evaluation> evaluate_all(const std::ranges::sized_range auto& points) {
+        std::vector<double> numbers, values(std::ranges::size(points));
+        for (Point point : points) numbers.insert(numbers.end(), whole(point), whole(point) + parameters_);
+        seconds_.resize(values.size());
+        call(hf_propagator_evaluate, numbers.data(), values.size(), values.data(), numbers.data(), seconds_.data());
+        std::vector<Evaluation> evaluations;
+        for (auto gradient = numbers.begin(); double value : values) {
+            evaluations.push_back({value, {gradient, gradient + std::ptrdiff_t(parameters_)}});
+            gradient += std::ptrdiff_t(parameters_);
+        }
+        return evaluations;
+    }
+
+    // The time that each point of the last evaluate() or evaluate_all() took, in whichever run computed it.
+    const std::vector<double>& seconds() const noexcept { return seconds_; }
+
+    // The sizes of the build, which is made unless they are known.
+    hf_summary summary() {
+        hf_summary summary{};
+        call(hf_propagator_summary, &summary);
+        return summary;
+    }
+
+    // Makes later evaluations use the pairs of another point, which takes a new build.
+    void move_to(Point point) { call(hf_propagator_move_to, whole(point)); }
+
+    // Says how many evaluations are to come, for the progress display.
+    void expect(uint64_t evaluations) { call(hf_propagator_expect, evaluations); }
+
+    // Returns once the build and the evaluations so far are durable everywhere.
+    void commit() { call(hf_propagator_commit); }
+
+    // A last commit, which leaves the build out unless the job's folder is kept. Call it before World::publish().
+    void finish() { call(hf_propagator_finish); }
+
+    hf_propagator* get() const noexcept { return handle_.get(); }
+
+private:
+    using Handle = detail::Handle<hf_propagator, hf_propagator_free>;
+
+    struct Rules {
+        A algebra;
+        size_t words;
+        detail::Relay relay;
+    };
+
+    // Sets a result for each key of a block.
+    static int for_each(void* context, const uint64_t* keys, size_t count, auto* results, auto rule) noexcept {
+        auto& rules = *static_cast<Rules*>(context);
+        const auto loop = [&](auto words) {
+            for (size_t at = 0; at < count; at++) results[at] = rule(rules.algebra, Words(keys + at * words, words));
+        };
+        return rules.relay.run([&] {
+            // With a constant width, the rule's loops over a key unroll.
+            switch (rules.words) {
+                case 1:
+                    return loop(std::integral_constant<size_t, 1>());
+                case 2:
+                    return loop(std::integral_constant<size_t, 2>());
+                case 3:
+                    return loop(std::integral_constant<size_t, 3>());
+                case 4:
+                    return loop(std::integral_constant<size_t, 4>());
+                default:
+                    return loop(rules.words);
+            }
+        });
+    }
+
+    static int signs(void* context, const uint64_t* shift, const uint64_t* keys, size_t count, bool* results) noexcept {
+        const auto rule = [=](A& algebra, Words key) { return algebra.is_negative(Words(shift, key.size()), key); };
+        return for_each(context, keys, count, results, rule);
+    }
+
+    static int keep(void* context, const uint64_t* keys, size_t count, bool* results) noexcept {
+        return for_each(context, keys, count, results, [](A& algebra, Words key) { return algebra.keep(key); });
+    }
+
+    static int worth(void* context, const uint64_t* keys, size_t count, double* results) noexcept {
+        return for_each(context, keys, count, results, [](A& algebra, Words key) { return algebra.worth(key); });
+    }
+
+    const double* whole(Point point) const {
+        detail::require(point.size() == parameters_, "a point must have as many numbers as its circuit has parameters");
+        return point.data();
+    }
+
+    void call(auto function, auto... arguments) {
+        const hf_status status = function(world_->get(), get(), arguments...);
+        rules_ ? rules_->relay.check(status) : check(status);
+    }
+
+    World* world_;
+    size_t parameters_;
+    std::unique_ptr<Rules> rules_;
+    Handle handle_;
+    std::vector<double> seconds_;
+};
+
+}  // namespace hf
+
+#endif

@@ -1,0 +1,334 @@
+// Part of hashferry.hpp: this process's place in a job.
+
+#ifndef HASHFERRY_WORLD_HPP
+#define HASHFERRY_WORLD_HPP
+
+#include <cstdio>
+#include <string_view>
+
+#include "routes.hpp"
+
+namespace hf {
+
+enum class Operation : hf_operation { sum = HF_SUM, min = HF_MIN, max = HF_MAX };
+
+// It must outlive all that is made with it. Destroying it before finish() fails the job.
+class World {
+public:
+    // Joins the job that `hashferry run` started, or is a job of one rank. A folder with another fingerprint is
+    // refused.
+    explicit World(std::string_view fingerprint) { check(hf_join(fingerprint.data(), fingerprint.size(), &handle_)); }
+
+    // Forms a job from processes that another launcher started. Collective.
+    // `all_gather(std::span<const std::byte> mine, std::span<std::byte> all)` does what MPI_Allgather does.
+    World(std::string_view fingerprint, uint32_t rank, uint32_t size, auto&& all_gather, hf_settings settings = {}) {
+        detail::with_callback<const void*, void*, size_t>(
+            [&](const void* mine, void* all, size_t bytes) {
+                all_gather(std::span(static_cast<const std::byte*>(mine), bytes),
+                           std::span(static_cast<std::byte*>(all), bytes * size));
+            },
+            [&](hf_all_gather callback, void* context) {
+                const hf_peers peers{rank, size, callback, context};
+                return hf_join_among(&peers, &settings, fingerprint.data(), fingerprint.size(), &handle_);
+            });
+    }
+
+    World(const World&) = delete;
+    World& operator=(const World&) = delete;
+
+    ~World() {
+        if (handle_) fail(Error(HF_ERROR_SOLVER, "the solver left the job without calling finish()"));
+    }
+
+    // Leaves the job in good order, once every rank has called this.
+    void finish() {
+        get();
+        std::fflush(nullptr);
+        check(hf_finish(std::exchange(handle_, nullptr)));
+    }
+
+    // Ends the job for all ranks. Returns whether a launcher has shown the cause. That may kill this process first.
+    bool fail(const std::exception& cause) noexcept {
+        const auto* error = dynamic_cast<const Error*>(&cause);
+        const hf_status status = error ? error->status() : HF_ERROR_SOLVER;
+        std::fflush(nullptr);
+        if (!handle_) return status == HF_ERROR_STOPPED;
+        return hf_fail(std::exchange(handle_, nullptr), status, cause.what()) == HF_ERROR_STOPPED;
+    }
+
+    uint32_t rank() const noexcept { return hf_rank(handle_); }
+    uint32_t size() const noexcept { return hf_size(handle_); }
+    bool is_resumed() const noexcept { return hf_is_resumed(handle_); }
+    uint32_t owner(uint32_t hash) const noexcept { return hf_owner(hash, size()); }
+    bool owns(uint32_t hash) const noexcept { return owner(hash) == rank(); }
+
+    // Rounds. All are collective.
+
+    // Sends records to their owners. `receive(std::span<const T>)` takes those that arrive, a share at a time and in a
+    // fixed order. With a second parameter, it also gets their tags or lengths as Slots.
+    template <class T>
+    Route open_round(Records<T> records, Combine combine, auto&& receive) {
+        return round(records, receive, [&](hf_receive callback, void* context, hf_route** route) {
+            return hf_open_round(get(), &records.raw, combine == Combine::equal, callback, context, route);
+        });
+    }
+
+    // The same for records whose hashes are hashes of this rank XOR `shift`. A rank waits only for its few partners.
+    template <class T>
+    Route shift_round(Records<T> records, uint32_t shift, auto&& receive) {
+        return round(records, receive, [&](hf_receive callback, void* context, hf_route** route) {
+            return hf_shift_round(get(), &records.raw, shift, callback, context, route);
+        });
+    }
+
+    // Sends a value for each record that was sent, and returns one for each that arrived.
+    template <NumberRange R>
+    std::vector<detail::Element<R>> forward(const Route& route, const R& sent) {
+        return follow(hf_forward, route, sent, route.arrived());
+    }
+
+    // Replies to each record that arrived, and returns the answer to each that was sent.
+    template <PlainRange R>
+    std::vector<detail::Element<R>> backward(const Route& route, const R& replies) {
+        return follow(hf_backward, route, replies, route.sent());
+    }
+
+    // Narrows a route to the entries whose flags are not zero. The two ends of an entry must agree.
+    void keep(Route& route, std::span<const uint8_t> sent, std::span<const uint8_t> arrived) {
+        check(hf_route_keep(get(), route.get(), sent.data(), sent.size(), arrived.data(), arrived.size()));
+    }
+
+    // Layers. All but layers() are collective.
+
+    // Keeps a route, with the slots at its two ends, and a few more bits for each entry if there are tags.
+    Layer retain(const Route& route, Slots sources, Slots targets, Slots source_tags = {}, Slots target_tags = {}) {
+        const auto ends = [](Slots slots, Slots tags) {
+            detail::require(tags.empty() || tags.size() == slots.size(), "a layer needs one tag for each slot");
+            return hf_ends{slots.size(), slots.data(), tags.empty() ? nullptr : tags.data()};
+        };
+        const hf_ends from = ends(sources, source_tags), to = ends(targets, target_tags);
+        Layer layer = 0;
+        check(hf_retain(get(), route.get(), &from, &to, &layer));
+        return layer;
+    }
+
+    // The retained layers, oldest first.
+    std::vector<Layer> layers() const {
+        size_t count = 0;
+        check(hf_list_layers(get(), nullptr, 0, &count));
+        std::vector<Layer> layers(count);
+        check(hf_list_layers(get(), layers.data(), count, &count));
+        return layers;
+    }
+
+    void drop_layers_before(Layer layer) { check(hf_drop_layers_before(get(), layer)); }
+    void drop_layers_from(Layer layer) { check(hf_drop_layers_from(get(), layer)); }
+
+    // Each entry reads `from` at the slot of one end, and adds to `to` at the slot of the other. They may be the same.
+    template <NumberRange R>
+    void replay(Layer layer, Direction direction, const R& from, std::span<detail::Element<R>> to) {
+        begin(layer, direction, from).add(to);
+    }
+
+    // The first half of a replay. It reads `from`, which may then change, and waits for nobody.
+    template <NumberRange R>
+    Replay<detail::Element<R>> begin(Layer layer, Direction direction, const R& from) {
+        using L = detail::Layout<detail::Element<R>>;
+        check(
+            hf_replay_read(get(), layer, hf_direction(direction), L::type, L::width, std::data(from), std::size(from)));
+        return Replay<detail::Element<R>>(handle_);
+    }
+
+    // The same, with values that `fill(Entries, std::span<T>)` computes, a run at a time.
+    template <Number T>
+    Replay<T> gather(Layer layer, Direction direction, auto&& fill) {
+        using L = detail::Layout<T>;
+        detail::with_callback<const hf_entries*, void*>(
+            [&](const hf_entries* entries, void* values) {
+                fill(Entries(*entries), std::span(static_cast<T*>(values), entries->count));
+            },
+            [&](hf_gather callback, void* context) {
+                return hf_replay_gather(get(), layer, hf_direction(direction), L::type, L::width, callback, context);
+            });
+        return Replay<T>(handle_);
+    }
+
+    // Reductions. All are collective, and give every rank the same bits.
+
+    template <Number T>
+    [[nodiscard]] T all_reduce(T value, Operation operation = Operation::sum) {
+        all_reduce_each(std::span(&value, 1), operation);
+        return value;
+    }
+
+    // Element by element, in place.
+    template <NumberRange R>
+    void all_reduce_each(R&& values, Operation operation = Operation::sum) {
+        using L = detail::Layout<detail::Element<R>>;
+        check(hf_all_reduce(get(), hf_operation(operation), L::type, std::data(values), std::size(values) * L::width));
+    }
+
+    template <PlainRange R>
+    void broadcast(uint32_t root, R&& data) {
+        check(hf_broadcast(get(), root, std::data(data), std::span(data).size_bytes()));
+    }
+
+    void barrier() { check(hf_barrier(get())); }
+
+    // Steps. All are collective. A safe point follows each step, and a resumed program skips the steps that are done.
+
+    // Calls `step(uint64_t number)` so many times. If it returns a bool, false ends the loop.
+    void steps(uint64_t count, auto&& step) {
+        check(hf_begin_steps(get(), count));
+        run_step([&] {
+            for (uint64_t number = 0; hf_next_step(get(), &number);) {
+                if constexpr (std::is_void_v<decltype(step(number))>) step(number);
+                else if (!step(number)) break;
+            }
+        });
+        check(hf_end_steps(get()));
+    }
+
+    // A single step. What it returns is saved, and comes back when the step is skipped.
+    auto once(auto&& step) { return single(hf_begin_once(get()), step); }
+
+    // The same for a step that retains layers and changes no declared state. It is run again after a resize.
+    auto build(auto&& step) { return single(hf_begin_build(get()), step); }
+
+    // Commits the declared state, and returns once that is durable everywhere.
+    void checkpoint() { check(hf_checkpoint(get())); }
+
+    // Memory.
+
+    // Returns the worst process's predicted peak in bytes, or throws if that does not fit.
+    uint64_t declare(const hf_sizes& sizes) const {
+        uint64_t peak_bytes = 0;
+        check(hf_declare(get(), &sizes, &peak_bytes));
+        return peak_bytes;
+    }
+
+    hf_budget budget() const { return read<hf_budget>(hf_read_budget); }
+    void release_scratch() { check(hf_release_scratch(get())); }
+
+    // Reporting.
+
+    void show_progress(uint64_t keys, uint64_t work_done, uint64_t work_total) {
+        check(hf_show_progress(get(), keys, work_done, work_total));
+    }
+
+    // Hands over the job's result. Call it on rank 0, after a commit that covers it.
+    void publish(std::string_view result) { check(hf_publish(get(), result.data(), result.size())); }
+
+    hf_stats measure() const { return read<hf_stats>(hf_measure); }
+
+    hf_world* get() const {
+        detail::require(handle_, "this rank has left the job");
+        detail::require(!has_broken_step_, "this rank is out of step, since an exception left a step half done");
+        return handle_;
+    }
+
+private:
+    template <class T>
+    T read(hf_status (*call)(const hf_world*, T*)) const {
+        T result{};
+        check(call(get(), &result));
+        return result;
+    }
+
+    template <class T>
+    static Route round(const Records<T>& records, auto& receive, auto&& call) {
+        hf_route* route = nullptr;
+        detail::with_callback<size_t, const void*, const uint32_t*>(
+            [&](size_t count, const void* data, const uint32_t* raw_marks) {
+                const Slots marks(raw_marks, raw_marks ? count : 0);
+                size_t bytes = count * records.raw.width;
+                if (records.raw.form == HF_RAGGED)
+                    for (uint32_t length : marks) bytes += length;
+                const std::span arrived(static_cast<const T*>(data), bytes / sizeof(T));
+                if constexpr (std::is_invocable_v<decltype(receive), decltype(arrived), Slots>) receive(arrived, marks);
+                else receive(arrived);
+            },
+            [&](hf_receive callback, void* context) { return call(callback, context, &route); });
+        return Route(route);
+    }
+
+    template <class R>
+    std::vector<detail::Element<R>> follow(auto call, const Route& route, const R& values, size_t count) {
+        using L = detail::Layout<detail::Element<R>>;
+        std::vector<detail::Element<R>> moved(count);
+        check(call(get(), route.get(), L::type, L::width, std::data(values), std::size(values), moved.data(), count));
+        return moved;
+    }
+
+    // Catching an exception from a step must not let the job commit the half that was done.
+    void run_step(auto&& body) {
+        try {
+            body();
+        } catch (...) {
+            has_broken_step_ = true;
+            throw;
+        }
+    }
+
+    auto single(bool is_due, auto& step) {
+        using Result = std::decay_t<decltype(step())>;
+        if constexpr (std::is_void_v<Result>) {
+            if (is_due) run_step(step);
+            check(hf_end_once(get(), nullptr, 0));
+        } else {
+            static_assert(Plain<Result>, "what a step returns is saved, so it must be trivially copyable");
+            Result result{};
+            if (is_due) run_step([&] { result = step(); });
+            check(hf_end_once(get(), &result, sizeof result));
+            return result;
+        }
+    }
+
+    hf_world* handle_ = nullptr;
+    bool has_broken_step_ = false;
+};
+
+// Charges the budget for memory that the solver allocates itself, for as long as this lives.
+class Reservation {
+public:
+    Reservation(World& world, uint64_t bytes) : world_(world), bytes_(bytes) { check(hf_reserve(world.get(), bytes)); }
+    Reservation(Reservation&& other) noexcept : world_(other.world_), bytes_(std::exchange(other.bytes_, 0)) {}
+
+    ~Reservation() {
+        try {
+            hf_release(world_.get(), bytes_);
+        } catch (const Error&) {
+            // The job is over, and its account with it.
+        }
+    }
+
+private:
+    World& world_;
+    uint64_t bytes_;
+};
+
+// Joins the job, calls `solver(World&)`, and leaves. An exception ends the job, and its message is shown once.
+// Returns the process's exit status.
+int run(std::string_view fingerprint, auto&& solver) noexcept {
+    std::unique_ptr<World> world;
+    const auto report = [&](const std::exception& cause) {
+        const auto* error = dynamic_cast<const Error*>(&cause);
+        const bool is_shown = world ? world->fail(cause) : error && error->status() == HF_ERROR_STOPPED;
+        if (!is_shown) std::fprintf(stderr, "error: %s\n", cause.what());
+        return 1;
+    };
+    try {
+        world = std::make_unique<World>(fingerprint);
+        solver(*world);
+        world->finish();
+        return 0;
+    } catch (const std::exception& cause) {
+        return report(cause);
+    } catch (...) {
+        return report(Error(HF_ERROR_SOLVER, "the solver threw something that is not a std::exception"));
+    }
+}
+
+}  // namespace hf
+
+#endif

@@ -1,0 +1,123 @@
+//! `hashferry.hpp`, and the programs of `examples/cpp`.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
+    let built = PREFIX.join("cpp");
+    succeed(command("cmake").args(["-S", &example(""), "-B"]).arg(&built).env("CMAKE_PREFIX_PATH", &*PREFIX));
+    succeed(command("cmake").arg("--build").arg(&built).arg("--parallel"));
+    built
+});
+
+static WRAPPED: LazyLock<PathBuf> = LazyLock::new(|| compile_file("c++", "tests/programs/wrapped.cpp"));
+
+fn example(name: &str) -> String {
+    format!("{CRATE}/../../examples/cpp/{name}")
+}
+
+#[test]
+fn every_wrapper_works_and_resumes_from_every_safe_point() {
+    let folder = tempfile::tempdir().unwrap();
+    assert_eq!(succeed(&mut launch("run -n 3", folder.path(), &WRAPPED)), "13 keys, 21\n");
+    assert!(succeed(&mut launch("test-resume -n 2", folder.path(), &WRAPPED)).starts_with("the result is the same"));
+}
+
+#[test]
+fn an_exception_ends_the_job_once_even_if_it_is_caught() {
+    let folder = tempfile::tempdir().unwrap();
+    for (mistake, expected_status, message) in [
+        ("receive", 1, "the callback `receive` returned 1"),
+        ("step", 1, "left a step half done"),
+        ("rule", 1, "from a rule"),
+        ("odd", 1, "not a std::exception"),
+        ("input", 2, "a bad job"),
+    ] {
+        let (status, log) = fail(launch("run -n 3 --no-commit", folder.path(), &WRAPPED).arg(mistake));
+        assert_eq!((status, log.matches(message).count()), (expected_status, 1), "{log}");
+        assert!(fail(command(&*WRAPPED).arg(mistake)).1.contains(message), "{mistake}, with no launcher");
+    }
+}
+
+#[test]
+fn the_heat_example_agrees_with_its_twin_in_c_at_another_size() {
+    let folder = tempfile::tempdir().unwrap();
+    for words in ["run -n 3 --dir state", "run -n 2 --dir state --resize"] {
+        assert_eq!(succeed(&mut launch(words, folder.path(), &BUILT.join("heat"))), "the hottest node has 4.353236\n");
+    }
+}
+
+/// Writes `job.json` and `job.txt`: a job of `examples/jobs`, with changes.
+fn write_job(folder: &Path, name: &str, changes: Value) {
+    let mut job = json(&fs::read_to_string(example(&format!("../jobs/{name}.json"))).unwrap());
+    job.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+    fs::write(folder.join("job.json"), job.to_string()).unwrap();
+    let text = succeed(command("python3").arg(example("job_as_text.py")).arg(folder.join("job.json")));
+    fs::write(folder.join("job.txt"), text).unwrap();
+}
+
+fn propagation(words: &str, folder: &Path) -> Command {
+    let mut launch = launch(words, folder, Path::new("sh"));
+    let script = r#"echo $$ > "pid-$HASHFERRY_RANK"; exec "$0" job.txt"#;
+    launch.args(["-c", script]).arg(BUILT.join("propagation"));
+    launch
+}
+
+/// The counts, and then each value and its gradient.
+fn numbers(output: &str) -> Vec<f64> {
+    let result = json(output);
+    let evaluations = result["evaluations"].as_array().unwrap().iter();
+    let sums = evaluations.flat_map(|each| [&each["value"]].into_iter().chain(each["gradient"].as_array().unwrap()));
+    [&result["terms"], &result["pairs"]].into_iter().chain(sums).map(|number| number.as_f64().unwrap()).collect()
+}
+
+fn assert_is_right(folder: &Path, output: &str) {
+    let right = numbers(&succeed(command("hashferry").args(["reference", "job.json", "--json"]).current_dir(folder)));
+    let got = numbers(output);
+    let is_close = got.len() == right.len() && got.iter().zip(&right).all(|(got, right)| (got - right).abs() < 1e-11);
+    assert!(is_close, "{got:?} should be {right:?}");
+}
+
+#[test]
+fn the_propagation_example_is_short_and_matches_the_reference() {
+    assert!(fs::read_to_string(example("propagation.cpp")).unwrap().lines().count() <= 120);
+    let folder = tempfile::tempdir().unwrap();
+    let gates = [("X0 Y40", 0), ("Z40 Y199", 1), ("Y0", 1), ("X199 X40", 0), ("Z0 X199", 1)];
+    let gates = [gates; 3].concat().into_iter().map(|(pauli, at)| json!({"pauli": pauli, "parameter": at}));
+    let observable = json!([{"pauli": "Z0 Z40", "coefficient": 1}, {"pauli": "I", "coefficient": -0.5}]);
+    let wide = json!({"qubits": 200, "observable": observable, "gates": gates.collect::<Vec<_>>()});
+    for (name, changes) in [("three-qubits", json!({})), ("three-qubits", wide), ("ising-ring", json!({}))] {
+        write_job(folder.path(), name, changes);
+        assert_is_right(folder.path(), &succeed(&mut propagation("run -n 5 --machines 2", folder.path())));
+    }
+    fs::write(folder.path().join("job.txt"), "3 two").unwrap();
+    assert_eq!(fail(&mut propagation("run -n 2", folder.path())).0, 2);
+}
+
+#[test]
+fn the_propagation_example_keeps_its_bits_through_a_kill() {
+    let folder = tempfile::tempdir().unwrap();
+    // No rank runs more than 256 cuts ahead of the commit, and these points take many more.
+    let points: Vec<_> = (0..400).map(|step| [0.5 + f64::from(step) / 999.0, 0.9]).collect();
+    write_job(folder.path(), "ising-ring", json!({"evaluate_at": points, "min_coefficient": 2e-3}));
+    let undisturbed = succeed(&mut propagation("run -n 3 --no-commit", folder.path()));
+    assert_is_right(folder.path(), &undisturbed);
+
+    let mut job = propagation("run -n 3 --commit-every 1", folder.path());
+    let mut job = job.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(job.stderr.take().unwrap()).lines().map(Result::unwrap);
+    log.find(|line| line.contains("committed round")).expect("it commits");
+    let pid = fs::read_to_string(folder.path().join("pid-1")).unwrap();
+    kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+    let (log, ended) = (log.collect::<Vec<_>>().join("\n"), job.wait_with_output().unwrap());
+    assert!(ended.status.success() && log.contains("restart 1: rank 1"), "{log}");
+    assert_eq!(numbers(&String::from_utf8_lossy(&ended.stdout)), numbers(&undisturbed));
+}
