@@ -77,3 +77,21 @@ fn a_count_repeats_itself() {
     let job = named_job("ising-200k");
     assert_eq!(measure(&job, 5), measure(&job, 5));
 }
+
+#[test]
+fn pairs_that_only_create_a_dead_end_are_pruned() {
+    let held_bytes = |qubits| {
+        let job = doubling_job(qubits);
+        let ranks = local::run(1, |world| {
+            let circuit = write(&job).finish();
+            let algebra = Paulis { words: circuit.words(), max_weight: None };
+            let mut propagator = Propagator::new(world, circuit, algebra, &job.parameters, None)?;
+            assert_eq!(propagator.build(world)?.pairs, (1 << qubits) - 1);
+            Ok(world.budget().used_bytes())
+        });
+        ranks.unwrap()[0]
+    };
+    // Of a million more pairs, not a bit each is kept.
+    let (few, many) = (held_bytes(17), held_bytes(20));
+    assert!(many < few + (7 << 17) / 8, "{few} bytes, and then {many}");
+}

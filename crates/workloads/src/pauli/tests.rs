@@ -203,3 +203,21 @@ fn fixed_quarter_turns_make_no_empty_terms() {
         assert_matches_reference(&job, 1);
     }
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 512, rng_seed: RngSeed::Fixed(3), ..Default::default() })]
+
+    #[test]
+    fn a_damaged_payload_is_refused_or_read(job in jobs(3, 80), flips in vec(any::<prop::sample::Index>(), 1..4)) {
+        let mut bytes = payload(&job, Mode::default());
+        for bit in flips.iter().map(|flip| flip.index(8 * bytes.len())).collect::<Vec<_>>() {
+            bytes[bit / 8] ^= 1 << (bit % 8);
+        }
+        let world = local::worlds(1, Options { payload: &bytes, ..Options::default() }).unwrap().remove(0);
+        if let Ok(circuit) = Payload::open(world.payload().try_clone().unwrap(), 0).and_then(|read| read.circuit()) {
+            for count in [1, circuit.gate_count()] {
+                prop_assert!(circuit.gates(0..count).map_or(true, |gates| gates.len() == count));
+            }
+        }
+    }
+}
