@@ -16,6 +16,7 @@ mod circuit;
 pub(crate) mod data;
 mod limits;
 mod log;
+mod pace;
 mod plan;
 mod prune;
 mod record;
@@ -37,6 +38,7 @@ pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
 use self::limits::{BUILD_WORK, PRUNE_WORK};
 pub use self::log::Evaluation;
 use self::log::Log;
+use self::pace::Pace;
 use self::plan::Plan;
 use self::prune::Prune;
 use self::replay::Replay;
@@ -115,6 +117,8 @@ pub struct Propagator<A> {
     point: Vec<f64>,
     threshold: Threshold,
     state: State,
+    pace: Pace,
+    has_new_build: bool,
     /// Since when the progress's seconds have not been brought up to date.
     clock: Instant,
     /// The evaluations that this run has made, and those that it says are to come.
@@ -136,8 +140,18 @@ impl<A: Algebra> Propagator<A> {
         let tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
         let state = restore(world, &circuit)?;
         let (threshold, clock) = (Threshold(min_coefficient), Instant::now());
-        let mut propagator =
-            Self { circuit, algebra, point: Vec::new(), threshold, state, clock, evaluations: [0; 2], tables };
+        let mut propagator = Self {
+            circuit,
+            algebra,
+            point: Vec::new(),
+            threshold,
+            state,
+            pace: Pace::default(),
+            has_new_build: false,
+            clock,
+            evaluations: [0; 2],
+            tables,
+        };
         propagator.move_to(point)?;
         Ok(propagator)
     }
@@ -182,7 +196,26 @@ impl<A: Algebra> Propagator<A> {
             self.accept(world, world.as_launched(need).peak_bytes() + world.loaded_library_bytes())?;
         }
         self.finish_build(world)?;
+        if self.has_new_build || !self.pace.is_known() {
+            self.commit_long_build(world)?;
+        }
         Ok(self.state.progress.summary.unwrap_or_default())
+    }
+
+    /// The commit counts toward the build's time, unless an earlier attempt made the build.
+    fn commit_long_build(&mut self, world: &mut World) -> Result<()> {
+        let seconds = self.state.progress.summary.unwrap_or_default().seconds;
+        if self.pace.start(world, seconds)? && self.has_new_build {
+            let started = Instant::now();
+            self.commit(world)?;
+            self.state
+                .progress
+                .summary
+                .iter_mut()
+                .for_each(|summary| summary.seconds += started.elapsed().as_secs_f64());
+        }
+        self.has_new_build = false;
+        Ok(())
     }
 
     fn finish_build(&mut self, world: &mut World) -> Result<()> {
@@ -192,6 +225,7 @@ impl<A: Algebra> Propagator<A> {
         self.clock = Instant::now();
         let mut done = 0.0;
         while !matches!(self.state.phase, Phase::Ready(..)) {
+            self.has_new_build = true;
             done = match self.step(world).and_then(|work| self.pass(world, work).map(|()| work)) {
                 Err(Error::Budget(_)) if world.is_on_trial() => return Err(outgrown(done)),
                 work => work?,
@@ -219,7 +253,11 @@ impl<A: Algebra> Propagator<A> {
                 self.state.log.push(world, log::digest(build, points[evaluations.len()].as_ref()), &evaluation)?;
                 evaluations.push(evaluation);
             }
-            world.cheap_safe_point(|save| self.state.save(save))?;
+            if self.pace.is_slow() {
+                self.commit(world)
+            } else {
+                world.cheap_safe_point(|save| self.state.save(save))
+            }?;
         }
         Ok(evaluations)
     }
@@ -341,12 +379,16 @@ impl<A: Algebra> Propagator<A> {
 
     /// A safe point, after so much work.
     fn pass(&mut self, world: &mut World, work: f64) -> Result<()> {
+        self.show(world, work);
+        world.safe_point(|save| self.state.save(save))
+    }
+
+    fn show(&mut self, world: &World, work: f64) {
         let (progress, now) = (&mut self.state.progress, Instant::now());
         progress.seconds += (now - std::mem::replace(&mut self.clock, now)).as_secs_f64();
         let ([done, to_come], scale) = (self.evaluations.map(|count| count as f64), 1000.0);
         let total = (BUILD_WORK + PRUNE_WORK + done + to_come).max(work);
         world.show_progress(progress.own_terms, (scale * work) as u64, (scale * total) as u64);
-        world.safe_point(|save| self.state.save(save))
     }
 
     fn count_evaluations(&mut self, count: usize) {
@@ -360,10 +402,15 @@ impl<A: Algebra> Propagator<A> {
             let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
             let goes_on = replay.step(world, &self.circuit, plan)?;
             let (lanes, steps) = replay.progress().unwrap_or_default();
-            let lanes = lanes.min(wanted);
+            let (is_whole, lanes) = (self.pace.is_whole(lanes), lanes.min(wanted));
             if goes_on {
                 let work = self.evaluations[0] as f64 + (lanes * steps) as f64 / (2 * plan.stages.len()) as f64;
-                self.pass(world, BUILD_WORK + PRUNE_WORK + work)?;
+                let work = BUILD_WORK + PRUNE_WORK + work;
+                if is_whole {
+                    self.show(world, work)
+                } else {
+                    self.pass(world, work)?
+                }
                 continue;
             }
             let sums = replay.finish(world, &self.circuit)?;
@@ -375,6 +422,7 @@ impl<A: Algebra> Propagator<A> {
             };
             let evaluations = sums.take(lanes).map(evaluation).collect();
             self.count_evaluations(lanes);
+            self.pace.note(world, seconds / lanes.max(1) as f64)?;
             return Ok(evaluations);
         }
     }

@@ -122,7 +122,12 @@ impl Prune {
             self.selector.select(&self.record, &window, &self.users, &mut self.pieces, &mut self.requests)?;
             self.record.pop();
             let mut sizes = [self.pieces.size, self.requests.len() as u64];
-            world.all_reduce(&mut sizes, |a, b| a + b)?;
+            // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
+            if self.position.is_all_gathered {
+                world.all_reduce(&mut sizes, |a, b| a + b)?;
+            } else {
+                sizes = [recorded.all_visits; 2];
+            }
             if sizes[0] > 0 {
                 self.gather_if_small(world, sizes[0])?;
                 self.compile(world, &window, algebra, &mut stage)?;
