@@ -63,7 +63,6 @@ impl Attempt {
         }
         fixtures.crews_made += 1;
         let tally = Tally::new(config.clone(), layout.clone(), ranks.len());
-        system::keep_freed_memory();
         let routers = Arc::new(Routers::new(&ranks, site.transport())?);
         let mut crew = Crew::new(
             fixtures.crews_made,

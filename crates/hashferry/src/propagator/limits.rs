@@ -12,10 +12,14 @@ pub const STAGE_GATES: usize = 64;
 pub const TERMS_PER_RECORD: usize = 256;
 pub const GATES_PER_RECORD: usize = 8;
 
-/// The terms that the build takes through a stage together, and the visits that a replay does. With their keys or
-/// their pairs, they take about 100 KiB.
+/// The terms that the build takes through a stage together. With their keys, they take about 100 KiB.
 pub const BLOCK_TERMS: usize = 512;
-pub const BLOCK_VISITS: usize = 512;
+
+/// The visits that a replay takes through a stage together, unless one piece has more. They take 100 to 250 KiB.
+pub const BLOCK_VISITS: usize = 2048;
+
+/// A circuit with no more distinct angles than this gets a plan with counts. Each angle takes a pass over the flows.
+pub const MOST_DISTINCT_ANGLES: usize = 8;
 
 /// A stage is cut short once a class holds more than one in so many of all terms, and more than the least below. That
 /// is an eighth of a rank's share at P = 4,096. It is the same at every P, so the stages and their sizes are too.

@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::limits::{BLOCK_TERMS, CLASS_SHARE, GATHERED, LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT};
+use super::limits::{
+    BLOCK_TERMS, BLOCK_VISITS, CLASS_SHARE, GATHERED, LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT, WINDOW_CACHE_BYTES,
+};
 use super::{Algebra, Propagator};
 use crate::{Prediction, Result, Sizes, World};
 
@@ -24,6 +26,9 @@ const PASS_BYTES: f64 = (16 << 20) as f64;
 /// What a visit or a pair takes while its block is at work, and on rank 0 if its stage is gathered there.
 const BLOCK_ITEM_BYTES: u64 = 64;
 const GATHERED_ITEM_BYTES: u64 = 16;
+
+/// What a visit takes with its pairs in a block of the plan, which joins several of the build's.
+const BLOCK_VISIT_BYTES: u64 = 192;
 
 /// What a term takes besides its key: in a block, and on its way there.
 const BLOCK_TERM_BYTES: u64 = 64;
@@ -95,6 +100,8 @@ impl<A: Algebra> Propagator<A> {
             + Prediction::page_ends_bytes(BUFFERS)
             + GATHERED_ITEM_BYTES * GATHERED
             + block_bytes
+            + BLOCK_VISITS as u64 * BLOCK_VISIT_BYTES
+            + WINDOW_CACHE_BYTES
             + (class_terms + 2 * BLOCK_TERMS as u64) * (key_bytes + BLOCK_TERM_BYTES)
             + 8 * class_terms * (key_bytes + SENT_TERM_BYTES);
         Ok(Size { processes: world.size(), fullest_bytes, total_bytes, undivided_bytes, block_bytes })

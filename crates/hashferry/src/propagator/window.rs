@@ -30,7 +30,7 @@ pub struct Window {
 }
 
 /// Each word of a key that some gate tests, ascending, and for each of its bits the mask of those gates.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tests(Vec<(usize, [u64; 64])>);
 
 impl Tests {

@@ -109,6 +109,20 @@ pub(super) fn jobs(active: u32, most_gates: usize) -> impl Strategy<Value = Paul
         })
 }
 
+/// Jobs with at most six distinct angles, of either sign, so that their plans have counts.
+fn jobs_of_few_angles(active: u32, most_gates: usize) -> impl Strategy<Value = PauliJob> {
+    (jobs(active, most_gates), 1..7usize, any::<u64>()).prop_map(|(mut job, distinct, signs)| {
+        for number in distinct..job.gates.len() {
+            let sign = if signs >> (number % 64) & 1 == 0 { 1.0 } else { -1.0 };
+            job.gates[number].angle = match job.gates[number / 3 % distinct].angle {
+                Angle::Fixed(angle) => Angle::Fixed(sign * angle),
+                Angle::Parameter { index, scale } => Angle::Parameter { index, scale: sign * scale },
+            };
+        }
+        job
+    })
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 160, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
@@ -117,6 +131,10 @@ proptest! {
         assert_matches_reference(&job, processes);
     }
 
+    #[test]
+    fn jobs_of_few_angles_match_the_reference(job in jobs_of_few_angles(5, 200), processes in 1..7u32) {
+        assert_matches_reference(&job, processes);
+    }
 }
 
 proptest! {
@@ -130,12 +148,29 @@ proptest! {
 
     #[test]
     fn points_have_the_bits_that_they_have_alone(job in jobs(8, 150), points in vec(vec(angles(), PARAMETERS), 14)) {
-        let together = solve(&PauliJob { evaluate_at: points.clone(), ..job.clone() }, 3);
-        for (point, together) in points.into_iter().zip(&results(&together).2[1..]) {
-            // The last of three points has a pass to itself.
-            let alone = solve(&PauliJob { evaluate_at: vec![job.parameters.clone(), point], ..job.clone() }, 3);
-            prop_assert_eq!(format!("{:?}", results(&alone).2[2]), format!("{together:?}"));
-        }
+        assert_points_have_their_own_bits(&job, points);
+    }
+
+    #[test]
+    fn larger_jobs_of_few_angles_match_the_reference(job in jobs_of_few_angles(9, 250), processes in 1..9u32) {
+        assert_matches_reference(&PauliJob { max_weight: None, ..job }, processes);
+    }
+
+    #[test]
+    fn points_of_few_angles_have_the_bits_that_they_have_alone(
+        job in jobs_of_few_angles(8, 150),
+        points in vec(vec(angles(), PARAMETERS), 14),
+    ) {
+        assert_points_have_their_own_bits(&job, points);
+    }
+}
+
+fn assert_points_have_their_own_bits(job: &PauliJob, points: Vec<Vec<f64>>) {
+    let together = solve(&PauliJob { evaluate_at: points.clone(), ..job.clone() }, 3);
+    for (point, together) in points.into_iter().zip(&results(&together).2[1..]) {
+        // The last of three points has a pass to itself.
+        let alone = solve(&PauliJob { evaluate_at: vec![job.parameters.clone(), point], ..job.clone() }, 3);
+        assert_eq!(format!("{:?}", results(&alone).2[2]), format!("{together:?}"));
     }
 }
 

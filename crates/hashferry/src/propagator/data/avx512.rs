@@ -5,7 +5,8 @@ use std::arch::x86_64::*;
 
 use zerocopy::{FromBytes, IntoBytes, transmute};
 
-use super::tables::{Join, Operation, used_bytes};
+use super::bits::set_bits;
+use super::tables::{Join, Operation};
 
 /// Enough vectors to hide the latency of a multiplication.
 const VECTORS: usize = 8;
@@ -44,6 +45,7 @@ fn join_block<J: Join>(nibbles: &[[u64; 32]; 8], masks: &[u64; BLOCK], into: &mu
         Operation::Xor => _mm512_xor_si512(a, b),
         Operation::Or => _mm512_or_si512(a, b),
         Operation::Max => _mm512_max_epu64(a, b),
+        Operation::Sum => _mm512_add_epi64(a, b),
     };
     let words: [__m512i; VECTORS] = transmute!(*masks);
     let mut joined: [__m512i; VECTORS] = transmute!(*into);
@@ -58,6 +60,14 @@ fn join_block<J: Join>(nibbles: &[[u64; 32]; 8], masks: &[u64; BLOCK], into: &mu
         }
     }
     *into = transmute!(joined);
+}
+
+/// The bytes in which some mask has a bit.
+#[inline(always)]
+fn used_bytes(masks: &[u64]) -> impl Iterator<Item = usize> + use<> {
+    let used = masks.iter().fold(0, |used, mask| used | mask);
+    let spread = [4, 2, 1].into_iter().fold(used, |bits, shift| bits | bits >> shift);
+    set_bits(spread & u64::from_le_bytes([1; 8])).map(|bit| bit / 8)
 }
 
 /// Like `tables::sum_by_gate` for one point. Returns false, with nothing done, if the processor cannot.

@@ -3,6 +3,7 @@
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 pub mod bits;
+pub mod columns;
 pub mod forest;
 pub mod key;
 #[cfg(target_arch = "x86_64")]

@@ -8,7 +8,12 @@ use std::marker::PhantomData;
 use multiversion::multiversion;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use super::bits::set_bits;
+/// The masks that the portable versions join together, so that a place fits a byte, and those that they sum together.
+const CHUNK: usize = 256;
+const SUMMED: usize = 64;
+
+/// Above so many gates a mask, adding to all sums of one point takes less time than finding the right ones.
+const DENSE: usize = 4;
 
 /// One number for each of `L` points.
 pub type Lanes<const L: usize> = [f64; L];
@@ -28,6 +33,7 @@ pub enum Operation {
     Xor,
     Or,
     Max,
+    Sum,
 }
 
 /// How the entries of gates are joined.
@@ -69,9 +75,10 @@ macro_rules! word_joins {
     )+};
 }
 
-word_joins!(Xor: std::ops::BitXor::bitxor, Or: std::ops::BitOr::bitor, Max: u64::max);
+word_joins!(Xor: std::ops::BitXor::bitxor, Or: std::ops::BitOr::bitor, Max: u64::max, Sum: u64::wrapping_add);
 
 /// For each byte of a mask, the joined entries of its low nibble and of its high one.
+#[repr(align(64))]
 pub struct Tables<J: Join> {
     nibbles: [[[J::Entry; 16]; 2]; 8],
     join: PhantomData<J>,
@@ -83,9 +90,15 @@ impl<J: Join> Tables<J> {
     pub fn new(entries: &[J::Entry]) -> Self {
         let mut all = [J::NEUTRAL; 64];
         all[..entries.len()].copy_from_slice(entries);
-        let mut tables = Self { nibbles: FromZeros::new_zeroed(), join: PhantomData };
+        let mut tables = Self::empty();
         tables.set(&all);
         tables
+    }
+
+    /// Tables that are yet to be [set](Self::set).
+    #[inline(always)]
+    pub fn empty() -> Self {
+        Self { nibbles: FromZeros::new_zeroed(), join: PhantomData }
     }
 
     #[inline(always)]
@@ -110,26 +123,29 @@ impl<J: Join> Tables<J> {
     }
 }
 
-#[multiversion(targets("x86_64+avx512f+bmi1+bmi2", "x86_64+avx2+bmi1+bmi2"))]
+#[multiversion(targets("x86_64+avx512f+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn join_portably<J: Join>(tables: &Tables<J>, masks: &[u64], into: &mut [J::Entry]) {
-    // Neighbours are alike, so a few of them leave whole bytes unused.
-    for (masks, into) in masks.chunks(16).zip(into.chunks_mut(16)) {
-        for byte in used_bytes(masks) {
-            let [low, high] = &tables.nibbles[byte % 8];
-            for (mask, into) in masks.iter().zip(&mut *into) {
-                let index = (mask >> (8 * byte)) as usize;
+    // Most masks have few bytes with a bit. Each sweep takes one off every mask that has any, so no branch is hard.
+    let (mut places, mut rests) = ([0u8; CHUNK], [0; CHUNK]);
+    for (masks, into) in masks.chunks(CHUNK).zip(into.chunks_mut(CHUNK)) {
+        let mut count = 0;
+        for (place, &mask) in masks.iter().enumerate() {
+            (places[count % CHUNK], rests[count % CHUNK]) = (place as u8, mask);
+            count += usize::from(mask != 0);
+        }
+        while count > 0 {
+            for number in 0..std::mem::take(&mut count).min(CHUNK) {
+                let (place, rest) = (places[number], rests[number]);
+                let shift = rest.trailing_zeros() & 56;
+                let ([low, high], index) = (&tables.nibbles[shift as usize / 8], (rest >> shift) as usize);
+                let into = &mut into[usize::from(place)];
                 *into = J::join(*into, J::join(low[index % 16], high[index / 16 % 16]));
+                let rest = rest & !255 << shift;
+                (places[count % CHUNK], rests[count % CHUNK]) = (place, rest);
+                count += usize::from(rest != 0);
             }
         }
     }
-}
-
-/// The bytes in which some mask has a bit.
-#[inline(always)]
-pub(super) fn used_bytes(masks: &[u64]) -> impl Iterator<Item = usize> + use<> {
-    let used = masks.iter().fold(0, |used, mask| used | mask);
-    let spread = [4, 2, 1].into_iter().fold(used, |bits, shift| bits | bits >> shift);
-    set_bits(spread & u64::from_le_bytes([1; 8])).map(|bit| bit / 8)
 }
 
 /// Adds each of `numbers` to the sums of the gates in its mask, in order.
@@ -142,10 +158,60 @@ pub fn sum_by_gate<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &m
     sum_portably(masks, numbers, sums);
 }
 
-#[multiversion(targets("x86_64+avx512f+bmi1+bmi2", "x86_64+avx2+bmi1+bmi2"))]
+#[multiversion(targets("x86_64+avx512f+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn sum_portably<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &mut [Lanes<L>; 64]) {
-    for (&mask, &number) in masks.iter().zip(numbers) {
-        set_bits(mask).for_each(|gate| sums[gate % 64] = zip(sums[gate % 64], number, |a, b| a + b));
+    // A mask lists its gates in fours, whether it has so many or not, since a loop over just its bits mispredicts.
+    let mut listed = [0u16; 64 * SUMMED + 4];
+    for (masks, numbers) in masks.chunks(SUMMED).zip(numbers.chunks(SUMMED)) {
+        if L == 1 && masks.iter().map(|mask| mask.count_ones() as usize).sum::<usize>() > DENSE * masks.len() {
+            sum_densely(masks, numbers.as_flattened(), sums.as_flattened_mut());
+            continue;
+        }
+        let mut count = 0;
+        for (&mask, place) in masks.iter().zip((0..).step_by(128)) {
+            let (mut rest, mut at) = (mask, count);
+            count += mask.count_ones() as usize;
+            loop {
+                for item in &mut listed[at..at + 4] {
+                    *item = place | rest.trailing_zeros() as u16;
+                    rest &= rest.wrapping_sub(1);
+                }
+                at += 4;
+                if rest == 0 {
+                    break;
+                }
+            }
+        }
+        for &item in &listed[..count] {
+            let sum = &mut sums[usize::from(item % 64)];
+            *sum = zip(*sum, numbers[usize::from(item / 128)], |a, b| a + b);
+        }
+    }
+}
+
+/// For each nibble, a word of ones for each bit that is set.
+static SPREAD: [[u64; 4]; 16] = {
+    let (mut spread, mut bit) = ([[0; 4]; 16], 0);
+    while bit < 64 {
+        spread[bit / 4][bit % 4] = (((bit / 4) >> (bit % 4) & 1) as u64).wrapping_neg();
+        bit += 1;
+    }
+    spread
+};
+
+/// Adds every number to every sum, as 0 where its mask lacks the gate.
+#[inline(always)]
+fn sum_densely(masks: &[u64], numbers: &[f64], sums: &mut [f64]) {
+    for (half, sums) in sums.as_chunks_mut::<4>().0.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+        let mut held = *sums;
+        for (&mask, number) in masks.iter().zip(numbers) {
+            let gates = mask >> (32 * half);
+            for (nibble, held) in held.iter_mut().enumerate() {
+                let spread = &SPREAD[(gates >> (4 * nibble)) as usize % 16];
+                (0..4).for_each(|bit| held[bit] += f64::from_bits(number.to_bits() & spread[bit]));
+            }
+        }
+        *sums = held;
     }
 }
 
@@ -156,6 +222,7 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     use super::*;
+    use crate::propagator::data::bits::set_bits;
 
     /// What the chosen version gives, once it has agreed with the portable one.
     fn joined<J: Join>(entries: impl Iterator<Item = J::Entry>, masks: &[u64], start: J::Entry) -> Vec<J::Entry> {
@@ -177,7 +244,7 @@ mod tests {
 
         #[test]
         fn every_version_gives_the_same_bits(
-            words in vec((any::<u64>(), -1.0..1.0f64), 0..150),
+            words in vec((any::<u64>(), -1.0..1.0f64), 0..600),
             shift in 0..64,
             entries in vec(any::<u64>(), 64),
             cosines in vec(0.1..1.0f64, 64),
@@ -186,6 +253,7 @@ mod tests {
             check_words::<Xor>(&entries, &masks);
             check_words::<Or>(&entries, &masks);
             check_words::<Max>(&entries, &masks);
+            check_words::<Sum>(&entries, &masks);
             let alone = joined::<Product<1>>(cosines.iter().map(|&cosine| [cosine]), &masks, [0.7]);
             let together = joined::<Product<4>>(cosines.iter().map(|&cosine| [cosine; 4]), &masks, [0.7; 4]);
             for ((&[alone], together), &mask) in alone.iter().zip(together).zip(&masks) {
@@ -197,6 +265,12 @@ mod tests {
             sum_by_gate(&masks, &numbers, &mut chosen);
             sum_portably(&masks, &numbers, &mut portable);
             prop_assert_eq!(chosen.as_bytes(), portable.as_bytes());
+            let mut together = [[0.0; 4]; 64];
+            sum_by_gate(&masks, &numbers.iter().map(|&[number]| [number; 4]).collect::<Vec<_>>(), &mut together);
+            for (gate, (&[alone], together)) in chosen.iter().zip(together).enumerate() {
+                let through = masks.iter().zip(&numbers).filter(|&(mask, _)| mask >> gate & 1 != 0);
+                prop_assert!(together == [alone; 4] && alone == through.map(|(_, [number])| number).sum::<f64>());
+            }
         }
     }
 }

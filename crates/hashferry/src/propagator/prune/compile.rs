@@ -1,15 +1,20 @@
 //! Writes a stage's pieces into the plan, gives its inputs their slots, and lists where its outputs go.
 
+use std::sync::Arc;
+
 use multiversion::multiversion;
 
+use super::arrange::Arranger;
+use super::count::Counter;
 use super::piece::{Piece, Pieces, Requests, User};
-use crate::propagator::Algebra;
-use crate::propagator::data::forest::Pair;
-use crate::propagator::data::key;
-use crate::propagator::limits::{BLOCK_VISITS, STAGE_GATES};
-use crate::propagator::plan::{LAST_ROOT_SEGMENT, Plan, PlannedVisit, Segment};
+use crate::propagator::limits::BLOCK_VISITS;
+use crate::propagator::plan::counts::DistinctAngles;
+use crate::propagator::plan::masks::{Groups, Lookups, Planes};
+use crate::propagator::plan::turns::{Course, Points, TurnCache, Turns};
+use crate::propagator::plan::{Plan, Segment, outputs_past, starts};
 use crate::propagator::record::Ids;
 use crate::propagator::window::Window;
+use crate::propagator::{Algebra, Circuit};
 use crate::{Budget, Buffer, Result};
 
 /// The stage that is compiled, and where the results go.
@@ -17,6 +22,7 @@ pub struct Target<'a> {
     pub stage: usize,
     /// The stage that stands for the value.
     pub last: usize,
+    pub circuit: &'a Circuit,
     pub window: &'a Window,
     pub ids: Ids,
     pub plan: &'a mut Plan,
@@ -30,14 +36,16 @@ pub struct Compiler {
     /// For each output that a stage needs, in the order of segments: a hash that its rank owns, and its slot there.
     pub hashes: Buffer<u32>,
     pub slots: Buffer<u32>,
-    /// For each stage, its segment, or its outputs and roots while they are counted. It is all 0 between stages.
-    segment_of: Buffer<[u32; 2]>,
-    visits: Buffer<PlannedVisit>,
-    pairs: Buffer<Pair>,
-    sorted_pairs: Buffer<Pair>,
-    keys: Buffer<u8>,
-    paths: Buffer<u64>,
+    /// For each stage, its segment, or its outputs while they are counted. It is all 0 between stages.
+    segment_of: Buffer<u32>,
+    arranger: Arranger,
+    groups: Groups,
+    shifts: Planes,
     valued_keys: Buffer<u64>,
+    /// Once the circuit has been read: its angles, if the plan has counts.
+    distinct: Option<Option<DistinctAngles>>,
+    counter: Counter,
+    cache: TurnCache,
 }
 
 impl Compiler {
@@ -47,163 +55,142 @@ impl Compiler {
             hashes: Buffer::new(budget),
             slots: Buffer::new(budget),
             segment_of: Buffer::new(budget),
-            visits: Buffer::new(budget),
-            pairs: Buffer::new(budget),
-            sorted_pairs: Buffer::new(budget),
-            keys: Buffer::new(budget),
-            paths: Buffer::new(budget),
+            arranger: Arranger::new(budget, words),
+            groups: Groups::new(budget, words),
+            shifts: Planes::new(budget, words),
             valued_keys: Buffer::new(budget),
+            distinct: None,
+            counter: Counter::new(budget),
+            cache: TurnCache::new(budget),
         }
     }
 
     /// Returns the place among the stage's outputs of the first that a stage needs.
     pub fn compile(&mut self, pieces: &Pieces, target: &mut Target<'_>) -> Result<usize> {
         let segments = self.find_segments(pieces, target.last)?;
-        let outputs_for = |stages: std::ops::Range<usize>| -> usize {
-            segments.iter().filter(|one| stages.contains(&(one.stage as usize))).map(|one| one.visits as usize).sum()
-        };
-        self.hashes.set_len(outputs_for(1..target.last))?;
+        let valued = outputs_past(&segments, target.last - 1);
+        self.hashes.set_len(outputs_past(&segments, 0) - valued)?;
         self.slots.set_len(self.hashes.len())?;
-        if !segments.is_empty() {
-            target.plan.push_segments(&segments)?;
-            compile(self, pieces, &segments, target)?;
-            self.find_worths(target)?;
+        if segments.is_empty() {
+            return Ok(0);
         }
-        segments.iter().for_each(|segment| self.segment_of[segment.stage as usize] = [0; 2]);
-        Ok(outputs_for(target.last..target.last + 1))
+        if self.distinct.is_none() {
+            self.distinct = Some(DistinctAngles::of(target.circuit)?);
+        }
+        self.shifts.set_shifts(target.window)?;
+        target.plan.push_segments(&segments)?;
+        write_blocks(self, pieces, &segments, target)?;
+        find_worths(&mut self.valued_keys, self.words, target.algebra, &mut target.plan.worths)?;
+        target.plan.push_table(|bytes| match &self.distinct {
+            Some(Some(distinct)) => self.counter.pack(distinct, bytes),
+            _ => self.shifts.pack(bytes),
+        })?;
+        segments.iter().for_each(|segment| self.segment_of[segment.stage as usize] = 0);
+        Ok(valued)
     }
 
     fn find_segments(&mut self, pieces: &Pieces, last: usize) -> Result<Vec<Segment>> {
-        self.segment_of.resize(last + 1, [0; 2])?;
+        self.segment_of.resize(last + 1, 0)?;
         let (counts, mut stages) = (&mut self.segment_of[..], Vec::new());
         for piece in pieces.iter() {
-            // Going backward, a root ends its group.
-            let mut furthest = 0;
-            for visit in piece.visits.iter().rev() {
-                let (stage, is_root) = (visit.user.stage(), visit.step == 0);
-                if counts[stage][0] == 0 {
+            for stage in piece.visits.iter().map(|visit| visit.user.stage()) {
+                if counts[stage] == 0 {
                     stages.push(stage);
                 }
-                counts[stage][0] += 1;
-                furthest = furthest.max(stage);
-                counts[furthest][1] += u32::from(is_root);
-                furthest *= usize::from(!is_root);
+                counts[stage] += 1;
             }
         }
         stages.sort_unstable_by(|a, b| b.cmp(a));
-        let mut segments: Vec<Segment> = Vec::new();
-        for (stage, number) in stages.into_iter().zip(0..) {
-            let [visits, roots] = std::mem::replace(&mut counts[stage], [number, 0]);
-            segments.push(Segment { stage: stage as u32, visits, roots: 0 });
-            segments[number.min(LAST_ROOT_SEGMENT) as usize].roots += roots;
-        }
-        Ok(segments)
-    }
-
-    /// Lists the keys of a piece's outputs that are for the value.
-    fn list_valued(&mut self, piece: Piece<'_>, target: &mut Target<'_>) -> Result<()> {
-        self.paths.set_len(piece.visits.len())?;
-        let (mut root_key, mut next_key) = (0, 0);
-        for (place, visit) in piece.visits.iter().enumerate() {
-            self.paths[place] = match visit.step as usize >> 6 {
-                0 => {
-                    (root_key, next_key) = (next_key, next_key + key::length(&piece.keys[next_key..], self.words));
-                    0
-                }
-                back => self.paths[place - back] ^ 1 << (visit.step % 64),
-            };
-            if visit.user.stage() == target.last {
-                let key = self.valued_keys.extend_by(self.words)?;
-                key::unpack(&piece.keys[root_key..], key);
-                target.window.walk(key, self.paths[place]);
-            }
-        }
-        if self.valued_keys.len() >= target.algebra.block_terms() * self.words {
-            self.find_worths(target)
-        } else {
-            Ok(())
-        }
-    }
-
-    fn find_worths(&mut self, target: &mut Target<'_>) -> Result<()> {
-        if !self.valued_keys.is_empty() {
-            target
-                .algebra
-                .worth(&self.valued_keys, target.plan.worths.extend_by(self.valued_keys.len() / self.words)?)?;
-            self.valued_keys.clear();
-        }
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn write_block(&mut self, segments: usize, plan: &mut Plan) -> Result<()> {
-        let mut places = [0; STAGE_GATES];
-        self.pairs.chunk_by(|a, b| a.gate == b.gate).for_each(|run| places[run[0].gate as usize] += run.len());
-        places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
-        self.sorted_pairs.set_len(self.pairs.len())?;
-        let sorted = &mut self.sorted_pairs[..];
-        for &pair in self.pairs.iter() {
-            let place = &mut places[pair.gate as usize % STAGE_GATES];
-            sorted[*place] = pair;
-            *place += 1;
-        }
-        plan.push_block(segments, &self.visits, sorted, &self.keys)?;
-        self.visits.clear();
-        self.pairs.clear();
-        self.keys.clear();
-        Ok(())
+        let segment =
+            |(stage, number)| Segment { stage: stage as u32, visits: std::mem::replace(&mut counts[stage], number) };
+        Ok(stages.into_iter().zip(0..).map(segment).collect())
     }
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn compile<'a>(compiler: &mut Compiler, pieces: &Pieces, segments: &[Segment], target: &mut Target<'a>) -> Result<()> {
-    let is_sent = |stage: usize| (1..target.last).contains(&stage);
-    let sent = segments.iter().map(|segment| segment.visits as usize * usize::from(is_sent(segment.stage as usize)));
-    let mut places: Vec<usize> = sent.scan(0, |start, count| Some(std::mem::replace(start, *start + count))).collect();
-    for piece in pieces.iter() {
-        let (first, mut has_valued) = (compiler.visits.len() as u32, false);
-        let (segment_of, hashes, slots) = (&compiler.segment_of[..], &mut compiler.hashes[..], &mut compiler.slots[..]);
-        for (planned, visit) in compiler.visits.extend_by(piece.visits.len())?.iter_mut().zip(piece.visits) {
-            let (stage, has_input) = (visit.user.stage(), target.stage == 0 || visit.earlier != 0);
-            let segment = segment_of[stage][0];
-            *planned = PlannedVisit {
-                back: visit.step >> 6,
-                gate: visit.step as u16 % 64,
-                has_input: has_input.into(),
-                segment,
-            };
-            if target.stage == 0 {
-                target.plan.seeds.push(f64::from_bits(visit.earlier))?;
-            } else if has_input {
-                target.requests.push(visit.earlier, User::new(target.stage, target.ids.own(*target.inputs)))?;
-            }
-            *target.inputs += u64::from(has_input);
-            has_valued |= stage == target.last;
-            if (1..target.last).contains(&stage) {
-                let ((hash, slot), place) = (target.ids.split(visit.user.input_id()), &mut places[segment as usize]);
-                (hashes[*place], slots[*place]) = (hash, slot as u32);
-                *place += 1;
-            }
-        }
-        let mut earliest = LAST_ROOT_SEGMENT;
-        for visit in compiler.visits[first as usize..].iter_mut().rev() {
-            earliest = earliest.min(visit.segment);
-            (visit.gate, earliest) = std::hint::select_unpredictable(
-                visit.back == 0,
-                (earliest as u16, LAST_ROOT_SEGMENT),
-                (visit.gate, earliest),
-            );
-        }
-        for (moved, pair) in compiler.pairs.extend_by(piece.pairs.len())?.iter_mut().zip(piece.pairs) {
-            *moved = Pair { from: first + pair.from, to: first + pair.to, gate: pair.gate };
-        }
-        compiler.keys.extend_from_slice(piece.keys)?;
-        if has_valued {
-            compiler.list_valued(piece, target)?;
-        }
-        if compiler.visits.len() >= BLOCK_VISITS {
-            compiler.write_block(segments.len(), target.plan)?;
-        }
+fn find_worths(
+    keys: &mut Buffer<u64>,
+    words: usize,
+    algebra: &mut dyn Algebra,
+    worths: &mut Buffer<f64>,
+) -> Result<()> {
+    if !keys.is_empty() {
+        algebra.worth(keys, worths.extend_by(keys.len() / words)?)?;
+        keys.clear();
     }
-    if compiler.visits.is_empty() { Ok(()) } else { compiler.write_block(segments.len(), target.plan) }
+    Ok(())
+}
+
+/// The pieces of each block.
+fn batches(pieces: &Pieces) -> impl Iterator<Item = Vec<Piece<'_>>> {
+    let mut pieces = pieces.iter().peekable();
+    std::iter::from_fn(move || {
+        let mut batch = vec![pieces.next()?];
+        let mut visits = batch[0].visits.len();
+        while let Some(piece) = pieces.next_if(|piece| visits + piece.visits.len() <= BLOCK_VISITS) {
+            visits += piece.visits.len();
+            batch.push(piece);
+        }
+        Some(batch)
+    })
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn write_blocks<'a>(
+    compiler: &mut Compiler,
+    pieces: &Pieces,
+    segments: &[Segment],
+    target: &mut Target<'a>,
+) -> Result<()> {
+    let Compiler { words, hashes, slots, segment_of, arranger, groups, valued_keys, counter, cache, .. } = compiler;
+    let Target { stage, last, circuit, window, ids, .. } = *target;
+    let plan = &mut *target.plan;
+    let (mut turns, mut lookups) = (Vec::new(), None);
+    if let Some(Some(distinct)) = &compiler.distinct {
+        cache.make_room(circuit, last - stage, 16 * pieces.size)?;
+        let own = Arc::new(Turns::new(window.angles.clone(), window.tests.clone(), Points::default()));
+        let course = Course { circuit, stages: &plan.stages, last, points: Points::default() };
+        let counts = |turns: &Turns, gate: usize| distinct.counts(turns.window.angles[gate]);
+        turns.extend(window.angles.iter().map(|&angle| distinct.find(angle)));
+        lookups = Some(Lookups::new(course, cache, &compiler.shifts, (stage, own), counts));
+    }
+    let (mut next_places, first_sent) = (starts(segments), outputs_past(segments, last - 1));
+    for batch in batches(pieces) {
+        arranger.arrange(&batch, segment_of, segments.len(), stage)?;
+        let block = &mut arranger.block;
+        for part in block.parts() {
+            let visits = &arranger.visits[part.visits];
+            for (visit, slot) in visits[..part.fed].iter().zip(*target.inputs..) {
+                match stage {
+                    0 => plan.seeds.push(f64::from_bits(visit.earlier))?,
+                    _ => target.requests.push(visit.earlier, User::new(stage, ids.own(slot)))?,
+                }
+            }
+            *target.inputs += part.fed as u64;
+            if (1..last).contains(&(segments[part.segment].stage as usize)) {
+                let first = next_places[part.segment] - first_sent;
+                for ((visit, hash), slot) in visits.iter().zip(&mut hashes[first..]).zip(&mut slots[first..]) {
+                    let owner = ids.split(visit.user.input_id());
+                    (*hash, *slot) = (owner.0, owner.1 as u32);
+                }
+                next_places[part.segment] += visits.len();
+            }
+        }
+        let valued = block.waiting_past(segments, last - 1).visits;
+        if valued > 0 || lookups.is_some() {
+            groups.load(block, &arranger.keys)?;
+        }
+        for visit in 0..valued {
+            groups.copy_key(visit, window, valued_keys.extend_by(*words)?);
+            if valued_keys.len() >= target.algebra.block_terms() * *words {
+                find_worths(valued_keys, *words, target.algebra, &mut plan.worths)?;
+            }
+        }
+        if let Some(lookups) = &mut lookups {
+            counter.count(block, groups, lookups, segments, stage)?;
+            counter.rewrite(block, &turns)?;
+            arranger.keys.clear();
+        }
+        block.pack(&arranger.keys, &mut plan.bytes)?;
+    }
+    Ok(())
 }

@@ -2,7 +2,9 @@
 //!
 //! A stage learns from later ones who needs each of its outputs, and then asks earlier ones for its inputs.
 
+mod arrange;
 mod compile;
+mod count;
 mod piece;
 mod select;
 
@@ -130,7 +132,7 @@ impl Prune {
             }
             if sizes[0] > 0 {
                 self.gather_if_small(world, sizes[0])?;
-                self.compile(world, &window, algebra, &mut stage)?;
+                self.compile(world, circuit, &window, algebra, &mut stage)?;
             }
             if sizes != [0, 0] {
                 self.requests.send(world, &mut self.waiting)?;
@@ -174,6 +176,7 @@ impl Prune {
     fn compile(
         &mut self,
         world: &mut World,
+        circuit: &Circuit,
         window: &Window,
         algebra: &mut dyn Algebra,
         stage: &mut PlannedStage,
@@ -182,6 +185,7 @@ impl Prune {
         let mut target = Target {
             stage: number,
             last: number + 1 + self.plan.stages.len(),
+            circuit,
             window,
             ids: Ids::of(world),
             plan: &mut self.plan,

@@ -4,27 +4,32 @@
 //! which replaces them with their adjoints. So between stages, the inputs and the sums are the whole state.
 
 mod block;
-mod masks;
-mod outputs;
-mod turns;
+mod counted;
+mod keyed;
 
 use serde::{Deserialize, Serialize};
 
-use self::block::{Block, Stage};
-use self::masks::MaskMap;
-use self::outputs::{Outputs, wait};
-use self::turns::{CosineCache, Course, Turns};
+use self::block::{Scratch, Stage};
+use self::counted::Counted;
+use self::keyed::Keyed;
 use super::Circuit;
 use super::data::tables::{Lanes, zip};
-use super::limits::WINDOW_CACHE_BYTES;
-use super::plan::{LOCAL_EXIT, Plan, PlannedStage};
-use crate::{Buffer, Direction, Reservation, Result, Save, World};
+use super::plan::counts::DistinctAngles;
+use super::plan::turns::{Course, Points};
+use super::plan::{LOCAL_EXIT, Plan, PlannedStage, outputs_past};
+use crate::{Buffer, Direction, Result, Save, World};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Position {
     lanes: usize,
     /// One for each stage forward, and then one for each backward.
     steps_done: usize,
+}
+
+/// How the cosines are found.
+enum Scaling {
+    Counted(Box<Counted>),
+    Keyed(Box<Keyed>),
 }
 
 pub struct Replay {
@@ -34,11 +39,10 @@ pub struct Replay {
     inputs: Buffer<f64>,
     /// The value and then the gradient, each with a number for each point.
     sums: Buffer<f64>,
-    block: Block,
-    outputs: Outputs,
-    map: MaskMap,
-    cache: CosineCache,
-    cache_room: Reservation,
+    /// Those of one stage, or their adjoints.
+    outputs: Buffer<f64>,
+    scratch: Scratch,
+    scaling: Scaling,
     /// What each further point of a pass takes, and the most points that a pass has had.
     lane_bytes: u64,
     widest: usize,
@@ -48,28 +52,42 @@ impl Replay {
     /// Reserves what an evaluation of one point takes.
     pub fn new(world: &World, circuit: &Circuit, plan: &Plan) -> Result<Self> {
         let budget = world.budget();
-        let cache_bytes = (WINDOW_CACHE_BYTES + plan.bytes.len() as u64 / 8).min(256 * circuit.gate_count() as u64);
-        let mut replay = Self {
+        let (mut scratch, mut most_outputs) = (Scratch::new(budget), 0);
+        let mut scaling = match DistinctAngles::of(circuit)? {
+            Some(distinct) => Scaling::Counted(Box::new(Counted::new(budget, distinct.angles))),
+            None => Scaling::Keyed(Box::new(Keyed::new(budget, circuit.words())?)),
+        };
+        for contents in plan.stages.iter().filter_map(|&stage| plan.open(stage)) {
+            most_outputs = most_outputs.max(outputs_past(&contents.segments, 0));
+            match &mut scaling {
+                Scaling::Counted(counted) => counted.make_room(contents.table)?,
+                Scaling::Keyed(keyed) => keyed.cache.make_room(circuit, plan.stages.len(), plan.bytes.len() as u64)?,
+            }
+            for packed in contents.blocks {
+                scratch.block.make_room(&packed)?;
+                scratch.make_room(1)?;
+                if let Scaling::Keyed(keyed) = &mut scaling {
+                    keyed.make_room(&scratch.block)?;
+                }
+            }
+        }
+        let scaling_bytes = match &scaling {
+            Scaling::Counted(counted) => counted.lane_bytes(),
+            Scaling::Keyed(keyed) => keyed.lane_bytes(),
+        };
+        // Rounds hold an output a few times over on its way.
+        let numbers = plan.inputs() + 4 * most_outputs + 4 * circuit.parameters();
+        Ok(Self {
             position: None,
             points: Buffer::new(budget),
-            inputs: Buffer::new(budget),
+            inputs: Buffer::zeroed(budget, plan.inputs())?,
             sums: Buffer::new(budget),
-            block: Block::new(budget, circuit.words()),
-            outputs: Outputs::new(budget, circuit.words()),
-            map: MaskMap::new(budget, circuit.words())?,
-            cache: CosineCache::new(cache_bytes),
-            cache_room: budget.reserve(cache_bytes)?,
-            lane_bytes: 0,
+            outputs: Buffer::zeroed(budget, most_outputs)?,
+            lane_bytes: 8 * numbers as u64 + scratch.lane_bytes() + scaling_bytes + 4096,
+            scratch,
+            scaling,
             widest: 1,
-        };
-        let ([visits, roots], in_block) = plan.largest();
-        replay.inputs.set_len(plan.inputs())?;
-        replay.outputs.resize(visits, roots, 1)?;
-        replay.block.resize(in_block, 1)?;
-        // Rounds hold an output a few times over on its way.
-        let numbers = plan.inputs() + 4 * visits + 3 * in_block[0] + 4 * in_block[2] + 4 * circuit.parameters();
-        replay.lane_bytes = 8 * numbers as u64 + 4096;
-        Ok(replay)
+        })
     }
 
     /// What a pass of so many points takes, beyond what is charged.
@@ -83,7 +101,8 @@ impl Replay {
         if let Some(position) = self.position {
             self.inputs.release();
             (self.points, self.sums) = (world.restore("replay points")?, world.restore("stage sums")?);
-            (self.inputs, self.widest) = (world.restore("replay inputs")?, position.lanes);
+            self.inputs = world.restore("replay inputs")?;
+            self.take_points(position.lanes)?;
         }
         Ok(())
     }
@@ -111,8 +130,16 @@ impl Replay {
         seeded.zip(plan.seeds.iter()).for_each(|(input, seed)| input.fill(seed / circuit.unit()));
         self.sums.clear();
         self.sums.resize((1 + circuit.parameters()) * lanes, 0.0)?;
-        self.cache = CosineCache::new(self.cache_room.bytes());
-        (self.position, self.widest) = (Some(Position { lanes, steps_done: 0 }), self.widest.max(lanes));
+        self.position = Some(Position { lanes, steps_done: 0 });
+        self.take_points(lanes)
+    }
+
+    fn take_points(&mut self, lanes: usize) -> Result<()> {
+        self.widest = self.widest.max(lanes);
+        if let Scaling::Keyed(keyed) = &mut self.scaling {
+            keyed.cache.widen(self.widest)?;
+            keyed.cache.move_to(Points { numbers: &self.points, count: lanes });
+        }
         Ok(())
     }
 
@@ -143,75 +170,48 @@ impl Replay {
         plan: &Plan,
         step: usize,
     ) -> Result<()> {
-        let Self { points, inputs, sums, block, outputs, map, cache, .. } = self;
-        let (course, last) = (Course { circuit, plan, points, lanes: L }, plan.stages.len());
+        let Self { points, inputs, sums, outputs, scratch, scaling, .. } = self;
+        let (points, last) = (Points { numbers: points, count: L }, plan.stages.len());
         let (number, is_forward) = if step < last { (step, true) } else { (2 * last - 1 - step, false) };
-        let planned = plan.stage(number);
-        let blocks;
-        (outputs.segments, blocks) = plan.open(planned);
-        let visits = outputs.segments.iter().map(|segment| segment.visits as usize).sum();
-        let (valued, sent) = (outputs.waiting_past(last - 1), outputs.waiting_past(0));
-        let waits = outputs.waiting_past(number + 1) > 0;
-        outputs.resize(visits, outputs.segments.iter().map(|segment| segment.roots as usize).sum(), L)?;
-        let turns = (visits > 0).then(|| Turns::load(course, number)).transpose()?;
-        turns.iter().for_each(|turns| map.start_from(&turns.window));
-        let (inputs, worths) = (inputs.as_chunks_mut::<L>().0, &plan.worths[planned.first_worth as usize..][..valued]);
+        let (planned, course) = (plan.stage(number), Course { circuit, stages: &plan.stages, last, points });
+        let contents = plan.open(planned);
+        let segments = contents.as_ref().map_or(&[][..], |contents| &contents.segments);
+        let valued = outputs_past(segments, last - 1);
+        outputs.set_len(outputs_past(segments, 0) * L)?;
+        let (inputs, outputs) = (inputs.as_chunks_mut::<L>().0, outputs.as_chunks_mut::<L>().0);
+        let worths = &plan.worths[planned.first_worth as usize..][..valued];
         let (value, gradient) = sums.as_chunks_mut::<L>().0.split_first_mut().expect("there is a value");
-        let first_input = planned.first_input as usize;
 
-        if is_forward && std::env::var_os("HF_TRACE").is_some() && world.rank() == 0 {
-            let [p, r, b] = blocks.clone().fold([0; 3], |a, b| [a[0] + b.pairs, a[1] + b.roots, a[2] + 1]);
-            let w: usize = outputs
-                .segments
-                .iter()
-                .map(|s| (s.stage as usize).saturating_sub(number + 1) * s.visits as usize)
-                .sum();
-            eprintln!(
-                "replay {number} visits {visits} pairs {p} roots {r} blocks {b} sent {sent} valued {valued} waits {w} plan {} inputs {} used {}",
-                plan.bytes.len(),
-                inputs.len(),
-                world.budget().used_bytes()
-            );
+        if !is_forward {
+            outputs.iter_mut().zip(worths).for_each(|(adjoint, &worth)| *adjoint = [worth; L]);
+            cross(world, plan, planned, Direction::Backward, outputs, valued, inputs)?;
+        }
+        if let Some(contents) = &contents {
+            let (inputs, gradient) = (&mut inputs[planned.first_input as usize..], (!is_forward).then_some(gradient));
+            let stage = Stage { contents, inputs, outputs, gradient };
+            match scaling {
+                Scaling::Counted(counted) => counted.run(scratch, stage, points)?,
+                Scaling::Keyed(keyed) => keyed.run(scratch, stage, course, number)?,
+            }
         }
         if is_forward {
-            if let Some(turns) = &turns {
-                let stage = Stage { blocks, turns, map, inputs: &mut inputs[first_input..] };
-                block::forward(block, stage, outputs, waits)?;
+            for (&output, worth) in outputs.iter().zip(worths) {
+                *value = zip(*value, output, |sum, output| sum + worth * output);
             }
-            if waits {
-                wait::<L>(outputs, course, number, cache, map, None)?;
-            }
-            let numbers = outputs.numbers.as_chunks_mut::<L>().0;
-            for (&number, worth) in numbers.iter().zip(worths) {
-                *value = zip(*value, number, |sum, number| sum + worth * number);
-            }
-            return cross(world, plan, planned, Direction::Forward, numbers, valued..sent, inputs);
+            cross(world, plan, planned, Direction::Forward, outputs, valued, inputs)?;
         }
-
-        let numbers = outputs.numbers.as_chunks_mut::<L>().0;
-        numbers.iter_mut().zip(worths).for_each(|(adjoint, &worth)| *adjoint = [worth; L]);
-        numbers[sent..].fill([0.0; L]);
-        cross(world, plan, planned, Direction::Backward, numbers, valued..sent, inputs)?;
-        if waits {
-            block::describe(block, blocks.clone(), outputs)?;
-            wait::<L>(outputs, course, number, cache, map, None)?;
-        }
-        if let Some(turns) = &turns {
-            let stage = Stage { blocks, turns, map, inputs: &mut inputs[first_input..] };
-            block::backward(block, stage, outputs, gradient)?;
-        }
-        if waits { wait(outputs, course, number, cache, map, Some(gradient)) } else { Ok(()) }
+        Ok(())
     }
 }
 
-/// Copies the `sent` outputs of a stage to their inputs, on whichever ranks, or the other way.
+/// Copies a stage's outputs from `first_sent` on to their inputs, on whichever ranks, or the other way.
 fn cross<const L: usize>(
     world: &mut World,
     plan: &Plan,
     stage: PlannedStage,
     direction: Direction,
     outputs: &mut [Lanes<L>],
-    sent: std::ops::Range<usize>,
+    first_sent: usize,
     inputs: &mut [Lanes<L>],
 ) -> Result<()> {
     if let Some(layer) = stage.layer() {
@@ -221,7 +221,7 @@ fn cross<const L: usize>(
     }
     if stage.exit == LOCAL_EXIT {
         let slots = plan.bytes[stage.end as usize..].as_chunks().0.iter().map(|&slot| u32::from_ne_bytes(slot));
-        for (output, slot) in outputs[sent].iter_mut().zip(slots) {
+        for (output, slot) in outputs[first_sent..].iter_mut().zip(slots) {
             let input = &mut inputs[slot as usize];
             if direction == Direction::Forward { *input = *output } else { *output = *input }
         }

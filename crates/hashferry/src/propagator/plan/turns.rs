@@ -1,0 +1,162 @@
+//! The stages' gates at the points of one replay.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::PlannedStage;
+use crate::propagator::data::bits::set_bits;
+use crate::propagator::data::tables::{Lanes, Tables, Xor, zip};
+use crate::propagator::limits::{STAGE_GATES, WINDOW_CACHE_BYTES};
+use crate::propagator::window::{Tests, Window};
+use crate::propagator::{Angle, Circuit};
+use crate::{Budget, Reservation, Result};
+
+/// A number for each gate and each point.
+pub type ByGate<const L: usize> = [Lanes<L>; STAGE_GATES];
+
+/// Some points, one after another. The compiler has none.
+#[derive(Clone, Copy, Default)]
+pub struct Points<'a> {
+    pub numbers: &'a [f64],
+    pub count: usize,
+}
+
+/// Some gates, with a sine and a cosine for each at each point.
+///
+/// A cosine's slope is minus its tangent times the *flow*: a term's value times its adjoint. That is the same all the
+/// way from one pair of the term to its next, and has the cosine as a factor, so it is as exact at Clifford angles.
+#[derive(Default)]
+pub struct Turns {
+    /// Without its shifts.
+    pub window: Window,
+    sines: Vec<f64>,
+    cosines: Vec<f64>,
+    /// The gates that have a parameter, and for each gate the slope of a flow of 1.
+    pub varied: u64,
+    slopes: Vec<f64>,
+}
+
+impl Turns {
+    pub fn new(angles: Vec<Angle>, tests: Tests, points: Points<'_>) -> Self {
+        let mut turns = Self::default();
+        (turns.window.angles, turns.window.tests) = (angles, tests);
+        turns.move_to(points);
+        turns
+    }
+
+    fn move_to(&mut self, points: Points<'_>) {
+        let (window, lanes) = (&self.window, points.count);
+        [self.sines, self.cosines, self.slopes] = [(); 3].map(|()| vec![0.0; window.len() * lanes]);
+        for lane in 0..lanes {
+            let point = &points.numbers[lane * (points.numbers.len() / lanes)..];
+            for (gate, turn) in window.turns(|angle| angle.at(point)).enumerate() {
+                let (angle, at) = (window.angles[gate], gate * lanes + lane);
+                (self.sines[at], self.cosines[at]) = angle.quarter_turns().unwrap_or(turn);
+                if let Angle::Parameter { scale, .. } = angle {
+                    (self.varied, self.slopes[at]) = (self.varied | 1 << gate, -scale * turn.0 / turn.1);
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn cosines<const L: usize>(&self) -> &[Lanes<L>] {
+        self.cosines.as_chunks().0
+    }
+
+    #[inline(always)]
+    pub fn sin_cos<const L: usize>(&self, gate: usize) -> (Lanes<L>, Lanes<L>) {
+        (self.sines.as_chunks().0[gate], self.cosines()[gate])
+    }
+
+    /// Adds to the gradient the slope of some pairs by their gate's angle.
+    #[inline(always)]
+    pub fn add_slope<const L: usize>(&self, gate: usize, slope: Lanes<L>, gradient: &mut [Lanes<L>]) {
+        if let Angle::Parameter { index, scale } = self.window.angles[gate] {
+            gradient[index as usize] = zip(gradient[index as usize], slope, |sum, slope| sum + scale * slope);
+        }
+    }
+
+    /// Adds to the gradient the slopes of the flows through each gate's cosine.
+    #[inline(always)]
+    pub fn add_flows<const L: usize>(&self, flows: &[Lanes<L>], gradient: &mut [Lanes<L>]) {
+        for gate in set_bits(self.varied) {
+            let Angle::Parameter { index, .. } = self.window.angles[gate] else { continue };
+            let slope = zip(flows[gate], self.slopes.as_chunks().0[gate], |flow, slope| flow * slope);
+            gradient[index as usize] = zip(gradient[index as usize], slope, |sum, slope| sum + slope);
+        }
+    }
+
+    /// At one point. Each further point adds less than half.
+    fn memory_bytes(&self) -> u64 {
+        self.window.tests.memory_bytes() + (48 * self.window.len() + 256) as u64
+    }
+}
+
+/// Where the stages' turns come from.
+#[derive(Clone, Copy)]
+pub struct Course<'a> {
+    pub circuit: &'a Circuit,
+    /// The last first. The earliest may be missing.
+    pub stages: &'a [PlannedStage],
+    /// The stage that stands for the value.
+    pub last: usize,
+    pub points: Points<'a>,
+}
+
+/// Keeps as many stages' turns as there is room for, since outputs that wait need them again and again.
+pub struct TurnCache {
+    kept: BTreeMap<usize, Arc<Turns>>,
+    kept_bytes: u64,
+    room_bytes: u64,
+    /// The stages that may keep their tables from one block to the next, and what those take.
+    pub near_stages: usize,
+    near_bytes: u64,
+    charge: Reservation,
+}
+
+impl TurnCache {
+    pub fn new(budget: &Budget) -> Self {
+        let charge = budget.empty("the gates that terms wait through");
+        Self { kept: BTreeMap::new(), kept_bytes: 0, room_bytes: 0, near_stages: 0, near_bytes: 0, charge }
+    }
+
+    /// Reserves room for one point, in proportion to the bytes that the cache serves.
+    pub fn make_room(&mut self, circuit: &Circuit, stages: usize, served_bytes: u64) -> Result<()> {
+        let room_bytes = (WINDOW_CACHE_BYTES + served_bytes / 8).min(256 * circuit.gate_count() as u64);
+        let table_bytes = ((circuit.words() + 2) * size_of::<Tables<Xor>>()) as u64;
+        self.room_bytes = self.room_bytes.max(room_bytes);
+        self.near_stages = stages.min((served_bytes / 8 / table_bytes) as usize);
+        self.near_bytes = self.near_stages as u64 * table_bytes;
+        self.widen(1)
+    }
+
+    /// What each point after the first takes.
+    pub fn lane_bytes(&self) -> u64 {
+        self.room_bytes / 2 + (self.near_stages * size_of::<Tables<Xor>>()) as u64
+    }
+
+    /// Reserves room for so many points.
+    pub fn widen(&mut self, lanes: usize) -> Result<()> {
+        self.charge.resize(self.room_bytes + self.near_bytes + (lanes as u64 - 1) * self.lane_bytes())
+    }
+
+    pub fn move_to(&mut self, points: Points<'_>) {
+        for turns in self.kept.values_mut() {
+            Arc::get_mut(turns).expect("no stage is under way").move_to(points);
+        }
+    }
+
+    pub fn get(&mut self, course: Course<'_>, stage: usize) -> Result<Arc<Turns>> {
+        if let Some(turns) = self.kept.get(&stage) {
+            return Ok(turns.clone());
+        }
+        let window = Window::load(course.circuit, course.stages[course.last - 1 - stage].gates())?;
+        let turns = Arc::new(Turns::new(window.angles, window.tests, course.points));
+        if self.kept_bytes + turns.memory_bytes() <= self.room_bytes {
+            self.kept_bytes += turns.memory_bytes();
+            self.kept.insert(stage, turns.clone());
+        }
+        Ok(turns)
+    }
+}
