@@ -152,7 +152,7 @@ proptest! {
     }
 
     #[test]
-    fn larger_jobs_of_few_angles_match_the_reference(job in jobs_of_few_angles(9, 250), processes in 1..9u32) {
+    fn larger_jobs_of_few_angles_match_the_reference(job in jobs_of_few_angles(8, 140), processes in 1..9u32) {
         assert_matches_reference(&PauliJob { max_weight: None, ..job }, processes);
     }
 

@@ -5,41 +5,76 @@ use std::arch::x86_64::*;
 
 use zerocopy::{FromBytes, IntoBytes, transmute};
 
-use super::bits::set_bits;
+use super::bits::{low_bits, set_bits};
 use super::tables::{Join, Operation};
 
 /// Enough vectors to hide the latency of a multiplication.
 const VECTORS: usize = 8;
 const BLOCK: usize = 8 * VECTORS;
 
-/// Like `Tables::join` for entries of 8 bytes. Returns false, with nothing done, if the processor cannot.
+/// The masks whose zeros are left out together.
+const SIEVED: usize = 512;
+
+type Nibbles = [[u64; 32]; 8];
+
+/// Like `Tables::join` for entries of 8 bytes or, given the neutral entry, like `Tables::look_up`. Returns false, with
+/// nothing done, if the processor cannot.
 #[inline(always)]
-pub fn join<J: Join>(nibbles: &[u8], masks: &[u64], into: &mut [u8]) -> bool {
-    let is_able = is_x86_feature_detected!("avx512f");
+pub fn join<J: Join>(nibbles: &[u8], masks: &[u64], into: &mut [u8], neutral: Option<&[u8]>) -> bool {
+    let is_able = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt");
     if is_able {
         let nibbles = FromBytes::ref_from_bytes(nibbles).expect("256 entries");
-        // SAFETY: the processor has the feature.
-        unsafe { join_all::<J>(nibbles, masks, FromBytes::mut_from_bytes(into).expect("whole entries")) };
+        let into = FromBytes::mut_from_bytes(into).expect("whole entries");
+        match neutral.map(|bytes| u64::read_from_bytes(bytes).expect("one entry")) {
+            // SAFETY: the processor has the features.
+            Some(neutral) => unsafe { look_up::<J>(nibbles, masks, into, neutral) },
+            // SAFETY: as above.
+            None => unsafe { join_all::<J>(nibbles, masks, into) },
+        }
     }
     is_able
 }
 
+/// The first eight words, with 0 for those past the end.
+#[inline]
 #[target_feature(enable = "avx512f")]
-fn join_all<J: Join>(nibbles: &[[u64; 32]; 8], masks: &[u64], into: &mut [u64]) {
-    let ((masks, last_masks), (into, last)) = (masks.as_chunks(), into.as_chunks_mut());
-    masks.iter().zip(into).for_each(|(masks, into)| join_block::<J>(nibbles, masks, into));
-    if !last.is_empty() {
-        let [mut masks, mut into] = [[0; BLOCK]; 2];
-        masks[..last.len()].copy_from_slice(last_masks);
-        into[..last.len()].copy_from_slice(last);
-        join_block::<J>(nibbles, &masks, &mut into);
-        last.copy_from_slice(&into[..last.len()]);
+fn load(words: &[u64]) -> __m512i {
+    // SAFETY: only words within the slice are read.
+    unsafe { _mm512_maskz_loadu_epi64(low_bits(words.len().min(8) as u32) as u8, words.as_ptr().cast()) }
+}
+
+/// Sets the first eight words, or as many as there are.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn store(words: &mut [u64], vector: __m512i) {
+    // SAFETY: only words within the slice are written.
+    unsafe { _mm512_mask_storeu_epi64(words.as_mut_ptr().cast(), low_bits(words.len().min(8) as u32) as u8, vector) }
+}
+
+/// Eight words from a place that is at most [`SIEVED`].
+#[inline(always)]
+fn eight(words: &mut [u64; SIEVED + 8], at: usize) -> &mut [u64; 8] {
+    words[at..].first_chunk_mut().expect("there is room past the end")
+}
+
+#[target_feature(enable = "avx512f")]
+fn join_all<J: Join>(nibbles: &Nibbles, masks: &[u64], into: &mut [u64]) {
+    let ((masks, last_masks), (into, last)) = (masks.as_chunks::<BLOCK>(), into.as_chunks_mut::<BLOCK>());
+    for (masks, into) in masks.iter().zip(into) {
+        let (words, mut joined): ([__m512i; VECTORS], [__m512i; VECTORS]) = (transmute!(*masks), transmute!(*into));
+        used_bytes(masks).for_each(|byte| join_byte::<J, VECTORS>(nibbles, byte, &words, &mut joined));
+        *into = transmute!(joined);
+    }
+    for (masks, into) in last_masks.chunks(8).zip(last.chunks_mut(8)) {
+        let (words, mut joined) = ([load(masks)], [load(into)]);
+        (0..8).for_each(|byte| join_byte::<J, 1>(nibbles, byte, &words, &mut joined));
+        store(into, joined[0]);
     }
 }
 
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn join_block<J: Join>(nibbles: &[[u64; 32]; 8], masks: &[u64; BLOCK], into: &mut [u64; BLOCK]) {
+fn join_byte<J: Join, const N: usize>(nibbles: &Nibbles, byte: usize, words: &[__m512i; N], joined: &mut [__m512i; N]) {
     let join = |a, b| match J::OPERATION {
         Operation::Multiply => _mm512_castpd_si512(_mm512_mul_pd(_mm512_castsi512_pd(a), _mm512_castsi512_pd(b))),
         Operation::Xor => _mm512_xor_si512(a, b),
@@ -47,19 +82,39 @@ fn join_block<J: Join>(nibbles: &[[u64; 32]; 8], masks: &[u64; BLOCK], into: &mu
         Operation::Max => _mm512_max_epu64(a, b),
         Operation::Sum => _mm512_add_epi64(a, b),
     };
-    let words: [__m512i; VECTORS] = transmute!(*masks);
-    let mut joined: [__m512i; VECTORS] = transmute!(*into);
-    for byte in used_bytes(masks) {
-        let [low, high]: [[__m512i; 2]; 2] = transmute!(nibbles[byte % 8]);
-        let shift = _mm512_set1_epi64(8 * byte as i64);
-        for (joined, &words) in joined.iter_mut().zip(&words) {
-            let indices = _mm512_srlv_epi64(words, shift);
-            let low = _mm512_permutex2var_epi64(low[0], indices, low[1]);
-            let high = _mm512_permutex2var_epi64(high[0], _mm512_srli_epi64::<4>(indices), high[1]);
-            *joined = join(*joined, join(low, high));
+    let [low, high]: [[__m512i; 2]; 2] = transmute!(nibbles[byte % 8]);
+    let shift = _mm512_set1_epi64(8 * byte as i64);
+    for (joined, &words) in joined.iter_mut().zip(words) {
+        let indices = _mm512_srlv_epi64(words, shift);
+        let low = _mm512_permutex2var_epi64(low[0], indices, low[1]);
+        let high = _mm512_permutex2var_epi64(high[0], _mm512_srli_epi64::<4>(indices), high[1]);
+        *joined = join(*joined, join(low, high));
+    }
+}
+
+/// Looks up only the masks that are not 0.
+#[target_feature(enable = "avx512f,popcnt")]
+fn look_up<J: Join>(nibbles: &Nibbles, masks: &[u64], into: &mut [u64], neutral: u64) {
+    let ([mut sieved, mut found], neutrals) = ([[0; SIEVED + 8]; 2], _mm512_set1_epi64(neutral as i64));
+    let ((masks, last_masks), (into, last)) = (masks.as_chunks::<8>(), into.as_chunks_mut::<8>());
+    for (masks, into) in masks.chunks(SIEVED / 8).zip(into.chunks_mut(SIEVED / 8)) {
+        let mut count = 0;
+        for &masks in masks {
+            let is_set = _mm512_test_epi64_mask(transmute!(masks), transmute!(masks));
+            *eight(&mut sieved, count) = transmute!(_mm512_maskz_compress_epi64(is_set, transmute!(masks)));
+            count += is_set.count_ones() as usize;
+        }
+        found[..count].fill(neutral);
+        join_all::<J>(nibbles, &sieved[..count], &mut found[..count]);
+        let mut count = 0;
+        for (&masks, into) in masks.iter().zip(into) {
+            let is_set = _mm512_test_epi64_mask(transmute!(masks), transmute!(masks));
+            *into = transmute!(_mm512_mask_expand_epi64(neutrals, is_set, transmute!(*eight(&mut found, count))));
+            count += is_set.count_ones() as usize;
         }
     }
-    *into = transmute!(joined);
+    last.fill(neutral);
+    join_all::<J>(nibbles, last_masks, last);
 }
 
 /// The bytes in which some mask has a bit.
@@ -73,20 +128,42 @@ fn used_bytes(masks: &[u64]) -> impl Iterator<Item = usize> + use<> {
 /// Like `tables::sum_by_gate` for one point. Returns false, with nothing done, if the processor cannot.
 #[inline(always)]
 pub fn sum_by_gate(masks: &[u64], numbers: &[f64], sums: &mut [f64]) -> bool {
-    let is_able = is_x86_feature_detected!("avx512dq");
+    let is_able = is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("popcnt");
     if is_able {
-        // SAFETY: the processor has the feature.
+        // SAFETY: the processor has the features.
         unsafe { add_masked(masks, numbers, sums.try_into().expect("a sum for each gate")) };
     }
     is_able
 }
 
-#[target_feature(enable = "avx512dq")]
+#[target_feature(enable = "avx512dq,popcnt")]
 fn add_masked(masks: &[u64], numbers: &[f64], sums: &mut [f64; 64]) {
     let mut vectors: [__m512d; 8] = transmute!(*sums);
-    for (bytes, &number) in masks.as_bytes().as_chunks::<8>().0.iter().zip(numbers) {
-        let number = _mm512_set1_pd(number);
-        vectors.iter_mut().zip(bytes).for_each(|(sum, &gates)| *sum = _mm512_mask_add_pd(*sum, gates, *sum, number));
+    let mut add = |masks: &[u64], numbers: &[u64]| {
+        for (bytes, &number) in masks.as_bytes().as_chunks::<8>().0.iter().zip(numbers) {
+            let number = _mm512_set1_pd(f64::from_bits(number));
+            for (sum, &gates) in vectors.iter_mut().zip(bytes) {
+                *sum = _mm512_mask_add_pd(*sum, gates, *sum, number);
+            }
+        }
+    };
+    let numbers = <[u64]>::ref_from_bytes(numbers.as_bytes()).expect("words of one size");
+    if masks.len() < BLOCK {
+        add(masks, numbers);
+    } else {
+        let [mut sieved, mut their_numbers] = [[0; SIEVED + 8]; 2];
+        for (masks, numbers) in masks.chunks(SIEVED).zip(numbers.chunks(SIEVED)) {
+            let ((masks, last_masks), (numbers, last), mut count) = (masks.as_chunks(), numbers.as_chunks(), 0);
+            for (&masks, &numbers) in masks.iter().zip(numbers) {
+                let [masks, numbers]: [__m512i; 2] = transmute!([masks, numbers] as [[u64; 8]; 2]);
+                let is_set = _mm512_test_epi64_mask(masks, masks);
+                *eight(&mut sieved, count) = transmute!(_mm512_maskz_compress_epi64(is_set, masks));
+                *eight(&mut their_numbers, count) = transmute!(_mm512_maskz_compress_epi64(is_set, numbers));
+                count += is_set.count_ones() as usize;
+            }
+            add(&sieved[..count], &their_numbers[..count]);
+            add(last_masks, last);
+        }
     }
     *sums = transmute!(vectors);
 }

@@ -114,12 +114,31 @@ impl<J: Join> Tables<J> {
     /// Joins to each of `into` the entries of the gates in its mask.
     #[inline(always)]
     pub fn join(&self, masks: &[u64], into: &mut [J::Entry]) {
+        if !self.join_by_vectors(masks, into, None) {
+            join_portably(self, masks, into);
+        }
+    }
+
+    /// Sets each of `into` to the joined entries of the gates in its mask. It is quickest if many masks are 0.
+    #[inline(always)]
+    pub fn look_up(&self, masks: &[u64], into: &mut [J::Entry]) {
+        if !self.join_by_vectors(masks, into, Some(J::NEUTRAL.as_bytes())) {
+            for (masks, into) in masks.chunks(CHUNK).zip(into.chunks_mut(CHUNK)) {
+                into.fill(J::NEUTRAL);
+                join_portably(self, masks, into);
+            }
+        }
+    }
+
+    #[inline(always)]
+    #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+    fn join_by_vectors(&self, masks: &[u64], into: &mut [J::Entry], neutral: Option<&[u8]>) -> bool {
         assert_eq!(masks.len(), into.len());
         #[cfg(target_arch = "x86_64")]
-        if size_of::<J::Entry>() == 8 && super::avx512::join::<J>(self.nibbles.as_bytes(), masks, into.as_mut_bytes()) {
-            return;
+        if size_of::<J::Entry>() == 8 {
+            return super::avx512::join::<J>(self.nibbles.as_bytes(), masks, into.as_mut_bytes(), neutral);
         }
-        join_portably(self, masks, into);
+        false
     }
 }
 
@@ -231,6 +250,10 @@ mod tests {
         tables.join(masks, &mut chosen);
         join_portably(&tables, masks, &mut portable);
         assert_eq!(chosen.as_bytes(), portable.as_bytes());
+        let (mut looked_up, mut portable) = (chosen.clone(), vec![J::NEUTRAL; masks.len()]);
+        tables.look_up(masks, &mut looked_up);
+        join_portably(&tables, masks, &mut portable);
+        assert_eq!(looked_up.as_bytes(), portable.as_bytes());
         chosen
     }
 
@@ -244,7 +267,7 @@ mod tests {
 
         #[test]
         fn every_version_gives_the_same_bits(
-            words in vec((any::<u64>(), -1.0..1.0f64), 0..600),
+            words in vec((prop_oneof![Just(0), any::<u64>()], -1.0..1.0f64), 0..1200),
             shift in 0..64,
             entries in vec(any::<u64>(), 64),
             cosines in vec(0.1..1.0f64, 64),

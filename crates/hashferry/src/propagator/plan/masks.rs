@@ -236,10 +236,13 @@ impl Groups {
         let (due, masks) = masks.split_at_mut(block.ends.len());
         self.find_masks(lookup, Front { visits: masks.len(), roots: self.keys.len }, masks);
         let due = due.as_chunks_mut::<2>().0;
-        for ((pair, due), &gate) in block.pairs().iter().zip(due).zip(self.gates.iter()) {
-            for side in 0..2 {
-                let (mask, gate) = (&mut masks[pair[side] as usize], usize::from(gate % 64));
-                (due[side], *mask) = (*mask & before(gate), *mask & after(gate));
+        for (gate, run) in block.runs() {
+            let (before, after) = (before(gate), after(gate));
+            for (pair, due) in block.pairs()[run.clone()].iter().zip(&mut due[run]) {
+                for side in 0..2 {
+                    let mask = &mut masks[pair[side] as usize];
+                    (due[side], *mask) = (*mask & before, *mask & after);
+                }
             }
         }
     }

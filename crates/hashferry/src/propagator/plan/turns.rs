@@ -77,10 +77,10 @@ impl Turns {
         }
     }
 
-    /// Adds to the gradient the slopes of the flows through each gate's cosine.
+    /// Adds to the gradient the slopes of the flows through some gates' cosines.
     #[inline(always)]
-    pub fn add_flows<const L: usize>(&self, flows: &[Lanes<L>], gradient: &mut [Lanes<L>]) {
-        for gate in set_bits(self.varied) {
+    pub fn add_flows<const L: usize>(&self, gates: u64, flows: &[Lanes<L>], gradient: &mut [Lanes<L>]) {
+        for gate in set_bits(gates) {
             let Angle::Parameter { index, .. } = self.window.angles[gate] else { continue };
             let slope = zip(flows[gate], self.slopes.as_chunks().0[gate], |flow, slope| flow * slope);
             gradient[index as usize] = zip(gradient[index as usize], slope, |sum, slope| sum + slope);

@@ -39,9 +39,9 @@ impl Counter {
         groups.find_due(own, block, &mut self.counts);
         self.masks.set_len(block.waiting_past(segments, 0).visits)?;
         self.counts.truncate(ends + self.masks.len());
-        for masks in self.counts.chunks_mut(BATCH) {
-            let counts = &mut [0; BATCH][..masks.len()];
-            own.entries.join(masks, counts);
+        for masks in self.counts.chunks_mut(4 * BATCH) {
+            let counts = &mut [0; 4 * BATCH][..masks.len()];
+            own.entries.look_up(masks, counts);
             masks.copy_from_slice(counts);
         }
         for (later, front) in block.waits(segments, stage) {

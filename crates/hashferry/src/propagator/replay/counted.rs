@@ -119,7 +119,7 @@ impl<const L: usize> Factors<L> for Loaded<'_> {
                 sums[angle] = plus(sums[angle], weigh(flows, numbers, &entries.counts[angle * len..][..len]));
             }
         }
-        self.turns.add_flows(&sums, gradient);
+        self.turns.add_flows(self.turns.varied, &sums, gradient);
         Ok(())
     }
 }

@@ -89,8 +89,7 @@ impl<const L: usize, F: Fn(&Turns, usize) -> Lanes<L>> Factors<L> for Loaded<'_,
         groups.find_due(own, block, masks);
         let used = block.ends.len() + block.waiting_past(self.segments, 0).visits;
         let factors = &mut factors.as_chunks_mut::<L>().0[..used];
-        factors.fill([1.0; L]);
-        own.entries.join(&masks[..used], factors);
+        own.entries.look_up(&masks[..used], factors);
         let mut kept = 0;
         for (later, front) in block.waits(self.segments, self.stage) {
             let (lookup, masks) = (self.lookups.get(later)?, &mut waits[kept..][..front.visits]);
@@ -141,9 +140,11 @@ impl<const L: usize, F: Fn(&Turns, usize) -> Lanes<L>> Factors<L> for Loaded<'_,
 /// Adds the slopes of the cosines in the first masks.
 #[inline(always)]
 fn add_flows<const L: usize>(turns: &Turns, masks: &[u64], flows: &[Lanes<L>], gradient: &mut [Lanes<L>]) {
-    if turns.varied != 0 {
+    let masks = &masks[..flows.len()];
+    let gates = turns.varied & masks.iter().fold(0, |gates, mask| gates | mask);
+    if gates != 0 {
         let mut sums: ByGate<L> = [[0.0; L]; STAGE_GATES];
-        sum_by_gate(&masks[..flows.len()], flows, &mut sums);
-        turns.add_flows(&sums, gradient);
+        sum_by_gate(masks, flows, &mut sums);
+        turns.add_flows(gates, &sums, gradient);
     }
 }
