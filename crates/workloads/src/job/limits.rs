@@ -26,3 +26,7 @@ pub const GRADIENT_ENTRIES: u64 = 1 << 24;
 
 /// Entries of an observable. Every process reads them all, to find its own.
 pub const OBSERVABLE_ENTRIES: u64 = 1 << 24;
+
+/// Factors that are written while Clifford gates are absorbed and Majorana strings spelt out, either of which can turn
+/// a short file into strings on every qubit. The launcher holds them, at 8 bytes each.
+pub const FACTORS: u64 = 1 << 27;

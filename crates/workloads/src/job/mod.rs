@@ -1,15 +1,20 @@
 //! Job files. A [`Job`] that was read from one is valid: defaults are filled in, and it is within [`limits`].
 
+mod clifford;
 pub mod limits;
 pub mod named;
 mod pauli;
 mod read;
+mod string;
 mod synthetic;
 
 use serde::{Deserialize, Serialize};
 
-pub use pauli::{Angle, Axis, Factor, Gate, PauliJob, PauliString, Term};
+pub(crate) use clifford::{Absorbed, scaled};
+pub use clifford::{CLIFFORDS, Clifford};
+pub use pauli::{Additions, Angle, Axis, Factor, Gate, PauliJob, PauliString, Term};
 pub use read::JobError;
+pub(crate) use string::majoranas;
 pub use synthetic::{Pattern, SyntheticJob, Values};
 
 /// What one job file asks for.
@@ -24,6 +29,10 @@ pub enum Job {
 impl Job {
     /// Names the job by its meaning, so that files which differ only in formatting share a state folder.
     pub fn fingerprint(&self) -> [u8; 32] {
-        blake3::derive_key("hashferry job", &postcard::to_stdvec(self).expect("jobs always serialise"))
+        let bytes = match self {
+            Self::Pauli(job) if job.additions != Additions::default() => postcard::to_stdvec(&(self, &job.additions)),
+            _ => postcard::to_stdvec(self),
+        };
+        blake3::derive_key("hashferry job", &bytes.expect("jobs always serialise"))
     }
 }

@@ -3,6 +3,8 @@
 pub use hashferry::Angle;
 use serde::{Deserialize, Serialize};
 
+use super::Clifford;
+
 /// An observable, and the circuit through which it is propagated. Every number and every gate's angle is finite.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PauliJob {
@@ -10,7 +12,7 @@ pub struct PauliJob {
     pub qubits: u32,
     /// Each string once, in order of first appearance. An entry counts as a term even if its coefficient is 0.
     pub observable: Vec<Term>,
-    /// In the order in which they act on the state, so the build takes the last first.
+    /// The rotations, in the order in which they act on the state, so the build takes the last first.
     pub gates: Vec<Gate>,
     /// The point at which the layers are built.
     pub parameters: Vec<f64>,
@@ -20,6 +22,20 @@ pub struct PauliJob {
     pub min_coefficient: Option<f64>,
     /// Further points, each as long as `parameters`.
     pub evaluate_at: Vec<Vec<f64>>,
+    /// Left out of the fingerprint if they are the default, so that folders of release 0.1.0 keep their names.
+    #[serde(skip)]
+    pub additions: Additions,
+}
+
+/// The fields that release 0.1.0 did not have.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Additions {
+    /// In the order in which they act on the state.
+    pub cliffords: Vec<Clifford>,
+    /// The qubits that start as 1, rising.
+    pub initial_state: Vec<u32>,
+    /// In place of `max_weight`: the most Majoranas in a partner, unless they are all in pairs.
+    pub max_length: Option<u32>,
 }
 
 impl PauliJob {
@@ -74,5 +90,15 @@ impl Axis {
     /// Its X bit and its Z bit.
     pub fn bits(self) -> (bool, bool) {
         (self != Self::Z, self != Self::X)
+    }
+
+    /// `None` for the identity.
+    pub fn of_bits(x: bool, z: bool) -> Option<Self> {
+        [Self::X, Self::Y, Self::Z].into_iter().find(|axis| axis.bits() == (x, z))
+    }
+
+    /// `None` for all but `X`, `Y` and `Z`.
+    pub fn of_letter(letter: char) -> Option<Self> {
+        "XYZ".find(letter).map(|place| [Self::X, Self::Y, Self::Z][place])
     }
 }

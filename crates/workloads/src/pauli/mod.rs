@@ -1,6 +1,10 @@
-//! The `pauli` workload: the library's propagator, with Pauli strings for its terms.
+//! The `pauli` workload: the library's propagator, with Pauli or Majorana strings for its terms.
 
 mod circuit;
+#[cfg(test)]
+mod circuit_tests;
+mod layout;
+mod majoranas;
 mod session;
 #[cfg(test)]
 mod size_tests;
@@ -14,7 +18,6 @@ use hashferry::{Propagator, Result, Summary, World};
 use self::circuit::Payload;
 pub use self::circuit::payload;
 pub use self::sizing::{COUNT_FORMAT, Count, Sizer};
-use self::strings::Paulis;
 use crate::{Answer, PAYLOAD_HEADER_BYTES};
 
 /// A rank's program, in a world that was given a [`payload`].
@@ -29,7 +32,7 @@ pub fn run(world: &mut World) -> Result<()> {
 fn answer(world: &mut World) -> Result<Option<Answer>> {
     let payload = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
     let (header, circuit) = (payload.header, payload.circuit()?);
-    let algebra = Paulis { words: circuit.words(), max_weight: header.max_weight };
+    let algebra = payload.algebra()?;
     let mut propagator = Propagator::new(world, circuit, algebra, &payload.point(0)?, header.min_coefficient)?;
     if let Some(summary) = released_summary(world)? {
         propagator.assume(summary);

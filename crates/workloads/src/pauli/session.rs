@@ -3,7 +3,7 @@
 use hashferry::{Error, Evaluation, MOST_POINTS, Propagator, Result, Summary, World};
 
 use super::circuit::Payload;
-use super::strings::Paulis;
+use super::strings::Strings;
 use crate::answer::{Answer, Expectation, Results};
 
 /// Copies of the results that exist while rank 0 publishes them: the answer, its encoding, and the message, the last
@@ -11,7 +11,7 @@ use crate::answer::{Answer, Expectation, Results};
 pub const ANSWER_COPIES: u64 = 5;
 
 /// Evaluates the job's points. The answer has its evaluations on rank 0.
-pub fn solve(world: &mut World, payload: &Payload, mut propagator: Propagator<Paulis>) -> Result<Answer> {
+pub fn solve(world: &mut World, payload: &Payload, mut propagator: Propagator<Strings>) -> Result<Answer> {
     let (mut evaluations, count) = (Vec::new(), payload.header.points);
     for first in (0..count).step_by(MOST_POINTS) {
         let points = (first..count.min(first + MOST_POINTS)).map(|number| payload.point(number));
@@ -24,7 +24,7 @@ pub fn solve(world: &mut World, payload: &Payload, mut propagator: Propagator<Pa
 }
 
 /// Answers requests until there are no more.
-pub fn serve(world: &mut World, payload: &Payload, mut propagator: Propagator<Paulis>) -> Result<Answer> {
+pub fn serve(world: &mut World, payload: &Payload, mut propagator: Propagator<Strings>) -> Result<Answer> {
     let summary = propagator.build(world)?;
     propagator.commit(world)?;
     let answer = publish(world, summary, Vec::new())?;

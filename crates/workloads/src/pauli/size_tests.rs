@@ -7,8 +7,7 @@ use hashferry::{Prediction, Propagator};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use super::circuit::write;
-use super::strings::Paulis;
+use super::layout::Layout;
 use super::tests::{doubling_job, jobs, named_job, string};
 use super::{Count, Sizer};
 use crate::job::{Angle, Axis, Gate, PauliJob, Term};
@@ -16,8 +15,8 @@ use crate::job::{Angle, Axis, Gate, PauliJob, Term};
 /// The job's count, and the most that a rank has charged by the end of an evaluation.
 fn measure(job: &PauliJob, processes: u32) -> (Count, u64) {
     let ranks = local::run_with(processes, Options::default(), |world| {
-        let circuit = write(job).finish();
-        let algebra = Paulis { words: circuit.words(), max_weight: job.max_weight };
+        let circuit = Layout::new(job).circuit().finish();
+        let algebra = Layout::new(job).algebra();
         let mut propagator = Propagator::new(world, circuit, algebra, &job.parameters, job.min_coefficient)?;
         let count = propagator.measure(world)?;
         propagator.evaluate(world, &job.parameters)?;
@@ -83,8 +82,8 @@ fn pairs_that_only_create_a_dead_end_are_pruned() {
     let held_bytes = |qubits| {
         let job = doubling_job(qubits);
         let ranks = local::run(1, |world| {
-            let circuit = write(&job).finish();
-            let algebra = Paulis { words: circuit.words(), max_weight: None };
+            let circuit = Layout::new(&job).circuit().finish();
+            let algebra = Layout::new(&job).algebra();
             let mut propagator = Propagator::new(world, circuit, algebra, &job.parameters, None)?;
             assert_eq!(propagator.build(world)?.pairs, (1 << qubits) - 1);
             Ok(world.budget().used_bytes())

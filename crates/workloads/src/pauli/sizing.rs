@@ -4,7 +4,7 @@ use hashferry::{Error, Prediction, Propagator, Result, World};
 
 use super::circuit::Header;
 use super::session::ANSWER_COPIES;
-use super::strings::Paulis;
+use super::strings::Strings;
 use crate::job::PauliJob;
 
 /// What a trial finds.
@@ -36,7 +36,7 @@ impl Sizer {
 }
 
 /// Builds with no commit, and judges the count as `plan` would. Returns whether the job goes on.
-pub fn try_out(world: &mut World, header: &Header, propagator: &mut Propagator<Paulis>) -> Result<bool> {
+pub fn try_out(world: &mut World, header: &Header, propagator: &mut Propagator<Strings>) -> Result<bool> {
     // A job that has all of its results needs no build.
     if !header.mode.serve && propagator.finished_ahead() >= header.points {
         return world.admit(0).map(|()| true);

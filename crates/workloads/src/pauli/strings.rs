@@ -1,7 +1,10 @@
-//! Pauli strings as keys. A qubit has two bits side by side, X and then Z, so strings of low weight pack well.
+//! The algebra, and Pauli strings as keys. A qubit has two bits side by side, X and then Z, so strings of low weight pack well.
 
 use hashferry::{Algebra, Result};
 use multiversion::multiversion;
+use serde::{Deserialize, Serialize};
+
+use super::majoranas;
 
 /// Qubits in one word of a key.
 pub const WORD_QUBITS: u32 = 32;
@@ -25,29 +28,58 @@ fn is_diagonal(key: &[u64]) -> bool {
     key.iter().fold(0, |all, word| all | word) & X_BITS == 0
 }
 
-/// The rules of Pauli strings in the state `|0...0>`.
-pub struct Paulis {
-    pub words: usize,
-    /// The most factors in a new string, unless all are Z.
-    pub max_weight: Option<u32>,
+/// What keys stand for, and which new ones are kept. Those that are diagonal always are.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Basis {
+    Paulis { max_weight: Option<u32> },
+    Majoranas { max_length: u32 },
 }
 
-impl Algebra for Paulis {
+/// The rules of a job's strings, in its initial state.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Strings {
+    pub basis: Basis,
+    /// As long as a key. A diagonal string is worth -1 if it has an odd number of these bits, and otherwise 1.
+    pub negative: Vec<u64>,
+}
+
+impl Strings {
+    /// The qubits that a word of a key flips, in the places of the X bits.
+    #[inline(always)]
+    pub fn flips(&self, word: u64) -> u64 {
+        match self.basis {
+            Basis::Paulis { .. } => axes(word).0,
+            Basis::Majoranas { .. } => majoranas::unpaired(word),
+        }
+    }
+}
+
+impl Algebra for Strings {
     fn signs(&mut self, shift: &[u64], keys: &[u64], is_negative: &mut [bool]) -> Result<()> {
-        signs(shift, keys, is_negative);
+        match self.basis {
+            Basis::Paulis { .. } => signs(shift, keys, is_negative),
+            Basis::Majoranas { .. } => majoranas::signs(shift, keys, is_negative),
+        }
         Ok(())
     }
 
     fn keep(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
-        match self.max_weight {
-            Some(most) => keep(self.words, most, keys, is_kept),
-            None => is_kept.fill(true),
+        match self.basis {
+            Basis::Paulis { max_weight: Some(most) } => keep(self.negative.len(), most, keys, is_kept),
+            Basis::Paulis { max_weight: None } => is_kept.fill(true),
+            Basis::Majoranas { max_length } => majoranas::keep(self.negative.len(), max_length, keys, is_kept),
         }
         Ok(())
     }
 
     fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {
-        worths.iter_mut().zip(keys.chunks_exact(self.words)).for_each(|(worth, key)| *worth = is_diagonal(key).into());
+        for (worth, key) in worths.iter_mut().zip(keys.chunks_exact(self.negative.len())) {
+            *worth = 0.0;
+            if key.iter().all(|&word| self.flips(word) == 0) {
+                let odd = key.iter().zip(&self.negative).fold(0, |odd, (word, negative)| odd ^ word & negative);
+                *worth = if odd.count_ones() % 2 == 0 { 1.0 } else { -1.0 };
+            }
+        }
         Ok(())
     }
 }

@@ -23,7 +23,7 @@ fn results(answer: &Answer) -> (u64, u64, &[Expectation]) {
     (answer.terms, *pairs, evaluations)
 }
 
-fn assert_matches_reference(job: &PauliJob, processes: u32) {
+pub(super) fn assert_matches_reference(job: &PauliJob, processes: u32) {
     let expected = reference::solve(&Job::Pauli(job.clone()), u64::MAX).unwrap().answer;
     let found = solve(job, processes);
     let (found, expected) = (results(&found), results(&expected));
@@ -58,6 +58,7 @@ pub(super) fn doubling_job(qubits: u32) -> PauliJob {
         max_weight: None,
         min_coefficient: None,
         evaluate_at: Vec::new(),
+        additions: Default::default(),
     }
 }
 
@@ -105,6 +106,7 @@ pub(super) fn jobs(active: u32, most_gates: usize) -> impl Strategy<Value = Paul
                 max_weight,
                 min_coefficient: least.map(|least| least * unit),
                 evaluate_at: points,
+                additions: Default::default(),
             }
         })
 }

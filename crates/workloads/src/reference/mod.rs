@@ -1,5 +1,6 @@
 //! Each job solved by its definition, in one process. Nothing here is shared with the workloads or the library.
 
+mod frame;
 mod pauli;
 mod synthetic;
 
@@ -52,6 +53,7 @@ pub fn solve(job: &Job, memory_bytes: u64) -> Result<Reference, TooLarge> {
             (job.terms, results)
         }
         Job::Pauli(job) => {
+            let job = &frame::without_cliffords(job);
             let circuit = clock.lap(pauli::Circuit::build(job, fits)?);
             let evaluations = job.points().map(|point| clock.lap(circuit.evaluate(point))).collect();
             (circuit.terms(), Results::Pauli { pairs: circuit.pairs(), evaluations })

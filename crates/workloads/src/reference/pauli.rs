@@ -81,7 +81,7 @@ impl Strings {
 }
 
 /// `Q` and `s` in `i G P = s Q`, from the multiplication table, for strings that anticommute.
-fn product(gate: &[Factor], term: &[Factor]) -> (Vec<Factor>, f64) {
+pub fn product(gate: &[Factor], term: &[Factor]) -> (Vec<Factor>, f64) {
     let (mut product, mut powers_of_i) = (term.to_vec(), 1);
     for &left in gate {
         match product.binary_search_by_key(&left.qubit, |factor| factor.qubit) {
@@ -109,6 +109,29 @@ fn product(gate: &[Factor], term: &[Factor]) -> (Vec<Factor>, f64) {
 
 fn only_z(string: &[Factor]) -> bool {
     string.iter().all(|factor| factor.axis == Axis::Z)
+}
+
+/// The Majoranas whose product is a string, under the Jordan-Wigner map.
+fn length(string: &[Factor]) -> u32 {
+    let (mut length, mut has_tail, mut above) = (0, false, 0);
+    for &Factor { qubit, axis } in string.iter().rev() {
+        // Under a tail of Z factors, a Z costs nothing, and a qubit with no factor takes both of its Majoranas.
+        length += if has_tail { 2 * (above - qubit - 1) } else { 0 };
+        length += if axis == Axis::Z { 2 * u32::from(!has_tail) } else { 1 };
+        (has_tail, above) = (has_tail ^ (axis != Axis::Z), qubit);
+    }
+    length + if has_tail { 2 * above } else { 0 }
+}
+
+fn is_kept(job: &PauliJob, string: &[Factor]) -> bool {
+    let is_light = job.max_weight.is_none_or(|most| string.len() <= most as usize);
+    is_light && job.additions.max_length.is_none_or(|most| length(string) <= most) || only_z(string)
+}
+
+/// A string's expectation in the initial state.
+fn worth(job: &PauliJob, string: &[Factor]) -> f64 {
+    let sign = |factor: &Factor| if job.additions.initial_state.contains(&factor.qubit) { -1.0 } else { 1.0 };
+    if only_z(string) { string.iter().map(sign).product() } else { 0.0 }
 }
 
 /// Applies a layer. Its transpose is the same layer at the opposite angle.
@@ -180,7 +203,7 @@ impl<'a> Circuit<'a> {
                 continue;
             }
             let (partner, sign) = product(&gate.pauli, &self.strings.by_number[asker]);
-            if self.job.max_weight.is_none_or(|most| partner.len() <= most as usize) || only_z(&partner) {
+            if is_kept(self.job, &partner) {
                 pairs.push(match self.strings.number(&partner) {
                     partner if asker < partner => Pair { first: asker, second: partner, sign },
                     partner => Pair { first: partner, second: asker, sign: -sign },
@@ -228,7 +251,7 @@ impl<'a> Circuit<'a> {
                 self.advance(&mut values, layer, point);
             }
         }
-        let mut adjoints: Vec<f64> = self.strings.by_number.iter().map(|string| only_z(string).into()).collect();
+        let mut adjoints: Vec<f64> = self.strings.by_number.iter().map(|string| worth(self.job, string)).collect();
         let value = CarefulSum::of(values.iter().zip(&adjoints).map(|(value, adjoint)| value * adjoint));
 
         let mut gradient = vec![CarefulSum::default(); point.len()];

@@ -1,35 +1,117 @@
 //! The fields of a `pauli` job.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::JobError;
 use super::node::{Node, Object, shorten};
-use crate::job::{Angle, Axis, Factor, Gate, Job, PauliJob, PauliString, Term, limits};
+use crate::job::string::Phased;
+use crate::job::{
+    Additions, Angle, Axis, CLIFFORDS, Clifford, Factor, Gate, Job, PauliJob, PauliString, Term, limits, scaled,
+};
 
-const FIELDS: [&str; 8] =
-    ["kind", "qubits", "observable", "gates", "parameters", "max_weight", "min_coefficient", "evaluate_at"];
+const FIELDS: [&str; 10] = [
+    "kind",
+    "qubits",
+    "observable",
+    "gates",
+    "parameters",
+    "max_weight",
+    "min_coefficient",
+    "evaluate_at",
+    "initial_state",
+    "max_length",
+];
 
 pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     let object = object.only(&FIELDS)?;
     let qubits = object.required("qubits")?.whole(1..=limits::QUBITS)? as u32;
-    let observable = observable(object.required("observable")?, qubits)?;
+    let mut strings = Strings { qubits, room: limits::FACTORS };
+    let observable = observable(object.required("observable")?, &mut strings)?;
     let parameters = object.optional("parameters");
     let count = parameters.map_or(Ok(0), |list| list.list(limits::PARAMETERS, |_| Ok(())).map(|all| all.len()))?;
-    let gates = object.required("gates")?.list(limits::LAYERS, |node| gate(node, qubits, count))?;
+    let (mut gates, mut cliffords) = (Vec::new(), Vec::new());
+    object.required("gates")?.list(limits::LAYERS, |node| {
+        match node.object()?.optional("gate") {
+            Some(_) => cliffords.push(clifford(node, qubits, gates.len())?),
+            None => gates.push(gate(node, &mut strings, count)?),
+        }
+        Ok(())
+    })?;
     let scales = largest_scales(&gates, count);
     let further_points = limits::EVALUATIONS.min(limits::GRADIENT_ENTRIES / count.max(1) as u64) - 1;
-    let max_weight = object.optional("max_weight").map(|node| node.whole(0..=u32::MAX.into())).transpose()?;
-    Ok(Job::Pauli(PauliJob {
+    let cut_off = |name| object.optional(name).map(|node| Ok(node.whole(0..=u32::MAX.into())? as u32)).transpose();
+    let (max_weight, max_length) = (cut_off("max_weight")?, cut_off("max_length")?);
+    if let (Some(_), Some(node)) = (max_weight, object.optional("max_length")) {
+        return Err(node.error("a job takes \"max_weight\" or \"max_length\", not both"));
+    }
+    let ones = object.optional("initial_state");
+    let mut initial_state = ones.map_or(Ok(Vec::new()), |list| distinct_qubits(list, qubits))?;
+    initial_state.sort_unstable();
+    let job = PauliJob {
         qubits,
         observable,
         gates,
         parameters: parameters.map_or(Ok(Vec::new()), |node| point(node, &scales))?,
-        max_weight: max_weight.map(|weight| weight as u32),
+        max_weight,
         min_coefficient: object.optional("min_coefficient").map(threshold).transpose()?,
         evaluate_at: object
             .optional("evaluate_at")
             .map_or(Ok(Vec::new()), |list| list.list(further_points, |node| point(node, &scales)))?,
-    }))
+        additions: Additions { cliffords, initial_state, max_length },
+    };
+    if job.additions != Additions::default() && job.absorbed().is_none() {
+        return Err(too_many_factors(object.required("gates")?));
+    }
+    Ok(Job::Pauli(job))
+}
+
+fn too_many_factors(node: Node<'_>) -> JobError {
+    node.error(format!("written out, the job's strings come to more than the limit of {} factors", limits::FACTORS))
+}
+
+fn distinct_qubits(list: Node<'_>, qubits: u32) -> Result<Vec<u32>, JobError> {
+    let mut seen = HashSet::new();
+    list.list(limits::QUBITS, |node| match node.whole(0..=u64::from(qubits) - 1)? as u32 {
+        qubit if seen.insert(qubit) => Ok(qubit),
+        qubit => Err(node.error(format!("qubit {qubit} is named twice"))),
+    })
+}
+
+fn clifford(node: Node<'_>, qubits: u32, after: usize) -> Result<Clifford, JobError> {
+    let gate = node.object()?.only(&["gate", "qubits"])?;
+    let (name, rules) = gate.required("gate")?.choice(&CLIFFORDS.map(|known| (known.0, known)))?;
+    let list = gate.required("qubits")?;
+    let (qubits, wanted) = (distinct_qubits(list, qubits)?, rules.len() / 2);
+    if qubits.len() != wanted {
+        return Err(list.error(format!("the list has length {}, but {name:?} takes {wanted}", qubits.len())));
+    }
+    Ok(Clifford { after, name: name.into(), qubits })
+}
+
+/// Reads strings in either spelling.
+struct Strings {
+    qubits: u32,
+    /// The factors that Majorana strings may still come to.
+    room: u64,
+}
+
+impl Strings {
+    fn read(&mut self, node: Node<'_>, entry: &Object<'_>) -> Result<Phased, JobError> {
+        let Some(list) = entry.optional("majorana") else {
+            return Ok(Phased { string: string(entry.required("pauli")?, self.qubits)?, power: 0 });
+        };
+        if entry.optional("pauli").is_some() {
+            return Err(node.error("a string is given by \"pauli\" or by \"majorana\", not both"));
+        }
+        let count = 2 * u64::from(self.qubits);
+        let indices = list.list(count, |node| Ok(node.whole(0..=count - 1)? as u32))?;
+        if !indices.is_sorted_by(|a, b| a < b) {
+            return Err(list.error("the indices must rise, since their order sets the sign"));
+        }
+        let product = Phased::of_majoranas(&indices);
+        self.room = self.room.checked_sub(product.string.len() as u64).ok_or_else(|| too_many_factors(list))?;
+        Ok(product)
+    }
 }
 
 fn threshold(node: Node<'_>) -> Result<f64, JobError> {
@@ -39,16 +121,18 @@ fn threshold(node: Node<'_>) -> Result<f64, JobError> {
     }
 }
 
-fn observable(list: Node<'_>, qubits: u32) -> Result<Vec<Term>, JobError> {
+fn observable(list: Node<'_>, strings: &mut Strings) -> Result<Vec<Term>, JobError> {
     let (mut terms, mut places) = (Vec::new(), HashMap::new());
     list.list(limits::OBSERVABLE_ENTRIES, |node| {
-        let entry = node.object()?.only(&["pauli", "coefficient"])?;
-        let place = *places.entry(string(entry.required("pauli")?, qubits)?).or_insert_with_key(|pauli| {
+        let entry = node.object()?.only(&["pauli", "coefficient", "majorana"])?;
+        let read = strings.read(node, &entry)?;
+        let sign = read.sign();
+        let place = *places.entry(read.string).or_insert_with_key(|pauli| {
             terms.push(Term { pauli: pauli.clone(), coefficient: 0.0 });
             terms.len() - 1
         });
         let coefficient = entry.required("coefficient")?;
-        terms[place].coefficient += coefficient.number()?;
+        terms[place].coefficient += sign * coefficient.number()?;
         if !terms[place].coefficient.is_finite() {
             return Err(coefficient.error("the coefficients of this string add up to more than a 64-bit float holds"));
         }
@@ -57,9 +141,9 @@ fn observable(list: Node<'_>, qubits: u32) -> Result<Vec<Term>, JobError> {
     Ok(terms)
 }
 
-fn gate(node: Node<'_>, qubits: u32, parameters: usize) -> Result<Gate, JobError> {
-    let gate = node.object()?.only(&["pauli", "angle", "parameter", "scale"])?;
-    let pauli = string(gate.required("pauli")?, qubits)?;
+fn gate(node: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<Gate, JobError> {
+    let gate = node.object()?.only(&["pauli", "angle", "parameter", "scale", "majorana", "gate"])?;
+    let read = strings.read(node, &gate)?;
     let angle = match (gate.optional("angle"), gate.optional("parameter"), gate.optional("scale")) {
         (Some(_), Some(_), _) => return Err(node.error("a gate takes \"angle\" or \"parameter\", not both")),
         (None, None, _) => return Err(node.error("a gate needs \"angle\" or \"parameter\", and has neither")),
@@ -75,7 +159,7 @@ fn gate(node: Node<'_>, qubits: u32, parameters: usize) -> Result<Gate, JobError
             Angle::Parameter { index, scale: scale.map_or(Ok(1.0), |node| node.number())? }
         }
     };
-    Ok(Gate { pauli, angle })
+    Ok(Gate { angle: scaled(angle, read.sign()), pauli: read.string })
 }
 
 /// For each parameter, the most by which any gate multiplies it.

@@ -10,6 +10,9 @@ const PAULI: &str = r#"{"kind": "pauli", "qubits": 3,
            {"pauli": "Y2", "angle": 0.3}],
  "parameters": [0.785, 1.2], "max_weight": 8, "min_coefficient": 1e-4,
  "evaluate_at": [[0.7, 1.3]]}"#;
+const CIRCUIT: &str = r#"{"kind": "pauli", "qubits": 3, "initial_state": [1, 0], "max_length": 4,
+ "observable": [{"majorana": [2, 3], "coefficient": 1.0}],
+ "gates": [{"gate": "cx", "qubits": [2, 0]}, {"majorana": [1, 4], "angle": 0.3}]}"#;
 const SYNTHETIC: &str = r#"{"kind": "synthetic", "terms": 9000, "layers": 50, "one_in": 5, "pattern": "xor"}"#;
 
 fn parse(text: &str) -> Job {
@@ -47,6 +50,9 @@ fn formatting_changes_neither_the_job_nor_its_fingerprint() {
         (PAULI, edit(PAULI, "Z0 Z1", "  z1 \\t\u{a0}z0 ")),
         (PAULI, edit(PAULI, r#""coefficient": 1.0}"#, halves)),
         (PAULI, edit(PAULI, r#""parameter": 0"#, r#""parameter": 0.0, "scale": 1, "angle": null"#)),
+        (PAULI, edit(PAULI, r#""qubits": 3"#, r#""qubits": 3, "initial_state": []"#)),
+        (CIRCUIT, edit(CIRCUIT, "[1, 0]", "[0, 1]")),
+        (CIRCUIT, edit(CIRCUIT, r#""majorana": [2, 3], "coefficient": 1"#, r#""pauli": "Z1", "coefficient": -1"#)),
         (SYNTHETIC, edit(SYNTHETIC, "9000", "9e3")),
         (SYNTHETIC, edit(SYNTHETIC, "xor", "XOR ")),
         (SYNTHETIC, edit(SYNTHETIC, "}", r#", "seed": 1, "shifts": 271, "values": "f64"}"#)),
@@ -55,6 +61,9 @@ fn formatting_changes_neither_the_job_nor_its_fingerprint() {
         assert_eq!(parse(&variant).fingerprint(), parse(clean).fingerprint());
     }
     assert_ne!(parse(PAULI).fingerprint(), parse(&edit(PAULI, "0.3", "0.31")).fingerprint());
+    for (from, to) in [("cx", "cz"), ("[1, 0]", "[1]"), ("4,", "5,")] {
+        assert_ne!(parse(CIRCUIT).fingerprint(), parse(&edit(CIRCUIT, from, to)).fingerprint());
+    }
     assert_eq!(parse(&edit(PAULI, "Y2", "I")), parse(&edit(PAULI, "Y2", "")));
 }
 
@@ -81,6 +90,15 @@ fn an_error_gives_the_place_and_the_cause() {
         (PAULI, r#"{"pauli": "Y2", "angle": 0.3}"#, r#"["Y2", 0.3]"#, "expected an object, found a list"),
         (PAULI, "\"qubits\": 3", "\"qubits\": 65537", "from 1 to 65536, found 65537"),
         (PAULI, "]]}", "]]", "line 7, column 28: the JSON stops short"),
+        (CIRCUIT, "cx", "t", "at gates[0].gate: expected \"id\" or \"x\""),
+        (CIRCUIT, "[2, 0]", "[2]", "at gates[0].qubits: the list has length 1, but \"cx\" takes 2"),
+        (CIRCUIT, "[2, 0]", "[2, 2]", "at gates[0].qubits[1]: qubit 2 is named twice"),
+        (CIRCUIT, "[2, 0]", r#"[2, 0], "angle": 1"#, "unknown field \"angle\""),
+        (CIRCUIT, "[1, 0]", "[1, 3]", "at initial_state[1]: expected a whole number from 0 to 2"),
+        (CIRCUIT, "[1, 4]", "[4, 1]", "at gates[1].majorana: the indices must rise"),
+        (CIRCUIT, "[1, 4]", "[1, 6]", "from 0 to 5"),
+        (CIRCUIT, "[1, 4]", r#"[1, 4], "pauli": "X0""#, "not both"),
+        (CIRCUIT, "\"max_length\"", r#""max_weight": 2, "max_length""#, "at max_length: a job takes"),
         (SYNTHETIC, "synthetic", "dense", "at kind: expected \"synthetic\" or \"pauli\""),
         (SYNTHETIC, r#""terms": 9000,"#, "", "line 1, column 1: the field \"terms\" is missing"),
         (SYNTHETIC, "9000", "0", "at terms: expected a whole number from 1 to 1099511627776, found 0"),
@@ -110,15 +128,22 @@ fn an_error_has_the_same_place_with_any_line_ends() {
     }
 }
 
+#[test]
+fn a_short_file_of_strings_that_are_long_written_out_is_refused() {
+    let gates = vec![r#"{"majorana": [0], "angle": 1}"#; 2000].join(",");
+    let job = format!(r#"{{"kind": "pauli", "qubits": 65536, "max_length": 2, "observable": [], "gates": [{gates}]}}"#);
+    assert!(Job::parse(job.as_bytes()).unwrap_err().cause.contains("more than the limit of 134217728 factors"));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 4096, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
     fn a_damaged_file_is_read_or_refused_at_a_place_within_it(
-        pauli: bool,
+        clean in prop::sample::select(&[PAULI, CIRCUIT, SYNTHETIC][..]),
         edits in prop::collection::vec((any::<prop::sample::Index>(), 0usize..4, "[\\]\\[{}\":,0-9eXI. \né-]{0,3}"), 1..4),
     ) {
-        let mut bytes = Vec::from(if pauli { PAULI } else { SYNTHETIC });
+        let mut bytes = Vec::from(clean);
         for (place, removed, inserted) in edits {
             let start = place.index(bytes.len());
             bytes.splice(start..bytes.len().min(start + removed), inserted.bytes());
