@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from contenders import Result, RunError, check, execute, job_file, named_job
+from contenders import Result, RunError, check, execute, named_job
 
 ROOT = Path(__file__).resolve().parent.parent
 EXAMPLES = ROOT / "examples"
@@ -42,21 +42,23 @@ def launch(command: list[str], processes: int) -> Result:
 def measure(name: str, options: argparse.Namespace) -> dict[str, list[Result]]:
     program = str(options.prefix / "bin/hashferry")
     job, flags = named_job(program, name), ["-n", str(options.processes), "--json", *options.launcher]
-    with job_file(job) as path:
-        text = path.with_suffix(".txt")
-        text.write_bytes(subprocess.check_output([sys.executable, EXAMPLES / "cpp/job_as_text.py", path]))
-        commands = {
-            "bundled": [program, "solve", str(path), *flags],
-            "C++": [program, "run", *flags, "--", str(options.prefix / "cpp/propagation"), str(text)],
-        }
-        if options.python:
-            script = str(EXAMPLES / "python/propagation.py")
-            commands["Python"] = [program, "run", *flags, "--", options.python, script, str(path)]
-        results: dict[str, list[Result]] = {solver: [] for solver in commands}
-        for _ in range(options.runs):
-            for solver, command in commands.items():
-                results[solver].append(launch(command, options.processes))
-                check(job, results[solver][-1], results["bundled"][-1])
+    # On a cluster, every host must give the same command, paths included.
+    path = options.prefix / f"{name}.json"
+    path.write_text(json.dumps(job))
+    text = path.with_suffix(".txt")
+    text.write_bytes(subprocess.check_output([sys.executable, EXAMPLES / "cpp/job_as_text.py", path]))
+    commands = {
+        "bundled": [program, "solve", str(path), *flags],
+        "C++": [program, "run", *flags, "--", str(options.prefix / "cpp/propagation"), str(text)],
+    }
+    if options.python:
+        script = str(EXAMPLES / "python/propagation.py")
+        commands["Python"] = [program, "run", *flags, "--", options.python, script, str(path)]
+    results: dict[str, list[Result]] = {solver: [] for solver in commands}
+    for _ in range(options.runs):
+        for solver, command in commands.items():
+            results[solver].append(launch(command, options.processes))
+            check(job, results[solver][-1], results["bundled"][-1])
     return results
 
 

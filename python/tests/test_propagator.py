@@ -124,6 +124,12 @@ def test_a_rule_that_fails_ends_the_job_even_if_that_is_caught(rule: Callable[..
         one_qubit(world, keep=rule)([0.3])
 
 
+def test_a_second_propagator_is_refused_since_it_would_share_the_saved_state() -> None:
+    with pytest.raises(hashferry.UsageError, match="one propagator"), hashferry.join("two") as world:
+        one_qubit(world)
+        one_qubit(world)
+
+
 def test_a_circuit_refuses_keys_and_angles_that_cannot_be_meant() -> None:
     circuit = hashferry.Circuit(2, 1)
     for key in -1, 1 << 128, np.arange(3):

@@ -66,7 +66,7 @@ int main(int count, char** arguments) {
     hf_summary summary;
     OK(hf_propagator_summary(world, propagator, &summary));
     OK(hf_all_reduce(world, HF_SUM, HF_I32, &calls, 1));
-    EXPECT(summary.terms == 2 && summary.pairs == 2 && calls > 0);
+    EXPECT(summary.terms == 2 && summary.pairs == 2 && (calls > 0 || hf_is_resumed(world)));
     OK(hf_propagator_commit(world, propagator));
     OK(hf_propagator_finish(world, propagator));
     REFUSED(hf_propagator_summary(world, propagator, &summary), "has finished");

@@ -62,10 +62,16 @@ impl World {
     /// For a part of the library that a solver may make many times. Only the first of its `kind`, made before the
     /// first safe point, carries on from the commit.
     pub(crate) fn saved_for_first(&mut self, kind: &'static str) -> Saved<'_> {
+        let source = if self.claim_regions(kind) { Source::Own } else { Source::Nothing };
+        Saved { world: self, source }
+    }
+
+    /// Whether the caller is the first of its `kind`, and comes before the first safe point.
+    pub(crate) fn claim_regions(&mut self, kind: &'static str) -> bool {
         let commits = &mut self.commits;
         let is_first = !commits.is_under_way && !commits.restored_kinds.contains(&kind);
         commits.restored_kinds.extend(is_first.then_some(kind));
-        Saved { world: self, source: if is_first { Source::Own } else { Source::Nothing } }
+        is_first
     }
 
     /// Brings back the world's own part of the image, and readies the journal.

@@ -137,6 +137,7 @@ impl<A: Algebra> Propagator<A> {
         min_coefficient: Option<f64>,
     ) -> Result<Self> {
         require!(min_coefficient.is_none_or(|least| least >= 0.0), "min_coefficient must not be negative");
+        require!(world.claim_regions("propagator"), "a job has one propagator, made before any safe point");
         let tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
         let state = restore(world, &circuit)?;
         let (threshold, clock) = (Threshold(min_coefficient), Instant::now());
