@@ -39,6 +39,9 @@ so the test holds machines back outright. At 1,000 machines a leader's loss take
 A rank that was killed every 3 s let no commit through, since the first came after 9 s. The first cut after a restart now comes after
 1 s, and sooner with each failure in a row. Cutting at once was rejected: it would save nothing, and delay the first answer.
 
+On 32 real machines those early cuts proved dear: a cut in mid-replay of `ising-91m` takes 1 to 3 s, and the evaluation after a
+restart took 17 to 18.5 s where others took 13 to 16. So a job hurries only if its cuts are cheap, or its last attempt was short.
+
 `--max-restarts` forgives all failures at a commit, but not at any commit. A solver that commits its result and then crashes in printing it commits
 again each time that it resumes, perhaps after a reduction, and would restart for ever. So after a solver's own crash the commit must lie over four safe
 points on. That kills needed a guard too was seen only in a log from real machines, where "resumed from round 1130" was followed by

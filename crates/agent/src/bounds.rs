@@ -161,6 +161,9 @@ pub const RESTART_PASSES: f64 = 3.0;
 /// The first cut after a failure comes this soon, and twice as soon after each further one without progress.
 pub const FIRST_CUT_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
+/// Dear cuts come later, but so many still fit in the time for which the last attempt ran.
+pub const CUTS_PER_FAILURE: u32 = 3;
+
 /// A resumed solver may pass so many safe points again, as one does that commits its result and then crashes.
 pub const REPEATED_SAFE_POINTS: u64 = 4;
 

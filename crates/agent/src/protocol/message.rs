@@ -57,6 +57,8 @@ pub struct Experience {
     pub forgiven: u32,
     /// How long a machine may be silent if the others can do without it. `None` stands for the timeout.
     pub patience: Option<Duration>,
+    /// For how long after a failure a cut would not be worth its cost.
+    pub respite: Duration,
 }
 
 /// Everything that the leader wants and knows.

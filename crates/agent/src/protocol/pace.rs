@@ -6,7 +6,7 @@ use hashferry_control::MAX_EXPOSURE;
 
 use super::message::{Commits, CrewView};
 use super::waiver::Waiver;
-use crate::bounds::{ASSUMED_BYTES_PER_SECOND, FIRST_CUT_AFTER_FAILURE, LOSS_TARGET, RUN_PER_STALL};
+use crate::bounds::{ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, FIRST_CUT_AFTER_FAILURE, LOSS_TARGET, RUN_PER_STALL};
 use crate::{Pace, Progress};
 
 pub struct Pacer {
@@ -84,8 +84,15 @@ impl Pacer {
     }
 
     /// A job that has been hit may be hit again, so it commits soon, and then at intervals that double.
-    pub fn hurry(&mut self, failures_in_a_row: u32) {
-        self.first_interval = Some(FIRST_CUT_AFTER_FAILURE / 2_u32.saturating_pow(failures_in_a_row.saturating_sub(1)));
+    pub fn hurry(&mut self, failures_in_a_row: u32, respite: Duration) {
+        let halvings = failures_in_a_row.saturating_sub(1);
+        self.first_interval = Some(FIRST_CUT_AFTER_FAILURE.max(respite) / 2_u32.saturating_pow(halvings));
+    }
+
+    /// The respite of the next attempt, if this one failed now. Dear cuts are worth hurrying only if faults come often.
+    pub fn respite(&self, now: Duration) -> Duration {
+        let respite = (RUN_PER_STALL * self.forced_latency).min((now - self.began) / CUTS_PER_FAILURE).min(LOSS_TARGET);
+        Duration::from_secs(respite.as_secs())
     }
 
     /// How long the job has waited for requests.

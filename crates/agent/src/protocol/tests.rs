@@ -218,3 +218,40 @@ fn a_large_state_brings_the_first_commit_forward_and_never_puts_it_off() {
     let first = |private_bytes| commit_seconds(private_bytes, Duration::from_secs(4))[0];
     assert_eq!([100 << 20, 8_000_000_000, 1 << 40].map(first), [8, 5, 2]);
 }
+
+/// The tenth of a second at which the first cut is ordered, after an attempt that ran so long with such commits.
+fn first_cut_after_failure(life_tenths: u64, latency_tenths: u64, failures_in_a_row: u32) -> u64 {
+    let (mut pacer, mut commits, mut crew) =
+        (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default(), CrewView::default());
+    let (time, mut obeyed) = (|tenths| Duration::from_millis(100 * tenths), 0);
+    pacer.hurry(1, Duration::ZERO);
+    for tenths in 1..=life_tenths {
+        if commits.order.number > obeyed && tenths >= commits.order.any_from {
+            (obeyed, crew.last_cut) = (commits.order.number, tenths);
+        }
+        if obeyed > 0 && tenths == crew.last_cut + latency_tenths {
+            commits.committed = Some(Point { safe_point: crew.last_cut, round: 0, obeyed });
+        }
+        crew.held = (commits.turn, tenths);
+        pacer.step(&mut commits, &[&crew], false, time(tenths));
+    }
+    let (mut next, mut commits, mut crew) =
+        (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default(), CrewView::default());
+    next.hurry(failures_in_a_row, pacer.respite(time(life_tenths)));
+    let is_ordered = |tenths: &u64| {
+        for _ in 0..4 {
+            crew.held = (commits.turn, *tenths);
+            next.step(&mut commits, &[&crew], false, time(*tenths));
+        }
+        commits.order.number > 0 && commits.order.any_from < u64::MAX
+    };
+    (1..).find(is_ordered).unwrap()
+}
+
+#[test]
+fn a_cut_comes_soon_after_a_failure_unless_it_is_dear_and_failures_are_rare() {
+    assert_eq!(first_cut_after_failure(600, 1, 1), 10);
+    assert_eq!(first_cut_after_failure(30, 15, 1), 10);
+    assert_eq!(first_cut_after_failure(600, 15, 1), 80);
+    assert_eq!([2, 3].map(|failures| first_cut_after_failure(30, 15, failures)), [5, 3]);
+}

@@ -271,7 +271,7 @@ impl Attempt {
             Phase::Start(_) if have(Stage::Started) => {
                 (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
                 if self.is_restart {
-                    self.pacer.hurry(directive.failures_in_a_row());
+                    self.pacer.hurry(directive.failures_in_a_row(), directive.experience.respite);
                 }
                 Phase::Run
             }
@@ -374,6 +374,7 @@ impl Attempt {
         self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
         if is_beat {
             directive.commits.idle_time = self.pacer.idle_time();
+            directive.experience.respite = self.pacer.respite(now);
             let bytes = RESTART_PASSES * fullest_bytes(&crews) as f64;
             self.restore_time = Duration::from_secs_f64(bytes / ASSUMED_BYTES_PER_SECOND);
         }

@@ -114,6 +114,7 @@ impl Leader {
         if self.last_counter == 0 {
             for earlier in self.roll.entries.values().map(|entry| entry.report.experience) {
                 experience.forgiven = experience.forgiven.max(earlier.forgiven);
+                experience.respite = experience.respite.max(earlier.respite);
                 earlier.patience.inspect(|limit| self.patience.inherit(*limit, now));
             }
         }
