@@ -4,6 +4,7 @@ import argparse
 import fcntl
 import itertools
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -22,6 +23,7 @@ import pauses
 import relaunch
 import scripts
 import sizes
+import steps
 from record import COMMIT, RESTART, RESUME, logged, of_kind, periods
 from trial import PointsTrial, Trial
 
@@ -33,11 +35,12 @@ RUNNERS = {
     **dict.fromkeys(relaunch.SCENARIOS, relaunch.run),
     "pauses": pauses.run,
     "builds": builds.run,
+    "steps": steps.run,
 }
 # These judge how soon a fault is named, so they run with no other trial beside them.
 ALONE = ("frames", "timed", "takeover")
 # With these short trials, `--quick` takes about a minute on two cores. None judges how soon a fault is named.
-QUICK, QUICK_S = ("edited", "points", "stages", "tight", "backups", "circuits"), 6.0
+QUICK, QUICK_S = ("edited", "points", "stages", "tight", "backups", "circuits", "steps"), 6.0
 
 
 def perform(name: str, folder: Path, binaries: Path, seconds: float) -> None:
@@ -69,6 +72,9 @@ def summary(record: judge.Record) -> str:
         return "MiB as P doubles: " + "; ".join(f"{name} {' '.join(figures)}" for name, figures in peaks.items())
     if trial["workload"] == "pauses":
         return f"{len(of_kind(events, 'pause'))} pauses before a shift round or its replay"
+    if trial["workload"] == "steps":
+        resizes = logged(events, re.compile(r"(resized) from"))
+        return f"{len(of_kind(events, 'afresh'))} jobs, {len(of_kind(events, 'fault'))} faults, {len(resizes)} resizes"
     if trial["workload"] == "relaunch":
         cases = of_kind(events, "case")
         text = f"{len(cases)} jobs, {len(of_kind(events, 'fault'))} faults, {len(logged(events, RESUME))} resumptions, "
@@ -143,7 +149,7 @@ def main() -> bool:
     parser.add_argument("--lanes", type=int, default=4, help="jobs at a time; every third answers points")
     parser.add_argument("--quick", action="store_true", help="shorten the trials, and by default run only a few")
     parser.add_argument("--trial", action="append", help="run only the trial of this name")
-    parser.add_argument("--binaries", type=Path, help="a folder with hashferry and witness; by default they are built")
+    parser.add_argument("--binaries", type=Path, help="a folder with hashferry, witness and stepper, else built")
     parser.add_argument("--quiet-lock", default=os.devnull, help="a file to flock while time limits are judged")
     parser.add_argument("--keep", action="store_true", help="keep the records of trials that pass")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge a record")

@@ -89,3 +89,18 @@ def tight(case: Case) -> None:
         # A count from another P gives only a bound, so less may do.
         may_fit = counted_at not in (None, case.processes) and launch.launcher.returncode == 0
         launch.finish(0 if budget == least or may_fit else 3)
+
+
+def regrown(case: Case) -> None:
+    """Each launch has another P, and the least budget that a new job would need there."""
+    for round_ in [*any_rounds(case, 3), None]:
+        case.processes = case.random.choice([1, 2, 3, 5, 8, 16, 66])
+        case.run_calmly(case.processes)
+        case.recorder.add("resize")
+        least = least_budget(case, "")
+        launch = case.start(f"--dir state --resize --memory {least}")
+        case.recorder.add("budget", launch=launch.launcher.pid, bytes=least, least=least)
+        if round_ is None or not creep(case, launch, round_):
+            break
+        case.stop("SIGTERM", launch)
+    case.finish([launch])

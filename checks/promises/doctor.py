@@ -357,6 +357,12 @@ def no_progress_between_kills(record: Record) -> None:
     reword(record, "committed", "")
 
 
+@forges(39, "steps")
+def step_lost_in_a_resize(record: Record) -> None:
+    result = of_kind(record.events, "stdout")[-1]
+    result["line"] = result["line"].replace('"result":"', '"result":"1')
+
+
 @forges(19, "pauses")
 def bystander_held_up(record: Record) -> None:
     pause = of_kind(record.events, "pause")[0]

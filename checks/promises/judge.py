@@ -346,6 +346,13 @@ def points_in_a_pass(events: list[Event]) -> list[int]:
     return [max(Counter(each).values()) for each in times if each]
 
 
+def declared_state(record: Record) -> Violations:
+    for job in periods(record.events, "afresh"):
+        results, right = [each["result"] for each in printed(job, "result")], models.stepper(record.trial["steps"])
+        if set(results) != {right}:
+            yield 39, f"the results are {results}, and the right one is {right}"
+
+
 def pauses(record: Record) -> Violations:
     if not of_kind(record.events, "pause"):
         yield 19, "no pause landed before a shift round"
@@ -391,6 +398,7 @@ JUDGES = {
     "builds": [pace],
     "relaunch": [endings, relaunches, expectations, large_frames, streams, budgets, deadlines],
     "pauses": [pauses],
+    "steps": [endings, declared_state],
     "witness": [
         endings,
         reported_commits,

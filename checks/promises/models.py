@@ -43,6 +43,23 @@ def witness(steps: int) -> tuple[list[list[Send]], int]:
     return history, sum(mix(key ^ value) for key, value in enumerate(values)) & MASK
 
 
+@functools.cache
+def stepper(steps: int) -> str:
+    """The result of checks/witness/stepper.rs."""
+    values, trail = dict.fromkeys(range(300), 1), 0
+
+    def digest() -> int:
+        return sum(mix(mix(key) ^ value) for key, value in values.items()) & MASK
+
+    for outer in range(steps):
+        trail = mix(mix(trail ^ outer) ^ digest())
+        for salt in map(mix, range(7 * outer, 7 * outer + 7)):
+            for draw, value in [(mix(salt ^ key), value) for key, value in values.items()]:
+                if draw % 4 == 0:
+                    values[draw // 4 % 20_000] = values.get(draw // 4 % 20_000, 1) + mix(value) & MASK
+    return f"{trail} {digest()}"
+
+
 def splitmix(x: int) -> int:
     x = x + 0x9E3779B97F4A7C15 & MASK
     x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 & MASK

@@ -288,6 +288,7 @@ SCENARIOS = {
     "stages": (shapes.staged, budgets.stages),
     "batches": (shapes.batched, budgets.stages),
     "tight": (shapes.any_circuit, budgets.tight),
+    "regrown": (shapes.staged, budgets.regrown),
     "reader": (shapes.served, streams.reader),
     "unread": (shapes.served, streams.unread),
     "backups": (shapes.lasting, backups.backups),

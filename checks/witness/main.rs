@@ -3,6 +3,8 @@
 //! Six steps make a cycle. Three build a layer (open, shift, open with hot keys combined), and three replay the layers
 //! of the cycle before. `checks/promises/models.py` defines the same arithmetic, and `witness_log.py` reads the logs.
 
+mod mix;
+
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
@@ -10,6 +12,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use hashferry::{Buffer, Combine, Direction, Ends, Layer, Records, Result, RoundKind, Save, World};
+use mix::mix;
 
 const KEYS: u64 = 1 << 15;
 const SENDS: u64 = 64;
@@ -28,11 +31,6 @@ enum Entry {
     Sent,
     /// Step, round, digest, time in ns and messages sent so far, then the target and the `Contribution` for each.
     Applied,
-}
-
-fn mix(x: u64) -> u64 {
-    let x = x.wrapping_add(0x9E37_79B9_7F4A_7C15).wrapping_mul(0xD6E8_FEB8_6659_FD93);
-    (x ^ x >> 32).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 1
 }
 
 /// Linear over GF(2), as shift rounds need.

@@ -1,0 +1,65 @@
+//! A solver with declared state and nested steps, and no logic for resuming: `stepper STEPS`.
+//!
+//! Its table grows in every step, and its integers are the same at every P. `checks/promises/models.py` defines the
+//! same arithmetic.
+
+mod mix;
+
+use std::time::Duration;
+
+use hashferry::{Buffer, Column, Combine, Keys, Result, Variable, World};
+use mix::mix;
+
+const FIRST_KEYS: u64 = 300;
+const KEYS: u64 = 20_000;
+const INNER_STEPS: u64 = 7;
+
+/// One key in four sends to another, which may be new.
+fn scatter(world: &mut World, keys: &Keys, values: &Column<u64>, step: u64) -> Result<()> {
+    let (mut to, mut sent, mut arrived) = (Vec::new(), Vec::new(), Buffer::new(world.budget()));
+    for (&key, &value) in keys.table().keys().iter().zip(values.read().iter()) {
+        let draw = mix(mix(step) ^ key);
+        if draw.is_multiple_of(4) {
+            to.push(draw / 4 % KEYS);
+            sent.push(mix(value));
+        }
+    }
+    let (route, targets) = keys.send(world, &to, Combine::No)?;
+    world.forward(&route, 1, &sent, &mut arrived)?;
+    let mut values = values.write();
+    for (&slot, &amount) in targets.iter().zip(arrived.iter()) {
+        values[slot as usize] = values[slot as usize].wrapping_add(amount);
+    }
+    // The faults need time to land.
+    std::thread::sleep(Duration::from_millis(10));
+    Ok(())
+}
+
+fn digest(world: &mut World, keys: &Keys, values: &Column<u64>) -> Result<u64> {
+    let mut sum = [0u64];
+    for (&key, &value) in keys.table().keys().iter().zip(values.read().iter()) {
+        sum[0] = sum[0].wrapping_add(mix(mix(key) ^ value));
+    }
+    world.all_reduce(&mut sum, u64::wrapping_add)?;
+    Ok(sum[0])
+}
+
+fn main() -> std::process::ExitCode {
+    let steps = std::env::args().nth(1).and_then(|steps| steps.parse().ok()).expect("usage: stepper STEPS");
+    hashferry::run("stepper", |world| {
+        let keys = Keys::declare(world, "keys", 1)?;
+        let (values, trail) = (keys.column(world, "values", 1u64)?, Variable::declare(world, "trail", 0u64)?);
+        world.once(|world| keys.insert_own(world, 0..FIRST_KEYS))?;
+        world.steps(steps, |world, outer| {
+            // What a `once` found must outlast the steps that change the state, and a change between steps counts once.
+            let before = world.once(|world| digest(world, &keys, &values))?;
+            trail.update(|trail| *trail = mix(*trail ^ outer));
+            world.steps(INNER_STEPS, |world, inner| scatter(world, &keys, &values, outer * INNER_STEPS + inner))?;
+            trail.update(|trail| *trail = mix(*trail ^ before));
+            Ok(())
+        })?;
+        world.checkpoint()?;
+        let result = format!("{} {}", trail.get(), digest(world, &keys, &values)?);
+        if world.rank() == 0 { world.publish(result.as_bytes()) } else { Ok(()) }
+    })
+}
