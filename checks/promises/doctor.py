@@ -302,7 +302,14 @@ def sum_off_by_one_bit(record: Record) -> None:
 
 @forges(2, "relaunch")
 def relaunched_behind_a_commit(record: Record) -> None:
-    record.events += [line("committed round 1000000000", 0), {"kind": "launch"}, line("resumed from round 1", 0)]
+    relaunch = [{"kind": "launch", "launch": 0}, line("resumed from round 1", 0) | {"launch": 0}]
+    record.events += [line("committed round 1000000000", 0), *relaunch]
+
+
+@forges(2, "relaunch")
+def restarted_from_nothing(record: Record) -> None:
+    restart = [line(text, 0) | {"launch": 0} for text in ("restart 1: a fault", "started", "committed round 1")]
+    record.events += [line("committed round 1000000000", 0), {"kind": "fault", "name": "a fault"}, *restart]
 
 
 def miss_a_deadline(record: Record) -> None:

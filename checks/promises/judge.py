@@ -292,16 +292,25 @@ def relaunches(record: Record) -> Violations:
                 yield 14, f"{where} {problem}"
         for _, line in logged(events, DEADLOCK):
             yield 23, f"{where}: {line}"
-        # Hosts print with different delays, so only what was reported before a fault binds the attempts after it.
-        highest = binding = 0
-        for event in events:
-            if event["kind"] in ("resize", "loss", "afresh"):
-                highest = binding = 0
-            if event["kind"] in ("fault", "launch"):
-                binding = highest
-            highest = max([highest, *(int(round_) for _, round_ in logged([event], COMMIT))])
-            if any(int(round_) < binding for _, round_ in logged([event], RESUME) + logged([event], COMMIT)):
-                yield 2, f"{where}: {event['line']!r} comes after round {binding} was reported"
+        yield from ((2, f"{where}: {what}") for what in steps_back(events))
+
+
+def steps_back(events: list[Event]) -> Iterator[str]:
+    """Hosts print with different delays, so what another has reported binds a launch only from its start or restart."""
+    highest = before_fault = 0
+    floors: dict[int | None, int] = {}
+    for event in events:
+        launch = event.get("launch")
+        if event["kind"] in ("resize", "loss", "afresh"):
+            highest = before_fault = 0
+        if event["kind"] in ("fault", "launch"):
+            before_fault = highest
+        if event["kind"] == "launch" or logged([event], RESTART) or logged([event], RESUME):
+            floors[launch] = max(floors.get(launch, 0), before_fault)
+        for _, round_ in logged([event], RESUME) + logged([event], COMMIT):
+            if int(round_) < floors.get(launch, 0):
+                yield f"{event['line']!r} comes after round {floors[launch]} was reported"
+            floors[launch], highest = max(floors.get(launch, 0), int(round_)), max(highest, int(round_))
 
 
 def of_launch(events: list[Event], mark: Event) -> list[Event]:

@@ -6,6 +6,7 @@ import re
 import signal
 import subprocess
 import threading
+import time
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -62,9 +63,9 @@ def identify(pid: int) -> Process | None:
 
 class Launch:
     def __init__(self, command: list[str], folder: Path, recorder: Recorder) -> None:
-        recorder.add("launch", command=command)
-        self.recorder, pipe = recorder, subprocess.PIPE
+        self.recorder, pipe, start = recorder, subprocess.PIPE, time.time()
         self.launcher = subprocess.Popen(command, cwd=folder, stdin=pipe, stdout=pipe, stderr=pipe, bufsize=0)
+        recorder.add("launch", command=command, launch=self.launcher.pid, time=start)
         streams = {"stdout": self.launcher.stdout, "stderr": self.launcher.stderr}
         self._readers = [threading.Thread(target=self._copy, args=item, daemon=True) for item in streams.items()]
         for reader in self._readers:
