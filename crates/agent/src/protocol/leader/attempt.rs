@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::stop::Stop;
 use super::summary;
 use crate::bounds::stop_patience;
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES};
@@ -58,8 +59,7 @@ pub struct Attempt {
     pacer: Pacer,
     /// Since when a machine that is not a member has been back.
     returned: Option<Duration>,
-    /// During a stop: the bytes stored and the cut proposed, and since when they have been those.
-    stopping: Option<((u64, Option<Point>), Duration)>,
+    stop: Stop,
 }
 
 impl Attempt {
@@ -78,7 +78,7 @@ impl Attempt {
             restore_time: Duration::ZERO,
             lineage: Lineage::default(),
             returned: None,
-            stopping: None,
+            stop: Stop::default(),
             config,
             epoch,
             members,
@@ -157,12 +157,12 @@ impl Attempt {
 
     /// A rank may never reach a safe point or its exit, and a disk may hang. A commit that moves is waited for.
     fn is_stop_overdue(&mut self, works: &Works<'_>, directive: &Directive, now: Duration) -> bool {
-        let stored = (works.iter().map(|(_, work)| work.crew.disk_bytes).sum(), directive.commits.proposed);
-        let since = self.stopping.filter(|(before, _)| *before == stored).map_or(now, |(_, since)| since);
-        self.stopping = Some((stored, since));
+        let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
+        let standstill =
+            self.stop.standstill(&crews, directive.commits.proposed.map_or(0, |point| point.safe_point), now);
         // A trial that is nearly over is worth its commit.
         let is_on_trial = works.iter().any(|(_, work)| work.crew.is_on_trial);
-        now - since >= if is_on_trial { crate::bounds::LOSS_TARGET } else { stop_patience(self.config.timeout) }
+        standstill >= if is_on_trial { crate::bounds::LOSS_TARGET } else { stop_patience(self.config.timeout) }
     }
 
     fn look_for_trouble(

@@ -1,6 +1,7 @@
 //! What the one leading machine does: gathers enough machines for an attempt, and gives up when it must.
 
 mod attempt;
+mod stop;
 mod summary;
 
 use std::sync::Arc;
