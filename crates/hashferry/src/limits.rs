@@ -44,6 +44,9 @@ pub fn quota_units(processes: u32) -> usize {
 /// What a rank admits at a time of the lanes that exceed the quota. An even pass of wide records fits.
 pub const WINDOW_UNITS: usize = PASS_UNITS + PASS_UNITS / 4;
 
+/// A spread's records are handed to the solver once so many bytes have come together, while they are in the cache.
+pub const ARRIVING_BYTES: usize = 32 << 10;
+
 /// Up to this size, the table that finds equal records has four buckets for each, which makes second tries rare.
 pub const SPARSE_COMBINING_BUCKETS: usize = 1 << 14;
 

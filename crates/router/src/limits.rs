@@ -35,6 +35,12 @@ pub fn credit_bytes(processes: u32) -> u32 {
 /// A frame travels in pieces of at most this size. A router also reads this much from a socket at once.
 pub const PIECE_BYTES: usize = 128 << 10;
 
+/// A parcel leaves in parts of this size, each of which the kernel passes down as one burst. Tests make them tiny.
+pub const PARCEL_PART_BYTES: usize = if cfg!(test) { 700 } else { 58 << 10 };
+
+/// A rank's result of a spread is kept in parts of this size, which fit where a parcel's have been.
+pub const RESULT_PART_BYTES: usize = PARCEL_PART_BYTES / 2 - 32;
+
 /// A record's head is trusted this far with memory. The rest is found as its bytes arrive.
 pub const MOST_RESERVED_BYTES: usize = 8 << 20;
 

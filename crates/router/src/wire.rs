@@ -27,12 +27,14 @@ pub enum Kind {
     Piece,
     /// The part that ends a frame.
     LastPiece,
-    /// To a rank: its frame of a spread. `from` is the rank whose terms it starts with.
+    /// To a rank: part of its frame of a spread. `from` is the rank whose terms it starts with.
     Spread,
     /// Between routers: the ranks of router `from` have taken `number` bytes of what rank `to` has sent them.
     Credit,
-    /// Between routers: one's share of hop `number` of a spread.
-    Parcel,
+    /// Between routers: part of one's share of hop `number` of a spread.
+    PartOfParcel,
+    /// The part that ends it.
+    LastOfParcel,
     /// Rank `from` has left, after `number` spreads.
     Gone,
 }
@@ -64,7 +66,9 @@ impl Head {
     /// `None` if the head is damaged.
     pub fn kind(&self) -> Option<Kind> {
         use Kind::*;
-        [Frame, Want, Piece, LastPiece, Spread, Credit, Parcel, Gone].get(self.kind.wrapping_sub(1) as usize).copied()
+        [Frame, Want, Piece, LastPiece, Spread, Credit, PartOfParcel, LastOfParcel, Gone]
+            .get(self.kind.wrapping_sub(1) as usize)
+            .copied()
     }
 
     /// A record that has this head, and room for its bytes.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::buffer::HUGE_PAGE_BYTES;
 use crate::limits::{
-    BLOCK, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES, PASS_UNITS, WINDOW_UNITS, quota_units,
-    units,
+    ARRIVING_BYTES, BLOCK, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES, PASS_UNITS, WINDOW_UNITS,
+    quota_units, units,
 };
 use crate::round::{Combine, Stages};
 
@@ -162,7 +162,7 @@ pub(crate) fn process_bytes() -> u64 {
 
 /// The counters of an open round.
 pub(crate) fn address_bytes(processes: u32) -> u64 {
-    8 * u64::from(processes)
+    12 * u64::from(processes)
 }
 
 impl fmt::Display for Prediction {
@@ -310,14 +310,18 @@ impl Sizes {
         if record > 0.0 {
             // Relays need the hashes too.
             frame = pass * (record + if hops > 1.0 { 4.0 } else { 0.0 }) + segments;
-            if is_spread {
-                // The order of the records, and the lanes that come late.
-                let may_be_late = is_skewed || 8 * units(record as usize) > quota_units(processes);
-                total += 4.0 * pass.min(sent) + if may_be_late { buffers(1.0, frame) } else { 0.0 };
-            }
+            // A spread hands over a lane or so at a time, and has a buffer for the lanes that come late.
+            let may_be_late = is_skewed || 8 * units(record as usize) > quota_units(processes);
+            let held = if !is_spread {
+                frame
+            } else if may_be_late {
+                2.0 * frame
+            } else {
+                frame.min(2.0 * ARRIVING_BYTES as f64)
+            };
             // The solver's records and hashes, the records between two hops, and the table that combines.
             total += buffers(1.0, sent * record) + buffers(1.0, sent * 4.0);
-            total += route + buffers(1.0, frame) + 12.0 * is_combined * pass;
+            total += route + buffers(1.0, held) + 12.0 * is_combined * pass;
             if self.layers > 0 || value > 0.0 {
                 // The slots at both ends.
                 total += buffers(1.0, sent * 4.0) + buffers(1.0, arrived * 4.0);

@@ -21,22 +21,13 @@ use crate::{Error, Result, World, owner};
 pub(crate) struct BuildScratch {
     pub(super) held: Columns,
     combiner: Combiner,
-    /// Units sent to each rank in this pass. The one array here that is P long.
-    quota_used: Buffer<u32>,
-    /// In a spread: the record at each place of the lanes, and where each ragged record starts.
-    pub(super) order: Buffer<u32>,
-    pub(super) starts: Buffer<u64>,
+    /// A count for each rank. The one array here that is P long.
+    pub(super) by_owner: Buffer<usize>,
 }
 
 impl BuildScratch {
     pub fn new(budget: &Budget) -> Self {
-        Self {
-            held: Columns::new(budget),
-            combiner: Combiner::new(budget),
-            quota_used: Buffer::named(budget, "a round"),
-            order: Buffer::named(budget, "a round"),
-            starts: Buffer::named(budget, "a round"),
-        }
+        Self { held: Columns::new(budget), combiner: Combiner::new(budget), by_owner: Buffer::named(budget, "a round") }
     }
 }
 
@@ -237,17 +228,17 @@ impl World {
                 return Ok(most);
             }
         }
-        self.build.quota_used.clear();
-        self.build.quota_used.resize(size as usize, 0)?;
-        let (quota_used, lengths) = (&mut self.build.quota_used[..], records.marks.unwrap_or_default());
+        self.build.by_owner.clear();
+        self.build.by_owner.resize(size as usize, 0)?;
+        let (quota_used, lengths) = (&mut self.build.by_owner[..], records.marks.unwrap_or_default());
         let mut total = 0;
         for (index, &hash) in records.hashes.iter().enumerate() {
             let used = &mut quota_used[owner(hash, size) as usize];
-            if total >= PASS_UNITS || (*used as usize >= quota && combine == Combine::No) {
+            if total >= PASS_UNITS || (*used >= quota && combine == Combine::No) {
                 return Ok(index);
             }
             let cost = each.unwrap_or_else(|| units(lengths[index] as usize));
-            *used += cost as u32;
+            *used += cost;
             total += cost;
         }
         Ok(records.len())

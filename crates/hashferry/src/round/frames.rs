@@ -9,9 +9,9 @@ use hashferry_router::wire::take_number;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::build::Receiver;
-use super::{Arrivals, Records, sort};
+use super::{Arrivals, Records, segments, sort};
 use crate::Result;
-use crate::limits::MAX_LANES;
+use crate::limits::{ARRIVING_BYTES, MAX_LANES};
 use crate::memory::{Budget, Buffer};
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -74,24 +74,43 @@ impl Columns {
         Ok(true)
     }
 
-    /// Like [`append`](Self::append), for a lane of a spread, in which each ragged record follows its length.
+    /// Appends a lane of a spread, and hands the records on whenever there are enough.
     #[inline]
-    pub fn append_lane(&mut self, count: usize, mut body: &[u8], form: &Records<'_>) -> Result<bool> {
-        if form.width.is_some() {
-            return self.append(count, body, form, false);
+    pub fn pass_on(&mut self, count: usize, lane: &[u8], form: &Records<'_>, receive: Receiver<'_>) -> Result<()> {
+        if !self.append_lane(count, lane, form)? {
+            return Err(segments::malformed());
+        }
+        if self.bytes.len() + self.marks.len() >= ARRIVING_BYTES {
+            self.hand_to(receive, form)?;
+            self.clear();
+        }
+        Ok(())
+    }
+
+    /// In a lane of a spread, each record follows its tag or its length. Returns false if it is malformed.
+    #[inline]
+    fn append_lane(&mut self, count: usize, mut lane: &[u8], form: &Records<'_>) -> Result<bool> {
+        if form.marks.is_none() {
+            return self.append(count, lane, form, false);
         }
         let (start, mut filled) = (self.bytes.len(), 0);
-        let (lengths, room) = (self.marks.extend_by(4 * count)?, self.bytes.extend_by(body.len())?);
-        for length in lengths.as_chunks_mut().0 {
-            let Some(record) = take_number(&mut body).and_then(|bytes| body.split_off(..bytes)) else {
-                return Ok(false);
-            };
-            room[filled..][..record.len()].copy_from_slice(record);
-            (*length, filled) = ((record.len() as u32).to_ne_bytes(), filled + record.len());
+        let (marks, room) = (self.marks.extend_by(4 * count)?, self.bytes.extend_by(lane.len())?);
+        let mut next = || match form.width {
+            Some(width) => Some((*lane.split_off(..4)?.first_chunk()?, lane.split_off(..width)?)),
+            None => take_number(&mut lane)
+                .and_then(|length| Some(((length as u32).to_ne_bytes(), lane.split_off(..length)?))),
+        };
+        for place in marks.as_chunks_mut().0 {
+            let Some((mark, record)) = next() else { return Ok(false) };
+            match <[u8; 8]>::try_from(record) {
+                Ok(word) => room[filled..][..8].copy_from_slice(&word),
+                Err(_) => room[filled..][..record.len()].copy_from_slice(record),
+            }
+            (*place, filled) = (mark, filled + record.len());
         }
         self.bytes.truncate(start + filled);
         self.count += count;
-        Ok(body.is_empty())
+        Ok(lane.is_empty())
     }
 
     /// Shows the records to the solver, if there are any.

@@ -230,7 +230,7 @@ impl Mover {
                 (FrameWriter::new(frames, self.news, lanes.len(), entries * bytes)?, &self.outgoing[..]);
             each_remote(lanes, links.rank, bytes, start, |to, piece| {
                 if to.window == window {
-                    frame.segment(to.rank, piece.len()).copy_from_slice(&values[piece]);
+                    frame.add(to.rank, &values[piece]);
                 }
             });
             self.windows.push(frame.finish());

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hashferry_router::wire::{EVERYONE, MAX_NUMBER_BYTES, Maxima, SegmentWriter, Segments};
+use hashferry_router::wire::{EVERYONE, MAX_NUMBER_BYTES, Maxima, SegmentWriter, Segments, number_bytes, put_number};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::link::{Label, Links};
@@ -39,16 +39,22 @@ impl<'a> FrameWriter<'a> {
         Ok(Self { buffer, frame, segments: SegmentWriter::default() })
     }
 
-    /// The room for a segment. Ranks must ascend.
+    /// Adds a segment of some numbers and then room for so many bytes. Returns where that starts. Ranks must ascend.
     #[inline]
-    pub fn segment(&mut self, rank: u32, bytes: usize) -> &mut [u8] {
+    pub fn reserve(&mut self, rank: u32, numbers: &[usize], bytes: usize) -> usize {
         let (room, mut end) = (&mut self.buffer[..], self.frame.end);
-        self.segments.start(rank, bytes, |byte| {
-            room[end] = byte;
-            end += 1;
-        });
+        let mut put = |byte| (room[end], end) = (byte, end + 1);
+        self.segments.start(rank, numbers.iter().map(|&number| number_bytes(number)).sum::<usize>() + bytes, &mut put);
+        numbers.iter().for_each(|&number| put_number(number, &mut put));
         self.frame.end = end + bytes;
-        &mut room[end..end + bytes]
+        end
+    }
+
+    /// Adds a segment of these bytes.
+    #[inline]
+    pub fn add(&mut self, rank: u32, bytes: &[u8]) {
+        let start = self.reserve(rank, &[], bytes.len());
+        self.buffer[start..][..bytes.len()].copy_from_slice(bytes);
     }
 
     /// Where the frame lies.

@@ -201,7 +201,7 @@ fn collect_sized<'a, const BYTES: usize>(
 
 /// Fills `entries` with the ones at these places of `all`.
 #[inline]
-pub(super) fn gather(entries: &mut [u8], bytes: usize, places: &[u32], all: &[u8]) {
+fn gather(entries: &mut [u8], bytes: usize, places: &[u32], all: &[u8]) {
     if bytes > 0 {
         for_size!(bytes, gather_sized)(entries, bytes, places, all);
     }

@@ -4,107 +4,134 @@
 //! its sender only announces it, and its owner answers with the *window* in which it has room for it. So what a rank or
 //! its router holds is bounded in bytes, however wide or skewed the records, and all of it follows from the data and P.
 
-use std::ops::Range;
-
 use hashferry_router::wire::{MAX_NUMBER_BYTES, Segments, number_bytes, put_number, take_number};
-use zerocopy::IntoBytes;
 
 use super::build::{BuildScratch, Receiver};
 use super::route::{Lane, Way};
 use super::segments::{self, FrameWriter, News, malformed};
-use super::{Records, Route, sort};
+use super::{Records, Route};
 use crate::limits::{PASS_UNITS, UNIT_BYTES, WINDOW_UNITS, quota_units, units};
 use crate::link::Label;
 use crate::memory::Buffer;
 use crate::{Result, World, owner};
 
-/// A pass's records, in the order of their lanes.
-struct Sorted<'a> {
+/// A pass's records, and where each owner's lie in the frame that is being written.
+struct Dealer<'a> {
     records: Records<'a>,
-    /// The record at each place.
-    order: &'a [u32],
-    /// Where each record starts, if they are ragged.
-    starts: &'a [u64],
-    quota_units: usize,
+    rank: u32,
+    size: u32,
+    /// By owner. Between frames, the bytes of its lane.
+    cursors: &'a mut [usize],
 }
 
-/// An outbound lane, with its places and the size of its marks and records.
-struct Load {
-    lane: Lane,
-    places: Range<usize>,
-    bytes: usize,
-    is_late: bool,
-}
+/// A cursor of a lane that is not in the frame.
+const ABSENT: usize = usize::MAX;
 
-impl Sorted<'_> {
-    fn loads(&self, lanes: &[Lane]) -> impl Iterator<Item = Load> {
-        lanes.iter().scan(0, |end, &lane| {
-            let places = std::mem::replace(end, *end + lane.count)..*end;
-            let bytes = match self.records.lengths() {
-                Some(lengths) => {
-                    let lengths = self.order[places.clone()].iter().map(|&at| lengths[at as usize] as usize);
-                    lengths.map(|length| number_bytes(length) + length).sum()
-                }
-                None => self.records.bytes_of(0..lane.count) + self.records.marks.map_or(0, |_| 4 * lane.count),
-            };
-            Some(Load { lane, places, bytes, is_late: lane_units(lane.count, bytes) > self.quota_units })
-        })
-    }
-
-    /// Writes a lane's tags and then its records, or each ragged record behind its length.
-    #[inline]
-    fn write(&self, load: &Load, mut room: &mut [u8]) {
-        const SIZED: &str = "sized for the lane";
-        let order = &self.order[load.places.clone()];
-        let Some(width) = self.records.width else {
-            return order.iter().map(|&at| at as usize).for_each(|at| {
-                let record = &self.records.bytes[self.starts[at] as usize..self.starts[at + 1] as usize];
-                put_number(record.len(), |byte| *room.split_off_first_mut().expect(SIZED) = byte);
-                room.split_off_mut(..record.len()).expect(SIZED).copy_from_slice(record);
-            });
-        };
-        if let Some(tags) = self.records.marks {
-            sort::gather(room.split_off_mut(..4 * order.len()).expect(SIZED), 4, order, tags.as_bytes());
+impl Dealer<'_> {
+    /// Sets each lane's cursor to its bytes. A record takes its tag or its length with it.
+    fn measure(&mut self, lanes: &[Lane]) {
+        let each = self.records.width.map_or(0, |width| width + self.records.marks.map_or(0, |_| 4));
+        lanes.iter().for_each(|lane| self.cursors[lane.rank as usize] = lane.count * each);
+        for (&hash, &length) in self.records.hashes.iter().zip(self.records.lengths().unwrap_or_default()) {
+            self.cursors[owner(hash, self.size) as usize] += number_bytes(length as usize) + length as usize;
         }
-        sort::gather(room, width, order, self.records.bytes);
     }
 
-    /// The first frame of a pass. A segment has its count and whether it is late, and then its size or its bytes.
-    fn offer(&self, lanes: &[Lane], rank: u32, has_more: bool, frame: &mut Buffer<u8>) -> Result<()> {
-        let leaving = || self.loads(lanes).filter(|load| load.lane.rank != rank);
+    fn is_late(&self, lane: &Lane) -> bool {
+        lane.rank != self.rank && lane_units(lane.count, self.cursors[lane.rank as usize]) > quota_units(self.size)
+    }
+
+    /// Copies each record to its lane's cursor.
+    fn deal(&mut self, frame: &mut [u8]) {
+        match self.records.width {
+            Some(4) => self.deal_fixed::<4>(4, frame),
+            Some(8) => self.deal_fixed::<8>(8, frame),
+            Some(12) => self.deal_fixed::<12>(12, frame),
+            Some(width) => self.deal_fixed::<0>(width, frame),
+            None => self.deal_ragged(frame),
+        }
+    }
+
+    /// A `WIDTH` of 0 stands for any other.
+    fn deal_fixed<const WIDTH: usize>(&mut self, width: usize, frame: &mut [u8]) {
+        let (width, Records { hashes, bytes, marks, .. }) = (if WIDTH > 0 { WIDTH } else { width }, self.records);
+        for (index, &hash) in hashes.iter().enumerate() {
+            let cursor = &mut self.cursors[owner(hash, self.size) as usize];
+            if *cursor != ABSENT {
+                if let Some(tags) = marks {
+                    frame[*cursor..][..4].copy_from_slice(&tags[index].to_ne_bytes());
+                    *cursor += 4;
+                }
+                frame[*cursor..][..width].copy_from_slice(&bytes[index * width..][..width]);
+                *cursor += width;
+            }
+        }
+    }
+
+    fn deal_ragged(&mut self, frame: &mut [u8]) {
+        let mut bytes = self.records.bytes;
+        for (&hash, &length) in self.records.hashes.iter().zip(self.records.lengths().unwrap_or_default()) {
+            let record = bytes.split_off(..length as usize).expect("the lengths were checked");
+            let cursor = &mut self.cursors[owner(hash, self.size) as usize];
+            if *cursor != ABSENT {
+                put_number(record.len(), |byte| (frame[*cursor], *cursor) = (byte, *cursor + 1));
+                frame[*cursor..][..record.len()].copy_from_slice(record);
+                *cursor += record.len();
+            }
+        }
+    }
+
+    /// Writes a pass's first frame, and after it the lane that stays. Returns where the frame ends.
+    ///
+    /// A segment has its count and whether it is late, and then its size or its bytes.
+    fn offer(&mut self, lanes: &[Lane], has_more: bool, frame: &mut Buffer<u8>) -> Result<usize> {
+        self.measure(lanes);
         let mut news = News { has_more_passes: has_more.into(), lanes: lanes.len() as u32, ..News::default() };
         let mut bytes = 0;
-        for load in leaving() {
-            news.has_late_lanes |= u32::from(load.is_late);
-            bytes += 3 + if load.is_late { MAX_NUMBER_BYTES } else { load.bytes };
+        for lane in lanes {
+            news.has_late_lanes |= u32::from(self.is_late(lane));
+            bytes += 3 + if self.is_late(lane) { MAX_NUMBER_BYTES } else { self.cursors[lane.rank as usize] };
         }
         frame.clear();
-        let mut writer = FrameWriter::new(frame, news, lanes.len(), bytes)?;
-        for load in leaving() {
-            let (mut front, mut length) = ([0; 2 * MAX_NUMBER_BYTES], 0);
-            for number in
-                [2 * load.lane.count + usize::from(load.is_late)].into_iter().chain(load.is_late.then_some(load.bytes))
-            {
-                put_number(number, |byte| (front[length], length) = (byte, length + 1));
-            }
-            let room = writer.segment(load.lane.rank, length + if load.is_late { 0 } else { load.bytes });
-            room.iter_mut().zip(&front[..length]).for_each(|(to, from)| *to = *from);
-            if !load.is_late {
-                self.write(&load, &mut room[length..]);
+        let (mut writer, mut staying_bytes) = (FrameWriter::new(frame, news, lanes.len(), bytes)?, 0);
+        for lane in lanes {
+            let (is_late, cursor) = (self.is_late(lane), &mut self.cursors[lane.rank as usize]);
+            let code = 2 * lane.count + usize::from(is_late);
+            if lane.rank == self.rank {
+                staying_bytes = *cursor;
+            } else if is_late {
+                writer.reserve(lane.rank, &[code, std::mem::replace(cursor, ABSENT)], 0);
+            } else {
+                *cursor = writer.reserve(lane.rank, &[code], *cursor);
             }
         }
-        writer.finish();
-        Ok(())
+        let end = writer.finish().end;
+        self.cursors[self.rank as usize] = end;
+        frame.extend_by(staying_bytes)?;
+        self.deal(frame);
+        Ok(end)
     }
 
-    /// The frame of the late lanes of one window.
-    fn follow_up(&self, lanes: &[Lane], rank: u32, window: u32, frame: &mut Buffer<u8>) -> Result<()> {
-        let due =
-            || self.loads(lanes).filter(|load| load.is_late && load.lane.window == window && load.lane.rank != rank);
+    /// Writes the frame of the late lanes of one window.
+    fn follow_up(&mut self, lanes: &[Lane], window: u32, frame: &mut Buffer<u8>) -> Result<()> {
+        self.measure(lanes);
+        let mut bytes = 0;
+        for lane in lanes {
+            let (is_due, cursor) = (lane.window == window && self.is_late(lane), &mut self.cursors[lane.rank as usize]);
+            if is_due { bytes += *cursor } else { *cursor = ABSENT }
+        }
         frame.clear();
-        let mut writer = FrameWriter::new(frame, News::default(), lanes.len(), due().map(|load| load.bytes).sum())?;
-        due().for_each(|load| self.write(&load, writer.segment(load.lane.rank, load.bytes)));
+        let mut writer = FrameWriter::new(frame, News::default(), lanes.len(), bytes)?;
+        for lane in lanes {
+            let cursor = &mut self.cursors[lane.rank as usize];
+            if *cursor != ABSENT {
+                *cursor = writer.reserve(lane.rank, &[], *cursor);
+            }
+        }
         writer.finish();
+        if bytes > 0 {
+            self.deal(frame);
+        }
         Ok(())
     }
 }
@@ -177,19 +204,19 @@ impl World {
         route: &mut Route,
         receive: Receiver<'_>,
     ) -> Result<bool> {
-        let Self { links, mover, build: BuildScratch { held, order, starts, .. }, .. } = self;
-        let (rank, size, lanes_from, places_from) = (links.rank, links.size, route.lanes.len(), route.places.len());
+        let Self { links, mover, build: BuildScratch { held, by_owner, .. }, .. } = self;
+        let (rank, size, lanes_from) = (links.rank, links.size, route.lanes.len());
         route.places.reserve_exact(records.len());
         route.places.extend(records.hashes.iter().map(|&hash| owner(hash, size)));
         let ways = route.sort_by_owner(size);
-        order.set_len(records.len())?;
-        let inverse = &mut order[..];
-        route.places[places_from..].iter().zip(0..).for_each(|(&place, entry)| inverse[place as usize] = entry);
-        records.find_starts(starts)?;
-        let sorted = Sorted { records, order, starts, quota_units: quota_units(size) };
+        by_owner.set_len(size as usize)?;
+        let mut dealer = Dealer { records, rank, size, cursors: by_owner };
 
-        sorted.offer(&route.lanes[lanes_from..], rank, has_more, &mut mover.outgoing)?;
-        let (news, offers) = segments::exchange(links, label, &mover.outgoing, &mut mover.incoming)?;
+        let end = dealer.offer(&route.lanes[lanes_from..], has_more, &mut mover.outgoing)?;
+        let (news, offers) = segments::exchange(links, label, &mover.outgoing[..end], &mut mover.incoming)?;
+        let staying = route.lanes.get(lanes_from).filter(|lane| lane.rank == rank).map_or(0, |lane| lane.count);
+        held.clear();
+        held.pass_on(staying, &mover.outgoing[end..], &records, receive)?;
         route.lanes.reserve_exact(offers.count());
         let mut windows = admit(offers, &mut route.lanes)?;
         let (outbound, inbound) = route.lanes[lanes_from..].split_at_mut(ways);
@@ -199,42 +226,33 @@ impl World {
                 FrameWriter::new(&mut mover.outgoing, News { windows, ..news }, inbound.len(), 4 * inbound.len())?;
             for (lane, (_, bytes)) in inbound.iter().zip(offers) {
                 if Offer::read(bytes)?.body.is_err() {
-                    grants.segment(lane.rank, 4).copy_from_slice(&lane.window.to_le_bytes());
+                    grants.add(lane.rank, &lane.window.to_le_bytes());
                 }
             }
             grants.finish();
             let (news, mut grants) = segments::exchange(links, label, &mover.outgoing, &mut mover.ahead)?;
             for (owner, window) in &mut grants {
-                let leaving = usize::from(outbound.first().is_some_and(|lane| lane.rank == rank));
+                let leaving = usize::from(staying > 0);
                 let at = outbound[leaving..].binary_search_by_key(&owner, |lane| lane.rank).map_err(|_| malformed())?;
                 outbound[leaving + at].window = u32::from_le_bytes(window.try_into().map_err(|_| malformed())?);
             }
             windows = segments::expect_end(grants).map(|()| news.windows)?;
         }
 
-        held.clear();
-        if let Some(staying) = sorted.loads(outbound).next().filter(|load| load.lane.rank == rank) {
-            mover.outgoing.set_len(staying.bytes)?;
-            sorted.write(&staying, &mut mover.outgoing);
-            held.append_lane(staying.lane.count, &mover.outgoing, &records)?;
-        }
         let mut arriving = inbound.iter().zip(offers).peekable();
         for window in 0..windows.max(1) {
             let mut late = Segments::new(&[], size);
             if windows > 0 {
-                sorted.follow_up(outbound, rank, window, &mut mover.outgoing)?;
+                dealer.follow_up(outbound, window, &mut mover.outgoing)?;
                 late = segments::exchange(links, label, &mover.outgoing, &mut mover.ahead)?.1;
             }
             while let Some((lane, (_, bytes))) = arriving.next_if(|(lane, _)| lane.window <= window) {
                 let body = Offer::read(bytes)?.body.or_else(|_| segments::expect(&mut late, lane.rank))?;
-                if !held.append_lane(lane.count, body, &records)? {
-                    return Err(malformed());
-                }
+                held.pass_on(lane.count, body, &records, receive)?;
             }
             segments::expect_end(late)?;
-            held.hand_to(receive, &records)?;
-            held.clear();
         }
+        held.hand_to(receive, &records)?;
         route.claim_wide_hop(ways, Way::of_spread(news.lanes, windows));
         route.end_pass(records.len(), false)?;
         Ok(news.has_more_passes != 0)

@@ -151,8 +151,8 @@ impl Switch {
     pub fn read_link(&mut self, link: usize, mut bytes: &[u8]) -> io::Result<()> {
         while let Some(record) = self.readers[link].take(&mut bytes) {
             let head = Head::of(&record);
-            if head.kind() == Some(Kind::Parcel) {
-                self.spread.take_parcel(&mut self.outlets, link, record)?;
+            if matches!(head.kind(), Some(Kind::PartOfParcel | Kind::LastOfParcel)) {
+                self.spread.take_part(&mut self.outlets, link, record)?;
             } else {
                 self.outlets.forward(self.outlets.router_of(head.to)?, record);
                 self.settle()?;

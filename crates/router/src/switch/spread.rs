@@ -4,17 +4,21 @@
 //! all of those, likewise for the next. A parcel holds *bundles*: the segments that one rank has for the ranks of one
 //! router, behind that rank's number, the rank from which the first gap counts, and their length. Relays pass bundles
 //! on whole. Nobody ends a spread before all have posted, so a neighbour is at most one spread ahead.
+//!
+//! Parcels and results are cut into parts. A large parcel then leaves while ranks still post, and what has been dealt
+//! out is freed as the rest is, so a router holds little more than one copy of its ranks' traffic.
 
 use std::collections::VecDeque;
 use std::io;
 
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Outlets, defaults};
 use crate::GridStage;
-use crate::limits::MOST_RESERVED_BYTES;
+use crate::limits::{PARCEL_PART_BYTES, RESULT_PART_BYTES};
 use crate::wire::{
-    HEAD_BYTES, Head, Kind, Maxima, SegmentWriter, Segments, TERMS_BYTES, malformed, put_number, take_number,
+    HEAD_BYTES, Head, Kind, MAX_NUMBER_BYTES, Maxima, SegmentWriter, Segments, TERMS_BYTES, malformed, put_number,
+    take_number,
 };
 
 /// The start of a rank's frame.
@@ -33,7 +37,7 @@ struct Witness {
     rank: u32,
 }
 
-/// The start of a parcel. A rank's word may reach a router by several ways, so only extremes can be gathered.
+/// The start of each part of a parcel, of which the last counts. A rank's word may reach a router by several ways, so only extremes can be gathered.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Extremes {
@@ -72,17 +76,35 @@ impl<'a> Bundle<'a> {
 /// One rank's part in the spread under way.
 #[derive(Default)]
 struct Post {
-    /// Its frame, until that is whole.
-    partial: Vec<u8>,
-    /// From then on.
+    /// Once that much has come.
     terms: Option<[u8; TERMS_BYTES]>,
+    /// The bytes of a preface or a segment that is not yet whole.
+    partial: Vec<u8>,
+    /// The rank from which the next gap counts.
+    next_rank: usize,
+    is_whole: bool,
 }
 
-/// The parcels that one hop brings.
+/// What one neighbour has sent in one hop.
+#[derive(Default)]
+struct Inbound {
+    link: usize,
+    parts: VecDeque<Vec<u8>>,
+    whole_parcels: u8,
+}
+
 struct Hop {
     stage: GridStage,
-    /// Each with its link.
-    inbound: Vec<(usize, VecDeque<Vec<u8>>)>,
+    inbound: Vec<Inbound>,
+}
+
+/// A rank's result, of which the last part is being written.
+#[derive(Default)]
+struct Outcome {
+    full_parts: Vec<Vec<u8>>,
+    part: Vec<u8>,
+    writer: SegmentWriter,
+    last_source: Option<u32>,
 }
 
 pub(super) struct Spread {
@@ -91,8 +113,10 @@ pub(super) struct Spread {
     hops: Vec<Hop>,
     /// The hops whose parcels have been sent.
     sent_hops: usize,
-    /// The next hop's parcels, by digit. The first stays here.
-    parcels: Vec<Vec<u8>>,
+    /// The open part of each of the next hop's parcels, by digit. The first stays here.
+    parts: Vec<Vec<u8>>,
+    /// The full parts of that first one.
+    staying: Vec<Vec<u8>>,
     extremes: Option<Extremes>,
     /// It wraps around.
     finished: u32,
@@ -102,56 +126,83 @@ pub(super) struct Spread {
 
 impl Spread {
     pub fn new(outlets: &Outlets, stages: Vec<GridStage>) -> Self {
-        let inbound = |stage: GridStage, digit| (outlets.link_to(stage.source(digit)), VecDeque::new());
+        let inbound =
+            |stage: GridStage, digit| Inbound { link: outlets.link_to(stage.source(digit)), ..Inbound::default() };
         let hop =
             |stage: GridStage| Hop { stage, inbound: (1..stage.radix).map(|digit| inbound(stage, digit)).collect() };
         Self {
             posts: defaults(outlets.ranks.len()),
             posted: 0,
+            parts: defaults(stages.iter().map(|stage| stage.radix as usize).max().unwrap_or(1)),
             hops: stages.into_iter().map(hop).collect(),
             sent_hops: 0,
-            parcels: Vec::new(),
+            staying: Vec::new(),
             extremes: None,
             finished: 0,
             departure: None,
         }
     }
 
-    /// Takes the next part of a rank's frame, which lacks `missing` bytes.
-    pub fn post(&mut self, outlets: &mut Outlets, port: usize, part: &[u8], missing: usize) -> io::Result<()> {
-        let post = &mut self.posts[port];
-        if post.terms.is_some() {
+    /// Takes the next bytes of a rank's frame, which lacks `missing` bytes.
+    pub fn post(&mut self, outlets: &mut Outlets, port: usize, bytes: &[u8], missing: usize) -> io::Result<()> {
+        if self.posts[port].is_whole {
             return Err(malformed());
         }
-        let mut whole = std::mem::take(&mut post.partial);
-        if part.len() < missing || !whole.is_empty() {
-            whole.reserve_exact(if whole.is_empty() { missing.min(MOST_RESERVED_BYTES) } else { 0 });
-            whole.extend_from_slice(part);
-        }
-        if part.len() < missing {
-            post.partial = whole;
+        let mut partial = std::mem::take(&mut self.posts[port].partial);
+        let rest = if partial.is_empty() {
+            self.take_whole_segments(outlets, port, bytes).to_vec()
+        } else {
+            partial.extend_from_slice(bytes);
+            let rest = self.take_whole_segments(outlets, port, &partial);
+            if rest.len() == partial.len() { partial } else { rest.to_vec() }
+        };
+        let post = &mut self.posts[port];
+        if bytes.len() < missing {
+            post.partial = rest;
             return Ok(());
         }
-        let frame = if whole.is_empty() { part } else { &whole };
-        let (Preface { terms, maxima, .. }, segments) = Preface::read_from_prefix(frame).map_err(|_| malformed())?;
-        post.terms = Some(terms);
-        let witness = Witness { terms, rank: outlets.ranks[port] };
-        self.note(Extremes { least: witness, most: witness, maxima });
-        if self.posted == 0 {
-            self.open_parcels(0, segments.len().saturating_mul(self.posts.len()));
+        if !rest.is_empty() || post.terms.is_none() {
+            return Err(malformed());
         }
-        self.posted += 1;
-        self.bundle(outlets, witness.rank, segments)?;
+        (post.is_whole, self.posted) = (true, self.posted + 1);
         self.report_departure(outlets, port);
         self.advance(outlets)
     }
 
-    pub fn take_parcel(&mut self, outlets: &mut Outlets, link: usize, parcel: Vec<u8>) -> io::Result<()> {
-        let hop = self.hops.get_mut(Head::of(&parcel).number as usize);
-        match hop.and_then(|hop| hop.inbound.iter_mut().find(|(from, _)| *from == link)) {
-            Some((_, waiting)) if waiting.len() < 2 && parcel.len() >= PARCEL_FRONT_BYTES => waiting.push_back(parcel),
-            _ => return Err(malformed()),
+    /// Cuts a rank's segments into bundles wherever their router changes. Returns the bytes that are left.
+    fn take_whole_segments<'a>(&mut self, outlets: &mut Outlets, port: usize, mut bytes: &'a [u8]) -> &'a [u8] {
+        let source = outlets.ranks[port];
+        if self.posts[port].terms.is_none() {
+            let Ok((Preface { terms, maxima, .. }, segments)) = Preface::read_from_prefix(bytes) else { return bytes };
+            let witness = Witness { terms, rank: source };
+            self.note(Extremes { least: witness, most: witness, maxima });
+            (self.posts[port].terms, bytes) = (Some(terms), segments);
         }
+        let mut rest = Segments::new(bytes, outlets.placement.ranks());
+        rest.next_rank = self.posts[port].next_rank;
+        let mut ahead = rest;
+        let mut next = ahead.next();
+        while let Some((rank, _)) = next {
+            let router_of = &outlets.placement.router_of;
+            let (mut segments, router) = (rest, router_of[rank as usize]);
+            while next.is_some_and(|(rank, _)| router_of[rank as usize] == router) {
+                rest = ahead;
+                next = ahead.next();
+            }
+            segments.rest = &segments.rest[..segments.rest.len() - rest.rest.len()];
+            self.pack(outlets, router, &Bundle { source, segments });
+        }
+        self.posts[port].next_rank = rest.next_rank;
+        rest.rest
+    }
+
+    pub fn take_part(&mut self, outlets: &mut Outlets, link: usize, part: Vec<u8>) -> io::Result<()> {
+        let head = Head::of(&part);
+        let hop = self.hops.get_mut(head.number as usize).filter(|_| part.len() >= PARCEL_FRONT_BYTES);
+        let inbound = hop.and_then(|hop| hop.inbound.iter_mut().find(|inbound| inbound.link == link));
+        let inbound = inbound.filter(|inbound| inbound.whole_parcels < 2).ok_or_else(malformed)?;
+        inbound.parts.push_back(part);
+        inbound.whole_parcels += u8::from(head.kind() == Some(Kind::LastOfParcel));
         self.advance(outlets)
     }
 
@@ -161,130 +212,127 @@ impl Spread {
         known.maxima = std::array::from_fn(|at| known.maxima[at].max(other.maxima[at]));
     }
 
-    /// Readies the parcels of a hop, which will hold about so many bytes in all.
-    fn open_parcels(&mut self, hop: usize, bytes: usize) {
-        let ways = self.hops.get(hop).map_or(1, |hop| hop.stage.radix as usize);
-        self.parcels = (0..ways).map(|_| with_front(PARCEL_FRONT_BYTES, bytes / ways)).collect();
-    }
-
+    /// Adds a bundle to the next hop's parcel toward a router.
     #[inline]
-    fn parcel_toward(&mut self, router: u32) -> &mut Vec<u8> {
-        &mut self.parcels[self.hops.get(self.sent_hops).map_or(0, |hop| hop.stage.digit(router)) as usize]
+    fn pack(&mut self, outlets: &mut Outlets, router: u32, bundle: &Bundle<'_>) {
+        let digit = self.hops.get(self.sent_hops).map_or(0, |hop| hop.stage.digit(router)) as usize;
+        let bytes = 3 * MAX_NUMBER_BYTES + bundle.segments.rest.len();
+        if self.parts[digit].len() + bytes > self.parts[digit].capacity() {
+            if !self.parts[digit].is_empty() {
+                self.close_part(outlets, digit, Kind::PartOfParcel);
+            }
+            self.parts[digit] = with_front(PARCEL_FRONT_BYTES, PARCEL_PART_BYTES.max(PARCEL_FRONT_BYTES + bytes));
+        }
+        bundle.write(&mut self.parts[digit]);
     }
 
-    /// Cuts a rank's segments into bundles wherever their router changes.
-    fn bundle(&mut self, outlets: &Outlets, source: u32, bytes: &[u8]) -> io::Result<()> {
-        let router_of = &outlets.placement.router_of;
-        let mut rest = Segments::new(bytes, outlets.placement.ranks());
-        let mut ahead = rest;
-        let mut next = ahead.next();
-        while let Some((rank, _)) = next {
-            let (mut segments, router) = (rest, router_of[rank as usize]);
-            while next.is_some_and(|(rank, _)| router_of[rank as usize] == router) {
-                rest = ahead;
-                next = ahead.next();
-            }
-            segments.rest = &segments.rest[..segments.rest.len() - rest.rest.len()];
-            Bundle { source, segments }.write(self.parcel_toward(router));
+    fn close_part(&mut self, outlets: &mut Outlets, digit: usize, kind: Kind) {
+        let mut part = std::mem::take(&mut self.parts[digit]);
+        part.resize(part.len().max(PARCEL_FRONT_BYTES), 0);
+        if digit == 0 {
+            return self.staying.push(part);
         }
-        if rest.rest.is_empty() { Ok(()) } else { Err(malformed()) }
+        Head::new(kind, 0, 0, self.sent_hops as u32, part.len() - HEAD_BYTES).rewrite(&mut part);
+        part[HEAD_BYTES..PARCEL_FRONT_BYTES].copy_from_slice(self.extremes.expect("a rank has posted").as_bytes());
+        let link = outlets.link_to(self.hops[self.sent_hops].stage.target(digit as u32));
+        outlets.to_links[link].push(part);
+        outlets.is_urgent = true;
     }
 
     fn advance(&mut self, outlets: &mut Outlets) -> io::Result<()> {
-        if self.posted < self.posts.len() {
-            return Ok(());
-        }
-        loop {
-            let mut held = Vec::new();
-            if let Some(last) = self.sent_hops.checked_sub(1) {
-                if self.hops[last].inbound.iter().any(|(_, waiting)| waiting.is_empty()) {
-                    return Ok(());
+        let last_hop = |spread: &Self| spread.sent_hops.checked_sub(1);
+        let has_all = |hop: &Hop| hop.inbound.iter().all(|inbound| inbound.whole_parcels > 0);
+        while self.posted == self.posts.len() && last_hop(self).is_none_or(|last| has_all(&self.hops[last])) {
+            if last_hop(self).is_some() || self.hops.is_empty() {
+                let held = self.collect(outlets);
+                if self.sent_hops == self.hops.len() {
+                    return self.deliver(outlets, held);
                 }
-                held.extend(self.hops[last].inbound.iter_mut().filter_map(|(_, waiting)| waiting.pop_front()));
-                for parcel in &held {
-                    self.note(Extremes::read_from_prefix(&parcel[HEAD_BYTES..]).expect("its length was checked").0);
-                }
-            }
-            let is_first = self.sent_hops == 0;
-            if self.sent_hops == self.hops.len() {
-                held.append(&mut self.parcels);
-                return self.deliver(outlets, &held);
-            }
-            if !is_first {
-                held.append(&mut self.parcels);
                 self.relay(outlets, held)?;
             }
-            self.send_parcels(outlets);
+            (1..self.hops[self.sent_hops].stage.radix)
+                .for_each(|digit| self.close_part(outlets, digit as usize, Kind::LastOfParcel));
+            self.sent_hops += 1;
         }
+        Ok(())
     }
 
-    fn relay(&mut self, outlets: &Outlets, held: Vec<Vec<u8>>) -> io::Result<()> {
-        self.open_parcels(self.sent_hops, held.iter().map(Vec::len).sum());
-        for parcel in held {
-            let mut bytes = &parcel[PARCEL_FRONT_BYTES..];
+    /// The parts that the last hop has left here or has brought.
+    fn collect(&mut self, outlets: &mut Outlets) -> Vec<Vec<u8>> {
+        self.close_part(outlets, 0, Kind::LastOfParcel);
+        let (mut held, mut heard) = (std::mem::take(&mut self.staying), Vec::new());
+        for inbound in self.hops[..self.sent_hops].last_mut().into_iter().flat_map(|hop| &mut hop.inbound) {
+            let last = inbound.parts.iter().position(|part| Head::of(part).kind() == Some(Kind::LastOfParcel));
+            held.extend(inbound.parts.drain(..=last.expect("it has a whole parcel")));
+            heard.push(Extremes::read_from_prefix(&held[held.len() - 1][HEAD_BYTES..]).expect("it was checked").0);
+            inbound.whole_parcels -= 1;
+        }
+        heard.into_iter().for_each(|extremes| self.note(extremes));
+        held
+    }
+
+    fn relay(&mut self, outlets: &mut Outlets, held: Vec<Vec<u8>>) -> io::Result<()> {
+        for part in held {
+            let mut bytes = &part[PARCEL_FRONT_BYTES..];
             while !bytes.is_empty() {
-                let start = bytes;
-                let mut bundle = Bundle::read(&mut bytes, outlets.placement.ranks()).ok_or_else(malformed)?;
-                let (rank, _) = bundle.segments.next().ok_or_else(malformed)?;
-                let onward = self.parcel_toward(outlets.placement.router_of[rank as usize]);
-                onward.extend_from_slice(&start[..start.len() - bytes.len()]);
+                let bundle = Bundle::read(&mut bytes, outlets.placement.ranks()).ok_or_else(malformed)?;
+                let (rank, _) = { bundle.segments }.next().ok_or_else(malformed)?;
+                self.pack(outlets, outlets.placement.router_of[rank as usize], &bundle);
             }
         }
         Ok(())
     }
 
-    fn send_parcels(&mut self, outlets: &mut Outlets) {
-        let (stage, extremes) = (self.hops[self.sent_hops].stage, self.extremes.expect("a rank has posted"));
-        for (mut parcel, digit) in self.parcels.drain(1..).zip(1..) {
-            Head::new(Kind::Parcel, 0, 0, self.sent_hops as u32, parcel.len() - HEAD_BYTES).rewrite(&mut parcel);
-            parcel[HEAD_BYTES..PARCEL_FRONT_BYTES].copy_from_slice(extremes.as_bytes());
-            let link = outlets.link_to(stage.target(digit));
-            outlets.to_links[link].push(parcel);
-        }
-        outlets.is_urgent = true;
-        self.sent_hops += 1;
-    }
-
     /// Deals the segments out to the ranks, in order of source.
-    fn deliver(&mut self, outlets: &mut Outlets, held: &[Vec<u8>]) -> io::Result<()> {
-        let mut bundles = Vec::new();
-        for mut bytes in held.iter().map(|parcel| &parcel[PARCEL_FRONT_BYTES..]) {
+    fn deliver(&mut self, outlets: &mut Outlets, mut held: Vec<Vec<u8>>) -> io::Result<()> {
+        let (ranks, mut places, mut unread) = (outlets.placement.ranks(), Vec::new(), vec![0u32; held.len()]);
+        for (index, part) in held.iter().enumerate() {
+            let mut bytes = &part[PARCEL_FRONT_BYTES..];
             while !bytes.is_empty() {
-                bundles.push(Bundle::read(&mut bytes, outlets.placement.ranks()).ok_or_else(malformed)?);
+                let start = part.len() - bytes.len();
+                places.push((Bundle::read(&mut bytes, ranks).ok_or_else(malformed)?.source, index as u32, start));
+                unread[index] += 1;
             }
         }
-        // They come in long ascending runs, which this sort merges.
-        bundles.sort_by_key(|bundle| bundle.source);
+        places.sort_unstable_by_key(|&(source, ..)| source);
         let share_bytes = held.iter().map(Vec::len).sum::<usize>() / self.posts.len();
-        let open = |_| (with_front(RESULT_FRONT_BYTES, share_bytes), SegmentWriter::default(), None);
-        let mut results: Vec<_> = self.posts.iter().map(open).collect();
-        for Bundle { source, mut segments } in bundles {
+        let part_bytes = RESULT_PART_BYTES.min(RESULT_FRONT_BYTES + 2 * share_bytes);
+        let open = |_| Outcome { part: with_front(RESULT_FRONT_BYTES, part_bytes), ..Outcome::default() };
+        let mut outcomes: Vec<_> = self.posts.iter().map(open).collect();
+        for (source, index, start) in places.into_iter().map(|(source, index, start)| (source, index as usize, start)) {
+            let mut segments =
+                Bundle::read(&mut &held[index][start..], ranks).expect("it has been read before").segments;
             for (rank, bytes) in &mut segments {
-                let (result, writer, last_source) = &mut results[outlets.port_of(rank).ok_or_else(malformed)?];
-                if last_source.replace(source) == Some(source) {
-                    return Err(malformed());
-                }
-                writer.start(source, bytes.len(), |byte| result.push(byte));
-                result.extend_from_slice(bytes);
+                outcomes[outlets.port_of(rank).ok_or_else(malformed)?].add(source, bytes)?;
             }
             if !segments.rest.is_empty() {
                 return Err(malformed());
             }
+            unread[index] -= 1;
+            if unread[index] == 0 {
+                held[index] = Vec::new();
+            }
         }
-        let Extremes { least, most, maxima } = self.extremes.take().unwrap_or_else(Extremes::new_zeroed);
-        for (port, (mut result, ..)) in results.into_iter().enumerate() {
-            let Witness { terms, rank } = if self.posts[port].terms.take() == Some(least.terms) { most } else { least };
-            let bytes = (result.len() - RESULT_FRONT_BYTES + size_of::<Maxima>()) as u64;
-            Head::new(Kind::Spread, rank, outlets.ranks[port], 0, result.len() - HEAD_BYTES).rewrite(&mut result);
-            result[HEAD_BYTES..RESULT_FRONT_BYTES].copy_from_slice(Preface { terms, bytes, maxima }.as_bytes());
-            outlets.to_ranks[port].push(result);
+        let Extremes { least, most, maxima } = self.extremes.take().expect("a rank has posted");
+        for (port, Outcome { full_parts: mut parts, part, .. }) in outcomes.into_iter().enumerate() {
+            let is_least = std::mem::take(&mut self.posts[port]).terms == Some(least.terms);
+            let Witness { terms, rank } = if is_least { most } else { least };
+            parts.push(part);
+            let bytes =
+                parts.iter().map(|part| part.len() - HEAD_BYTES).sum::<usize>() - std::mem::offset_of!(Preface, maxima);
+            let preface = Preface { terms, bytes: bytes as u64, maxima };
+            parts[0][HEAD_BYTES..RESULT_FRONT_BYTES].copy_from_slice(preface.as_bytes());
+            for mut part in parts {
+                Head::new(Kind::Spread, rank, outlets.ranks[port], 0, part.len() - HEAD_BYTES).rewrite(&mut part);
+                outlets.to_ranks[port].push(part);
+            }
         }
         (self.posted, self.sent_hops, self.finished) = (0, 0, self.finished.wrapping_add(1));
         Ok(())
     }
 
     pub fn posted_by(&self, port: usize) -> u32 {
-        self.finished.wrapping_add(self.posts[port].terms.is_some().into())
+        self.finished.wrapping_add(self.posts[port].is_whole.into())
     }
 
     pub fn mourn(&mut self, outlets: &mut Outlets, departure: Head) {
@@ -298,7 +346,7 @@ impl Spread {
     /// Tells a rank that has posted if the spread can never end.
     fn report_departure(&self, outlets: &mut Outlets, port: usize) {
         if let Some(departure) = self.departure.filter(|gone| gone.number == self.finished)
-            && self.posts[port].terms.is_some()
+            && self.posts[port].is_whole
         {
             outlets.to_ranks[port].push(departure.record());
         }
@@ -306,16 +354,33 @@ impl Spread {
 
     pub fn awaited(&self, outlets: &Outlets) -> u32 {
         let Some(last) = self.sent_hops.checked_sub(1) else {
-            return outlets.ranks[self.posts.iter().position(|post| post.terms.is_none()).unwrap_or(0)];
+            return outlets.ranks[self.posts.iter().position(|post| !post.is_whole).unwrap_or(0)];
         };
-        let late = self.hops[last].inbound.iter().find(|(_, waiting)| waiting.is_empty());
-        late.map_or(outlets.ranks[0], |(link, _)| outlets.first_rank_over(*link))
+        let late = self.hops[last].inbound.iter().find(|inbound| inbound.whole_parcels == 0);
+        late.map_or(outlets.ranks[0], |inbound| outlets.first_rank_over(inbound.link))
     }
 }
 
-/// A record with room for about so many bytes after its front, which is filled in last.
-fn with_front(front_bytes: usize, bytes: usize) -> Vec<u8> {
-    let mut record = Vec::with_capacity(front_bytes + (bytes + bytes / 4).min(MOST_RESERVED_BYTES));
+impl Outcome {
+    #[inline]
+    fn add(&mut self, source: u32, bytes: &[u8]) -> io::Result<()> {
+        if self.last_source.replace(source) == Some(source) {
+            return Err(malformed());
+        }
+        let most_bytes = 2 * MAX_NUMBER_BYTES + bytes.len();
+        if self.part.len() + most_bytes > self.part.capacity() {
+            let next = with_front(HEAD_BYTES, RESULT_PART_BYTES.max(HEAD_BYTES + most_bytes));
+            self.full_parts.push(std::mem::replace(&mut self.part, next));
+        }
+        self.writer.start(source, bytes.len(), |byte| self.part.push(byte));
+        self.part.extend_from_slice(bytes);
+        Ok(())
+    }
+}
+
+/// A record of this capacity, whose front is filled in last.
+fn with_front(front_bytes: usize, capacity: usize) -> Vec<u8> {
+    let mut record = Vec::with_capacity(capacity);
     record.resize(front_bytes, 0);
     record
 }
