@@ -7,7 +7,7 @@ use hashferry_control::{ToAgent, ToRank, env as names};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::agent::Agent;
-use crate::commit::{Commits, Journal};
+use crate::commit::Commits;
 use crate::link::Links;
 use crate::{Budget, Error, Result, World, local, signals};
 
@@ -59,7 +59,7 @@ impl World {
         agent.expect(&ToRank::Start)?;
 
         let budget = Budget::new(welcome.memory_bytes);
-        let links = Links::new((*rank, welcome.size), port, welcome.own_core, Some(agent), Journal::new(&budget));
+        let links = Links::new((*rank, welcome.size), port, welcome.own_core, Some(agent), &budget);
         links.return_to_own_core();
         let mut world = Self::new(links, budget, Commits::new(Some(&welcome)), payload);
         world.admission.share_bytes = Some(welcome.share_bytes);

@@ -66,6 +66,9 @@ pub const LANE_AHEAD_BYTES: usize = 192;
 /// One stored layer in this many is indexed, so the index costs a byte a layer.
 pub const INDEX_STRIDE: usize = 16;
 
+/// The copies of a rank's frame in a spread that its router and the kernel's sockets hold together.
+pub const ROUTER_COPIES: usize = 2;
+
 /// A reduction of up to this size takes a whole group's values at once. A larger one takes them two by two.
 pub const SMALL_COLLECTIVE_BYTES: usize = 2 << 10;
 

@@ -10,7 +10,7 @@ use hashferry_control::memory_file;
 use hashferry_router::{Placement, Port, Routers, Setting};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::commit::{Commits, Journal};
+use crate::commit::Commits;
 use crate::link::Links;
 use crate::{Budget, Error, Result, World};
 
@@ -61,7 +61,7 @@ pub fn worlds(size: u32, options: Options<'_>) -> Result<Vec<World>> {
         let [rings, doorbell] = routers.files(rank as usize).map(|file| file.try_clone_to_owned().map(File::from));
         let port = Port::open([rings?, doorbell?], rank as usize)?;
         let budget = Budget::new(options.memory_bytes.unwrap_or(u64::MAX));
-        let mut links = Links::new((rank, size), port, ranks.len() <= cores, None, Journal::new(&budget));
+        let mut links = Links::new((rank, size), port, ranks.len() <= cores, None, &budget);
         links.routers = Some(routers.clone());
         Ok(World::new(links, budget, Commits::new(None), payload.try_clone()?))
     };

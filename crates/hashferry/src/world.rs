@@ -115,6 +115,7 @@ impl World {
     pub fn release_scratch(&mut self) {
         // This makes a suspended replay fail, in place of finding its values gone.
         self.links.exchanges += 1;
+        self.links.release_router_share();
         self.build = BuildScratch::new(&self.budget);
         self.mover = Mover::new(&self.budget);
     }

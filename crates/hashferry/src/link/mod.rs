@@ -18,6 +18,8 @@ pub(crate) use self::frame::{Label, Purpose};
 use self::routed::Routed;
 use crate::agent::Agent;
 use crate::commit::Journal;
+use crate::limits::ROUTER_COPIES;
+use crate::memory::{Budget, Reservation};
 use crate::{Error, Result};
 
 /// This rank's side of its exchanges. How the frames travel is the port's business.
@@ -42,6 +44,8 @@ pub(crate) struct Links {
     sends: Vec<frame::Transfer>,
     receives: Vec<frame::Transfer>,
     routed: Routed,
+    /// What this rank's largest spread takes in its router and in the kernel.
+    router_share: Reservation,
     /// The frames have been set on their way.
     is_started: bool,
     /// Counts progress, so that the agent can tell a slow wait from a stuck one.
@@ -49,14 +53,15 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn new((rank, size): (u32, u32), port: Port, own_core: bool, agent: Option<Agent>, journal: Journal) -> Self {
+    pub fn new((rank, size): (u32, u32), port: Port, own_core: bool, agent: Option<Agent>, budget: &Budget) -> Self {
         Self {
             rank,
             size,
             own_core,
             crowding: Crowding::default(),
             agent,
-            journal,
+            journal: Journal::new(budget),
+            router_share: budget.empty("this rank's share of its router"),
             messages: 0,
             exchanges: 0,
             unfinished_round: None,
@@ -92,6 +97,15 @@ impl Links {
         self.unfinished_round.map_or(Ok(()), |round| {
             Err(Error::Usage(format!("rank {} did not finish round {round}, and cannot go on", self.rank)))
         })
+    }
+
+    /// Charges for a frame of a spread, if it is the largest since the charge was last released.
+    pub fn charge_router_for(&mut self, frame_bytes: usize) -> Result<()> {
+        self.router_share.resize(self.router_share.bytes().max((ROUTER_COPIES * frame_bytes) as u64))
+    }
+
+    pub fn release_router_share(&mut self) {
+        self.router_share.lower_to(0);
     }
 
     /// For when the agent has woken all ranks.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::buffer::HUGE_PAGE_BYTES;
 use crate::limits::{
-    ARRIVING_BYTES, BLOCK, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES, PASS_UNITS, WINDOW_UNITS,
-    quota_units, units,
+    ARRIVING_BYTES, BLOCK, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES, PASS_UNITS,
+    ROUTER_COPIES, WINDOW_UNITS, quota_units, units,
 };
 use crate::round::{Combine, Stages};
 
@@ -335,6 +335,7 @@ impl Sizes {
         }
         // The frames that go out, and those that come in.
         total += buffers(if processes > 1 || value > 0.0 { 2.0 } else { 1.0 }, frame);
+        total += if is_spread { ROUTER_COPIES as f64 * frame } else { 0.0 };
         (total * MARGIN + Prediction::page_ends_bytes(BUFFERS) as f64) as u64
     }
 }

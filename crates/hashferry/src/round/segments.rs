@@ -89,6 +89,7 @@ pub(super) fn complete<'a>(
 ) -> Result<(News, Segments<'a>)> {
     incoming.clear();
     links.complete(outgoing, incoming)?;
+    links.charge_router_for(outgoing.len().max(incoming.len()))?;
     let (news, bytes) = News::read_from_prefix(incoming).map_err(|_| malformed())?;
     Ok((news, Segments::new(bytes, links.size)))
 }

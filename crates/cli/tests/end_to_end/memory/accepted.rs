@@ -52,6 +52,16 @@ fn predictions_for_random_synthetic_jobs() {
 }
 
 #[test]
+fn predictions_beyond_64_processes() {
+    for (pattern, processes, one_in) in
+        [("uniform", 70, 100), ("uniform", 128, 2), ("xor", 100, 200), ("zipf", 130, 100)]
+    {
+        let job = synthetic(pattern, processes * 60_000, 4 * one_in, one_in);
+        assert_planned_well(&job, &format!("-n {processes}"));
+    }
+}
+
+#[test]
 fn predictions_for_ranks_that_defer_contributions() {
     for (pattern, one_in) in [("uniform", 300), ("xor", 100)] {
         let job = json!({"kind": "synthetic", "pattern": pattern, "terms": 4_000_000, "layers": 400, "one_in": one_in});
@@ -109,7 +119,7 @@ fn the_smallest_budget_holds_with_hot_keys_and_a_slow_receiver() {
 
 #[test]
 fn the_smallest_budget_holds_when_all_send_to_one_slow_rank() {
-    for options in ["-n 6", "-n 20 --tcp"] {
+    for options in ["-n 6", "-n 20 --tcp", "-n 70"] {
         let scratch = Scratch::new();
         let command = |memory: &str| declaring(&format!("{options} {memory}"), "skewed 20 10 600000");
         let budget_bytes = smallest_budget_bytes(&scratch, command);
