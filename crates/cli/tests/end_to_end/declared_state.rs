@@ -67,6 +67,15 @@ fn layers_that_are_carried_are_held_one_old_layer_at_a_time() {
 }
 
 #[test]
+fn layers_in_which_all_ranks_take_part_are_carried_to_more() {
+    let (scratch, solver) = (Scratch::new(), format!("{} many-layers", example("stepping")));
+    let right = scratch.run(&format!("run -n 2 --no-commit -- {solver}")).expect(0, &[]).stdout;
+    stop(&scratch, "-n 65 --dir state", &solver);
+    let resized = scratch.run(&format!("run -n 68 --dir state --resize -- {solver}")).expect(0, &["and the layers"]);
+    assert_eq!(resized.stdout, right);
+}
+
+#[test]
 fn what_cannot_move_is_refused_and_the_folder_still_resumes() {
     let scratch = Scratch::new();
     for (what, reason) in [

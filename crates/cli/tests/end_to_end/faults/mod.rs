@@ -12,6 +12,7 @@ mod namespace;
 mod pauses;
 mod schedules;
 mod solvers;
+mod spreads;
 mod stalls;
 mod stuck_stops;
 

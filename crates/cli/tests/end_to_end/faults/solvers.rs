@@ -11,16 +11,16 @@ use super::{Log, TIMEOUT, scratch};
 use crate::support::result_bits;
 
 /// In a rank, runs the solver and exits. In the test, returns the end of a command line that starts such ranks.
-fn solver(test: &str, solve: impl FnOnce(&mut World) -> hashferry::Result<()>) -> String {
+pub(super) fn solver(test: &str, solve: impl FnOnce(&mut World) -> hashferry::Result<()>) -> String {
     if std::env::var_os(RANK).is_some() {
         std::process::exit((hashferry::run(test, solve) != ExitCode::SUCCESS).into());
     }
-    format!("-- {} --exact faults::solvers::{test} --nocapture", std::env::current_exe().unwrap().display())
+    format!("-- {} --exact faults::{test} --nocapture", std::env::current_exe().unwrap().display())
 }
 
 #[test]
 fn a_rank_that_computes_for_long_is_no_fault() {
-    let program = solver("a_rank_that_computes_for_long_is_no_fault", |world| {
+    let program = solver("solvers::a_rank_that_computes_for_long_is_no_fault", |world| {
         let mut ranks = [1_u64];
         world.commit(|_| {})?;
         let until = Instant::now() + Duration::from_secs(8);
@@ -42,7 +42,7 @@ fn a_rank_that_computes_for_long_is_no_fault() {
 
 #[test]
 fn a_rank_that_ends_a_long_wait_and_finishes_first_is_no_deadlock() {
-    let program = solver("a_rank_that_ends_a_long_wait_and_finishes_first_is_no_deadlock", |world| {
+    let program = solver("solvers::a_rank_that_ends_a_long_wait_and_finishes_first_is_no_deadlock", |world| {
         let sleep_if =
             |is_slow: bool, seconds: u64| std::thread::sleep(Duration::from_secs(seconds * u64::from(is_slow)));
         sleep_if(world.rank() == 0, 5);
@@ -56,7 +56,7 @@ fn a_rank_that_ends_a_long_wait_and_finishes_first_is_no_deadlock() {
 
 #[test]
 fn a_wait_for_a_rank_that_has_finished_is_named() {
-    let program = solver("a_wait_for_a_rank_that_has_finished_is_named", |world| {
+    let program = solver("solvers::a_wait_for_a_rank_that_has_finished_is_named", |world| {
         (0..=world.rank()).try_for_each(|_| world.all_reduce(&mut [1_u64], u64::wrapping_add))
     });
     let finished = scratch().run(&format!("run -n 2 --machines 2 {TIMEOUT} --max-restarts 0 {program}"));
@@ -65,7 +65,7 @@ fn a_wait_for_a_rank_that_has_finished_is_named() {
 
 #[test]
 fn a_solver_that_crashes_every_time_ends_the_job_with_its_own_error() {
-    let program = solver("a_solver_that_crashes_every_time_ends_the_job_with_its_own_error", |world| {
+    let program = solver("solvers::a_solver_that_crashes_every_time_ends_the_job_with_its_own_error", |world| {
         world.commit(|_| {})?;
         if world.rank() == 3 {
             eprintln!("the matrix is singular");
@@ -88,7 +88,7 @@ fn be_killed() -> hashferry::Result<()> {
 
 #[test]
 fn a_solver_that_is_killed_after_every_commit_gets_to_its_end() {
-    let program = solver("a_solver_that_is_killed_after_every_commit_gets_to_its_end", |world| {
+    let program = solver("solvers::a_solver_that_is_killed_after_every_commit_gets_to_its_end", |world| {
         let done = world.restore_value("done")?.unwrap_or(0_u64);
         world.skip_to_round(done + 1);
         world.commit(|save| _ = save.value("done", &(done + 1)))?;
@@ -99,7 +99,7 @@ fn a_solver_that_is_killed_after_every_commit_gets_to_its_end() {
 
 #[test]
 fn committing_the_same_round_again_is_no_progress() {
-    let program = solver("committing_the_same_round_again_is_no_progress", |world| {
+    let program = solver("solvers::committing_the_same_round_again_is_no_progress", |world| {
         world.commit(|_| {}).and_then(|()| be_killed())
     });
     scratch().run(&format!("run -n 1 {program}")).expect(75, &["giving up after 10 restarts"]);
@@ -117,7 +117,7 @@ fn many_ranks_start_with_a_tiny_backlog_and_few_descriptors() {
 
 #[test]
 fn a_rank_that_never_starts_is_named() {
-    let program = solver("a_rank_that_never_starts_is_named", |world| world.commit(|_| {}));
+    let program = solver("solvers::a_rank_that_never_starts_is_named", |world| world.commit(|_| {}));
     let (scratch, program) = (scratch(), program.strip_prefix("-- ").unwrap());
     for (instead, status) in [("exec sleep 600", 75), ("exit 0", 1)] {
         scratch.write("rank.sh", format!("[ ${RANK} = 37 ] && {instead}\nexec {program}"));

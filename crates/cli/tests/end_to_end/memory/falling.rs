@@ -43,6 +43,18 @@ fn for_each_pattern() {
     }
 }
 
+/// Here sockets once outweighed the data: every shift had partners of its own.
+#[test]
+fn for_a_machine_with_its_kernel_up_to_1000_processes() {
+    let mut job = synthetic("xor", 9_000_000, 600, 500);
+    job["evaluations"] = 1.into();
+    let shares = [250, 500, 1000]
+        .map(|processes| solve(&job, &format!("-n {processes} --no-commit"))["machine_bytes_per_rank"].take());
+    let totals = shares.each_ref().map(|share| share["total"].as_u64().unwrap());
+    assert!(totals.is_sorted_by(|total, next| 4 * total >= 5 * next), "{shares:?}");
+    assert!(shares.iter().all(|share| share["sockets"].as_u64() < Some(64 << 10)), "{shares:?}");
+}
+
 #[test]
 fn for_pauli() {
     assert_falls(&named("ising-1m"));

@@ -1,0 +1,96 @@
+//! Jobs of more than 64 processes, whose open rounds the routers carry in one hop.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::namespace::{Namespace, both_ways};
+use super::solvers::solver;
+use super::{Log, TIMEOUT, scratch, wait_for_commit, wait_for_news};
+use crate::support::{Scratch, result_bits};
+
+const SOLVE: &str = "solve wide.json -n 70 --json";
+
+/// A folder with the job of [`SOLVE`], and the bits of its result on one machine.
+fn prepare(pattern: &str, evaluations: u32) -> (Scratch, String) {
+    let scratch = scratch();
+    scratch.vary(
+        "scatter.json",
+        "wide.json",
+        json!({"pattern": pattern, "terms": 60_000, "layers": 10, "evaluations": evaluations}),
+    );
+    let bits = result_bits(&scratch.run(&format!("{SOLVE} --no-commit")).json());
+    (scratch, bits)
+}
+
+#[test]
+fn bits_do_not_depend_on_the_grid_of_routers() {
+    for pattern in ["uniform", "zipf"] {
+        let (scratch, bits) = prepare(pattern, 1);
+        // Past 32 machines, routers relay.
+        for placement in ["--tcp", "--machines 3", "--machines 35"] {
+            assert_eq!(
+                result_bits(&scratch.run(&format!("{SOLVE} --no-commit {placement}")).json()),
+                bits,
+                "{placement}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_paused_or_killed_rank_is_named_and_the_job_resumes_from_its_journal() {
+    let (scratch, bits) = prepare("uniform", 30);
+    for (signal, fault) in [(Signal::STOP, "stopped"), (Signal::KILL, "dead")] {
+        let mut run = scratch.start(&format!("{SOLVE} --machines 3 --commit-every 1 {TIMEOUT}"));
+        let rank = run.rank(41);
+        wait_for_commit(&mut run);
+        rank.signal(signal);
+        let finished = run.finish();
+        Log(&finished.stderr).assert_blames_only(&format!("rank 41 on machine-1 is {fault}"));
+        let result = finished.json();
+        assert_eq!((result_bits(&result), &result["restarts"]), (bits.clone(), &1.into()));
+    }
+}
+
+#[test]
+fn a_cut_between_two_machines_names_both_though_all_ranks_wait() {
+    let (scratch, bits) = prepare("uniform", 30);
+    let Some(network) = Namespace::new(&scratch) else { return };
+    let mut run = network.start(&format!("{SOLVE} --machines 4 --commit-every 1 {TIMEOUT}"));
+    wait_for_commit(&mut run);
+    network.cut(&both_ways(&[(1, 2)]));
+    wait_for_news(&mut run, "restart 1");
+    network.heal();
+    let finished = run.finish();
+    let message = Log(&finished.stderr).restarts()[0];
+    assert_eq!(
+        [0, 1, 2, 3].map(|machine| message.contains(&format!("machine-{machine}"))),
+        [false, true, true, false],
+        "{message}"
+    );
+    assert_eq!(result_bits(&finished.json()), bits);
+}
+
+#[test]
+fn a_rank_that_leaves_out_a_round_is_named() {
+    let program = solver("spreads::a_rank_that_leaves_out_a_round_is_named", |world| {
+        let nothing = hashferry::Records::fixed::<u8>(&[], &[], 1);
+        let rounds = if world.rank() == 41 { 1 } else { 2 };
+        (0..rounds).try_for_each(|_| world.open_round(nothing, hashferry::Combine::No, |_| Ok(())).map(drop))
+    });
+    let finished = scratch().run(&format!("run -n 70 --machines 3 {TIMEOUT} --max-restarts 0 {program}"));
+    finished.expect(1, &["is deadlocked", "it waits for rank 41, which has finished"]);
+}
+
+#[test]
+fn a_rank_holds_one_socket_wherever_its_partners_are() {
+    let scratch = scratch();
+    for options in ["-n 4", "-n 24 --tcp", "-n 70 --machines 5"] {
+        let mut run = scratch.start(&format!("solve ising-ring.json --points - --json {options}"));
+        assert_eq!(run.next_json()["ready"], true);
+        let files = std::fs::read_dir(format!("/proc/{}/fd", run.rank(3).pid)).unwrap();
+        let targets = files.map(|file| std::fs::read_link(file.unwrap().path()).unwrap().display().to_string());
+        assert_eq!(targets.filter(|target| target.starts_with("socket:")).count(), 1, "{options}");
+        run.finish().expect(0, &[]);
+    }
+}
