@@ -48,7 +48,10 @@ pub fn worlds(size: u32, options: Options<'_>) -> Result<Vec<World>> {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     let (has_pairs, is_tcp) = (options.transport == Transport::Rings, options.transport == Transport::Tcp);
     let ranks: Vec<u32> = (0..size).collect();
-    let routers = Arc::new(Routers::new(&ranks, Setting { processes: size, cores, may_pair: has_pairs, is_tcp })?);
+    let routers = Arc::new(Routers::new(
+        &ranks,
+        Setting { processes: size, cores, spare_files: u64::MAX, may_pair: has_pairs, is_tcp },
+    )?);
     if size > 1 {
         raise_file_limit();
         let placement = Placement::new((0..ranks.len()).map(|post| (0, routers.place_of(post))));

@@ -23,5 +23,5 @@ pub mod wire;
 pub use grid::{Grid, GridStage};
 pub use limits::{MAX_PAIRED_RANKS, shared_bytes};
 pub use machine::{Call, Loss, Routers, Setting};
-pub use placement::{Placement, most_links};
+pub use placement::Placement;
 pub use shared::{Port, Reasons};

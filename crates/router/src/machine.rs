@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use rustix::event::{EventfdFlags, eventfd};
 use socket2::Socket;
 
-use crate::limits::{MAX_ROUTERS, RANKS_PER_ROUTER, credit_bytes};
+use crate::limits::{MAX_ROUTERS, RANKS_PER_ROUTER, ROUTER_RADIX, credit_bytes};
 use crate::shared::{Bells, Layout, Reasons};
 use crate::switch::Switch;
 use crate::thread::Router;
@@ -24,6 +24,8 @@ pub struct Setting {
     pub processes: u32,
     /// The cores that the machine's ranks may use.
     pub cores: usize,
+    /// The descriptors that routers may take. One router is made in any case.
+    pub spare_files: u64,
     /// Ranks may have rings between them. Otherwise all goes through routers, of which there are then at least two.
     pub may_pair: bool,
     /// Routers talk TCP even within the machine.
@@ -88,13 +90,18 @@ pub struct Routers {
 
 impl Routers {
     /// Makes the shared memory for a machine's ranks, which ascend.
-    pub fn new(ranks: &[u32], Setting { processes, cores, may_pair, is_tcp }: Setting) -> io::Result<Self> {
+    pub fn new(
+        ranks: &[u32],
+        Setting { processes, cores, spare_files, may_pair, is_tcp }: Setting,
+    ) -> io::Result<Self> {
         let (is_alone, is_crowded) = (ranks.len() == processes as usize, ranks.len() > cores);
         // Where ranks queue for cores and most of their traffic leaves, the router's copy is the least of the cost.
         let mut layout = Layout::new(processes, ranks, may_pair && (is_alone || !is_crowded));
         if !is_alone || layout.paired_ranks().is_empty() {
             let least = (1 + usize::from(!may_pair)).min(ranks.len().max(1));
-            layout.routers = ranks.len().div_ceil(RANKS_PER_ROUTER).min(cores).clamp(least, MAX_ROUTERS);
+            let affordable = spare_files / u64::from(2 + processes.min(4 * ROUTER_RADIX));
+            layout.routers =
+                ranks.len().div_ceil(RANKS_PER_ROUTER).min(cores).min(affordable as usize).clamp(least, MAX_ROUTERS);
         }
         let file = layout.create()?;
         let (mut desks, mut unstarted) = (Vec::new(), Vec::new());

@@ -34,7 +34,8 @@ impl Placement {
     }
 
     /// With another limit on the ways out of a hop, so that a few routers can relay as many do.
-    pub fn with_radix(self, radix: u32) -> Self {
+    #[cfg(test)]
+    pub(crate) fn with_radix(self, radix: u32) -> Self {
         Self { radix, ..self }
     }
 
@@ -60,17 +61,13 @@ fn neighbours(grid: Grid) -> Vec<u32> {
     all
 }
 
-/// The sockets of each of so many routers.
-pub fn most_links(routers: u32) -> usize {
-    neighbours(Grid::new(0, routers, ROUTER_RADIX)).len()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn links_grow_no_faster_than_the_square_root_of_the_routers() {
+        let most_links = |routers| neighbours(Grid::new(0, routers, ROUTER_RADIX)).len();
         assert_eq!([1, 2, 32, 64, 256, 1024].map(most_links), [0, 1, 31, 14, 30, 62]);
         assert!((33..3000).all(|routers| most_links(routers) <= 4 * routers.isqrt() as usize));
     }

@@ -92,9 +92,9 @@ impl Site {
         self.host_cores.div_ceil(if self.shares_launcher() { self.hosts.len() } else { 1 })
     }
 
-    pub fn transport(&self) -> Setting {
+    pub fn transport(&self, spare_files: u64) -> Setting {
         let Launch { processes, tcp_only, .. } = self.launch;
-        Setting { processes, cores: self.own_cores(), may_pair: !tcp_only, is_tcp: tcp_only }
+        Setting { processes, cores: self.own_cores(), spare_files, may_pair: !tcp_only, is_tcp: tcp_only }
     }
 
     /// The most threads that may drain this machine's ranks.

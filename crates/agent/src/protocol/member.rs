@@ -253,13 +253,15 @@ impl Attempt {
             _ => {
                 let (stage, order) = match (phase, work.stage) {
                     (Phase::Welcome, Stage::Prepared) => (Stage::Welcomed, CrewOrder::Welcome),
-                    (Phase::Start(ports), Stage::Welcomed) => (Stage::Started, CrewOrder::Start(ports.clone())),
+                    (Phase::Start(router_places), Stage::Welcomed) => {
+                        (Stage::Started, CrewOrder::Start(router_places.clone()))
+                    }
                     (Phase::Finish, Stage::Started) => (Stage::Finishing, CrewOrder::Finish),
                     _ => return,
                 };
                 work.stage = stage;
                 // Only the start needs them, and every later report would carry them.
-                work.crew.ports = Arc::default();
+                work.crew.router_places = Arc::default();
                 return actions.push(Action::Crew(order));
             }
         };

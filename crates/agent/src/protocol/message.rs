@@ -199,7 +199,7 @@ pub enum CrewStage {
     #[default]
     Spawned,
     Joined,
-    Listening,
+    Ready,
     Done,
     Exited,
 }
@@ -231,8 +231,8 @@ pub struct CrewView {
     /// A rank that has not joined.
     pub missing: Option<u32>,
     pub fingerprint: Option<[u8; 32]>,
-    /// In rank order, once all listen.
-    pub ports: Arc<Vec<u16>>,
+    /// In rank order, once all are ready.
+    pub router_places: Arc<Vec<u16>>,
     /// The turn of the last hold, and the furthest safe point that it found.
     pub held: (u64, u64),
     /// The furthest safe point at which a rank has begun to cut, as of the last sample.

@@ -124,7 +124,7 @@ pub enum CrewOrder {
     Spawn(Epoch, Arc<Layout>),
     /// The store is ready.
     Welcome,
-    /// Every rank listens, on these ports.
+    /// Every rank is ready, and has its router at this place on its machine.
     Start(Arc<Vec<u16>>),
     /// Hold the board, for this numbered turn.
     Hold(u64),

@@ -20,7 +20,7 @@ pub struct Tally {
     stages: Vec<CrewStage>,
     /// How many ranks have reached each stage.
     reached: [usize; 5],
-    ports: Vec<u16>,
+    router_places: Vec<u16>,
     stats: Vec<Stats>,
     bystander: Option<u32>,
     /// A rank that has closed its socket too soon, and when. Its exit status should follow and say more.
@@ -37,7 +37,7 @@ impl Tally {
             watch: Watch::new(posts),
             stages: vec![CrewStage::Spawned; posts],
             reached: [posts, 0, 0, 0, 0],
-            ports: vec![0; posts],
+            router_places: vec![0; posts],
             stats: vec![Stats::default(); posts],
             bystander: None,
             hung_up: None,
@@ -61,7 +61,7 @@ impl Tally {
         view.stage = stage;
         match stage {
             CrewStage::Joined => (view.joined, view.missing) = (self.stages.len() as u32, None),
-            CrewStage::Listening => view.ports = Arc::new(self.ports.clone()),
+            CrewStage::Ready => view.router_places = Arc::new(self.router_places.clone()),
             CrewStage::Done => view.stats = Arc::new(self.stats.clone()),
             CrewStage::Spawned | CrewStage::Exited => {}
         }
@@ -93,8 +93,8 @@ impl Tally {
                 self.reach(post, CrewStage::Joined, view);
             }
             News::Ready => {
-                self.ports[post] = crew.hub.routers.place_of(post);
-                self.reach(post, CrewStage::Listening, view);
+                self.router_places[post] = crew.hub.routers.place_of(post);
+                self.reach(post, CrewStage::Ready, view);
             }
             News::Done(stats) => {
                 let socket_bytes = self.watch.socket_bytes(&crew.hub, post) / self.stats.len() as u64;

@@ -234,7 +234,7 @@ impl World {
         }
         let is_finished =
             store.old_processes().is_none() && place.is_some_and(|(_, safe_point)| safe_point == LAST_SAFE_POINT);
-        self.soon(machine, Due::Crew(epoch, if is_finished { CrewStage::Done } else { CrewStage::Listening }));
+        self.soon(machine, Due::Crew(epoch, if is_finished { CrewStage::Done } else { CrewStage::Ready }));
         Ok(())
     }
 }

@@ -265,8 +265,8 @@ impl Attempt {
                 Phase::Prepare(self.sources.clone())
             }
             Phase::Prepare(_) if have(Stage::Prepared) => Phase::Welcome,
-            Phase::Welcome if have(Stage::Welcomed) && crews_are(CrewStage::Listening) => {
-                Phase::Start(summary::ports(&self.layout, works))
+            Phase::Welcome if have(Stage::Welcomed) && crews_are(CrewStage::Ready) => {
+                Phase::Start(summary::router_places(&self.layout, works))
             }
             Phase::Start(_) if have(Stage::Started) => {
                 (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));

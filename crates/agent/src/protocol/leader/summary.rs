@@ -33,16 +33,16 @@ pub fn fingerprint(config: &Config, works: &[(&Report, &Work)]) -> Result<[u8; 3
     }
 }
 
-/// Every rank's port, or none if no rank has one.
-pub fn ports(layout: &Layout, works: &[(&Report, &Work)]) -> Arc<Vec<u16>> {
+/// The place of every rank's router on its machine, or none if all machines have one router.
+pub fn router_places(layout: &Layout, works: &[(&Report, &Work)]) -> Arc<Vec<u16>> {
     let mut lists: BTreeMap<_, _> =
-        works.iter().map(|(report, work)| (report.from.machine, work.crew.ports.iter())).collect();
-    let ports: Vec<_> = layout
+        works.iter().map(|(report, work)| (report.from.machine, work.crew.router_places.iter())).collect();
+    let router_places: Vec<_> = layout
         .machine_of
         .iter()
-        .map(|machine| lists.get_mut(machine).and_then(Iterator::next).map_or(0, |port| *port))
+        .map(|machine| lists.get_mut(machine).and_then(Iterator::next).map_or(0, |place| *place))
         .collect();
-    Arc::new(if ports.iter().all(|port| *port == 0) { Vec::new() } else { ports })
+    Arc::new(if router_places.iter().all(|place| *place == 0) { Vec::new() } else { router_places })
 }
 
 pub fn outcome(works: &[(&Report, &Work)], restarts: u32, resumed_from_round: u64) -> Box<Outcome> {
