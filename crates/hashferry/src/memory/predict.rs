@@ -310,15 +310,12 @@ impl Sizes {
         if record > 0.0 {
             // Relays need the hashes too.
             frame = pass * (record + if hops > 1.0 { 4.0 } else { 0.0 }) + segments;
-            // A spread hands over a lane or so at a time, and has a buffer for the lanes that come late.
+            // A spread hands over a lane or so at a time. Its late lanes, and the records between two hops of a grid,
+            // go into a buffer of the replays, if there are any.
             let may_be_late = is_skewed || 8 * units(record as usize) > quota_units(processes);
-            let held = if !is_spread {
-                frame
-            } else if may_be_late {
-                2.0 * frame
-            } else {
-                frame.min(2.0 * ARRIVING_BYTES as f64)
-            };
+            let borrowed = if value == 0.0 && (may_be_late || !is_spread) { frame } else { 0.0 };
+            let handed_over = if may_be_late { frame } else { frame.min(2.0 * ARRIVING_BYTES as f64) };
+            let held = borrowed + if is_spread { handed_over } else { 0.0 };
             // The solver's records and hashes, the records between two hops, and the table that combines.
             total += buffers(1.0, sent * record) + buffers(1.0, sent * 4.0);
             total += route + buffers(1.0, held) + 12.0 * is_combined * pass;

@@ -192,6 +192,8 @@ impl World {
 
     fn run_round(&mut self, plan: &Plan, mut rest: Records<'_>, receive: Receiver<'_>) -> Result<Route> {
         let mut route = self.open_route(plan.label)?;
+        // Only replays need this buffer, so the round borrows it.
+        self.build.held.trade(&mut self.mover.ahead);
         // A lone process has no hop, but still combines, and hands over records that are aligned.
         let alone = [Step::direct(self.rank(), Vec::new())];
         let steps = if plan.steps.is_empty() { &alone } else { &plan.steps[..] };
@@ -206,6 +208,7 @@ impl World {
             route.end_pass(count, steps.len() == 1)?;
             self.build.held.hand_to(receive, &own)?;
             if !more {
+                self.build.held.trade(&mut self.mover.ahead);
                 self.links.leave_round();
                 return Ok(route);
             }

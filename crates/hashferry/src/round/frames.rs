@@ -40,6 +40,11 @@ impl Columns {
         [&mut self.hashes, &mut self.marks, &mut self.bytes].into_iter().for_each(Buffer::clear);
     }
 
+    /// Trades the largest column's memory for another buffer's.
+    pub fn trade(&mut self, other: &mut Buffer<u8>) {
+        mem::swap(&mut self.bytes, other);
+    }
+
     pub fn as_records(&self, form: &Records<'_>) -> Records<'_> {
         let marks = form.marks.map(|_| self.marks.view());
         Records { hashes: self.hashes.view(), bytes: &self.bytes, width: form.width, marks }
