@@ -1,5 +1,6 @@
 //! What the agent asks of Linux about processes and memory.
 
+mod heap;
 mod lookup;
 mod memory;
 mod signals;
@@ -11,6 +12,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::ExitStatus;
 
+pub use heap::keep_freed_memory;
 pub use lookup::addresses_of;
 pub use memory::{KernelKills, Room, default_parent_dir, free_memory_bytes, mappable_bytes};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
