@@ -13,6 +13,9 @@ pub const MAX_GRID_PROCESSES: u32 = 64;
 /// The radix of that grid, and the consecutive ranks that combine or reduce among themselves first.
 pub const GROUP_RANKS: u32 = 16;
 
+/// The radix of the later hops of a round that combines. The owner of a hot key keeps a record from each way in.
+pub const COMBINING_RADIX: u32 = 8;
+
 /// The radix of the grid that shifts cross when they have no direct link. They take one message a hop, or a few, so
 /// fewer hops are better, as far as their links are cheap.
 pub fn shift_radix(processes: u32) -> u32 {
@@ -74,16 +77,6 @@ pub const SMALL_COLLECTIVE_BYTES: usize = 2 << 10;
 
 /// How long a rank with its own core polls before it sleeps. Waking an idle core takes about 0.2 ms.
 pub const POLL_TIME: Duration = Duration::from_millis(2);
-
-/// A yield that takes this long has given the core to a task that computes. Sleeping would have cost less.
-pub const LONG_YIELD: Duration = Duration::from_millis(1);
-
-/// A break from polling lasts at most so many times the yield before it. Finding that the core is still crowded then
-/// costs under 2% of the time.
-pub const MOST_YIELDS_IN_A_BREAK: u32 = 64;
-
-/// A rank that was suspended during a yield polls again after this.
-pub const LONGEST_BREAK: Duration = Duration::from_secs(5);
 
 /// How often a rank that sleeps checks that its agent is still there.
 pub const HOLD_CHECK: Duration = Duration::from_millis(500);

@@ -48,9 +48,10 @@ pub fn worlds(size: u32, options: Options<'_>) -> Result<Vec<World>> {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     let (has_pairs, is_tcp) = (options.transport == Transport::Rings, options.transport == Transport::Tcp);
     let ranks: Vec<u32> = (0..size).collect();
+    let may_poll = ranks.len() <= cores;
     let routers = Arc::new(Routers::new(
         &ranks,
-        Setting { processes: size, cores, spare_files: u64::MAX, may_pair: has_pairs, is_tcp },
+        Setting { processes: size, cores, may_poll, spare_files: u64::MAX, may_pair: has_pairs, is_tcp },
     )?);
     if size > 1 {
         raise_file_limit();
@@ -64,7 +65,7 @@ pub fn worlds(size: u32, options: Options<'_>) -> Result<Vec<World>> {
         let [rings, doorbell] = routers.files(rank as usize).map(|file| file.try_clone_to_owned().map(File::from));
         let port = Port::open([rings?, doorbell?], rank as usize)?;
         let budget = Budget::new(options.memory_bytes.unwrap_or(u64::MAX));
-        let mut links = Links::new((rank, size), port, ranks.len() <= cores, None, &budget);
+        let mut links = Links::new((rank, size), port, may_poll, None, &budget);
         links.routers = Some(routers.clone());
         Ok(World::new(links, budget, Commits::new(None), payload.try_clone()?))
     };

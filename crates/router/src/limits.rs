@@ -63,3 +63,17 @@ pub const RESEND_AFTER: Duration = Duration::from_millis(20);
 
 /// The kernel's structures for one socket, which it does not report: the socket, its inode and its file.
 pub const IDLE_SOCKET_BYTES: u64 = 4 << 10;
+
+/// How long a router polls before it sleeps, if every rank has a core. That covers the next exchange of a series of
+/// small ones, and takes little from a rank that computes.
+pub const ROUTER_POLL_TIME: Duration = Duration::from_micros(300);
+
+/// A yield that takes this long has given the core to a task that computes. Sleeping would have cost less.
+pub const LONG_YIELD: Duration = Duration::from_millis(1);
+
+/// A break from polling lasts at most so many times the yield before it. Finding that the core is still crowded then
+/// costs under 2% of the time.
+pub const MOST_YIELDS_IN_A_BREAK: u32 = 64;
+
+/// A rank that was suspended during a yield polls again after this.
+pub const LONGEST_BREAK: Duration = Duration::from_secs(5);

@@ -24,6 +24,8 @@ pub struct Setting {
     pub processes: u32,
     /// The cores that the machine's ranks may use.
     pub cores: usize,
+    /// Every rank on this host has a core to itself, so that polling harms nobody.
+    pub may_poll: bool,
     /// The descriptors that routers may take. One router is made in any case.
     pub spare_files: u64,
     /// Ranks may have rings between them. Otherwise all goes through routers, of which there are then at least two.
@@ -76,6 +78,7 @@ pub(crate) struct Common {
     pub desks: Vec<Desk>,
     /// Each router's share of the cores, if ranks outnumber them and the job has other machines.
     pub shared_cores: Option<usize>,
+    pub may_poll: bool,
 }
 
 /// The routers of one machine in one attempt. They stop when this is dropped.
@@ -92,7 +95,7 @@ impl Routers {
     /// Makes the shared memory for a machine's ranks, which ascend.
     pub fn new(
         ranks: &[u32],
-        Setting { processes, cores, spare_files, may_pair, is_tcp }: Setting,
+        Setting { processes, cores, may_poll, spare_files, may_pair, is_tcp }: Setting,
     ) -> io::Result<Self> {
         let (is_alone, is_crowded) = (ranks.len() == processes as usize, ranks.len() > cores);
         // Where ranks queue for cores and most of their traffic leaves, the router's copy is the least of the cost.
@@ -113,7 +116,8 @@ impl Routers {
             unstarted.push(receiver);
         }
         let shared_cores = (is_crowded && !is_alone).then_some((cores / layout.routers).max(1));
-        let common = Arc::new(Common { bells: layout.bells(&file, 0..ranks.len())?, layout, desks, shared_cores });
+        let common =
+            Arc::new(Common { bells: layout.bells(&file, 0..ranks.len())?, layout, desks, shared_cores, may_poll });
         Ok(Self { common, file, is_tcp, unstarted: unstarted.into(), sockets: Mutex::default() })
     }
 

@@ -16,7 +16,8 @@ use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, send, sendmsg};
 use socket2::Socket;
 
-use crate::limits::{HELD_BYTES, LONGEST_HOLD, PIECE_BYTES, QUIET_HOLD};
+use crate::Polling;
+use crate::limits::{HELD_BYTES, LONGEST_HOLD, PIECE_BYTES, QUIET_HOLD, ROUTER_POLL_TIME};
 use crate::machine::{Common, Loss, NewSocket};
 use crate::shared::{Reasons, Ring};
 use crate::switch::Switch;
@@ -87,7 +88,7 @@ impl Router {
         let common = self.common.clone();
         let (bell, desk) = (common.bells.router(self.place), &common.desks[self.place]);
         let (mut buffer, mut events) = (Vec::with_capacity(PIECE_BYTES), Vec::with_capacity(self.links.len() + 1));
-        let mut is_armed = false;
+        let (mut is_armed, mut polling) = (false, Polling::default());
         while !bell.has_left() {
             self.adopt_sockets()?;
             let has_heard = self.read_links(&mut buffer);
@@ -97,6 +98,10 @@ impl Router {
             if has_moved {
                 desk.steps.fetch_add(1, Relaxed);
                 desk.awaited.store(self.switch.awaited(), Relaxed);
+                polling.restart();
+            } else if !is_armed && common.may_poll && polling.yield_within(ROUTER_POLL_TIME) {
+                self.poll(&mut events, Some(Duration::ZERO))?;
+                continue;
             } else if !is_armed {
                 let has_output = self.switch.outlets.to_ranks.iter().any(|queue| queue.bytes() > 0);
                 bell.arm(Reasons::DATA | Reasons::ROOM.only_if(has_output) | Reasons::NAP.only_if(patience.is_some()));

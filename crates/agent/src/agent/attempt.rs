@@ -64,7 +64,7 @@ impl Attempt {
         fixtures.crews_made += 1;
         let tally = Tally::new(config.clone(), layout.clone(), ranks.len());
         system::keep_freed_memory();
-        let routers = Arc::new(Routers::new(&ranks, site.transport(most_files - files))?);
+        let routers = Arc::new(Routers::new(&ranks, site.transport(&layout, most_files - files))?);
         let mut crew = Crew::new(
             fixtures.crews_made,
             (ranks, routers.clone()),

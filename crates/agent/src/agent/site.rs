@@ -92,9 +92,22 @@ impl Site {
         self.host_cores.div_ceil(if self.shares_launcher() { self.hosts.len() } else { 1 })
     }
 
-    pub fn transport(&self, spare_files: u64) -> Setting {
+    fn has_core_for_each_rank(&self, layout: &Layout) -> bool {
+        let own_ip = self.ip(self.machine);
+        let is_on_this_host = |machine: &&u16| self.ip(**machine) == own_ip || self.ip(**machine).is_loopback();
+        layout.machine_of.iter().filter(is_on_this_host).count() <= self.host_cores
+    }
+
+    pub fn transport(&self, layout: &Layout, spare_files: u64) -> Setting {
         let Launch { processes, tcp_only, .. } = self.launch;
-        Setting { processes, cores: self.own_cores(), spare_files, may_pair: !tcp_only, is_tcp: tcp_only }
+        Setting {
+            processes,
+            cores: self.own_cores(),
+            may_poll: self.has_core_for_each_rank(layout),
+            spare_files,
+            may_pair: !tcp_only,
+            is_tcp: tcp_only,
+        }
     }
 
     /// The most threads that may drain this machine's ranks.
@@ -136,8 +149,7 @@ impl Site {
 
     /// The welcome of an attempt, but for what differs between ranks.
     pub fn welcome(&self, layout: &Layout, local_ranks: usize) -> Welcome {
-        let (launch, own_ip) = (&self.launch, self.ip(self.machine));
-        let is_on_this_host = |machine: &&u16| self.ip(**machine) == own_ip || self.ip(**machine).is_loopback();
+        let launch = &self.launch;
         let share_bytes = self.memory_bytes / local_ranks.max(1) as u64;
         // A budget that the user chose was meant for the machine's own ranks, not for those that it takes over.
         let most_bytes = if layout.members.len() < self.hosts.len() { share_bytes } else { u64::MAX };
@@ -145,7 +157,7 @@ impl Site {
         Welcome {
             size: launch.processes,
             post: 0,
-            own_core: layout.machine_of.iter().filter(is_on_this_host).count() <= self.host_cores,
+            own_core: self.has_core_for_each_rank(layout),
             memory_bytes: launch.memory_bytes.unwrap_or(share_bytes).min(most_bytes),
             share_bytes,
             admitted_bytes: self.admitted_bytes,

@@ -15,9 +15,11 @@ fn a_rank_hears_its_release_though_the_crew_is_dismissed_at_once() {
         let mut rank = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&door.name).unwrap()).unwrap();
         let hello =
             ToAgent::Hello { version: PROTOCOL_VERSION, token: door.token.clone(), rank: 0, fingerprint: [0; 32] };
-        let routers =
-            Routers::new(&[0], Setting { processes: 1, cores: 1, spare_files: 0, may_pair: true, is_tcp: false })
-                .unwrap();
+        let routers = Routers::new(
+            &[0],
+            Setting { processes: 1, cores: 1, may_poll: false, spare_files: 0, may_pair: true, is_tcp: false },
+        )
+        .unwrap();
         let mut crew =
             Crew::new(0, (vec![0], Arc::new(routers)), 1, door, Arc::new(memory_file("payload", 0).unwrap()), inbox)
                 .unwrap();

@@ -1,7 +1,6 @@
 //! Links between ranks, and the one operation on them: an exchange of one frame with each of some partners.
 
 mod core;
-mod crowding;
 mod exchange;
 mod frame;
 mod journaled;
@@ -10,10 +9,9 @@ mod wait;
 
 use std::sync::Arc;
 
-use hashferry_router::{Port, Routers};
+use hashferry_router::{Polling, Port, Routers};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::crowding::Crowding;
 pub(crate) use self::frame::{Label, Purpose};
 use self::routed::Routed;
 use crate::agent::Agent;
@@ -37,7 +35,7 @@ pub(crate) struct Links {
     /// In a job without an agent, the routers last as long as any rank.
     pub routers: Option<Arc<Routers>>,
     own_core: bool,
-    crowding: Crowding,
+    polling: Polling,
     label: Label,
     /// Sizes alone cannot tell two routes apart, so every frame carries a digest of those that were used.
     history: u64,
@@ -58,7 +56,7 @@ impl Links {
             rank,
             size,
             own_core,
-            crowding: Crowding::default(),
+            polling: Polling::default(),
             agent,
             journal: Journal::new(budget),
             router_share: budget.empty("this rank's share of its router"),

@@ -1,7 +1,5 @@
 //! Waiting for an exchange's rings.
 
-use std::time::Instant;
-
 use hashferry_control::Wait;
 use hashferry_router::Reasons;
 use hashferry_router::wire::EVERYONE;
@@ -18,7 +16,6 @@ const LOOKS_PER_CALL: u32 = 256;
 #[derive(Default)]
 pub(super) struct Patience {
     looks: u32,
-    idle_since: Option<Instant>,
     /// What this rank has said that it will sleep for.
     armed: Reasons,
     /// A partner that had left before the last look at the rings.
@@ -33,7 +30,8 @@ impl Links {
         if moved {
             self.steps += 1;
             self.disarm(patience);
-            (patience.looks, patience.idle_since, patience.departed) = (0, None, None);
+            self.polling.restart();
+            (patience.looks, patience.departed) = (0, None);
             return Ok(());
         }
         if patience.armed != Reasons::NONE {
@@ -51,13 +49,8 @@ impl Links {
 
     #[inline(never)]
     fn yield_or_arm(&mut self, patience: &mut Patience) {
-        if let Some(now) = self.own_core.then(Instant::now)
-            && now - *patience.idle_since.get_or_insert(now) <= POLL_TIME
-            && !self.crowding.forbids_polling(now)
-        {
-            // The core is ours only as far as this job knows.
-            std::thread::yield_now();
-            return self.crowding.note_yield(now, Instant::now());
+        if self.own_core && self.polling.yield_within(POLL_TIME) {
+            return;
         }
         let is_writing = self.routed.is_writing() || pending(&self.sends).next().is_some();
         patience.armed = Reasons::DATA | Reasons::ROOM.only_if(is_writing);
@@ -89,6 +82,7 @@ impl Links {
     pub(super) fn end_wait(&mut self, patience: &mut Patience) {
         self.steps += 1;
         self.disarm(patience);
+        self.polling.restart();
         if let (true, Some(agent)) = (patience.shown, &self.agent) {
             agent.post.show_wait(Wait::Busy, self.steps);
         }

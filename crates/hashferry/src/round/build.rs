@@ -11,7 +11,8 @@ use super::route::Lane;
 use super::{Arrivals, Combine, Records, RoundKind, Route, shift, sort};
 use crate::error::require;
 use crate::limits::{
-    AUTOMATIC_RADIX, GROUP_RANKS, MAX_GRID_PROCESSES, MAX_RADIX, PASS_UNITS, quota_units, shift_radix, units,
+    AUTOMATIC_RADIX, COMBINING_RADIX, GROUP_RANKS, MAX_GRID_PROCESSES, MAX_RADIX, PASS_UNITS, quota_units, shift_radix,
+    units,
 };
 use crate::link::{Label, Purpose};
 use crate::memory::{Budget, Buffer};
@@ -44,7 +45,9 @@ impl Stages {
         match (size <= MAX_GRID_PROCESSES, combine) {
             (true, Combine::Equal) => Some(few()),
             (true, Combine::No) => (size == 1 || units(record_bytes) <= quota_units(size)).then(few),
-            (false, Combine::Equal) => Some(Self(Grid::new(rank, size, MAX_RADIX).stages_after(GROUP_RANKS).collect())),
+            (false, Combine::Equal) => {
+                Some(Self(Grid::new(rank, size, COMBINING_RADIX).stages_after(GROUP_RANKS).collect()))
+            }
             (false, Combine::No) => None,
         }
     }

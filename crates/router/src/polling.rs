@@ -1,24 +1,51 @@
-//! Noticing that other programs want a polling rank's core.
+//! Polling for a while before sleeping, unless others want the core.
 //!
-//! A rank that yields to them waits until each has had its turn, while one that sleeps is run soon after it is woken.
+//! A thread that yields to them waits until each has had its turn, while one that sleeps is run soon after it is woken.
 
 use std::time::{Duration, Instant};
 
 use crate::limits::{LONG_YIELD, LONGEST_BREAK, MOST_YIELDS_IN_A_BREAK};
 
+/// Decides whether a thread that finds nothing to do looks again, or sleeps.
+#[derive(Default)]
+pub struct Polling {
+    idle_since: Option<Instant>,
+    crowding: Crowding,
+}
+
+impl Polling {
+    /// Notes that there was something to do.
+    #[inline]
+    pub fn restart(&mut self) {
+        self.idle_since = None;
+    }
+
+    /// Yields the core once and returns true, unless the thread has been idle for `most`, or is taking a break.
+    pub fn yield_within(&mut self, most: Duration) -> bool {
+        let now = Instant::now();
+        let goes_on = now - *self.idle_since.get_or_insert(now) <= most && !self.crowding.forbids_polling(now);
+        if goes_on {
+            // The core is ours only as far as this job knows.
+            std::thread::yield_now();
+            self.crowding.note_yield(now, Instant::now());
+        }
+        goes_on
+    }
+}
+
 /// Orders a break from polling after each long yield. One alone costs a short break, and each in a row doubles it.
 #[derive(Default)]
-pub(super) struct Crowding {
+struct Crowding {
     /// When the last break ends, and how long it is.
     last_break: Option<(Instant, Duration)>,
 }
 
 impl Crowding {
-    pub fn forbids_polling(&self, now: Instant) -> bool {
+    fn forbids_polling(&self, now: Instant) -> bool {
         self.last_break.is_some_and(|(end, _)| now < end)
     }
 
-    pub fn note_yield(&mut self, start: Instant, end: Instant) {
+    fn note_yield(&mut self, start: Instant, end: Instant) {
         let away = end - start;
         if away >= LONG_YIELD {
             let recent = self.last_break.filter(|&(end, length)| start < end + length);
