@@ -31,6 +31,7 @@ from hashferry._native import (
     mixing_hash,
     owner,
 )
+from hashferry._optimize import Minimum, minimize
 from hashferry._threads import run_in_threads
 
 __all__ = [
@@ -44,6 +45,7 @@ __all__ = [
     "JobError",
     "Keys",
     "LinearHash",
+    "Minimum",
     "OpenLayer",
     "PartnerLostError",
     "PauliJob",
@@ -58,6 +60,7 @@ __all__ = [
     "executable",
     "join",
     "join_among",
+    "minimize",
     "mixing_hash",
     "owner",
     "run_in_threads",

@@ -26,7 +26,8 @@ class PauliJob:
     `timeout` is in seconds, and `options` takes any further ones, as on the command line.
 
     Calling it gives the value and the gradient, as `scipy.optimize.minimize(job, job.parameters, jac=True)` wants
-    them. A rank that dies is started again, and changes no answer.
+    them, but only near `parameters`: `hashferry.minimize` builds again as it goes. A rank that dies is started again,
+    and changes no answer.
     """
 
     terms: int
@@ -126,7 +127,12 @@ def plain(value: object) -> object:
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
     if isinstance(value, complex):
-        if not abs(value.imag) <= ROUNDING * max(1.0, abs(value.real)):
-            raise InputError(f"the job holds {value}, but its numbers must be real, as a Hermitian observable's are")
-        return value.real
+        return real(value)
     raise TypeError(f"a job cannot hold a {type(value).__name__}")
+
+
+def real(value: complex, unit: float = 1.0) -> float:
+    """A number whose imaginary part is only rounding, beside itself or beside `unit`."""
+    if not abs(value.imag) <= ROUNDING * max(unit, abs(value.real)):
+        raise InputError(f"the job holds {value}, but its numbers must be real, as a Hermitian observable's are")
+    return float(value.real)

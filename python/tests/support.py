@@ -1,11 +1,16 @@
 """Real jobs, and the processes that they leave."""
 
 import contextlib
+import os
+import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+
+import numpy as np
 
 import hashferry
 
@@ -59,3 +64,27 @@ def wait_until(condition: Callable[[], object], seconds: float = 30) -> None:
     while not condition():
         assert time.monotonic() < deadline, "the condition never held"
         time.sleep(0.01)
+
+
+def kill_a_rank(job: hashferry.PauliJob) -> None:
+    """Rank 1 is stopped first, so that it dies with the next point on its way."""
+    pid = ranks(job.pid)[1]
+    os.kill(pid, signal.SIGSTOP)
+    threading.Timer(0.1, os.kill, (pid, signal.SIGKILL)).start()
+
+
+def exact_value(job: dict, point: np.ndarray) -> float:
+    """By a state vector, for a job with only Pauli rotations."""
+    basis = np.arange(2 ** job["qubits"])
+
+    def times(string: str, state: np.ndarray) -> np.ndarray:
+        for letter, bit in ((factor[0], 1 << int(factor[1:])) for factor in string.split()):
+            state = state if letter == "X" else np.where(basis & bit, -state, state)
+            state = state if letter == "Z" else state[basis ^ bit] * (1j if letter == "Y" else 1)
+        return state
+
+    state = (basis == sum(1 << qubit for qubit in job.get("initial_state", []))).astype(complex)
+    for gate in job["gates"]:
+        angle = gate["angle"] if "angle" in gate else gate.get("scale", 1) * point[gate["parameter"]]
+        state = np.cos(angle / 2) * state - 1j * np.sin(angle / 2) * times(gate["pauli"], state)
+    return sum(term["coefficient"] * np.vdot(state, times(term["pauli"], state)).real for term in job["observable"])

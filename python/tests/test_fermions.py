@@ -1,0 +1,87 @@
+"""Fermionic problems on native ranks, held against OpenFermion's matrices and against monoprop."""
+
+import itertools
+from typing import Any
+
+import numpy as np
+import pytest
+from scipy.sparse.linalg import expm_multiply
+
+import hashferry
+from support import kill_a_rank
+
+openfermion = pytest.importorskip("openfermion")
+
+from openfermion import FermionOperator, hermitian_conjugated  # noqa: E402
+
+from hashferry.openfermion import rotations, terms  # noqa: E402
+
+
+def hubbard_quench(side: int, steps: int, **fields: Any) -> dict[str, Any]:
+    """From the Néel state. Parameter 0 is the hopping's angle, and 1 the repulsion's."""
+    sites = range(side * side)
+    bonds = [(a, b) for a, b in itertools.combinations(sites, 2) if b - a == side or (b - a == 1 and b % side)]
+    hops = [FermionOperator(f"{2 * a + spin}^ {2 * b + spin}") for a, b in bonds for spin in (0, 1)]
+    pairs = [FermionOperator(f"{2 * site}^ {2 * site} {2 * site + 1}^ {2 * site + 1}") for site in sites]
+    step = [gate for hop in hops for gate in rotations(hop + hermitian_conjugated(hop), parameter=0)]
+    step += [gate for pair in pairs for gate in rotations(pair, parameter=1)]
+    return {
+        "kind": "pauli",
+        "qubits": 2 * len(sites),
+        "initial_state": [2 * site + sum(divmod(site, side)) % 2 for site in sites],
+        "observable": terms(pairs[len(sites) // 2] + FermionOperator("0^ 0")),
+        "gates": step * steps,
+        "parameters": [-0.4, 1.6],
+        **fields,
+    }
+
+
+@pytest.mark.parametrize("cut_off", [{}, {"max_length": 12}])
+def test_excitations_have_the_value_of_a_state_vector_through_a_kill(cut_off: dict[str, int]) -> None:
+    hamiltonian = openfermion.random_interaction_operator(6, real=False, seed=1)
+    # The last one is of odd length, and mixes states of even and odd numbers of fermions.
+    raised = [FermionOperator(text, 1j) for text in ("5^ 0", "4^ 2^ 3 0", "1^ 3", "5^ 4^ 1 2", "4^")]
+    generators = [part + hermitian_conjugated(part) for part in raised]
+    point, state = np.array([0.3, -1.1, 0.7, 2.0]), openfermion.jw_configuration_state([0, 2, 3], 6)
+    for generator, angle in zip(generators * 2, [*point, 0.9] * 2, strict=True):
+        state = expm_multiply(-0.5j * angle * openfermion.get_sparse_operator(generator, 6), state)
+    gates = [gate for number in range(4) for gate in rotations(generators[number], parameter=number)]
+    fields = {"kind": "pauli", "qubits": 6, "initial_state": [0, 2, 3], "parameters": np.zeros(4), **cut_off}
+    gates = (gates + rotations(generators[4], angle=0.9)) * 2
+    with hashferry.PauliJob({**fields, "observable": terms(hamiltonian), "gates": gates}, 3) as job:
+        kill_a_rank(job)
+        value, _ = job(point)
+    assert job.summary["restarts"] == 1
+    expected = openfermion.expectation(openfermion.get_sparse_operator(hamiltonian), state)
+    assert value == pytest.approx(expected.real, abs=1e-11)
+
+
+@pytest.mark.parametrize(("max_length", "min_coefficient"), [(4, None), (6, 1e-5)])
+def test_a_truncated_quench_has_monoprop_s_values_and_gradients(max_length: int, min_coefficient: float | None) -> None:
+    monoprop = pytest.importorskip("monoprop")
+    fields = hubbard_quench(3, 4, max_length=max_length, min_coefficient=min_coefficient)
+    modes, ones = fields["qubits"], fields["initial_state"]
+
+    def operator(entries: list[tuple[list[int], float]]) -> Any:
+        products = {tuple(string): number * 1j ** (len(string) * (len(string) - 1) // 2) for string, number in entries}
+        return monoprop.MajoranaOperator(products, modes)
+
+    gates = [monoprop.ExpGate(operator([(g["majorana"], -g["scale"] / 2)]), g["parameter"]) for g in fields["gates"]]
+    observable = operator([(term["majorana"], term["coefficient"]) for term in fields["observable"]])
+    peer = monoprop.MajoranaPropagator(observable, ones, cutoff=max_length, lower_atol=min_coefficient)
+    peer.build_graph(monoprop.Circuit(gates, modes, fields["parameters"], ones))
+    with hashferry.PauliJob(fields, 4) as job:
+        # It does not count the identity.
+        assert job.terms == peer.size() + 1
+        kill_a_rank(job)
+        for point in (fields["parameters"], [-0.5, 1.1]):
+            (value, gradient), expected = job(point), peer.expectation_value_and_gradient(point)
+            assert np.r_[value, gradient] == pytest.approx(np.r_[expected], abs=1e-11)
+    assert job.summary["restarts"] == 1
+
+
+def test_a_generator_that_is_not_one_gate_is_refused() -> None:
+    with pytest.raises(hashferry.InputError, match="must be real"):
+        rotations(FermionOperator("1^ 0") - FermionOperator("0^ 1"), parameter=0)
+    with pytest.raises(hashferry.InputError, match="do not commute"):
+        rotations(openfermion.fermi_hubbard(2, 1, 1.0, 4.0), angle=0.1)
