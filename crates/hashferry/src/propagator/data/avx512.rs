@@ -35,6 +35,41 @@ pub fn join<J: Join>(nibbles: &[u8], masks: &[u64], into: &mut [u8], neutral: Op
     is_able
 }
 
+/// Like `Tables::set` for entries of 8 bytes. Returns false, with nothing done, if the processor cannot.
+#[inline(always)]
+pub fn set<J: Join>(nibbles: &mut [u8], entries: &[u8], neutral: &[u8]) -> bool {
+    let is_able = is_x86_feature_detected!("avx512f");
+    if is_able {
+        let nibbles = FromBytes::mut_from_bytes(nibbles).expect("256 entries");
+        let entries = FromBytes::ref_from_bytes(entries).expect("64 entries");
+        // SAFETY: the processor has the feature.
+        unsafe { set_all::<J>(nibbles, entries, u64::read_from_bytes(neutral).expect("one entry")) };
+    }
+    is_able
+}
+
+#[target_feature(enable = "avx512f")]
+fn set_all<J: Join>(nibbles: &mut [[u64; 16]; 16], entries: &[[u64; 4]; 16], neutral: u64) {
+    let neutrals = _mm512_set1_epi64(neutral as i64);
+    let at = |places: u8, entry: u64| _mm512_mask_blend_epi64(places, neutrals, _mm512_set1_epi64(entry as i64));
+    for (table, &[a, b, c, d]) in nibbles.iter_mut().zip(entries) {
+        let (low, high) = (combine::<J>(at(0b1010_1010, a), at(0b1100_1100, b)), at(0b1111_0000, c));
+        *table = transmute!([combine::<J>(low, high), combine::<J>(low, combine::<J>(high, at(!0, d)))]);
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn combine<J: Join>(a: __m512i, b: __m512i) -> __m512i {
+    match J::OPERATION {
+        Operation::Multiply => _mm512_castpd_si512(_mm512_mul_pd(_mm512_castsi512_pd(a), _mm512_castsi512_pd(b))),
+        Operation::Xor => _mm512_xor_si512(a, b),
+        Operation::Or => _mm512_or_si512(a, b),
+        Operation::Max => _mm512_max_epu64(a, b),
+        Operation::Sum => _mm512_add_epi64(a, b),
+    }
+}
+
 /// The first eight words, with 0 for those past the end.
 #[inline]
 #[target_feature(enable = "avx512f")]
@@ -75,20 +110,13 @@ fn join_all<J: Join>(nibbles: &Nibbles, masks: &[u64], into: &mut [u64]) {
 #[inline]
 #[target_feature(enable = "avx512f")]
 fn join_byte<J: Join, const N: usize>(nibbles: &Nibbles, byte: usize, words: &[__m512i; N], joined: &mut [__m512i; N]) {
-    let join = |a, b| match J::OPERATION {
-        Operation::Multiply => _mm512_castpd_si512(_mm512_mul_pd(_mm512_castsi512_pd(a), _mm512_castsi512_pd(b))),
-        Operation::Xor => _mm512_xor_si512(a, b),
-        Operation::Or => _mm512_or_si512(a, b),
-        Operation::Max => _mm512_max_epu64(a, b),
-        Operation::Sum => _mm512_add_epi64(a, b),
-    };
     let [low, high]: [[__m512i; 2]; 2] = transmute!(nibbles[byte % 8]);
     let shift = _mm512_set1_epi64(8 * byte as i64);
     for (joined, &words) in joined.iter_mut().zip(words) {
         let indices = _mm512_srlv_epi64(words, shift);
         let low = _mm512_permutex2var_epi64(low[0], indices, low[1]);
         let high = _mm512_permutex2var_epi64(high[0], _mm512_srli_epi64::<4>(indices), high[1]);
-        *joined = join(*joined, join(low, high));
+        *joined = combine::<J>(*joined, combine::<J>(low, high));
     }
 }
 

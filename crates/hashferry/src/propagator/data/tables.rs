@@ -103,6 +103,17 @@ impl<J: Join> Tables<J> {
 
     #[inline(always)]
     pub fn set(&mut self, entries: &[J::Entry; 64]) {
+        #[cfg(target_arch = "x86_64")]
+        if size_of::<J::Entry>() == 8
+            && super::avx512::set::<J>(self.nibbles.as_mut_bytes(), entries.as_bytes(), J::NEUTRAL.as_bytes())
+        {
+            return;
+        }
+        self.set_portably(entries);
+    }
+
+    #[inline(always)]
+    fn set_portably(&mut self, entries: &[J::Entry; 64]) {
         for (table, &[a, b, c, d]) in self.nibbles.as_flattened_mut().iter_mut().zip(entries.as_chunks().0) {
             let (low, high) = ([J::NEUTRAL, a, b, J::join(a, b)], [J::NEUTRAL, c, d, J::join(c, d)]);
             for index in 0..16 {
@@ -245,7 +256,10 @@ mod tests {
 
     /// What the chosen version gives, once it has agreed with the portable one.
     fn joined<J: Join>(entries: impl Iterator<Item = J::Entry>, masks: &[u64], start: J::Entry) -> Vec<J::Entry> {
-        let (tables, mut chosen) = (Tables::<J>::new(&entries.collect::<Vec<_>>()), vec![start; masks.len()]);
+        let (entries, mut plain) = (entries.collect::<Vec<_>>(), Tables::<J>::empty());
+        let (tables, mut chosen) = (Tables::<J>::new(&entries), vec![start; masks.len()]);
+        plain.set_portably(entries.first_chunk().unwrap());
+        assert_eq!(tables.nibbles.as_bytes(), plain.nibbles.as_bytes());
         let mut portable = chosen.clone();
         tables.join(masks, &mut chosen);
         join_portably(&tables, masks, &mut portable);

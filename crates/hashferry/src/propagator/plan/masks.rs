@@ -89,7 +89,9 @@ impl<J: Join> Lookup<J> {
         let mut changes = [0; STAGE_GATES];
         self.of_keys(shifts, &mut changes[..shifts.len]);
         self.has_changes = changes != [0; STAGE_GATES];
-        self.changes.set(&changes);
+        if self.has_changes {
+            self.changes.set(&changes);
+        }
     }
 
     /// Sets the masks of the first keys.
@@ -110,20 +112,20 @@ pub struct Lookups<'a, J: Join, F> {
     stage: usize,
     own: Arc<Turns>,
     near: Vec<Lookup<J>>,
-    entry: F,
+    set_entries: F,
 }
 
-impl<'a, J: Join, F: Fn(&Turns, usize) -> J::Entry> Lookups<'a, J, F> {
-    /// `own` and `shifts` are the stage's, and `entry` gives that of a gate.
+impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
+    /// `own` and `shifts` are the stage's, and `set_entries` sets the entry of each of some gates.
     pub fn new(
         course: Course<'a>,
         cache: &'a mut TurnCache,
         shifts: &'a Planes,
         (stage, own): (usize, Arc<Turns>),
-        entry: F,
+        set_entries: F,
     ) -> Self {
         let near = Vec::with_capacity((course.last - stage).min(cache.near_stages + 1));
-        Self { course, cache, shifts, stage, own, near, entry }
+        Self { course, cache, shifts, stage, own, near, set_entries }
     }
 
     #[inline(always)]
@@ -151,9 +153,7 @@ impl<'a, J: Join, F: Fn(&Turns, usize) -> J::Entry> Lookups<'a, J, F> {
         }
         if self.near[place].stage != stage {
             let (turns, mut entries) = (self.turns(stage)?, [J::NEUTRAL; STAGE_GATES]);
-            for (gate, entry) in entries[..turns.window.len()].iter_mut().enumerate() {
-                *entry = (self.entry)(&turns, gate);
-            }
+            (self.set_entries)(&turns, &mut entries[..turns.window.len()]);
             self.near[place].entries.set(&entries);
             self.near[place].move_to(stage, turns, self.shifts);
         }

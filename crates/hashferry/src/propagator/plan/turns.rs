@@ -1,6 +1,5 @@
 //! The stages' gates at the points of one replay.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::PlannedStage;
@@ -31,9 +30,8 @@ pub struct Turns {
     pub window: Window,
     sines: Vec<f64>,
     cosines: Vec<f64>,
-    /// The gates that have a parameter, and for each gate the slope of a flow of 1.
+    /// The gates that have a parameter.
     pub varied: u64,
-    slopes: Vec<f64>,
 }
 
 impl Turns {
@@ -46,15 +44,13 @@ impl Turns {
 
     fn move_to(&mut self, points: Points<'_>) {
         let (window, lanes) = (&self.window, points.count);
-        [self.sines, self.cosines, self.slopes] = [(); 3].map(|()| vec![0.0; window.len() * lanes]);
+        [self.sines, self.cosines] = [(); 2].map(|()| vec![0.0; window.len() * lanes]);
         for lane in 0..lanes {
             let point = &points.numbers[lane * (points.numbers.len() / lanes)..];
             for (gate, turn) in window.turns(|angle| angle.at(point)).enumerate() {
                 let (angle, at) = (window.angles[gate], gate * lanes + lane);
                 (self.sines[at], self.cosines[at]) = angle.quarter_turns().unwrap_or(turn);
-                if let Angle::Parameter { scale, .. } = angle {
-                    (self.varied, self.slopes[at]) = (self.varied | 1 << gate, -scale * turn.0 / turn.1);
-                }
+                self.varied |= u64::from(matches!(angle, Angle::Parameter { .. })) << gate;
             }
         }
     }
@@ -69,7 +65,7 @@ impl Turns {
         (self.sines.as_chunks().0[gate], self.cosines()[gate])
     }
 
-    /// Adds to the gradient the slope of some pairs by their gate's angle.
+    /// Adds to the gradient a slope by a gate's angle.
     #[inline(always)]
     pub fn add_slope<const L: usize>(&self, gate: usize, slope: Lanes<L>, gradient: &mut [Lanes<L>]) {
         if let Angle::Parameter { index, scale } = self.window.angles[gate] {
@@ -81,15 +77,18 @@ impl Turns {
     #[inline(always)]
     pub fn add_flows<const L: usize>(&self, gates: u64, flows: &[Lanes<L>], gradient: &mut [Lanes<L>]) {
         for gate in set_bits(gates) {
-            let Angle::Parameter { index, .. } = self.window.angles[gate] else { continue };
-            let slope = zip(flows[gate], self.slopes.as_chunks().0[gate], |flow, slope| flow * slope);
-            gradient[index as usize] = zip(gradient[index as usize], slope, |sum, slope| sum + slope);
+            let (sin, cos) = self.sin_cos(gate);
+            self.add_slope(
+                gate,
+                zip(flows[gate], zip(sin, cos, |sin, cos| sin / cos), |flow, tan| -flow * tan),
+                gradient,
+            );
         }
     }
 
     /// At one point. Each further point adds less than half.
     fn memory_bytes(&self) -> u64 {
-        self.window.tests.memory_bytes() + (48 * self.window.len() + 256) as u64
+        self.window.tests.memory_bytes() + (32 * self.window.len() + 256) as u64
     }
 }
 
@@ -106,28 +105,31 @@ pub struct Course<'a> {
 
 /// Keeps as many stages' turns as there is room for, since outputs that wait need them again and again.
 pub struct TurnCache {
-    kept: BTreeMap<usize, Arc<Turns>>,
+    /// The last stage first.
+    kept: Vec<Option<Arc<Turns>>>,
     kept_bytes: u64,
     room_bytes: u64,
-    /// The stages that may keep their tables from one block to the next, and what those take.
+    /// The stages that may keep their tables from one block to the next.
     pub near_stages: usize,
-    near_bytes: u64,
+    /// What those tables and the list of stages take.
+    other_bytes: u64,
     charge: Reservation,
 }
 
 impl TurnCache {
     pub fn new(budget: &Budget) -> Self {
         let charge = budget.empty("the gates that terms wait through");
-        Self { kept: BTreeMap::new(), kept_bytes: 0, room_bytes: 0, near_stages: 0, near_bytes: 0, charge }
+        Self { kept: Vec::new(), kept_bytes: 0, room_bytes: 0, near_stages: 0, other_bytes: 0, charge }
     }
 
-    /// Reserves room for one point, in proportion to the bytes that the cache serves.
+    /// Reserves room for the last so many stages at one point, in proportion to the bytes that the cache serves.
     pub fn make_room(&mut self, circuit: &Circuit, stages: usize, served_bytes: u64) -> Result<()> {
         let room_bytes = (WINDOW_CACHE_BYTES + served_bytes / 8).min(256 * circuit.gate_count() as u64);
         let table_bytes = ((circuit.words() + 2) * size_of::<Tables<Xor>>()) as u64;
         self.room_bytes = self.room_bytes.max(room_bytes);
         self.near_stages = stages.min((served_bytes / 8 / table_bytes) as usize);
-        self.near_bytes = self.near_stages as u64 * table_bytes;
+        self.other_bytes = self.near_stages as u64 * table_bytes + 16 * stages as u64;
+        self.kept.resize(stages, None);
         self.widen(1)
     }
 
@@ -138,24 +140,25 @@ impl TurnCache {
 
     /// Reserves room for so many points.
     pub fn widen(&mut self, lanes: usize) -> Result<()> {
-        self.charge.resize(self.room_bytes + self.near_bytes + (lanes as u64 - 1) * self.lane_bytes())
+        self.charge.resize(self.room_bytes + self.other_bytes + (lanes as u64 - 1) * self.lane_bytes())
     }
 
     pub fn move_to(&mut self, points: Points<'_>) {
-        for turns in self.kept.values_mut() {
+        for turns in self.kept.iter_mut().flatten() {
             Arc::get_mut(turns).expect("no stage is under way").move_to(points);
         }
     }
 
     pub fn get(&mut self, course: Course<'_>, stage: usize) -> Result<Arc<Turns>> {
-        if let Some(turns) = self.kept.get(&stage) {
+        let place = course.last - 1 - stage;
+        if let Some(Some(turns)) = self.kept.get(place) {
             return Ok(turns.clone());
         }
-        let window = Window::load(course.circuit, course.stages[course.last - 1 - stage].gates())?;
+        let window = Window::load(course.circuit, course.stages[place].gates())?;
         let turns = Arc::new(Turns::new(window.angles, window.tests, course.points));
         if self.kept_bytes + turns.memory_bytes() <= self.room_bytes {
             self.kept_bytes += turns.memory_bytes();
-            self.kept.insert(stage, turns.clone());
+            self.kept[place] = Some(turns.clone());
         }
         Ok(turns)
     }

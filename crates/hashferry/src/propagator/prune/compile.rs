@@ -149,7 +149,9 @@ fn write_blocks<'a>(
         cache.make_room(circuit, last - stage, 16 * pieces.size)?;
         let own = Arc::new(Turns::new(window.angles.clone(), window.tests.clone(), Points::default()));
         let course = Course { circuit, stages: &plan.stages, last, points: Points::default() };
-        let counts = |turns: &Turns, gate: usize| distinct.counts(turns.window.angles[gate]);
+        let counts = |turns: &Turns, entries: &mut [u64]| {
+            entries.iter_mut().zip(&turns.window.angles).for_each(|(entry, &angle)| *entry = distinct.counts(angle));
+        };
         turns.extend(window.angles.iter().map(|&angle| distinct.find(angle)));
         lookups = Some(Lookups::new(course, cache, &compiler.shifts, (stage, own), counts));
     }

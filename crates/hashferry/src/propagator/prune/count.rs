@@ -26,7 +26,7 @@ impl Counter {
 
     /// Counts the cosines of each end and each output.
     #[inline(always)]
-    pub fn count<F: Fn(&Turns, usize) -> u64>(
+    pub fn count<F: Fn(&Turns, &mut [u64])>(
         &mut self,
         block: &Block,
         groups: &mut Groups,

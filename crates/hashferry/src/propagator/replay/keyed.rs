@@ -4,15 +4,18 @@ use std::ops::Range;
 
 use super::block::{self, Factors, Scratch, Stage, rounded};
 use crate::propagator::data::tables::{Lanes, Product, sum_by_gate};
-use crate::propagator::limits::STAGE_GATES;
+use crate::propagator::limits::{BLOCK_VISITS, STAGE_GATES};
 use crate::propagator::plan::Segment;
 use crate::propagator::plan::block::Block;
 use crate::propagator::plan::masks::{Groups, Lookups, Planes};
 use crate::propagator::plan::turns::{ByGate, Course, TurnCache, Turns};
 use crate::{Budget, Buffer, Result};
 
-/// For each visit, the masks of waiting that a block keeps from finding its factors until it sums its flows.
-const KEPT_WAITS: usize = 3;
+/// The masks of waiting that a block keeps from finding its factors until it sums its flows.
+#[inline(always)]
+fn kept_waits(block: &Block) -> usize {
+    (32 * block.visits()).min(3 * BLOCK_VISITS)
+}
 
 struct Arrays {
     groups: Groups,
@@ -29,7 +32,7 @@ impl Arrays {
         self.groups.make_room(block)?;
         self.masks.set_len(block.ends.len() + block.visits())?;
         self.factors.set_len(self.masks.len() * lanes)?;
-        self.waits.set_len((KEPT_WAITS + 1) * block.visits())
+        self.waits.set_len(kept_waits(block) + block.visits())
     }
 }
 
@@ -67,8 +70,8 @@ impl Keyed {
         let (turns, segments) = (self.cache.get(course, number)?, &stage.contents.segments[..]);
         self.shifts.resize(turns.window.len())?;
         self.shifts.unpack(stage.contents.table);
-        let cosine = |turns: &Turns, gate: usize| turns.cosines::<L>()[gate];
-        let lookups = Lookups::new(course, &mut self.cache, &self.shifts, (number, turns.clone()), cosine);
+        let cosines = |turns: &Turns, entries: &mut [Lanes<L>]| entries.copy_from_slice(turns.cosines());
+        let lookups = Lookups::new(course, &mut self.cache, &self.shifts, (number, turns.clone()), cosines);
         block::run(scratch, stage, &turns, &mut Loaded { arrays: &mut self.arrays, lookups, segments, stage: number })
     }
 }
@@ -80,7 +83,7 @@ struct Loaded<'a, const L: usize, F> {
     stage: usize,
 }
 
-impl<const L: usize, F: Fn(&Turns, usize) -> Lanes<L>> Factors<L> for Loaded<'_, L, F> {
+impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L, F> {
     #[inline(always)]
     fn find(&mut self, block: &Block, keys: &[u8]) -> Result<()> {
         self.arrays.make_room(block, L)?;
@@ -97,7 +100,7 @@ impl<const L: usize, F: Fn(&Turns, usize) -> Lanes<L>> Factors<L> for Loaded<'_,
             groups.find_masks(lookup, front, masks);
             lookup.entries.join(masks, factors);
             factors.iter_mut().for_each(|factor| *factor = rounded(*factor));
-            kept = (kept + front.visits).min(KEPT_WAITS * block.visits());
+            kept = (kept + front.visits).min(kept_waits(block));
         }
         Ok(())
     }
@@ -120,7 +123,7 @@ impl<const L: usize, F: Fn(&Turns, usize) -> Lanes<L>> Factors<L> for Loaded<'_,
     fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut [Lanes<L>]) -> Result<()> {
         let (Arrays { groups, masks, waits, .. }, own) = (&mut *self.arrays, self.lookups.turns(self.stage)?);
         add_flows(&own, masks, flows, gradient);
-        let (mut end, room) = (0, KEPT_WAITS * block.visits());
+        let (mut end, room) = (0, kept_waits(block));
         for (later, front) in block.waits(self.segments, self.stage) {
             let masks = &mut waits[room.min(end)..][..front.visits];
             end += front.visits;
