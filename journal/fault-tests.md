@@ -98,3 +98,27 @@ The suite ran with 32 threads on 10 cores, at times twice at once, and the tests
 
 A leader that stalls, reports progress and stalls again is still announced twice, and rightly so. With `--timeout 3s`, an agent
 that gets no core for about 1.5 s is mentioned, which would fail the tests that allow no wait. These loads did not cause that.
+
+## A third check of changed tests
+
+A model that had written none of the product read every test that was changed or deleted since 0.1.0, from the list that their
+authors kept and from the diff. It planted no faults this time. Changes that only follow a renamed field are left out.
+
+| test | change | verdict |
+| --- | --- | --- |
+| a damaged payload; dead ends are pruned | Deleted with the old `pauli` engine, and not listed. | Weaker, since the staged engine has the same decoder and duty. Both are back. |
+| an append-only region that was replaced | The refusal became a test of exact contents after four crashes. | Upheld, and stricter. |
+| a signal to a rank changes nothing | The puppet raises SIGUSR1. | Upheld. SIGTERM is now sent to a real rank in another test. |
+| a machine that queues for a core | It runs with no restart to spend. | Upheld. Silences at the default settings have tests of their own. |
+| a damaged file never yields wrong bytes | It skips empty files. | Upheld. They have no byte to damage. |
+| a firewall that admits one port | It must succeed, where it had to be named. | Upheld. The independent check keeps the old error for a wall that admits nothing. |
+| dropped frames; a cycle that a resent frame would break | One drops the routers' connection. The other went with its mechanism. | Upheld. It still forbids the word "deadlock". |
+| listening ports | Exactly 2 or 0, where it was at least 4. | Upheld, and stricter. |
+| a commit for every round | Other layers with the same mean traffic. | Upheld. The old ones became waves, and failed the test's own demand for 3,000 rounds. |
+| a prediction is close above the peak | The ceiling of 1.5 times gains 448 KiB. | Upheld in bytes: peaks fell by about 1 MiB with the floor, and half of that is 512 KiB. Before Linux 6.7 the ceiling is skipped, which is weaker and is printed. |
+| the owner of a hot key | Its budget rose from 8 to 14 MiB, and that was not listed. | Upheld. Its frame of about 3 MiB is now charged three times, twice for the router. |
+| pilots, the counting child, the hash's cells | Deleted with their code. | Upheld. A job that cannot fit now makes a folder, so its test demands that nothing is committed. |
+| sizes at another P | No ceiling toward a smaller P. | Weak, but new, and such a bound only accepts. The ceiling at the count's own P is as before. |
+| stops in every pass; kills in a backward pass; memory over evaluations; a small agent | A count, a larger job, 8 points for 2, one process for two. | Upheld. Each restores the test's own precondition, and no assertion changed. |
+| a bad host file; a job that grows in Python; the advised P | `beta:many`; `--accept-changes`; P is derived. | Upheld. The old inputs are now valid, or refused, by design. |
+| second copies in the simulation | A machine whose disk has failed takes no more. | Upheld. The real connection ends there too. |

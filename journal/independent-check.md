@@ -97,3 +97,39 @@ hung because `strace` did not end after its agent was killed. They passed once i
 
 The load average was 90 to 230 on 32 cores. The most work at risk outside a waiver was 9.52 s. With `--timeout 3s`, a link
 that lost large packets was named 16 times in seeds 9101 to 9105, in 3.8 to 4.1 s, and once the job ended first.
+
+## The fourth check
+
+Routers, stages and the mended faults of 0.1.0 changed what is promised, so the promises were listed afresh. Statements 31 to 39
+and 18 kinds of trial are new, and CI runs seven short trials. To find the passes in an index and to count the kinds of
+connection, this check did read a few files of the product, and after a failure the code that caused it.
+
+**One connection at a time.** All connections now share a port, so a rule by port cannot tell them apart. `ss` lists them, and
+`nft` drops one by its four addresses. Three machines have nine, and each is faulted in turn. In `frames`, the quietest
+connection of a pair is taken for that of its heartbeats.
+
+**Cuts in a job of 0.1 s.** The staged engine finishes the old jobs before a random kill lands: the first `tight` had 0 faults in
+7 jobs. Now one rank runs in bursts until a chosen round is committed. Replays have few rounds, so half of the chosen rounds lie in
+the last quarter, and `batches` turns its ring back so that little is pruned.
+
+**Trials that were outdated.** The old trials were first run unchanged on the routers: 43 of 46 passed.
+
+| trial | why it failed | now |
+| --- | --- | --- |
+| `firewall` | It admitted the one port that now carries everything. | A wall that admits nothing must be named, and one that admits the port must cost no restart. |
+| `sizes` | A `pauli` job with no count makes a folder before it is refused. | It has a count. `tight` demands that one without commits nothing. |
+| `builds` | A build with no count commits nothing, and 19.8 s were at risk. | It has a count. This is a promise that was narrowed, and the manual says so. |
+
+Two more were wrong in later runs. In `points-1-0`, two of three machines were cut apart and nobody was named, while 6,840 points
+were answered rightly: a small replay runs on a few ranks. Such a cut may now go unnamed only while answers come. In
+`rollback-11002-0`, one host's lines were read 2 ms after another's later ones, which looked like a commit that went back. Each
+launch is now bound by what was reported before its own start or restart, and by its own lines.
+
+**What it found.** No wrong answer, no lost commit and no false verdict. Four faults:
+
+| seen | trial |
+| --- | --- |
+| A job that was cut in a pass of eight points stopped with 3 when it resumed with the budget that `plan` asks for. | `stages-11001-1` |
+| With one disk hung, SIGTERM took 20 to 39 s. The ranks ran on, and each further cut counted as a sign of life. | `stops-11001-0` |
+| A resize that kept evaluations was refused at `plan`'s budget, by 8 KiB. | `regrown-11002-2` |
+| Such a resize could also pass its count, commit, and then run out while it built again under `--commit-every`. | `regrown-11002-1` |
