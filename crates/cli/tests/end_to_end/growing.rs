@@ -102,9 +102,12 @@ fn a_pauli_job_carries_on_from_its_build_and_from_after_it() {
 fn a_pauli_job_keeps_its_evaluations_through_resizes_and_a_crash_in_the_new_build() {
     let scratch = Scratch::new();
     let first = scratch.json("solve ising-ring.json -n 8 --dir state");
+    // With all of its results kept, the job builds again only to serve.
+    scratch.write("points", "[0.1, 0.2]");
     for (processes, next) in [(5, 5), (3, 12)] {
-        let mut run =
-            scratch.start(&format!("solve ising-ring.json -n {processes} --dir state --resize --commit-every 5"));
+        let mut run = scratch.start(&format!(
+            "solve ising-ring.json -n {processes} --dir state --resize --commit-every 5 --points points"
+        ));
         run.hold_after_commit(5);
         run.kill_all();
         let result = scratch.json(&format!("solve ising-ring.json -n {next} --dir state --resize"));

@@ -66,3 +66,19 @@ fn a_pass_of_eight_points_resumes_within_the_budget_of_one() {
     assert_eq!(resumed["evaluations"], whole["evaluations"]);
     assert!(resumed["peak_rss_bytes"]["max"].as_u64().unwrap() <= need_bytes);
 }
+
+#[test]
+fn a_resize_keeps_results_and_counts_and_fits_the_budget_of_a_new_job() {
+    let scratch = Scratch::new();
+    let finished = scratch.json("solve ising-ring.json -n 1 --dir state");
+    let need_bytes = scratch.json("plan ising-ring.json -n 2 --commit-every 5")["peak_rss_bytes"].as_u64().unwrap();
+    let resize = format!("solve ising-ring.json -n 2 --commit-every 5 --memory {need_bytes} --dir state --resize");
+    let resized = scratch.run(&format!("{resize} --json")).expect(0, &["kept 2 finished evaluations"]).json();
+    for field in ["terms", "pairs", "evaluations"] {
+        assert_eq!(resized[field], finished[field]);
+    }
+    assert_eq!(resized["rounds"], 0);
+
+    scratch.write("points", "[0.1, 0.2]");
+    scratch.run(&format!("{resize} --points points")).expect(0, &[]);
+}

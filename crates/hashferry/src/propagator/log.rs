@@ -51,6 +51,11 @@ impl Log {
         save.append("results", &self.rows).append("digests of results", &self.digests);
     }
 
+    /// What the entries take on this rank.
+    pub fn charged_bytes(&self) -> u64 {
+        self.rows.charged_bytes() + self.digests.charged_bytes()
+    }
+
     /// The entries that this run has not asked for yet.
     pub fn ahead(&self) -> usize {
         self.len - self.asked

@@ -169,9 +169,10 @@ impl<A: Algebra> Propagator<A> {
         self.evaluations[1] = evaluations;
     }
 
-    /// The evaluations that the job has finished, and that this run of the program has yet to ask for.
-    pub fn finished_ahead(&self) -> usize {
-        self.state.log.ahead()
+    /// Whether the [summary](Self::summary) and the next so many evaluations are known from an earlier attempt.
+    pub fn has_finished(&self, evaluations: usize) -> bool {
+        let progress = self.state.progress;
+        progress.build == self.digest() && progress.summary.is_some() && self.state.log.ahead() >= evaluations
     }
 
     /// Takes the summary of a build that another engine made, so that it need not be made again for that alone.
@@ -446,6 +447,19 @@ fn most_lanes(world: &mut World, replay: &Replay, progress: Progress, choices: &
     Ok(lanes[0])
 }
 
+/// After a resize, the sizes of the old build still hold, though its stages are gone.
+fn inherited_progress(world: &mut World, log: &Log) -> Result<Progress> {
+    if world.inherited_size().is_none() {
+        return Ok(Progress::default());
+    }
+    let old: Option<Progress> =
+        if world.rank() == 0 { world.inherited(0)?.optional_value("propagator")? } else { None };
+    let Progress { build, summary, .. } = world.broadcast_value(&old)?.unwrap_or_default();
+    world
+        .report_kept(&format!("{} finished evaluations; the stages are built again if more are needed", log.ahead()))?;
+    Ok(Progress { build, summary, ..Progress::default() })
+}
+
 fn restore(world: &mut World, circuit: &Circuit) -> Result<State> {
     let (log, words) = (Log::restore(world, circuit.parameters())?, circuit.words());
     if !world.saved().has("propagator")? {
@@ -453,7 +467,7 @@ fn restore(world: &mut World, circuit: &Circuit) -> Result<State> {
             // The layers and the journal are those of the engine of release 0.1.0.
             world.discard_saved_work();
         }
-        return Ok(State { progress: Progress::default(), phase: Phase::Unbuilt, log });
+        return Ok(State { progress: inherited_progress(world, &log)?, phase: Phase::Unbuilt, log });
     }
     let mut progress: Progress = world.restore_value("propagator")?.unwrap_or_default();
     let phase = if let Some(build) = Build::restore(world, words)? {

@@ -88,6 +88,8 @@ impl<A: Algebra> Propagator<A> {
         self.finish_build(world)?;
         let (budget, progress) = (world.budget(), self.state.progress);
         let own_bytes = budget.peak_bytes().max(budget.used_bytes() + progress.round_bytes) - world.floor.bytes();
+        // Results that were kept are the solver's to allow for, like those to come.
+        let own_bytes = own_bytes - self.state.log.charged_bytes();
         let mut all = [[own_bytes, own_bytes, progress.largest_block]];
         world.all_reduce(&mut all, |a, b| [a[0].max(b[0]), a[1] + b[1], a[2].max(b[2])])?;
         let [[fullest_bytes, total_bytes, largest_block]] = all;

@@ -30,7 +30,7 @@ impl Sizer {
         let mut need = count.need(processes);
         // Rank 0 logs a digest, the seconds, the value and the gradient of each point.
         let logged_bytes = 8 * self.points as u64 * (3 + self.parameters as u64);
-        need.parts.push(("results".to_owned(), (1 + ANSWER_COPIES) * logged_bytes));
+        need.parts.push(("results".to_owned(), (1 + ANSWER_COPIES) * logged_bytes + Prediction::page_ends_bytes(2)));
         need
     }
 }
@@ -38,7 +38,7 @@ impl Sizer {
 /// Builds with no commit, and judges the count as `plan` would. Returns whether the job goes on.
 pub fn try_out(world: &mut World, header: &Header, propagator: &mut Propagator<Strings>) -> Result<bool> {
     // A job that has all of its results needs no build.
-    if !header.mode.serve && propagator.finished_ahead() >= header.points {
+    if !header.mode.serve && propagator.has_finished(header.points) {
         return world.admit(0).map(|()| true);
     }
     let count = propagator.measure(world)?;
