@@ -20,10 +20,12 @@
 #![doc = include_str!("../examples/collatz.rs")]
 //! ```
 
+mod admission;
 mod adopt;
 mod agent;
 mod commit;
 mod error;
+mod hops;
 mod join;
 mod layer;
 mod limits;

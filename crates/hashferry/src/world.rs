@@ -4,13 +4,14 @@ use std::fs::File;
 
 use hashferry_control::{Stats, ToAgent, ToRank};
 
+use crate::admission::Admission;
 use crate::agent::Agent;
 use crate::commit::Commits;
 use crate::error::require;
 use crate::layer::{Arena, ReplayScratch};
 use crate::limits::{AUTOMATIC_RADIX, MAX_RADIX};
 use crate::link::Links;
-use crate::memory::{Admission, Budget, Reservation};
+use crate::memory::{Budget, Reservation};
 use crate::round::{BuildScratch, DirectShifts, Mover};
 use crate::state::State;
 use crate::wave::UnsentWaves;

@@ -8,12 +8,13 @@ use super::blocks::{self, Piece};
 use super::by_stream::ByStream;
 use super::image::{Counters, Stored, WorldImage};
 use super::save::Region;
-use super::{Commits, JOURNAL_STREAM, LAYERS_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
+use super::{Commits, LAYERS_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
 use crate::agent::Agent;
 use crate::error::require;
 use crate::limits::{
     CHECKED_PER_WRITTEN, JOURNAL_CHUNK_BYTES, JOURNAL_PER_IMAGE, JOURNAL_TIME, RESIDENT_CHECK, UNSETTLING_IMAGE_BYTES,
 };
+use crate::link::JOURNAL_STREAM;
 use crate::{Error, Result, World};
 
 /// A stream, and the pieces that it now consists of.

@@ -10,7 +10,6 @@ mod contents;
 mod cut;
 mod image;
 mod inherit;
-mod journal;
 mod kept;
 mod rehearsal;
 mod restore;
@@ -26,7 +25,6 @@ use self::by_stream::ByStream;
 pub use self::contents::Untyped;
 pub(crate) use self::cut::Occasion;
 use self::image::Stored;
-pub(crate) use self::journal::Journal;
 use self::rehearsal::Rehearsal;
 use self::result::Publication;
 pub use self::save::Save;
@@ -34,7 +32,6 @@ pub use self::saved::Saved;
 
 const WORLD_STREAM: &str = "world";
 const LAYERS_STREAM: &str = "layers";
-const JOURNAL_STREAM: &str = "journal";
 const RESULT_STREAM: &str = "result";
 const REGION_PREFIX: &str = "region ";
 

@@ -3,6 +3,7 @@
 mod core;
 mod exchange;
 mod frame;
+mod journal;
 mod journaled;
 mod routed;
 mod wait;
@@ -13,9 +14,9 @@ use hashferry_router::{Polling, Port, Routers};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::frame::{Label, Purpose};
+pub(crate) use self::journal::{JOURNAL_STREAM, Journal};
 use self::routed::Routed;
 use crate::agent::Agent;
-use crate::commit::Journal;
 use crate::limits::ROUTER_COPIES;
 use crate::memory::{Budget, Reservation};
 use crate::{Error, Result};

@@ -3,12 +3,12 @@
 mod budget;
 mod buffer;
 mod code;
-mod declare;
 mod pages;
 mod predict;
 mod process;
 
 pub use budget::{Budget, Reservation};
 pub use buffer::{Buffer, Plain};
-pub(crate) use declare::Admission;
 pub use predict::{Prediction, Sizes, Traffic};
+pub(crate) use predict::{address_bytes, process_bytes};
+pub(crate) use process::library_bytes;

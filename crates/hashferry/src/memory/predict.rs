@@ -8,11 +8,11 @@ use rustix::param::page_size;
 use serde::{Deserialize, Serialize};
 
 use super::buffer::HUGE_PAGE_BYTES;
+use crate::hops::Hops;
 use crate::limits::{
     ARRIVING_BYTES, BLOCK, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES, PASS_UNITS,
     ROUTER_COPIES, WINDOW_UNITS, quota_units, units,
 };
-use crate::round::{Combine, Stages};
 
 /// The code, stack and fixed tables of a statically linked rank, whose code is mapped a page at a time.
 const PROCESS_BYTES: u64 = 1920 << 10;
@@ -198,14 +198,13 @@ impl Sizes {
     }
 
     /// Skew burdens a few ranks, and adds nothing to the total.
-    pub(super) fn without_skew(&self) -> Self {
+    pub(crate) fn without_skew(&self) -> Self {
         let traffic = if matches!(self.traffic, Traffic::Shifts { .. }) { self.traffic } else { Traffic::Open };
         Self { traffic, ..self.clone() }
     }
 
-    fn stages(&self, processes: u32) -> Option<Stages> {
-        let combine = if self.traffic == Traffic::Combined { Combine::Equal } else { Combine::No };
-        Stages::automatic(0, processes, combine, self.record_bytes as usize)
+    fn stages(&self, processes: u32) -> Option<Hops> {
+        Hops::automatic(0, processes, self.traffic == Traffic::Combined, self.record_bytes as usize)
     }
 
     fn is_spread(&self, processes: u32) -> bool {
@@ -220,7 +219,7 @@ impl Sizes {
             }
             // A lone process has a hop too, in which it combines.
             _ if processes == 1 => vec![1.0],
-            (_, Some(Stages(stages))) => stages.iter().map(|stage| f64::from(stage.radix)).collect(),
+            (_, Some(Hops(stages))) => stages.iter().map(|stage| f64::from(stage.radix)).collect(),
             (_, None) => vec![processes.into()],
         }
     }

@@ -10,10 +10,8 @@ use super::frames::{Columns, write_frames};
 use super::route::Lane;
 use super::{Arrivals, Combine, Records, RoundKind, Route, shift, sort};
 use crate::error::require;
-use crate::limits::{
-    AUTOMATIC_RADIX, COMBINING_RADIX, GROUP_RANKS, MAX_GRID_PROCESSES, MAX_RADIX, PASS_UNITS, quota_units, shift_radix,
-    units,
-};
+use crate::hops::Hops;
+use crate::limits::{AUTOMATIC_RADIX, MAX_RADIX, PASS_UNITS, quota_units, shift_radix, units};
 use crate::link::{Label, Purpose};
 use crate::memory::{Budget, Buffer};
 use crate::{Error, Result, World, owner};
@@ -29,27 +27,6 @@ pub(crate) struct BuildScratch {
 impl BuildScratch {
     pub fn new(budget: &Budget) -> Self {
         Self { held: Columns::new(budget), combiner: Combiner::new(budget), by_owner: Buffer::named(budget, "a round") }
-    }
-}
-
-/// The hops between ranks that an open round takes.
-pub(crate) struct Stages(pub Vec<GridStage>);
-
-impl Stages {
-    /// Those that the library chooses, or `None` for a spread.
-    ///
-    /// Equal records can meet only at ranks, if the order of additions is not to depend on placement. Their first hop
-    /// stays within a group of consecutive ranks, which usually share a machine.
-    pub fn automatic(rank: u32, size: u32, combine: Combine, record_bytes: usize) -> Option<Self> {
-        let few = || Self(Grid::new(rank, size, GROUP_RANKS).stages().collect());
-        match (size <= MAX_GRID_PROCESSES, combine) {
-            (true, Combine::Equal) => Some(few()),
-            (true, Combine::No) => (size == 1 || units(record_bytes) <= quota_units(size)).then(few),
-            (false, Combine::Equal) => {
-                Some(Self(Grid::new(rank, size, COMBINING_RADIX).stages_after(GROUP_RANKS).collect()))
-            }
-            (false, Combine::No) => None,
-        }
     }
 }
 
@@ -90,7 +67,7 @@ struct Plan {
 }
 
 impl Plan {
-    fn of_grid(label: Label, Stages(stages): Stages, combine: Combine) -> Self {
+    fn of_grid(label: Label, Hops(stages): Hops, combine: Combine) -> Self {
         Self {
             label,
             steps: stages.into_iter().map(Step::of_grid).collect(),
@@ -119,8 +96,10 @@ impl World {
     fn run_open_round(&mut self, records: Records<'_>, combine: Combine, receive: Receiver<'_>) -> Result<Route> {
         let label = self.round_label(Purpose::OpenRound, combine as u64, &records)?;
         let stages = match self.radix {
-            AUTOMATIC_RADIX => Stages::automatic(self.rank(), self.size(), combine, records.width.unwrap_or(0)),
-            radix => Some(Stages(Grid::new(self.rank(), self.size(), radix).stages().collect())),
+            AUTOMATIC_RADIX => {
+                Hops::automatic(self.rank(), self.size(), combine == Combine::Equal, records.width.unwrap_or(0))
+            }
+            radix => Some(Hops(Grid::new(self.rank(), self.size(), radix).stages().collect())),
         };
         match stages {
             Some(stages) => self.run_round(&Plan::of_grid(label, stages, combine), records, receive),
@@ -168,7 +147,7 @@ impl World {
         let direct = self.radix == AUTOMATIC_RADIX || self.direct_shifts.admit(shift, size);
         let grid = Grid::new(rank, size, shift_radix(size));
         if !direct && !size.is_power_of_two() {
-            return Ok(Plan::of_grid(label, Stages(grid.stages().collect()), Combine::No));
+            return Ok(Plan::of_grid(label, Hops(grid.stages().collect()), Combine::No));
         }
         let steps = if direct {
             vec![Step::direct(rank, partners)]

@@ -14,7 +14,7 @@ mod sort;
 mod spread;
 mod value;
 
-pub(crate) use build::{BuildScratch, Stages};
+pub(crate) use build::BuildScratch;
 pub use mover::Direction;
 pub(crate) use mover::Mover;
 pub use records::{Arrivals, Combine, Records, RoundKind};

@@ -1,10 +1,12 @@
 //! The frames that arrived since the last cut, and those that a recovery has yet to feed to the solver.
 
-use super::JOURNAL_STREAM;
 use crate::agent::Agent;
 use crate::limits::JOURNAL_CHUNK_BYTES;
 use crate::memory::{Budget, Buffer};
 use crate::{Error, Result};
+
+/// Where a commit keeps it.
+pub(crate) const JOURNAL_STREAM: &str = "journal";
 
 pub(crate) struct Journal {
     /// Frames that wait for the next cut. While replaying, the chunk that is being read.
@@ -30,7 +32,7 @@ impl Journal {
     }
 
     /// Starts afresh after a cut. Past the limit, an image is the cheaper way, and recording stops.
-    pub(super) fn record_up_to(&mut self, limit_bytes: usize) {
+    pub fn record_up_to(&mut self, limit_bytes: usize) {
         self.bytes.clear();
         (self.limit_bytes, self.position) = (Some(limit_bytes), 0);
     }
@@ -43,7 +45,7 @@ impl Journal {
     }
 
     /// Everything that arrived since the last cut, unless some of it was missed.
-    pub(super) fn recorded(&self) -> Option<&[u8]> {
+    pub fn recorded(&self) -> Option<&[u8]> {
         self.limit_bytes.map(|_| &self.bytes[..])
     }
 
@@ -61,7 +63,7 @@ impl Journal {
         self.position += bytes.len();
     }
 
-    pub(super) fn replay(&mut self, stored_bytes: u64) {
+    pub fn replay(&mut self, stored_bytes: u64) {
         (self.unfetched, self.is_replaying) = (0..stored_bytes, stored_bytes > 0);
     }
 

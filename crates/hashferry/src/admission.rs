@@ -6,10 +6,9 @@ use bytesize::ByteSize;
 use hashferry_control::{MAX_PROCESSES, Sizing, ToAgent};
 use hashferry_router::shared_bytes;
 
-use super::predict::{address_bytes, process_bytes};
-use super::{Prediction, Sizes, process};
 use crate::layer::Arena;
 use crate::limits::PROCESS_SPREAD_BYTES;
+use crate::memory::{Prediction, Sizes, address_bytes, library_bytes, process_bytes};
 use crate::{Error, Result, World};
 
 /// Whether the job is known to fit.
@@ -110,7 +109,7 @@ impl World {
     fn with_measured_floor(&self, need_bytes: u64) -> u64 {
         match self.extra_floor_bytes() {
             0 => need_bytes,
-            extra_bytes => need_bytes.saturating_add(extra_bytes.saturating_sub(process::library_bytes())),
+            extra_bytes => need_bytes.saturating_add(extra_bytes.saturating_sub(library_bytes())),
         }
     }
 
