@@ -1,20 +1,16 @@
 //! A job's folder as people and other launches meet it: whose it is, and its status file.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::agent::Site;
-use crate::bounds::{SIBLINGS_READ, STATUS_INTERVAL};
-use crate::protocol::{Ending, Node};
-use crate::store::{Disk, Folder, Ledger, RealDisk};
-use crate::{Error, ErrorKind, Progress, State, Status, lock};
+use crate::bounds::SIBLINGS_READ;
+use crate::store::{Folder, Ledger, RealDisk};
+use crate::{Error, ErrorKind, State, Status, lock};
 
-const STATUS: &str = "status.json";
+pub const STATUS: &str = "status.json";
 
 /// The machines' folders within a job's.
 fn machine_folders(dir: &Path, identity: [u8; 32]) -> io::Result<Vec<Folder>> {
@@ -32,103 +28,11 @@ pub fn check_job(dir: &Path, identity: [u8; 32]) -> io::Result<bool> {
 
 /// The content of the status file.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Sheet {
+pub struct Sheet {
     /// The culprit as a sentence, for whoever opens the file.
-    message: Option<String>,
-    status: Status,
-    identity: [u8; 32],
-}
-
-/// Keeps the status file up to date, on a thread of its own. Nothing depends on that file, so errors are dropped.
-pub struct Scribe {
-    /// The second closes when the thread has ended.
-    writer: Option<(Sender<Sheet>, Receiver<()>)>,
-    sheet: Sheet,
-    /// Nobody else's status file can be seen from here.
-    is_alone: bool,
-    is_new_job: bool,
-    next_due: Duration,
-}
-
-impl Scribe {
-    pub fn start(site: &Site, is_new_job: bool) -> io::Result<Self> {
-        let writer = |dir: &PathBuf| {
-            let (folder, (sender, sheets)) = (Folder::path_of(dir, site.machine), channel::<Sheet>());
-            let (present, presence) = channel();
-            let write = move || {
-                let _present = present;
-                while let Ok(sheet) = sheets.recv() {
-                    let text =
-                        serde_json::to_string(&sheets.try_iter().last().unwrap_or(sheet)).expect("a status serialises");
-                    let draft = folder.join(format!("{STATUS}.new"));
-                    let written = RealDisk.create(&draft).and_then(|file| file.write_at((text + "\n").as_bytes(), 0));
-                    let _ = written.and_then(|()| fs::rename(&draft, folder.join(STATUS)));
-                }
-            };
-            crate::mailbox::spawn("status", write).map(|()| (sender, presence))
-        };
-        let status = Status {
-            state: State::Stopped,
-            processes: site.launch.processes,
-            machines: site.hosts.len() as u16,
-            epoch: 0,
-            restarts: 0,
-            progress: Progress::default(),
-            waits: Vec::new(),
-            culprit: None,
-            stopped_because: None,
-            disk_bytes: 0,
-        };
-        Ok(Self {
-            writer: site.dir.as_ref().map(writer).transpose()?,
-            sheet: Sheet { message: None, status, identity: site.launch.identity },
-            is_alone: !site.shares_launcher() && !site.launch.shared_storage,
-            is_new_job,
-            next_due: Duration::ZERO,
-        })
-    }
-
-    fn update(&mut self, node: &Node) -> bool {
-        let (directive, status) = (node.directive(), &mut self.sheet.status);
-        let state = if directive.waiting.is_some() { State::Waiting } else { State::Running };
-        let culprit = directive.waiting.as_ref().or(directive.setback.as_ref().map(|setback| &setback.culprit));
-        let is_news = (state, culprit) != (status.state, status.culprit.as_ref());
-        (status.state, status.culprit, status.progress) = (state, culprit.cloned(), directive.progress);
-        status.epoch = directive.epoch.map_or(status.epoch, |epoch| epoch.counter);
-        status.restarts = directive.setback.as_ref().map_or(0, |setback| setback.count);
-        status.waits.clone_from(&directive.waits);
-        self.sheet.message = culprit.map(ToString::to_string);
-        is_news
-    }
-
-    fn write(&self) {
-        self.writer.iter().for_each(|(sender, _)| drop(sender.send(self.sheet.clone())));
-    }
-
-    pub fn note(&mut self, node: &Node, now: Duration) {
-        // Until an attempt has been let into the folder, the launch may yet be refused, and must leave no trace.
-        let directive = node.directive();
-        let may_write = self.is_new_job || directive.authority > 0 || directive.waiting.is_some();
-        if may_write && (self.is_alone || node.is_in_charge()) && (self.update(node) || now >= self.next_due) {
-            self.next_due = now + STATUS_INTERVAL;
-            self.write();
-        }
-    }
-
-    /// Writes how the launch ended, and waits for that for at most `patience`.
-    pub fn finish(&mut self, node: &Node, ending: &Ending, patience: Duration) {
-        let error = ending.verdict.as_ref().err();
-        if error.is_none_or(|error| error.kind != ErrorKind::Usage) && (self.is_alone || node.is_in_charge()) {
-            self.update(node);
-            self.sheet.status.state = if error.is_some() { State::Stopped } else { State::Finished };
-            self.sheet.status.stopped_because = error.map(ToString::to_string);
-            self.write();
-        }
-        if let Some((sender, presence)) = self.writer.take() {
-            drop(sender);
-            let _ = presence.recv_timeout(patience);
-        }
-    }
+    pub message: Option<String>,
+    pub status: Status,
+    pub identity: [u8; 32],
 }
 
 /// Looks at a state folder, and changes nothing.

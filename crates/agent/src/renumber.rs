@@ -7,8 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use crate::agent::Site;
 use crate::lock;
+use crate::site::Site;
 use crate::store::{Disk, Folder, Ledger, RealDisk, at};
 
 /// Holds the name under which the folder's host was last listed.

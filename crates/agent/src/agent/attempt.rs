@@ -11,11 +11,14 @@ use hashferry_router::Routers;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
-use super::{Fixtures, Site, Up};
+use super::fixtures::Fixtures;
+use super::input::Input;
 use crate::bounds::open_files_needed;
+use crate::launcher_messages::Up;
 use crate::net::{Copier, Doorkeeper, Routes};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
 use crate::ranks::{Crew, Door, News, Tally, Terms, Wake};
+use crate::site::Site;
 use crate::store::{Epoch, Shelf, Store};
 use crate::{Event, system};
 
@@ -65,18 +68,20 @@ impl Attempt {
         let tally = Tally::new(config.clone(), layout.clone(), ranks.len());
         system::keep_freed_memory();
         let routers = Arc::new(Routers::new(&ranks, site.transport(&layout, most_files - files))?);
+        let (number, inbox) = (fixtures.crews_made, fixtures.inbox.clone());
         let mut crew = Crew::new(
-            fixtures.crews_made,
+            number,
             (ranks, routers.clone()),
             site.most_porters(),
             door,
             fixtures.payload.clone(),
-            fixtures.inbox.clone(),
+            move |post, news| inbox.send(Input::Rank { crew: number, post, news }),
         )?;
         if site.placed.is_none() {
             crew.raise(&site.launch, site.machine, last_crew, fixtures.sink.clone())?;
         }
-        let copier = Copier::new(keeper.clone(), epoch, fixtures.inbox.clone(), config.beat());
+        let inbox = fixtures.inbox.clone();
+        let copier = Copier::new(keeper.clone(), epoch, config.beat(), move |news| inbox.send(news.into()));
         let routes = Routes::new(keeper.clone(), routers);
         Ok(Self { epoch, layout, crew, tally, copier, shelf: Arc::default(), store: None, routes })
     }

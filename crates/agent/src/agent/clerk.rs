@@ -7,9 +7,12 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
-use super::{Fixtures, Input, Site, Up};
+use super::fixtures::Fixtures;
+use super::input::Input;
 use crate::bounds::{FLUSH_INTERVAL, stop_patience};
-use crate::sources::{Guard, Watch};
+use crate::launcher_messages::Up;
+use crate::site::Site;
+use crate::sources::{Guard, GuardSettings, Watch};
 use crate::store::{Disk, Epoch, Folder, Job, NoDisk, PulseWatch, RealDisk, Standing, Vault};
 use crate::{Event, Pace, renumber};
 
@@ -53,7 +56,14 @@ impl Clerk {
                 .send(Up::Event(Event::Notice(format!("on {}, {what}", site.hosts[usize::from(site.machine)]))));
         }
         let (standing, inbox, (jobs, queue)) = (vault.standing(), fixtures.inbox.clone(), channel());
-        let mut guard = Guard::open(site, folder.clone(), &standing)?;
+        let settings = GuardSettings {
+            sources: &site.launch.sources,
+            host: &site.hosts[usize::from(site.machine)],
+            accepts_changes: site.launch.accept_changes,
+            is_adopted: site.placed.is_some(),
+            has_other_hosts: site.hosts.len() > 1 && !site.shares_launcher(),
+        };
+        let mut guard = Guard::open(settings, folder.clone(), &standing)?;
         let (watch, host) = (guard.watch.clone(), site.hosts[usize::from(site.machine)].clone());
         let pulse = PulseWatch::new(folder.pulse.clone());
         let (outbox, mut not_shared) = (fixtures.outbox.clone(), not_shared_warning(site));

@@ -9,9 +9,11 @@ use hashferry_control::random_bytes;
 
 use super::attempt::{Attempt, DOOR_TOKEN};
 use super::clerk::Clerk;
-use super::{Down, Fixtures, Input, Up};
+use super::fixtures::Fixtures;
+use super::input::Input;
+use super::status_writer::Scribe;
 use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, disk_patience, stop_patience};
-use crate::folder::Scribe;
+use crate::launcher_messages::{Down, Up};
 use crate::mailbox::Desk;
 use crate::net::{Arrival, Doorkeeper, Mesh, Purpose};
 use crate::protocol::{Action, Config, CrewOrder, CrewView, Ending, Ident, Layout, Node, Setback};
@@ -211,7 +213,7 @@ impl<'a> Agent<'a> {
                 self.scribe.finish(&self.node, &ending, stop_patience(self.config.timeout) / 2);
                 let site = &self.fixtures.site;
                 if let (Some(_), Err(error)) = (&site.placed, &ending.verdict) {
-                    crate::launcher::say_error(site.machine, error, site.dir.as_deref());
+                    crate::stderr::say_error(site.machine, error, site.dir.as_deref());
                 }
                 self.exit = Some(Exit::End(ending));
             }

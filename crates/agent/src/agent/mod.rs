@@ -3,82 +3,28 @@
 mod attempt;
 mod clerk;
 mod event_loop;
-mod site;
+mod fixtures;
+mod input;
 mod sizing;
+mod status_writer;
 
 use std::io;
-use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
-use std::os::unix::net::UnixListener;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::mpsc::{Receiver, channel};
 
 use event_loop::{Agent, Exit};
+use fixtures::Fixtures;
+pub use fixtures::Listeners;
 use hashferry_control::memory_file;
-use serde::{Deserialize, Serialize};
-pub use site::Site;
+use input::Input;
 
+use crate::launcher_messages::{Down, Sink, Up};
 use crate::mailbox::{self, Mailbox};
 use crate::protocol::Ending;
-use crate::ranks::{Door, News};
-use crate::store::{Done, Epoch, Standing};
-use crate::{Error, ErrorKind, Event};
-
-/// From an agent to its launcher.
-#[derive(Serialize, Deserialize)]
-pub enum Up {
-    Event(Event),
-    /// Rank 0 is here, and waits for a request.
-    WantsRequest,
-    Answer(u64, Vec<u8>),
-    /// It has been asked to stop, and takes part in the last commit. It says so at each beat.
-    Stopping,
-    /// The last that it says.
-    End(Ending),
-}
-
-/// From a launcher to its agent.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Down {
-    Request(Option<hashferry_control::Requests>),
-    /// Commit, then stop, on every machine.
-    Stop,
-    /// Stop now, on this machine.
-    Interrupt,
-}
-
-/// Takes what an agent says. It may block.
-pub type Sink = Arc<dyn Fn(Up) + Send + Sync>;
-
-/// What the agent's other threads tell its loop.
-pub enum Input {
-    Launcher(Down),
-    /// From the disk thread of one life of the agent.
-    Disk {
-        life: u64,
-        result: io::Result<(Epoch, Done, Standing)>,
-    },
-    Rank {
-        crew: u64,
-        post: usize,
-        news: News,
-    },
-    /// The disk thread has found that the folder's commits come from another program or input.
-    Refused(Error),
-    CutsAreReady(Epoch),
-    Fetched(Epoch, u16),
-    CopyFailed(Epoch, u16, io::Error),
-}
-
-/// The sockets that are opened for an agent, so that others can call before it runs.
-#[derive(Default)]
-pub struct Listeners {
-    /// For other agents, if there are any.
-    pub agents: Option<TcpListener>,
-    /// For ranks that another launcher has started.
-    pub ranks: Option<UnixListener>,
-}
+use crate::ranks::Door;
+use crate::site::Site;
+use crate::{Error, ErrorKind};
 
 /// Runs an agent to the end of its launch.
 pub fn serve(site: Site, listeners: Listeners, orders: Receiver<Down>, sink: &Sink) {
@@ -90,22 +36,6 @@ pub fn serve(site: Site, listeners: Listeners, orders: Receiver<Down>, sink: &Si
 fn cannot_start(host: &str, error: &io::Error) -> Ending {
     let kind = if error.kind() == io::ErrorKind::InvalidInput { ErrorKind::Usage } else { ErrorKind::Failed };
     Ending { verdict: Err(Error::new(kind, format!("on {host}, {error}"))), has_quorum: true }
-}
-
-/// What lasts when an agent starts afresh within its process.
-struct Fixtures {
-    site: Site,
-    listeners: Listeners,
-    inbox: Mailbox<Input>,
-    sink: Sink,
-    /// To the sink, without waiting for it.
-    outbox: std::sync::mpsc::Sender<Up>,
-    payload: Arc<std::fs::File>,
-    written_bytes: Arc<AtomicU64>,
-    result: Option<Arc<Vec<u8>>>,
-    last_answered: Option<u64>,
-    crews_made: u64,
-    is_stopping: bool,
 }
 
 fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<Down>, sink: &Sink) -> io::Result<Ending> {

@@ -7,19 +7,21 @@ use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::parent_id;
-use std::path::Path;
-use std::sync::Once;
 
 use hashferry_control::{Adoption, Doorstep, PROTOCOL_VERSION, wire};
 use rustix::process::{Signal, getpid, kill_process};
 use rustix::thread::{CpuSet, sched_setaffinity};
 
 use super::hosts::own_ip;
-use crate::agent::{Listeners, Site};
+use super::listen::listen;
+use super::run_site::run_site;
+use crate::agent::Listeners;
 use crate::bounds::{LOCK_PATIENCE, open_files_needed};
 use crate::net::resolve;
 use crate::ranks::Door;
-use crate::{Error, ErrorKind, Event, Launch, Pace, Sources, folder, mailbox, system};
+use crate::site::Site;
+use crate::stderr::{say, say_error};
+use crate::{Event, Launch, Pace, Sources, folder, mailbox, system};
 
 /// Returns an exit status.
 pub fn serve(mut socket: UnixStream) -> io::Result<u8> {
@@ -52,7 +54,7 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, Doorstep)> {
     // The launch takes this lock later, when the ranks could no longer be told why it failed.
     dir.filter(|_| adoption.hosts.len() == 1).map(crate::lock::whole).transpose()?;
 
-    let listener = super::listen((own_address(&adoption)?, 0).into())?;
+    let listener = listen((own_address(&adoption)?, 0).into())?;
     let Adoption { settings, secret, hosts, machine_of, machine, .. } = adoption;
     let door = Door::open(&Site::door_key(&secret, machine))?;
     let doorstep = Doorstep { address: listener.local_addr()?, agent: door.name, token: door.token };
@@ -121,7 +123,7 @@ fn run(site: Site, listeners: Listeners) -> u8 {
         Event::Started { round: round @ 1.. } if tells_news => say(format_args!("resuming after round {round}")),
         _ => {}
     };
-    match super::run_site(site, vec![listeners], None, &mut events) {
+    match run_site(site, vec![listeners], None, &mut events) {
         Ok(outcome) => {
             let mut result = outcome.result.filter(|_| tells_news).unwrap_or_default();
             if std::str::from_utf8(&result).is_ok_and(|text| !text.is_empty() && !text.ends_with('\n')) {
@@ -134,20 +136,4 @@ fn run(site: Site, listeners: Listeners) -> u8 {
             error.exit_status()
         }
     }
-}
-
-/// Says why the job ended, the first time that it is called. `mpirun` may stop listening once a rank has heard of it.
-pub fn say_error(machine: u16, error: &Error, dir: Option<&Path>) {
-    static SAID: Once = Once::new();
-    // Every agent knows of a fault. Two tell of it, since one of them may be the culprit.
-    if machine <= 1 || error.kind != ErrorKind::Resumable {
-        let dir = dir.filter(|_| matches!(error.kind, ErrorKind::Resumable | ErrorKind::Failed));
-        let folder = dir.map(|dir| format!(" (the state is in {})", dir.display()));
-        SAID.call_once(|| say(format_args!("{error}{}", folder.unwrap_or_default())));
-    }
-}
-
-/// The launcher may have gone, and its pipes with it.
-fn say(line: std::fmt::Arguments<'_>) {
-    let _ = io::stderr().write_all(format!("hashferry: {line}\n").as_bytes());
 }

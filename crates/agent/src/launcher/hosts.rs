@@ -5,9 +5,11 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Instant;
 
-use crate::agent::{Listeners, Site};
+use super::listen::listen;
+use crate::agent::Listeners;
 use crate::bounds::LOOKUP_INTERVAL;
 use crate::net::{is_routable, resolve};
+use crate::site::Site;
 use crate::{Event, Hosts};
 
 /// Makes the site one of these hosts, and opens its port.
@@ -54,7 +56,7 @@ pub fn join(site: &mut Site, hosts: Hosts, is_resuming: bool, events: &mut impl 
     let mut addresses: Vec<_> = found.into_iter().map(&mut address).collect();
     let own_address = addresses[own].as_mut().expect("this host's name has resolved");
     own_address.set_ip(own_ip);
-    let listener = super::listen(*own_address)?;
+    let listener = listen(*own_address)?;
     (site.machine, site.hosts, site.addresses, site.secret) = (machine, names, addresses, secret);
     Ok(Listeners { agents: Some(listener), ranks: None })
 }

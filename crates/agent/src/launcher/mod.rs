@@ -1,25 +1,28 @@
 //! The side of a launch that faces the user: its folder, signals, requests and events, around one agent or several.
 
 mod adopt;
+mod agent_process;
 mod child;
 mod hosts;
+mod inbox;
 mod last_resort;
+mod listen;
+mod run_site;
 mod supervisor;
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::path::Path;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::mpsc::Receiver;
 
-pub use adopt::say_error;
-pub use child::serve_child;
+pub use agent_process::serve_child;
 use hashferry_control::MAX_PROCESSES;
-use socket2::{Domain, Socket, Type};
-use supervisor::Supervisor;
+use listen::listen;
+use run_site::{run_site, usage};
 
-use crate::agent::{Listeners, Site};
+use crate::agent::Listeners;
 use crate::bounds::open_files_needed;
-use crate::{Error, ErrorKind, Event, Launch, Outcome, Pace, Placement, default_parent_dir, folder, system};
+use crate::site::Site;
+use crate::{Error, ErrorKind, Event, Launch, Outcome, Pace, Placement, folder, system};
 
 /// Runs a job to its end, restarts included, and calls `events` on this thread meanwhile.
 ///
@@ -58,52 +61,6 @@ pub fn run(
     run_site(site, listeners, requests, &mut events)
 }
 
-fn usage(error: io::Error) -> Error {
-    Error::new(ErrorKind::Usage, error.to_string())
-}
-
-/// Gives the agents a folder for as long as they run. There is one for each of `listeners`.
-fn run_site(
-    mut site: Site,
-    listeners: Vec<Listeners>,
-    requests: Option<Receiver<Vec<u8>>>,
-    events: &mut dyn FnMut(Event),
-) -> Result<Outcome, Error> {
-    let temporary = match (site.launch.pace, &site.launch.dir) {
-        (Pace::Never, _) | (_, Some(_)) => None,
-        (_, None) => Some(temporary_folder(&default_parent_dir())?),
-    };
-    site.dir = temporary.as_ref().map(|dir| dir.path().into()).or(site
-        .launch
-        .dir
-        .clone()
-        .filter(|_| site.launch.pace != Pace::Never));
-    let dir = site.dir.clone();
-    // Where other hosts may see the same folder, each locks only its own part.
-    let is_ours_alone = site.hosts.len() == listeners.len();
-    let _lock = dir.as_deref().filter(|_| is_ours_alone).map(crate::lock::whole).transpose().map_err(usage)?;
-
-    let mut has_committed = false;
-    let mut events = |event: Event| {
-        has_committed |= matches!(event, Event::Committed { .. });
-        events(event);
-    };
-    let verdict = Supervisor::run(site, listeners, requests, &mut events);
-    verdict.map(|outcome| *outcome).map_err(|error| {
-        let is_refusal = matches!(error.kind, ErrorKind::Usage | ErrorKind::Budget) && !has_committed;
-        let _ = temporary.filter(|_| !is_refusal).map(tempfile::TempDir::keep);
-        Error { dir: dir.filter(|_| !is_refusal), ..error }
-    })
-}
-
-fn temporary_folder(parent: &Path) -> Result<tempfile::TempDir, Error> {
-    let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
-    let made = tempfile::Builder::new().prefix("hashferry-").permissions(private).tempdir_in(parent);
-    made.map_err(|error| {
-        Error::new(ErrorKind::Usage, format!("cannot make a state folder in {}: {error}", parent.display()))
-    })
-}
-
 /// Gives each machine a loopback address of its own, so that they can be cut apart like real ones.
 fn act_as_machines(site: &mut Site, count: u16) -> io::Result<Vec<Listeners>> {
     if count == 0 {
@@ -115,15 +72,4 @@ fn act_as_machines(site: &mut Site, count: u16) -> io::Result<Vec<Listeners>> {
     site.hosts = (0..count).map(|machine| format!("machine-{machine}")).collect();
     site.addresses = listeners.iter().map(|listener| listener.local_addr().map(Some)).collect::<io::Result<_>>()?;
     Ok(listeners.into_iter().map(|listener| Listeners { agents: Some(listener), ranks: None }).collect())
-}
-
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let open = || {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.bind(&address.into())?;
-        // The kernel cuts this down to its own limit.
-        socket.listen(i32::MAX).map(|()| socket.into())
-    };
-    open().map_err(|error: io::Error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }

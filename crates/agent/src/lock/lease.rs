@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use hashferry_control::random_bytes;
 
-use super::{LOCK, in_use};
+use super::file::{LOCK, in_use};
 use crate::bounds::{LEASE, LEASE_BEAT, LOCK_PATIENCE};
 use crate::store::at;
 use crate::{Error, ErrorKind, mailbox, system};

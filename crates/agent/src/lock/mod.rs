@@ -3,20 +3,18 @@
 //! On a local disk, `flock` is enough. Elsewhere it may be missing, or stop at the edge of the host without saying so,
 //! and a lease is taken as well.
 
+mod file;
 mod lease;
 
-use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
 
+use file::{LOCK, LockedFile};
 use lease::Lease;
 
-use crate::bounds::LOCK_PATIENCE;
 use crate::store::{Folder, RealDisk, at};
-
-const LOCK: &str = "lock";
 
 /// Held until it is dropped.
 pub struct Lock {
@@ -81,37 +79,4 @@ fn is_local_disk(folder: &Path) -> bool {
         OVERLAYFS_SUPER_MAGIC,
     ];
     rustix::fs::statfs(folder).is_ok_and(|disk| local.contains(&disk.f_type))
-}
-
-fn in_use(folder: &Path, whereabouts: &str) -> io::Error {
-    io::Error::new(
-        io::ErrorKind::InvalidInput,
-        format!("{} is in use by another launch{whereabouts}", folder.display()),
-    )
-}
-
-/// A folder's lock file, which is locked if the file system can do that.
-struct LockedFile(File);
-
-impl LockedFile {
-    fn take(folder: &Path) -> io::Result<Self> {
-        let (path, deadline) = (folder.join(LOCK), Instant::now() + LOCK_PATIENCE);
-        let file =
-            OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path).map_err(at(&path))?;
-        // File systems refuse with many errors, some of them their own. The lease then stands in.
-        while let Err(TryLockError::WouldBlock) = file.try_lock() {
-            if Instant::now() >= deadline {
-                return Err(in_use(folder, ""));
-            }
-            std::thread::sleep(LOCK_PATIENCE / 50);
-        }
-        Ok(Self(file))
-    }
-}
-
-impl Drop for LockedFile {
-    /// Closing is not enough: a process that another thread is just starting shares the file until its `exec`.
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
 }

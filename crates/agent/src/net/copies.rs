@@ -12,15 +12,23 @@ use hashferry_control::wire;
 use super::card::{Doorkeeper, Purpose};
 use super::flow::{Heart, Inflow, Outflow, Timed};
 use super::waits::locked;
-use crate::agent::Input;
-use crate::mailbox::{self, Mailbox};
+use crate::mailbox;
 use crate::store::{Epoch, Parcel, Shelf, Store, misuse};
+
+/// What the copying threads tell the agent.
+pub enum CopyNews {
+    CutsAreReady(Epoch),
+    /// With the machine that the ranks came from.
+    Fetched(Epoch, u16),
+    /// With the machine at the other end.
+    Failed(Epoch, u16, io::Error),
+}
 
 /// The copying of one attempt.
 pub struct Copier {
     keeper: Arc<Doorkeeper>,
     epoch: Epoch,
-    inbox: Mailbox<Input>,
+    tell: Box<dyn Fn(CopyNews) + Send + Sync>,
     beat: Duration,
     /// To be shut when the attempt ends, which wakes the threads. `None` from then on.
     open: Mutex<Option<Vec<TcpStream>>>,
@@ -28,8 +36,14 @@ pub struct Copier {
 }
 
 impl Copier {
-    pub fn new(keeper: Arc<Doorkeeper>, epoch: Epoch, inbox: Mailbox<Input>, beat: Duration) -> Arc<Self> {
-        Arc::new(Self { keeper, epoch, inbox, beat, open: Mutex::new(Some(Vec::new())), hearts: Mutex::default() })
+    pub fn new(
+        keeper: Arc<Doorkeeper>,
+        epoch: Epoch,
+        beat: Duration,
+        tell: impl Fn(CopyNews) + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let tell = Box::new(tell);
+        Arc::new(Self { keeper, epoch, tell, beat, open: Mutex::new(Some(Vec::new())), hearts: Mutex::default() })
     }
 
     pub fn cancel(&self) {
@@ -63,7 +77,7 @@ impl Copier {
     fn spawn(self: &Arc<Self>, name: &str, machine: u16, work: impl FnOnce(&Self) -> io::Result<()> + Send + 'static) {
         let copier = self.clone();
         let report = move |copier: &Self, result: io::Result<()>| {
-            let _ = result.map_err(|error| copier.inbox.send(Input::CopyFailed(copier.epoch, machine, error)));
+            let _ = result.map_err(|error| (copier.tell)(CopyNews::Failed(copier.epoch, machine, error)));
         };
         report(self, mailbox::spawn(name, move || report(&copier, work(&copier))));
     }
@@ -92,7 +106,7 @@ impl Copier {
             let (mut stream, mut buffer) = (Inflow::new(stream), Vec::new());
             loop {
                 if store.add_cut(epoch, Parcel::receive(&mut stream, &store, &mut buffer)?)? {
-                    copier.inbox.send(Input::CutsAreReady(epoch));
+                    (copier.tell)(CopyNews::CutsAreReady(epoch));
                 }
             }
         });
@@ -111,7 +125,7 @@ impl Copier {
                 stream.write_all(&wire::encode(&ranks))?;
                 take_ranks(Inflow::new(copier.timed(stream, from, "the ranks that it fetches")), &ranks, &store)?;
             }
-            copier.inbox.send(Input::Fetched(copier.epoch, from));
+            (copier.tell)(CopyNews::Fetched(copier.epoch, from));
             Ok(())
         });
     }

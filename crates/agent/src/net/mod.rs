@@ -11,7 +11,7 @@ mod routes;
 mod waits;
 
 pub use card::{Doorkeeper, Purpose};
-pub use copies::Copier;
+pub use copies::{Copier, CopyNews};
 pub use directory::{Directory, is_routable, resolve};
 pub use mesh::{Arrival, Mesh};
 pub use routes::Routes;

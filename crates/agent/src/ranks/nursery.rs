@@ -13,8 +13,8 @@ use hashferry_control::env;
 use mio::unix::pipe::Receiver;
 use rustix::io::{DupFlags, dup3};
 
+use super::hub::{Hub, News};
 use super::output::{Output, Trace};
-use super::{Hub, News};
 use crate::bounds::ORPHAN_CHECK;
 use crate::system::{self, Lifeline};
 use crate::{Error, ErrorKind};

@@ -9,10 +9,10 @@ use std::time::Duration;
 use mio::unix::pipe;
 use mio::{Interest, Registry, Token};
 
-use super::{Hub, News};
+use super::hub::{Hub, News};
 use crate::Event;
-use crate::agent::{Sink, Up};
 use crate::bounds::{LAST_WORDS_BYTES, MAX_LINE_BYTES};
+use crate::launcher_messages::{Sink, Up};
 use crate::mailbox::{self, Mailbox};
 
 pub enum Trace {

@@ -2,38 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::io;
-use std::sync::Arc;
-use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use hashferry_control::Welcome;
 use mio::{Interest, Token};
 
-use super::session::Session;
+use super::session::{Call, Session};
 use crate::bounds::{BLOCK_BYTES, BUSY_TURNS};
 use crate::mailbox::{self, Desk, Mailbox};
-use crate::store::{Parcel, Store};
-
-/// What the ranks of an attempt work with.
-pub struct Terms {
-    /// But for what differs between ranks.
-    pub welcome: Welcome,
-    pub store: Arc<Store>,
-    /// Takes each cut to its second copy.
-    pub shipper: Option<Sender<Parcel>>,
-}
-
-/// For every rank of a porter.
-#[derive(Clone)]
-pub enum Call {
-    Welcome(Arc<Terms>),
-    /// An encoded message.
-    Say(Arc<[u8]>),
-    /// An encoded request, for the rank that waits for one.
-    Request(Arc<[u8]>),
-    Committed(u64),
-    Abort(String),
-}
 
 pub enum Errand {
     Serve(Box<Session>),

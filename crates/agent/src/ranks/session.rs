@@ -5,20 +5,42 @@ use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::Sender;
 use std::time::Instant;
 
 use hashferry_control::{Cut, PROTOCOL_VERSION, ToAgent, ToRank, Welcome, wire};
 use mio::net::UnixStream;
 
-use super::porter::{Call, Terms};
-use super::{Hub, News, door};
+use super::door;
+use super::hub::{Hub, News};
 use crate::bounds::{BLOCK_BYTES, MAX_HELLO_BYTES, MAX_PENDING_CUTS};
 use crate::frames::Frames;
-use crate::store::{CutWriter, Extent, misuse};
+use crate::store::{CutWriter, Extent, Parcel, Store, misuse};
 use crate::{Error, ErrorKind};
 
 /// Between cuts, no more than this is read at once, or a socket full of tiny ones would overrun their bound.
 const READ_AHEAD_BYTES: u64 = 4096;
+
+/// What the ranks of an attempt work with.
+pub struct Terms {
+    /// But for what differs between ranks.
+    pub welcome: Welcome,
+    pub store: Arc<Store>,
+    /// Takes each cut to its second copy.
+    pub shipper: Option<Sender<Parcel>>,
+}
+
+/// For every rank of a crew.
+#[derive(Clone)]
+pub enum Call {
+    Welcome(Arc<Terms>),
+    /// An encoded message.
+    Say(Arc<[u8]>),
+    /// An encoded request, for the rank that waits for one.
+    Request(Arc<[u8]>),
+    Committed(u64),
+    Abort(String),
+}
 
 enum Outgoing {
     /// With how many bytes are sent.

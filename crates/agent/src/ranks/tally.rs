@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use hashferry_control::{Failure, Stats};
 
+use super::crew::Crew;
+use super::hub::News;
 use super::watch::Watch;
-use super::{Crew, News};
 use crate::bounds::SYMPTOM_GRACE;
 use crate::protocol::{Config, CrewStage, CrewView, Layout};
 use crate::{Culprit, Error, ErrorKind, Fault, system};

@@ -1,9 +1,10 @@
 use std::io::Write;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
+use std::sync::Arc;
 
-use hashferry_control::{PROTOCOL_VERSION, Secret, ToAgent, memory_file};
-use hashferry_router::Setting;
+use hashferry_control::{PROTOCOL_VERSION, Secret, ToAgent, ToRank, memory_file, wire};
+use hashferry_router::{Routers, Setting};
 
 use super::*;
 
@@ -11,7 +12,7 @@ use super::*;
 #[test]
 fn a_rank_hears_its_release_though_the_crew_is_dismissed_at_once() {
     for _ in 0..200 {
-        let (door, (inbox, _desk)) = (Door::open(&Secret::random()).unwrap(), Mailbox::new().unwrap());
+        let door = Door::open(&Secret::random()).unwrap();
         let mut rank = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&door.name).unwrap()).unwrap();
         let hello =
             ToAgent::Hello { version: PROTOCOL_VERSION, token: door.token.clone(), rank: 0, fingerprint: [0; 32] };
@@ -20,9 +21,15 @@ fn a_rank_hears_its_release_though_the_crew_is_dismissed_at_once() {
             Setting { processes: 1, cores: 1, may_poll: false, spare_files: 0, may_pair: true, is_tcp: false },
         )
         .unwrap();
-        let mut crew =
-            Crew::new(0, (vec![0], Arc::new(routers)), 1, door, Arc::new(memory_file("payload", 0).unwrap()), inbox)
-                .unwrap();
+        let mut crew = Crew::new(
+            0,
+            (vec![0], Arc::new(routers)),
+            1,
+            door,
+            Arc::new(memory_file("payload", 0).unwrap()),
+            |_, _| {},
+        )
+        .unwrap();
         rank.write_all(&wire::encode(&hello)).unwrap();
         crew.open_door().unwrap();
         wire::receive_files(&rank).unwrap();

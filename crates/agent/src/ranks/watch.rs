@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hashferry_control::{Reading, Wait};
 
-use super::Hub;
+use super::hub::Hub;
 use crate::Progress;
 use crate::bounds::{MAX_PROCESS_CHECKS, RSS_SAMPLES};
 use crate::protocol::{HeldBack, Stuck};

@@ -8,8 +8,7 @@ use std::time::Instant;
 use super::content::Content;
 use super::record::{self, Input};
 use super::usage::{Tracker, Usage};
-use super::{Source, Watch};
-use crate::agent::Site;
+use super::{Source, Sources, Watch};
 use crate::bounds::{MAX_NAMED_CHANGES, SOURCE_POLL};
 use crate::store::{Folder, Job, Standing};
 use crate::{Error, ErrorKind};
@@ -21,6 +20,16 @@ struct Named {
     current: Option<Content>,
     /// What the commits come from. `None` for a file that the job has made.
     recorded: Option<Content>,
+}
+
+/// What a guard must know of its launch.
+pub struct GuardSettings<'a> {
+    pub sources: &'a Sources,
+    pub host: &'a str,
+    pub accepts_changes: bool,
+    /// Another launcher has started the ranks.
+    pub is_adopted: bool,
+    pub has_other_hosts: bool,
 }
 
 pub struct Guard {
@@ -50,13 +59,13 @@ fn has_commit(standing: &Standing) -> bool {
 
 impl Guard {
     /// Reads the folder's record, and writes nothing.
-    pub fn open(site: &Site, folder: Folder, standing: &Standing) -> io::Result<Self> {
-        let (sources, mut notices) = (&site.launch.sources.0, Vec::new());
+    pub fn open(settings: GuardSettings<'_>, folder: Folder, standing: &Standing) -> io::Result<Self> {
+        let (sources, mut notices) = (&settings.sources.0, Vec::new());
         let record = if sources.is_empty() { None } else { record::read(&folder, &mut notices)? };
         let (has_record, watch) = (record.is_some(), Watch::new(sources.iter().any(|source| !source.is_code())));
         let mut inputs: HashMap<_, _> = record.into_iter().flatten().map(|input| (input.name.clone(), input)).collect();
         // Ranks that another launcher started may have read their input by now, and so may those of 0.1.0.
-        let is_past_unknown = site.placed.is_some() || (!has_record && has_commit(standing));
+        let is_past_unknown = settings.is_adopted || (!has_record && has_commit(standing));
         let unrecorded_usage = if is_past_unknown { Usage::Opened } else { Usage::Untouched };
         let name = |source: &Source| {
             let input = inputs.remove(&source.name);
@@ -68,10 +77,10 @@ impl Guard {
             files: sources.iter().map(name).collect(),
             missing: inputs.into_values().collect(),
             watch: Arc::new(watch),
-            host: site.hosts[usize::from(site.machine)].clone(),
-            accepts_changes: site.launch.accept_changes,
-            flag: if site.placed.is_some() { "the setting accept_changes" } else { "--accept-changes" },
-            has_other_hosts: site.hosts.len() > 1 && !site.shares_launcher(),
+            host: settings.host.into(),
+            accepts_changes: settings.accepts_changes,
+            flag: if settings.is_adopted { "the setting accept_changes" } else { "--accept-changes" },
+            has_other_hosts: settings.has_other_hosts,
             is_resuming: false,
             is_admitted: false,
             next_poll: Instant::now(),

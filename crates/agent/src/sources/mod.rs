@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use content::Content;
-pub use guard::Guard;
+pub use guard::{Guard, GuardSettings};
 use serde::{Deserialize, Serialize};
 pub use watch::Watch;
 

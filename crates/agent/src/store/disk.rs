@@ -7,11 +7,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::index::INDEX;
-use super::ledger::LEDGER;
+use super::error::{DiskError, at};
 use super::pulse::Pulse;
 use super::shares::in_shares;
 use crate::bounds::{MAX_PORTERS, SLOW_REMOVAL_BYTES};
+
+/// The files by which a folder is known to hold a job.
+pub const LEDGER: &str = "ledger";
+pub const INDEX: &str = "index";
 
 /// A file system. Nothing is durable until it is synced: a file's bytes with the file, its name with its folder.
 pub trait Disk: Send + Sync {
@@ -162,20 +165,6 @@ impl DiskFile for NoDisk {
     fn sync(&self) -> io::Result<()> {
         Ok(())
     }
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct DiskError(String);
-
-/// Puts a path into an error, and keeps its kind.
-pub fn at(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), DiskError(format!("{}: {error}", path.display())))
-}
-
-/// Whether an error is about a file, and not about the socket whose bytes were bound to or from it.
-pub fn is_disk_error(error: &io::Error) -> bool {
-    error.get_ref().is_some_and(|inner| inner.is::<DiskError>())
 }
 
 /// One machine's folder, `machine-K`, within a job's.

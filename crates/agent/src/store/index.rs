@@ -6,13 +6,11 @@ use hashferry_control::Cut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::disk::{Folder, NamedFile};
+use super::disk::{Folder, INDEX, NamedFile};
 use super::format::{Chain, FRAME_HEADER_BYTES, Label};
-use super::ledger::{Commit, Epoch};
+use super::record::{Commit, Epoch};
 use super::segment::{Block, Extent, SegmentId, Streams};
 use crate::bounds::BLOCK_BYTES;
-
-pub const INDEX: &str = "index";
 
 /// Extents as the index stores them.
 pub type Places = Vec<(SegmentId, Block)>;

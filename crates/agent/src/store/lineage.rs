@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::ledger::Commit;
+use super::record::Commit;
 use crate::bounds::MAX_LINEAGE;
 
 /// The commits that attempts have resumed from, oldest first, since all machines last took part in one. `None` stands

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::Folder;
 use super::index::{Entry, places};
-use super::ledger::{Commit, Epoch};
 use super::parcel::Parcel;
+use super::record::{Commit, Epoch};
 use super::segment::{self, Block, Extent, Segment, SegmentId, Streams};
 use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES, MAX_PORTERS, STRIPE_BYTES};
 use crate::mutation::Mutation;

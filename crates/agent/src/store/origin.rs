@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::disk::Folder;
-use super::ledger::LEDGER;
+use super::disk::{Folder, LEDGER};
 
 const ORIGIN: &str = "origin";
 

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::disk::at;
+use super::error::at;
 
 /// Counts the calls on one agent's folders, from all of its threads.
 #[derive(Default)]

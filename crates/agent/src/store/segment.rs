@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::{Folder, NamedFile};
 use super::format::{Chain, Label};
-use super::ledger::Epoch;
+use super::record::Epoch;
 
 /// Names a segment within its folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

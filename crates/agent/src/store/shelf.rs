@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use super::disk::Folder;
-use super::index::{Entry, INDEX, IndexReader, Places};
-use super::ledger::Commit;
+use super::disk::{Folder, INDEX};
+use super::index::{Entry, IndexReader, Places};
 use super::parcel::Parcel;
+use super::record::Commit;
 use super::segment::{self, Extent, Segment, SegmentId, Streams};
 use super::shares::in_shares;
 use crate::bounds::{EARLY_FLUSH_BYTES, MAX_VERIFIERS};

@@ -8,12 +8,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 
-use super::disk::Folder;
+use super::disk::{Folder, LEDGER};
 use super::index::IndexWriter;
-use super::ledger::{Commit, Epoch, LEDGER, Ledger, Record};
+use super::ledger::Ledger;
 use super::lineage::Lineage;
 use super::live::{Point, Store};
 use super::origin::Origin;
+use super::record::{Commit, Epoch, Record};
 use super::shelf::Shelf;
 use crate::bounds::{EARLY_FLUSH_BYTES, SIBLINGS_READ};
 use crate::mutation::Mutation;

@@ -3,18 +3,18 @@
 mod heap;
 mod lookup;
 mod memory;
+mod proc_file;
 mod signals;
 mod spawn;
 
 use std::fs;
-use std::io::Read;
 use std::os::unix::process::ExitStatusExt;
-use std::path::Path;
 use std::process::ExitStatus;
 
 pub use heap::keep_freed_memory;
 pub use lookup::addresses_of;
-pub use memory::{KernelKills, Room, default_parent_dir, free_memory_bytes, mappable_bytes};
+pub use memory::{KernelKills, default_parent_dir, free_memory_bytes, is_in_memory, mappable_bytes};
+use proc_file::field;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use signals::{explain_signal, prepare_for_limits, stop_signals};
 pub use spawn::{Lifeline, kill_group, next_ended_child, reap};
@@ -62,14 +62,6 @@ fn stat_field(pid: u32, thread: u32, index: usize) -> Option<String> {
     let stat = stat_of(thread).or_else(|_| stat_of(pid)).unwrap_or_default();
     // The program's name may itself hold brackets and any bytes.
     String::from_utf8_lossy(&stat).rsplit(')').next()?.split_whitespace().nth(index).map(String::from)
-}
-
-/// The number after a name in a file of lines such as `VmHWM: 12 kB`.
-fn field(path: impl AsRef<Path>, name: &str) -> Option<u64> {
-    // These files give no size, and would be read 32 bytes at a time.
-    let mut text = String::with_capacity(4096);
-    fs::File::open(path).ok()?.take(u64::MAX).read_to_string(&mut text).ok()?;
-    text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
 }
 
 pub fn peak_rss_bytes(pid: u32) -> u64 {

@@ -1,0 +1,36 @@
+//! What an agent is given, and what it keeps from one life to the next.
+
+use std::net::TcpListener;
+use std::os::unix::net::UnixListener;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use super::input::Input;
+use crate::launcher_messages::{Sink, Up};
+use crate::mailbox::Mailbox;
+use crate::site::Site;
+
+/// The sockets that are opened for an agent, so that others can call before it runs.
+#[derive(Default)]
+pub struct Listeners {
+    /// For other agents, if there are any.
+    pub agents: Option<TcpListener>,
+    /// For ranks that another launcher has started.
+    pub ranks: Option<UnixListener>,
+}
+
+/// What lasts when an agent starts afresh within its process.
+pub struct Fixtures {
+    pub site: Site,
+    pub listeners: Listeners,
+    pub inbox: Mailbox<Input>,
+    pub sink: Sink,
+    /// To the sink, without waiting for it.
+    pub outbox: std::sync::mpsc::Sender<Up>,
+    pub payload: Arc<std::fs::File>,
+    pub written_bytes: Arc<AtomicU64>,
+    pub result: Option<Arc<Vec<u8>>>,
+    pub last_answered: Option<u64>,
+    pub crews_made: u64,
+    pub is_stopping: bool,
+}

@@ -1,0 +1,39 @@
+//! What wakes the agent's loop, besides its sockets and its clock.
+
+use std::io;
+
+use crate::Error;
+use crate::launcher_messages::Down;
+use crate::net::CopyNews;
+use crate::ranks::News;
+use crate::store::{Done, Epoch, Standing};
+
+/// What the agent's other threads tell its loop.
+pub enum Input {
+    Launcher(Down),
+    /// From the disk thread of one life of the agent.
+    Disk {
+        life: u64,
+        result: io::Result<(Epoch, Done, Standing)>,
+    },
+    Rank {
+        crew: u64,
+        post: usize,
+        news: News,
+    },
+    /// The disk thread has found that the folder's commits come from another program or input.
+    Refused(Error),
+    CutsAreReady(Epoch),
+    Fetched(Epoch, u16),
+    CopyFailed(Epoch, u16, io::Error),
+}
+
+impl From<CopyNews> for Input {
+    fn from(news: CopyNews) -> Self {
+        match news {
+            CopyNews::CutsAreReady(epoch) => Self::CutsAreReady(epoch),
+            CopyNews::Fetched(epoch, from) => Self::Fetched(epoch, from),
+            CopyNews::Failed(epoch, machine, error) => Self::CopyFailed(epoch, machine, error),
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! The `main` of an agent in a process of its own.
+
+use std::io::{self, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::mpsc::channel;
+use std::sync::{Arc, Mutex};
+
+use hashferry_control::wire;
+
+use super::inbox::watch_signals;
+use crate::agent::{self, Listeners};
+use crate::bounds::open_files_needed;
+use crate::launcher_messages::{Sink, Up};
+use crate::site::Site;
+use crate::{mailbox, system};
+
+/// Acts as an agent that another process has started, with its settings on standard input. Returns an exit status.
+pub fn serve_child() -> u8 {
+    system::prepare_for_limits();
+    serve().unwrap_or_else(|error| {
+        eprintln!("hashferry: an agent is started by a launcher, not by hand: {error}");
+        2
+    })
+}
+
+fn serve() -> io::Result<u8> {
+    let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let Some(listener) = wire::receive_files(&socket)?.pop() else { return super::adopt::serve(socket) };
+    let listeners = Listeners { agents: Some(OwnedFd::from(listener).into()), ranks: None };
+    let site: Site = wire::receive(&socket)?;
+    system::make_room_for_files(open_files_needed(site.launch.processes.div_ceil(site.hosts.len() as u32)));
+    let (orders, orders_read) = channel();
+    let (signals, from_launcher, to_launcher) = (orders.clone(), socket.try_clone()?, Mutex::new(socket));
+    mailbox::spawn("launcher", move || {
+        drop(std::iter::from_fn(|| wire::receive(&from_launcher).ok()).try_for_each(|order| orders.send(order)))
+    })?;
+    // If the launcher is gone, the lifeline ends this process.
+    let sink: Sink =
+        Arc::new(move |up| drop(to_launcher.lock().map(|mut socket| socket.write_all(&wire::encode(&up)))));
+    // The kernel warns only this process, or its rank, of the limit of CPU time. Other signals reach the launcher too.
+    let notices = sink.clone();
+    let explain = move |signal| {
+        if signal == libc::SIGXCPU {
+            notices(Up::Event(system::explain_signal(signal)));
+        }
+    };
+    watch_signals(explain, move |signal| drop(signals.send(signal)))?;
+    agent::serve(site, listeners, orders_read, &sink);
+    Ok(0)
+}

@@ -1,0 +1,34 @@
+//! What an agent and its launcher tell each other.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Event;
+use crate::protocol::Ending;
+
+/// From an agent to its launcher.
+#[derive(Serialize, Deserialize)]
+pub enum Up {
+    Event(Event),
+    /// Rank 0 is here, and waits for a request.
+    WantsRequest,
+    Answer(u64, Vec<u8>),
+    /// It has been asked to stop, and takes part in the last commit. It says so at each beat.
+    Stopping,
+    /// The last that it says.
+    End(Ending),
+}
+
+/// From a launcher to its agent.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Down {
+    Request(Option<hashferry_control::Requests>),
+    /// Commit, then stop, on every machine.
+    Stop,
+    /// Stop now, on this machine.
+    Interrupt,
+}
+
+/// Takes what an agent says. It may block.
+pub type Sink = Arc<dyn Fn(Up) + Send + Sync>;

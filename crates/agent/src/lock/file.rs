@@ -1,0 +1,45 @@
+//! A lock that the kernel keeps, with `flock`.
+
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::Instant;
+
+use crate::bounds::LOCK_PATIENCE;
+use crate::store::at;
+
+pub const LOCK: &str = "lock";
+
+pub fn in_use(folder: &Path, whereabouts: &str) -> io::Error {
+    io::Error::new(
+        io::ErrorKind::InvalidInput,
+        format!("{} is in use by another launch{whereabouts}", folder.display()),
+    )
+}
+
+/// A folder's lock file, which is locked if the file system can do that.
+pub struct LockedFile(File);
+
+impl LockedFile {
+    pub fn take(folder: &Path) -> io::Result<Self> {
+        let (path, deadline) = (folder.join(LOCK), Instant::now() + LOCK_PATIENCE);
+        let file =
+            OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path).map_err(at(&path))?;
+        // File systems refuse with many errors, some of them their own. The lease then stands in.
+        while let Err(TryLockError::WouldBlock) = file.try_lock() {
+            if Instant::now() >= deadline {
+                return Err(in_use(folder, ""));
+            }
+            std::thread::sleep(LOCK_PATIENCE / 50);
+        }
+        Ok(Self(file))
+    }
+}
+
+impl Drop for LockedFile {
+    /// Closing is not enough: a process that another thread is just starting shares the file until its `exec`.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}

@@ -1,0 +1,59 @@
+//! What the threads that serve a machine's ranks share, and what they report.
+
+use std::fs::File;
+use std::io;
+use std::process::ExitStatus;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::mpsc::Sender;
+
+use hashferry_control::{Board, Failure, Sizing, Stats};
+use hashferry_router::Routers;
+
+use crate::Error;
+
+/// What the crew's threads tell the agent about a rank.
+pub enum News {
+    Joined([u8; 32]),
+    Ready,
+    Done(Stats),
+    Failed(Failure),
+    HungUp,
+    /// With the end of its standard error.
+    Exited(ExitStatus, String),
+    Fatal(Error),
+    /// The agent could not serve it.
+    Broke(io::Error),
+    Published(Vec<u8>),
+    Notice(String),
+    Sizing(Sizing),
+    WantsRequest,
+    Answered(u64, Vec<u8>),
+    CutsAreReady,
+}
+
+/// What those threads share.
+pub struct Hub {
+    /// Tells this crew's news from that of earlier ones.
+    pub number: u64,
+    /// Takes the news of the rank at a post.
+    pub take_news: Box<dyn Fn(usize, News) + Send + Sync>,
+    /// By post, in order.
+    pub ranks: Vec<u32>,
+    pub pids: Vec<AtomicU32>,
+    pub has_joined: Vec<AtomicBool>,
+    pub token: String,
+    pub board: Board,
+    pub routers: Arc<Routers>,
+    pub payload: Arc<File>,
+    pub last_cut: AtomicU64,
+    pub stall_nanos: AtomicU64,
+    /// Closes with the hub, which is when all the threads have ended and all the ranks are reaped.
+    pub _presence: Sender<()>,
+}
+
+impl Hub {
+    pub fn tell(&self, post: usize, news: News) {
+        (self.take_news)(post, news);
+    }
+}

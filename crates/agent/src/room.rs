@@ -1,0 +1,50 @@
+//! How much of a host's memory the ranks of a launch may take.
+
+use std::path::{Path, PathBuf};
+
+use crate::system::{default_parent_dir, free_memory_bytes, is_in_memory};
+use crate::{Launch, Pace, Placement};
+
+/// An agent's own size, with its buffers for cuts and second copies.
+const AGENT_BYTES: u64 = 16 << 20;
+
+/// One part in so many is left for page tables, and for the pages of a commit on their way to the disk.
+const KERNEL_PARTS: u64 = 32;
+
+/// What a folder holds for each copy, in ranks' memories: the last commit, the next, and data that waits to be deleted.
+const STATES_IN_A_FOLDER: u64 = 3;
+
+/// What a host has for the ranks of one launch.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// See [`free_memory_bytes`].
+    pub free_bytes: u64,
+    /// What is left for all of its ranks together.
+    pub ranks_bytes: u64,
+    /// The state folder is held in memory, and takes its part of what is free.
+    pub holds_folder: bool,
+}
+
+impl Room {
+    /// For so many agents, which store so many copies of their ranks' state in `dir`, or in the default folder.
+    pub fn measure(agents: u32, copies: u64, dir: Option<&Path>) -> Self {
+        let free_bytes = free_memory_bytes();
+        let holds_folder = copies > 0 && is_in_memory(&dir.map_or_else(default_parent_dir, PathBuf::from));
+        // What an earlier launch stored is no longer free, and is part of the folder's share.
+        let stored = dir.filter(|_| holds_folder).and_then(|dir| crate::glance(dir).ok());
+        let all_bytes = free_bytes.saturating_add(stored.map_or(0, |status| status.disk_bytes));
+        let job_bytes = (all_bytes - all_bytes / KERNEL_PARTS).saturating_sub(AGENT_BYTES * u64::from(agents));
+        let states = 1 + if holds_folder { STATES_IN_A_FOLDER * copies } else { 0 };
+        Self { free_bytes, ranks_bytes: (job_bytes / states).min(free_bytes), holds_folder }
+    }
+
+    pub(crate) fn of(launch: &Launch) -> Self {
+        let (agents, machines) = match &launch.placement {
+            Placement::OneMachine => (1, 1),
+            Placement::Machines { count, .. } => ((*count).into(), (*count).into()),
+            Placement::Hosts(hosts) => (1, hosts.names.len()),
+        };
+        let copies = u64::from(launch.pace != Pace::Never) << u8::from(machines > 1 && !launch.shared_storage);
+        Self::measure(agents, copies, launch.dir.as_deref())
+    }
+}
