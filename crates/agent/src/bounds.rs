@@ -29,10 +29,10 @@ pub const MIN_MERGE_EXTENTS: usize = 8;
 
 /// Threads that drain ranks. A rank that hands over a cut leaves its core idle, so each core gets one. The memory bus
 /// has no room for more than these.
-pub const MAX_PORTERS: usize = 16;
+pub const MAX_IO_THREADS: usize = 16;
 
 /// Under `--commit-every`, most cuts are small and go to one file, for which more threads would only queue.
-pub const MAX_JOURNAL_PORTERS: usize = 4;
+pub const MAX_JOURNAL_IO_THREADS: usize = 4;
 
 /// A rank gets one of those after so many reads or writes. Joining, one small cut and leaving take fewer.
 pub const BUSY_TURNS: u32 = 12;

@@ -8,7 +8,7 @@ use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
 use hashferry_router::Setting;
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{MAX_JOURNAL_PORTERS, MAX_PORTERS};
+use crate::bounds::{MAX_IO_THREADS, MAX_JOURNAL_IO_THREADS};
 use crate::net::Directory;
 use crate::protocol::{Config, Layout, Setback};
 use crate::{Launch, Pace, Placement};
@@ -111,8 +111,8 @@ impl Site {
     }
 
     /// The most threads that may drain this machine's ranks.
-    pub fn most_porters(&self) -> usize {
-        self.own_cores().min(if self.launch.pace == Pace::Timed { MAX_PORTERS } else { MAX_JOURNAL_PORTERS })
+    pub fn most_io_threads(&self) -> usize {
+        self.own_cores().min(if self.launch.pace == Pace::Timed { MAX_IO_THREADS } else { MAX_JOURNAL_IO_THREADS })
     }
 
     /// A digest of all that the machines must agree on.
@@ -133,8 +133,8 @@ impl Site {
         .into()
     }
 
-    /// The key to this machine's door, when the ranks have to work it out for themselves.
-    pub fn door_key(secret: &Secret, machine: u16) -> Secret {
+    /// The key to this machine's listener, when the ranks have to work it out for themselves.
+    pub fn rank_listener_key(secret: &Secret, machine: u16) -> Secret {
         secret.derive(&[b"door", &machine.to_le_bytes()])
     }
 

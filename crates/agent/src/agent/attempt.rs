@@ -17,12 +17,12 @@ use crate::bounds::open_files_needed;
 use crate::launcher_messages::Up;
 use crate::net::{Copier, Doorkeeper, Routes};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
-use crate::ranks::{Crew, Door, News, Tally, Terms, Wake};
+use crate::ranks::{Crew, News, RankListener, Tally, Teardown, Terms};
 use crate::site::Site;
 use crate::store::{Epoch, Shelf, Store};
 use crate::{Event, system};
 
-pub const DOOR_TOKEN: usize = 0;
+pub const RANK_LISTENER_TOKEN: usize = 0;
 
 pub struct Attempt {
     pub epoch: Epoch,
@@ -41,7 +41,7 @@ impl Attempt {
         fixtures: &mut Fixtures,
         (config, keeper): (&Arc<Config>, &Arc<Doorkeeper>),
         (epoch, layout): (Epoch, Arc<Layout>),
-        last_crew: Option<Wake>,
+        last_crew: Option<Teardown>,
         registry: &Registry,
     ) -> io::Result<Self> {
         let site = &fixtures.site;
@@ -54,11 +54,15 @@ impl Attempt {
             );
             return Err(io::Error::new(io::ErrorKind::QuotaExceeded, message));
         }
-        let door = match fixtures.listeners.ranks.take() {
-            Some(listener) => Door::around(listener, &Site::door_key(&site.secret, site.machine))?,
-            None => Door::open(&Secret::random())?,
+        let rank_listener = match fixtures.listeners.ranks.take() {
+            Some(listener) => RankListener::around(listener, &Site::rank_listener_key(&site.secret, site.machine))?,
+            None => RankListener::open(&Secret::random())?,
         };
-        registry.register(&mut SourceFd(&door.listener.as_raw_fd()), Token(DOOR_TOKEN), Interest::READABLE)?;
+        registry.register(
+            &mut SourceFd(&rank_listener.socket.as_raw_fd()),
+            Token(RANK_LISTENER_TOKEN),
+            Interest::READABLE,
+        )?;
         // A host may have come back at another address.
         if fixtures.crews_made > 0 {
             let others = layout.members.iter().filter(|member| **member != site.machine);
@@ -72,13 +76,13 @@ impl Attempt {
         let mut crew = Crew::new(
             number,
             (ranks, routers.clone()),
-            site.most_porters(),
-            door,
+            site.most_io_threads(),
+            rank_listener,
             fixtures.payload.clone(),
             move |post, news| inbox.send(Input::Rank { crew: number, post, news }),
         )?;
         if site.placed.is_none() {
-            crew.raise(&site.launch, site.machine, last_crew, fixtures.sink.clone())?;
+            crew.spawn(&site.launch, site.machine, last_crew, fixtures.sink.clone())?;
         }
         let inbox = fixtures.inbox.clone();
         let copier = Copier::new(keeper.clone(), epoch, config.beat(), move |news| inbox.send(news.into()));
@@ -163,7 +167,7 @@ impl Attempt {
         }
     }
 
-    pub fn end(self, reason: String) -> Wake {
+    pub fn end(self, reason: String) -> Teardown {
         self.copier.cancel();
         self.crew.dismiss(reason)
     }

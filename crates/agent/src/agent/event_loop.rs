@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hashferry_control::random_bytes;
 
-use super::attempt::{Attempt, DOOR_TOKEN};
+use super::attempt::{Attempt, RANK_LISTENER_TOKEN};
 use super::clerk::Clerk;
 use super::fixtures::Fixtures;
 use super::input::Input;
@@ -17,7 +17,7 @@ use crate::launcher_messages::{Down, Up};
 use crate::mailbox::Desk;
 use crate::net::{Arrival, Doorkeeper, Mesh, Purpose};
 use crate::protocol::{Action, Config, CrewOrder, CrewView, Ending, Ident, Layout, Node, Setback};
-use crate::ranks::{News, Wake};
+use crate::ranks::{News, Teardown};
 use crate::store::{Done, Epoch, is_disk_error};
 use crate::{Culprit, Error, ErrorKind, Event, Fault};
 
@@ -37,7 +37,7 @@ pub struct Agent<'a> {
     clerk: Clerk,
     scribe: Scribe,
     attempt: Option<Attempt>,
-    last_crew: Option<Wake>,
+    last_crew: Option<Teardown>,
     /// A machine with other terms, and when it was met.
     mismatch: Option<(u16, Duration)>,
     born: Instant,
@@ -63,7 +63,7 @@ impl<'a> Agent<'a> {
                 keeper.clone(),
                 listener.try_clone()?,
                 desk.registry().try_clone()?,
-                DOOR_TOKEN + 1,
+                RANK_LISTENER_TOKEN + 1,
             )
         };
         Ok(Self {
@@ -236,9 +236,9 @@ impl<'a> Agent<'a> {
     }
 
     fn serve_socket(&mut self, token: usize, now: Duration) {
-        if token != DOOR_TOKEN {
+        if token != RANK_LISTENER_TOKEN {
             self.mesh.iter_mut().for_each(|mesh| mesh.serve(token, now));
-        } else if let Some(Err(error)) = self.attempt.as_mut().map(|attempt| attempt.crew.open_door()) {
+        } else if let Some(Err(error)) = self.attempt.as_mut().map(|attempt| attempt.crew.accept_ranks()) {
             self.fail(ErrorKind::Budget, &format!("a rank could not connect to its agent: {error}"));
         }
     }

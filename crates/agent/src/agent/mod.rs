@@ -22,7 +22,7 @@ use input::Input;
 use crate::launcher_messages::{Down, Sink, Up};
 use crate::mailbox::{self, Mailbox};
 use crate::protocol::Ending;
-use crate::ranks::Door;
+use crate::ranks::RankListener;
 use crate::site::Site;
 use crate::{Error, ErrorKind};
 
@@ -69,11 +69,11 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<Down>, sink:
                 Err(error) => break cannot_start(&fixtures.site.hosts[usize::from(fixtures.site.machine)], &error),
             }
         };
-        // Ranks that another launcher has started may still wait at a door that no attempt has opened.
+        // Ranks that another launcher has started may still wait at a listener that no attempt has opened.
         if let (Some(listener), Err(error), site) = (fixtures.listeners.ranks, &ending.verdict, &fixtures.site) {
             let ranks = site.placed.iter().flatten().filter(|machine| **machine == site.machine).count();
-            let door = Door::around(listener, &Site::door_key(&site.secret, site.machine));
-            let _ = door.and_then(|door| door.turn_away(ranks, &error.message));
+            let rank_listener = RankListener::around(listener, &Site::rank_listener_key(&site.secret, site.machine));
+            let _ = rank_listener.and_then(|rank_listener| rank_listener.turn_away(ranks, &error.message));
         }
         let _ = fixtures.outbox.send(Up::End(ending.clone()));
         Ok(ending)

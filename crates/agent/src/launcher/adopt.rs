@@ -18,7 +18,7 @@ use super::run_site::run_site;
 use crate::agent::Listeners;
 use crate::bounds::{LOCK_PATIENCE, open_files_needed};
 use crate::net::resolve;
-use crate::ranks::Door;
+use crate::ranks::RankListener;
 use crate::site::Site;
 use crate::stderr::{say, say_error};
 use crate::{Event, Launch, Pace, Sources, folder, mailbox, system};
@@ -56,12 +56,12 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, Doorstep)> {
 
     let listener = listen((own_address(&adoption)?, 0).into())?;
     let Adoption { settings, secret, hosts, machine_of, machine, .. } = adoption;
-    let door = Door::open(&Site::door_key(&secret, machine))?;
-    let doorstep = Doorstep { address: listener.local_addr()?, agent: door.name, token: door.token };
+    let rank_listener = RankListener::open(&Site::rank_listener_key(&secret, machine))?;
+    let doorstep = Doorstep { address: listener.local_addr()?, agent: rank_listener.name, token: rank_listener.token };
     let alone = Site::alone(launch);
     let memory_bytes = alone.memory_bytes / u64::from(settings.machines.unwrap_or(1).max(1));
     let site = Site { machine, hosts, secret, memory_bytes, placed: Some(machine_of), ..alone };
-    Ok((site, Listeners { agents: Some(listener), ranks: Some(door.listener) }, doorstep))
+    Ok((site, Listeners { agents: Some(listener), ranks: Some(rank_listener.socket) }, doorstep))
 }
 
 fn launch(Adoption { settings, identity, machine_of, .. }: &Adoption) -> Launch {

@@ -1,19 +1,19 @@
 //! The ranks of one machine in one attempt: their processes, sockets, output and board.
 
 mod crew;
-mod door;
-mod hub;
-mod nursery;
 mod output;
-mod porter;
+mod rank_io;
+mod rank_listener;
 mod session;
+mod shared;
+mod spawner;
 mod tally;
 #[cfg(test)]
 mod tests;
 mod watch;
 
-pub use crew::{Crew, Wake};
-pub use door::Door;
-pub use hub::News;
+pub use crew::{Crew, Teardown};
+pub use rank_listener::RankListener;
 pub use session::Terms;
+pub use shared::News;
 pub use tally::Tally;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use mio::unix::pipe;
 use mio::{Interest, Registry, Token};
 
-use super::hub::{Hub, News};
+use super::shared::{News, Shared};
 use crate::Event;
 use crate::bounds::{LAST_WORDS_BYTES, MAX_LINE_BYTES};
 use crate::launcher_messages::{Sink, Up};
@@ -25,9 +25,9 @@ pub enum Trace {
 pub struct Output(Mailbox<Option<(usize, Trace)>>);
 
 impl Output {
-    pub fn start(hub: &Arc<Hub>, sink: Sink) -> io::Result<Self> {
+    pub fn start(shared: &Arc<Shared>, sink: Sink) -> io::Result<Self> {
         let (mailbox, mut desk) = Mailbox::<Option<_>>::new()?;
-        let mut reader = Reader { hub: hub.clone(), sink, pipes: HashMap::new(), last_words: HashMap::new() };
+        let mut reader = Reader { shared: shared.clone(), sink, pipes: HashMap::new(), last_words: HashMap::new() };
         mailbox::spawn("output", move || {
             let mut ready = BTreeSet::new();
             loop {
@@ -54,7 +54,7 @@ impl Drop for Output {
 }
 
 struct Reader {
-    hub: Arc<Hub>,
+    shared: Arc<Shared>,
     sink: Sink,
     /// By twice the post, plus one for standard error. Each has the line that it is in the middle of.
     pipes: HashMap<usize, (pipe::Receiver, Vec<u8>)>,
@@ -70,7 +70,7 @@ impl Reader {
                         .set_nonblocking(true)
                         .and_then(|()| registry.register(&mut pipe, Token(key), Interest::READABLE));
                     if let Err(error) = watched {
-                        self.hub.tell(post, News::Broke(error));
+                        self.shared.tell(post, News::Broke(error));
                     }
                     self.pipes.insert(key, (pipe, Vec::new()));
                 }
@@ -83,7 +83,7 @@ impl Reader {
                     }
                 }
                 let last_words = self.last_words.remove(&post).unwrap_or_default();
-                self.hub.tell(post, News::Exited(status, String::from_utf8_lossy(&last_words).trim().into()));
+                self.shared.tell(post, News::Exited(status, String::from_utf8_lossy(&last_words).trim().into()));
             }
         }
     }
@@ -111,6 +111,6 @@ impl Reader {
             words.extend(b" ".iter().chain(&line));
             words.drain(..words.len().saturating_sub(LAST_WORDS_BYTES));
         }
-        (self.sink)(Up::Event(Event::Output { rank: self.hub.ranks[post], is_stderr, line }));
+        (self.sink)(Up::Event(Event::Output { rank: self.shared.ranks[post], is_stderr, line }));
     }
 }

@@ -11,8 +11,8 @@ use std::time::Instant;
 use hashferry_control::{Cut, PROTOCOL_VERSION, ToAgent, ToRank, Welcome, wire};
 use mio::net::UnixStream;
 
-use super::door;
-use super::hub::{Hub, News};
+use super::rank_listener;
+use super::shared::{News, Shared};
 use crate::bounds::{BLOCK_BYTES, MAX_HELLO_BYTES, MAX_PENDING_CUTS};
 use crate::frames::Frames;
 use crate::store::{CutWriter, Extent, Parcel, Store, misuse};
@@ -50,7 +50,7 @@ enum Outgoing {
 }
 
 pub struct Session {
-    hub: Arc<Hub>,
+    shared: Arc<Shared>,
     pub socket: UnixStream,
     pid: u32,
     /// Once it has shown the token.
@@ -68,9 +68,9 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(hub: Arc<Hub>, socket: UnixStream, pid: u32) -> Self {
+    pub fn new(shared: Arc<Shared>, socket: UnixStream, pid: u32) -> Self {
         Self {
-            hub,
+            shared,
             socket,
             pid,
             post: None,
@@ -90,7 +90,7 @@ impl Session {
         let was_held_back = self.uncommitted.len() >= MAX_PENDING_CUTS;
         match call {
             Call::Welcome(terms) => {
-                let (rank, store) = (self.hub.ranks[post], &terms.store);
+                let (rank, store) = (self.shared.ranks[post], &terms.store);
                 let heirlooms = |old: u32| {
                     (rank..old)
                         .step_by(terms.welcome.size as usize)
@@ -130,10 +130,10 @@ impl Session {
         }
     }
 
-    /// No porter can watch its socket.
+    /// No I/O thread can watch its socket.
     pub fn give_up(self, error: io::Error) {
         if let Some(post) = self.post {
-            self.hub.tell(post, News::Broke(error));
+            self.shared.tell(post, News::Broke(error));
         }
     }
 
@@ -148,7 +148,7 @@ impl Session {
         };
         use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
         self.is_broken = !matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof);
-        self.hub.tell(self.post?, if self.is_broken { News::Broke(error) } else { News::HungUp });
+        self.shared.tell(self.post?, if self.is_broken { News::Broke(error) } else { News::HungUp });
         self.is_broken.then_some(false)
     }
 
@@ -203,7 +203,7 @@ impl Session {
                 self.frames.take(&mut bytes, most_bytes)?.map(|message| self.handle(message)).transpose()?;
             }
             if let Some((writer, began)) = self.cut.take_if(|(writer, _)| writer.missing_bytes() == 0) {
-                self.hub.stall_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+                self.shared.stall_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
                 self.finish_cut(writer)?;
             }
         }
@@ -212,14 +212,14 @@ impl Session {
 
     fn handle(&mut self, message: ToAgent) -> io::Result<()> {
         let Some(post) = self.post else { return self.greet(message) };
-        let rank = self.hub.ranks[post];
+        let rank = self.shared.ranks[post];
         let news = match (message, &self.terms) {
             (ToAgent::Failed(failure), _) => News::Failed(failure),
             (ToAgent::Hello { .. }, _) | (_, None) => return Err(misuse(format!("rank {rank} spoke out of turn"))),
             (ToAgent::Cut(cut), Some(terms)) => {
                 let Cut { safe_point, awaited, .. } = cut;
                 self.uncommitted.push_back((safe_point, awaited));
-                self.hub.last_cut.fetch_max(safe_point, Relaxed);
+                self.shared.last_cut.fetch_max(safe_point, Relaxed);
                 self.cut = Some((CutWriter::new(terms.store.clone(), rank, cut), Instant::now()));
                 return Ok(());
             }
@@ -248,7 +248,7 @@ impl Session {
             (ToAgent::Sizing(sizing), _) => News::Sizing(sizing),
             (ToAgent::Done(stats), _) => News::Done(stats),
         };
-        self.hub.tell(post, news);
+        self.shared.tell(post, news);
         Ok(())
     }
 
@@ -256,7 +256,7 @@ impl Session {
         let (parcel, terms) = (writer.finish(), self.terms.as_ref().expect("cuts follow the welcome"));
         let copy = terms.shipper.as_ref().map(|shipper| (shipper, parcel.clone()));
         if terms.store.add_cut(terms.store.epoch, parcel)? {
-            self.hub.tell(0, News::CutsAreReady);
+            self.shared.tell(0, News::CutsAreReady);
         }
         // If the shipper has ended, it has said why.
         let _ = copy.map(|(shipper, parcel)| shipper.send(parcel));
@@ -267,29 +267,32 @@ impl Session {
         let ToAgent::Hello { version, token, rank, fingerprint } = hello else {
             return Err(io::ErrorKind::InvalidData.into());
         };
-        let hub = &*self.hub;
+        let shared = &*self.shared;
         // Hashes compare in constant time.
-        let has_token = blake3::hash(token.as_bytes()) == blake3::hash(hub.token.as_bytes());
-        let refusal = match hub.ranks.binary_search(&rank).ok().filter(|_| has_token) {
+        let has_token = blake3::hash(token.as_bytes()) == blake3::hash(shared.token.as_bytes());
+        let refusal = match shared.ranks.binary_search(&rank).ok().filter(|_| has_token) {
             None => format!("rank {rank} is not part of this agent's attempt"),
             Some(post) if version != PROTOCOL_VERSION => {
                 let why = format!(
                     "the solver speaks protocol {version} and the launcher {PROTOCOL_VERSION}; build both from one release"
                 );
-                hub.tell(post, News::Fatal(Error::new(ErrorKind::Usage, &why)));
+                shared.tell(post, News::Fatal(Error::new(ErrorKind::Usage, &why)));
                 why
             }
-            Some(post) if hub.has_joined[post].swap(true, Relaxed) => format!("rank {rank} has joined already"),
+            Some(post) if shared.has_joined[post].swap(true, Relaxed) => format!("rank {rank} has joined already"),
             Some(post) => {
                 self.post = Some(post);
-                hub.pids[post].store(self.pid, Relaxed);
-                let [rings, doorbell] = hub.routers.files(post);
-                wire::send_files(&self.socket, &[hub.board.file().as_fd(), hub.payload.as_fd(), rings, doorbell])?;
-                hub.tell(post, News::Joined(fingerprint));
+                shared.pids[post].store(self.pid, Relaxed);
+                let [rings, doorbell] = shared.routers.files(post);
+                wire::send_files(
+                    &self.socket,
+                    &[shared.board.file().as_fd(), shared.payload.as_fd(), rings, doorbell],
+                )?;
+                shared.tell(post, News::Joined(fingerprint));
                 return Ok(());
             }
         };
-        door::refuse(&self.socket, &refusal)?;
+        rank_listener::refuse(&self.socket, &refusal)?;
         Err(io::ErrorKind::PermissionDenied.into())
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hashferry_control::{Failure, Stats};
 
 use super::crew::Crew;
-use super::hub::News;
+use super::shared::News;
 use super::watch::Watch;
 use crate::bounds::SYMPTOM_GRACE;
 use crate::protocol::{Config, CrewStage, CrewView, Layout};
@@ -48,8 +48,8 @@ impl Tally {
     }
 
     fn culprit(&self, crew: &Crew, post: usize, fault: Fault, detail: String) -> Culprit {
-        let round = crew.hub.board.read(post as u32).round;
-        self.config.culprit(crew.hub.ranks[post], self.config.machine, round, fault, detail)
+        let round = crew.shared.board.read(post as u32).round;
+        self.config.culprit(crew.shared.ranks[post], self.config.machine, round, fault, detail)
     }
 
     fn reach(&mut self, post: usize, stage: CrewStage, view: &mut CrewView) {
@@ -71,14 +71,14 @@ impl Tally {
     /// The job is over. Ranks that another launcher started are not the agent's to wait for.
     pub fn release(&mut self, crew: &Crew, view: &mut CrewView) {
         self.is_released = true;
-        if crew.nursery.is_none() || self.stages.is_empty() {
+        if crew.spawner.is_none() || self.stages.is_empty() {
             view.stage = CrewStage::Exited;
         }
     }
 
     /// Returns the news that is not about the ranks' health.
     pub fn note(&mut self, crew: &Crew, post: usize, news: News, view: &mut CrewView, now: Duration) -> Option<News> {
-        let (rank, host) = (crew.hub.ranks.get(post).copied().unwrap_or(0), self.config.host(self.config.machine));
+        let (rank, host) = (crew.shared.ranks.get(post).copied().unwrap_or(0), self.config.host(self.config.machine));
         let mut fail = |kind, message: String| {
             view.failure.get_or_insert(Error::new(kind, format!("rank {rank} on {host}: {message}")));
         };
@@ -94,11 +94,11 @@ impl Tally {
                 self.reach(post, CrewStage::Joined, view);
             }
             News::Ready => {
-                self.router_places[post] = crew.hub.routers.place_of(post);
+                self.router_places[post] = crew.shared.routers.place_of(post);
                 self.reach(post, CrewStage::Ready, view);
             }
             News::Done(stats) => {
-                let socket_bytes = self.watch.socket_bytes(&crew.hub, post) / self.stats.len() as u64;
+                let socket_bytes = self.watch.socket_bytes(&crew.shared, post) / self.stats.len() as u64;
                 self.stats[post] = Stats { socket_bytes, ..stats };
                 self.reach(post, CrewStage::Done, view);
             }
@@ -117,7 +117,7 @@ impl Tally {
             News::HungUp if self.is_released => {}
             News::HungUp => {
                 self.hung_up.get_or_insert((post, now));
-                if crew.nursery.is_none() {
+                if crew.spawner.is_none() {
                     self.bury_hung_up(crew, post, view);
                 }
             }
@@ -134,13 +134,13 @@ impl Tally {
     }
 
     fn note_exit(&mut self, crew: &Crew, post: usize, status: ExitStatus, last_words: &str, view: &mut CrewView) {
-        let has_joined = crew.hub.has_joined[post].load(std::sync::atomic::Ordering::Relaxed);
+        let has_joined = crew.shared.has_joined[post].load(std::sync::atomic::Ordering::Relaxed);
         if status.success() && self.is_released {
             return self.reach(post, CrewStage::Exited, view);
         }
         if status.success() && !has_joined {
             view.bystanders += 1;
-            return view.missing = Some(*self.bystander.get_or_insert(crew.hub.ranks[post]));
+            return view.missing = Some(*self.bystander.get_or_insert(crew.shared.ranks[post]));
         }
         let mut detail = format!("it {}", system::describe_exit(status));
         if status.success() {
@@ -168,7 +168,7 @@ impl Tally {
 
     /// Samples what changes too often to be reported each time.
     pub fn look(&mut self, crew: &Crew, view: &mut CrewView, now: Duration) {
-        let sighting = self.watch.look(&crew.hub, now);
+        let sighting = self.watch.look(&crew.shared, now);
         view.private_bytes = sighting.private_bytes;
         (view.progress, view.stuck) = (sighting.progress, Arc::new(sighting.stuck));
         (view.held_back, view.rearmost) = (Arc::new(sighting.held_back), sighting.rearmost);
@@ -176,7 +176,11 @@ impl Tally {
             .suspended
             .map(|(post, age)| (self.culprit(crew, post, Fault::Stopped, "its process is suspended".into()), age));
         let ranks_at = |wanted| {
-            self.stages.iter().zip(&crew.hub.ranks).filter(move |(stage, _)| **stage == wanted).map(|(_, rank)| *rank)
+            self.stages
+                .iter()
+                .zip(&crew.shared.ranks)
+                .filter(move |(stage, _)| **stage == wanted)
+                .map(|(_, rank)| *rank)
         };
         (view.joined, view.missing) =
             (self.reached[CrewStage::Joined as usize] as u32, self.bystander.or(ranks_at(CrewStage::Spawned).next()));

@@ -12,10 +12,14 @@ use super::*;
 #[test]
 fn a_rank_hears_its_release_though_the_crew_is_dismissed_at_once() {
     for _ in 0..200 {
-        let door = Door::open(&Secret::random()).unwrap();
-        let mut rank = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&door.name).unwrap()).unwrap();
-        let hello =
-            ToAgent::Hello { version: PROTOCOL_VERSION, token: door.token.clone(), rank: 0, fingerprint: [0; 32] };
+        let rank_listener = RankListener::open(&Secret::random()).unwrap();
+        let mut rank = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&rank_listener.name).unwrap()).unwrap();
+        let hello = ToAgent::Hello {
+            version: PROTOCOL_VERSION,
+            token: rank_listener.token.clone(),
+            rank: 0,
+            fingerprint: [0; 32],
+        };
         let routers = Routers::new(
             &[0],
             Setting { processes: 1, cores: 1, may_poll: false, spare_files: 0, may_pair: true, is_tcp: false },
@@ -25,13 +29,13 @@ fn a_rank_hears_its_release_though_the_crew_is_dismissed_at_once() {
             0,
             (vec![0], Arc::new(routers)),
             1,
-            door,
+            rank_listener,
             Arc::new(memory_file("payload", 0).unwrap()),
             |_, _| {},
         )
         .unwrap();
         rank.write_all(&wire::encode(&hello)).unwrap();
-        crew.open_door().unwrap();
+        crew.accept_ranks().unwrap();
         wire::receive_files(&rank).unwrap();
 
         crew.say(&ToRank::Release);

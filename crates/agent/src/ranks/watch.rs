@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hashferry_control::{Reading, Wait};
 
-use super::hub::Hub;
+use super::shared::Shared;
 use crate::Progress;
 use crate::bounds::{MAX_PROCESS_CHECKS, RSS_SAMPLES};
 use crate::protocol::{HeldBack, Stuck};
@@ -45,23 +45,23 @@ impl Watch {
     }
 
     /// The most that the routers' sockets were seen to take. The first post's end makes for one more look.
-    pub fn socket_bytes(&mut self, hub: &Hub, post: usize) -> u64 {
+    pub fn socket_bytes(&mut self, shared: &Shared, post: usize) -> u64 {
         if post == 0 || self.socket_bytes == 0 {
-            self.socket_bytes = self.socket_bytes.max(hub.routers.socket_bytes());
+            self.socket_bytes = self.socket_bytes.max(shared.routers.socket_bytes());
         }
         self.socket_bytes
     }
 
-    pub fn look(&mut self, hub: &Hub, now: Duration) -> Sighting {
+    pub fn look(&mut self, shared: &Shared, now: Duration) -> Sighting {
         let mut sighting = Sighting::default();
         let posts = self.seen.len();
         self.looks += 1;
-        self.socket_bytes(hub, 0);
+        self.socket_bytes(shared, 0);
         let has_turn = |post: usize, per_look: usize| (post + self.looks).is_multiple_of(posts.div_ceil(per_look));
         for (post, seen) in self.seen.iter_mut().enumerate() {
-            let (reading, pid) = (read(hub, post), hub.pids[post].load(Relaxed));
+            let (reading, pid) = (read(shared, post), shared.pids[post].load(Relaxed));
             // In the first moments of its start, a process still shows the agent's memory.
-            if has_turn(post, RSS_SAMPLES) && hub.has_joined[post].load(Relaxed) {
+            if has_turn(post, RSS_SAMPLES) && shared.has_joined[post].load(Relaxed) {
                 self.rss_bytes = self.rss_bytes.max(system::peak_rss_bytes(pid));
                 sighting.private_bytes += system::private_bytes(pid) * posts.div_ceil(RSS_SAMPLES) as u64;
             }
@@ -78,14 +78,14 @@ impl Watch {
             if has_moved || activity.is_some_and(|activity| activity != Activity::Asleep) {
                 seen.still_since = now;
             }
-            let (rank, safe_point, age) = (hub.ranks[post], reading.safe_point, now - seen.still_since);
+            let (rank, safe_point, age) = (shared.ranks[post], reading.safe_point, now - seen.still_since);
             if !has_moved
                 && !is_suspended
                 && let Wait::Receive(on) | Wait::Send(on) = reading.wait
             {
                 sighting.stuck.push(Stuck { rank, on, age });
             }
-            if reading.wait == Wait::Commit && reading.steps == hub.board.committed() {
+            if reading.wait == Wait::Commit && reading.steps == shared.board.committed() {
                 sighting.held_back.push(HeldBack { rank, safe_point, age });
             }
             sighting.rearmost = sighting.rearmost.into_iter().chain([(safe_point, rank)]).min();
@@ -98,11 +98,11 @@ impl Watch {
 }
 
 /// What a rank shows, and what its router knows of that wait: whether bytes still move, and whom a spread awaits.
-fn read(hub: &Hub, post: usize) -> Reading {
-    let reading = hub.board.read(post as u32);
-    let steps = reading.steps.wrapping_add(hub.routers.steps(post));
+fn read(shared: &Shared, post: usize) -> Reading {
+    let reading = shared.board.read(post as u32);
+    let steps = reading.steps.wrapping_add(shared.routers.steps(post));
     match reading.wait {
-        Wait::Everyone => Reading { steps, wait: Wait::Receive(hub.routers.awaited(post)), ..reading },
+        Wait::Everyone => Reading { steps, wait: Wait::Receive(shared.routers.awaited(post)), ..reading },
         Wait::Receive(_) | Wait::Send(_) => Reading { steps, ..reading },
         _ => reading,
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::error::{DiskError, at};
 use super::pulse::Pulse;
 use super::shares::in_shares;
-use crate::bounds::{MAX_PORTERS, SLOW_REMOVAL_BYTES};
+use crate::bounds::{MAX_IO_THREADS, SLOW_REMOVAL_BYTES};
 
 /// The files by which a folder is known to hold a job.
 pub const LEDGER: &str = "ledger";
@@ -263,7 +263,7 @@ impl Folder {
         if bytes < SLOW_REMOVAL_BYTES {
             return remove(names);
         }
-        in_shares(names, MAX_PORTERS, remove).into_iter().collect()
+        in_shares(names, MAX_IO_THREADS, remove).into_iter().collect()
     }
 
     /// Makes this folder's own name durable.

@@ -15,7 +15,7 @@ use super::index::{Entry, places};
 use super::parcel::Parcel;
 use super::record::{Commit, Epoch};
 use super::segment::{self, Block, Extent, Segment, SegmentId, Streams};
-use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES, MAX_PORTERS, STRIPE_BYTES};
+use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES, MAX_IO_THREADS, STRIPE_BYTES};
 use crate::mutation::Mutation;
 
 /// Where the ranks cut.
@@ -343,7 +343,7 @@ impl CutWriter {
         }
         let edit = &self.parcel.cut.edits[self.edit];
         let bytes = (edit.append_bytes - self.reserved_bytes).min(BLOCK_BYTES as u64);
-        let stripes = (edit.append_bytes / STRIPE_BYTES).clamp(1, MAX_PORTERS as u64);
+        let stripes = (edit.append_bytes / STRIPE_BYTES).clamp(1, MAX_IO_THREADS as u64);
         let stripe = u64::from(self.parcel.rank) % stripes;
         let alignment = if edit.append_bytes >= ALIGNED_EDIT_BYTES { BLOCK_BYTES as u64 } else { 1 };
         let lane = if edit.keep.is_empty() { Lane::Rewritten(stripe) } else { Lane::Appended(stripe) };

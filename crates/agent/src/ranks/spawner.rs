@@ -13,37 +13,37 @@ use hashferry_control::env;
 use mio::unix::pipe::Receiver;
 use rustix::io::{DupFlags, dup3};
 
-use super::hub::{Hub, News};
 use super::output::{Output, Trace};
+use super::shared::{News, Shared};
 use crate::bounds::ORPHAN_CHECK;
 use crate::system::{self, Lifeline};
 use crate::{Error, ErrorKind};
 
 /// The ranks that live, shared by the threads that start them.
-pub struct Nursery {
+pub struct Spawner {
     pub command: Vec<OsString>,
     pub machine: u16,
-    pub door_name: String,
+    pub listener_name: String,
     pub lifeline: Lifeline,
     /// `None` once they are to be killed.
-    pub brood: Mutex<Option<Brood>>,
+    pub children: Mutex<Option<Children>>,
 }
 
-pub struct Brood {
+pub struct Children {
     pub _keeps_them_alive: PipeWriter,
     pub unreaped: Vec<u32>,
 }
 
 /// The descriptors from which one thread's ranks get their standard three and their lifeline. They are taken before
 /// any rank's, since a start is cheap only if their numbers are low.
-pub struct Cradle {
+pub struct StdioSlots {
     stdin: OwnedFd,
     stdout: OwnedFd,
     stderr: OwnedFd,
     spare: OwnedFd,
 }
 
-impl Cradle {
+impl StdioSlots {
     pub fn new() -> io::Result<Self> {
         let stdin = OwnedFd::from(File::open("/dev/null")?);
         Ok(Self { stdout: stdin.try_clone()?, stderr: stdin.try_clone()?, spare: stdin.try_clone()?, stdin })
@@ -57,69 +57,79 @@ impl Cradle {
     }
 }
 
-impl Nursery {
-    fn brood(&self) -> MutexGuard<'_, Option<Brood>> {
-        self.brood.lock().expect("no thread panics with the brood locked")
+impl Spawner {
+    fn children(&self) -> MutexGuard<'_, Option<Children>> {
+        self.children.lock().expect("no thread panics with the children locked")
     }
 
     pub fn kill_all(&self) {
-        let mut brood = self.brood();
+        let mut children = self.children();
         // Closing the lifeline kills all in one stroke, before any can see a partner die and complain.
-        let unreaped = brood.take().map(|brood| brood.unreaped);
+        let unreaped = children.take().map(|children| children.unreaped);
         unreaped.into_iter().flatten().filter(|pid| *pid != 0).for_each(system::kill_group);
     }
 
     /// Starts the ranks at these posts, and returns when all have ended.
-    pub fn raise(&self, hub: &Arc<Hub>, mut cradle: Cradle, posts: impl Iterator<Item = usize>, output: &Output) {
-        let mut children = HashMap::new();
-        for post in posts.take_while(|_| self.brood().is_some()) {
-            let (pid, pipes) = match self.start(hub, hub.ranks[post], &mut cradle) {
+    pub fn run(
+        &self,
+        shared: &Arc<Shared>,
+        mut slots: StdioSlots,
+        posts: impl Iterator<Item = usize>,
+        output: &Output,
+    ) {
+        let mut posts_by_pid = HashMap::new();
+        for post in posts.take_while(|_| self.children().is_some()) {
+            let (pid, pipes) = match self.start(shared, shared.ranks[post], &mut slots) {
                 Ok(started) => started,
                 Err(error) => {
-                    hub.tell(post, News::Fatal(self.explain(&error)));
+                    shared.tell(post, News::Fatal(self.explain(&error)));
                     break;
                 }
             };
             // The rank's own hello may have come first, and knows better if the program is a wrapper.
-            let _ = hub.pids[post].compare_exchange(0, pid, Relaxed, Relaxed);
-            match &mut *self.brood() {
-                Some(brood) => brood.unreaped[post] = pid,
+            let _ = shared.pids[post].compare_exchange(0, pid, Relaxed, Relaxed);
+            match &mut *self.children() {
+                Some(children) => children.unreaped[post] = pid,
                 None => system::kill_group(pid),
             }
             output.send(post, Trace::Began(pipes));
-            children.insert(pid, post);
+            posts_by_pid.insert(pid, post);
         }
-        drop(cradle);
+        drop(slots);
         let mut orphans = Vec::new();
         while let Ok((pid, status)) = system::next_ended_child()
-            && let Some(post) = children.remove(&pid)
+            && let Some(post) = posts_by_pid.remove(&pid)
         {
             // A batch system's SIGTERM ends a wrapper script, but the solver within it has yet to commit.
-            let solver = hub.pids[post].load(Relaxed);
+            let solver = shared.pids[post].load(Relaxed);
             let is_orphaned = status.signal() == Some(libc::SIGTERM) && solver != pid;
             if !is_orphaned {
                 // Whatever the rank has started goes with it.
                 system::kill_group(pid);
             }
-            self.brood().iter_mut().for_each(|brood| brood.unreaped[post] = 0);
+            self.children().iter_mut().for_each(|children| children.unreaped[post] = 0);
             let status = system::reap(pid).unwrap_or(status);
             if is_orphaned { orphans.push((post, solver, status)) } else { output.send(post, Trace::Ended(status)) }
         }
         for (post, solver, status) in orphans {
-            while system::birth(solver).is_some() && self.brood().is_some() {
+            while system::birth(solver).is_some() && self.children().is_some() {
                 std::thread::sleep(ORPHAN_CHECK);
             }
             output.send(post, Trace::Ended(status));
         }
     }
 
-    fn start(&self, hub: &Hub, rank: u32, cradle: &mut Cradle) -> io::Result<(u32, [Receiver; 2])> {
+    fn start(&self, shared: &Shared, rank: u32, slots: &mut StdioSlots) -> io::Result<(u32, [Receiver; 2])> {
         let (rank, machine) = (rank.to_string(), self.machine.to_string());
-        let variables =
-            [(env::RANK, &*rank), (env::MACHINE, &machine), (env::AGENT, &self.door_name), (env::TOKEN, &hub.token)];
-        let pipes = [Cradle::pipe_from(&mut cradle.stdout)?, Cradle::pipe_from(&mut cradle.stderr)?];
-        let stdio = [&cradle.stdin, &cradle.stdout, &cradle.stderr].map(AsFd::as_fd);
-        Ok((self.lifeline.spawn(&self.command, &variables, stdio, &mut cradle.spare)?, pipes))
+        let variables = [
+            (env::RANK, &*rank),
+            (env::MACHINE, &machine),
+            (env::AGENT, &self.listener_name),
+            (env::TOKEN, &shared.token),
+        ];
+        let pipes = [StdioSlots::pipe_from(&mut slots.stdout)?, StdioSlots::pipe_from(&mut slots.stderr)?];
+        let stdio = [&slots.stdin, &slots.stdout, &slots.stderr].map(AsFd::as_fd);
+        Ok((self.lifeline.spawn(&self.command, &variables, stdio, &mut slots.spare)?, pipes))
     }
 
     fn explain(&self, error: &io::Error) -> Error {

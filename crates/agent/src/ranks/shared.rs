@@ -33,7 +33,7 @@ pub enum News {
 }
 
 /// What those threads share.
-pub struct Hub {
+pub struct Shared {
     /// Tells this crew's news from that of earlier ones.
     pub number: u64,
     /// Takes the news of the rank at a post.
@@ -48,11 +48,11 @@ pub struct Hub {
     pub payload: Arc<File>,
     pub last_cut: AtomicU64,
     pub stall_nanos: AtomicU64,
-    /// Closes with the hub, which is when all the threads have ended and all the ranks are reaped.
+    /// Closes with the last reference, which is when all the threads have ended and all the ranks are reaped.
     pub _presence: Sender<()>,
 }
 
-impl Hub {
+impl Shared {
     pub fn tell(&self, post: usize, news: News) {
         (self.take_news)(post, news);
     }

@@ -10,46 +10,46 @@ use super::session::{Call, Session};
 use crate::bounds::{BLOCK_BYTES, BUSY_TURNS};
 use crate::mailbox::{self, Desk, Mailbox};
 
-pub enum Errand {
+pub enum Task {
     Serve(Box<Session>),
     Call(Call),
 }
 
-struct Porter {
-    desk: Desk<Errand>,
+struct IoThread {
+    desk: Desk<Task>,
     /// Each with the turns in which it has had more to move.
     sessions: BTreeMap<usize, (Box<Session>, u32)>,
     ready: BTreeSet<usize>,
     taken: usize,
-    /// Further porters, started as ranks prove busy. A job that moves little never pays for them.
-    helpers: Vec<Mailbox<Errand>>,
+    /// Further I/O threads, started as ranks prove busy. A job that moves little never pays for them.
+    helpers: Vec<Mailbox<Task>>,
     most_helpers: usize,
     handed_on: usize,
 }
 
-/// Starts a porter, which ends at [`Call::Abort`].
-pub fn start(most_helpers: usize) -> io::Result<Mailbox<Errand>> {
+/// Starts an I/O thread, which ends at [`Call::Abort`].
+pub fn start(most_helpers: usize) -> io::Result<Mailbox<Task>> {
     let (mailbox, desk) = Mailbox::new()?;
     let (sessions, ready, helpers) = Default::default();
-    let porter = Porter { desk, sessions, ready, taken: 0, helpers, most_helpers, handed_on: 0 };
-    mailbox::spawn("porter", move || porter.run()).map(|()| mailbox)
+    let rank_io = IoThread { desk, sessions, ready, taken: 0, helpers, most_helpers, handed_on: 0 };
+    mailbox::spawn("rank-io", move || rank_io.run()).map(|()| mailbox)
 }
 
-impl Porter {
+impl IoThread {
     fn run(mut self) {
         let mut buffer = Vec::with_capacity(BLOCK_BYTES);
         loop {
             self.ready.extend(self.desk.wait((!self.ready.is_empty()).then_some(Duration::ZERO)));
-            while let Ok(errand) = self.desk.mail.try_recv() {
-                let call = match errand {
-                    Errand::Serve(session) => {
+            while let Ok(task) = self.desk.mail.try_recv() {
+                let call = match task {
+                    Task::Serve(session) => {
                         self.take(session);
                         continue;
                     }
-                    Errand::Call(call) => call,
+                    Task::Call(call) => call,
                 };
                 // Passing through here, a call cannot overtake a session on its way to a helper.
-                self.helpers.iter().for_each(|helper| helper.send(Errand::Call(call.clone())));
+                self.helpers.iter().for_each(|helper| helper.send(Task::Call(call.clone())));
                 if let Call::Abort(reason) = &call {
                     return self.sessions.into_values().for_each(|(session, _)| session.abort(reason));
                 }
@@ -99,7 +99,7 @@ impl Porter {
             && let btree_map::Entry::Occupied(mut entry) = self.sessions.entry(key)
             && self.desk.registry().deregister(&mut entry.get_mut().0.socket).is_ok()
         {
-            self.helpers[place].send(Errand::Serve(entry.remove().0));
+            self.helpers[place].send(Task::Serve(entry.remove().0));
             self.handed_on += 1;
         }
     }

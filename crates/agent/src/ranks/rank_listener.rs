@@ -17,13 +17,13 @@ pub fn refuse(mut socket: impl AsFd + Write, reason: &str) -> io::Result<()> {
 }
 
 /// A listener in the abstract namespace, and what a rank must show there.
-pub struct Door {
-    pub listener: UnixListener,
+pub struct RankListener {
+    pub socket: UnixListener,
     pub name: String,
     pub token: String,
 }
 
-impl Door {
+impl RankListener {
     /// The name and the token that a key stands for.
     pub fn name_and_token(key: &Secret) -> (String, String) {
         let word = |purpose: &[u8]| blake3::Hash::from(key.prove(&[purpose])).to_hex()[..32].to_owned();
@@ -35,17 +35,17 @@ impl Door {
         Self::around(UnixListener::bind_addr(&address)?, key)
     }
 
-    /// A door whose listener another process has opened.
+    /// One whose socket another process has opened.
     pub fn around(listener: UnixListener, key: &Secret) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
         let (name, token) = Self::name_and_token(key);
-        Ok(Self { listener, name, token })
+        Ok(Self { socket: listener, name, token })
     }
 
     /// Tells up to so many ranks why there will be no attempt. It waits a moment for those that have yet to call.
     pub fn turn_away(&self, ranks: usize, reason: &str) -> io::Result<()> {
-        self.listener.set_nonblocking(false)?;
-        socket2::SockRef::from(&self.listener).set_read_timeout(Some(FAREWELL))?;
+        self.socket.set_nonblocking(false)?;
+        socket2::SockRef::from(&self.socket).set_read_timeout(Some(FAREWELL))?;
         for _ in 0..ranks {
             let Some((socket, _)) = self.accept()? else { break };
             let socket = UnixStream::from(socket);
@@ -60,7 +60,7 @@ impl Door {
     /// The next caller of this user's, and its process id. Any user can reach an abstract socket.
     pub fn accept(&self) -> io::Result<Option<(mio::net::UnixStream, u32)>> {
         loop {
-            let socket = match self.listener.accept() {
+            let socket = match self.socket.accept() {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
                 accepted => accepted?.0,
             };
