@@ -28,7 +28,7 @@ pub fn check_job(dir: &Path, identity: [u8; 32]) -> io::Result<bool> {
 
 /// The content of the status file.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Sheet {
+pub struct StatusFile {
     /// The culprit as a sentence, for whoever opens the file.
     pub message: Option<String>,
     pub status: Status,
@@ -52,10 +52,13 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     folders.truncate(most_parts);
     let read = |folder: &Folder| {
         let path = folder.path.join(STATUS);
-        Some((path.metadata().ok()?.modified().ok()?, serde_json::from_slice::<Sheet>(&fs::read(path).ok()?).ok()?))
+        Some((
+            path.metadata().ok()?.modified().ok()?,
+            serde_json::from_slice::<StatusFile>(&fs::read(path).ok()?).ok()?,
+        ))
     };
     let newest = folders.iter().filter_map(read).max_by_key(|(modified, _)| *modified);
-    let Sheet { mut status, identity, .. } =
+    let StatusFile { mut status, identity, .. } =
         newest.ok_or_else(|| unknown(format!("{} holds no job", dir.display())))?.1;
 
     let paths: Vec<_> = folders.iter().map(|folder| folder.path.clone()).collect();

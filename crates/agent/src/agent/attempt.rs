@@ -19,7 +19,7 @@ use crate::net::{Copier, Doorkeeper, Routes};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
 use crate::ranks::{Crew, News, RankListener, Tally, Teardown, Terms};
 use crate::site::Site;
-use crate::store::{Epoch, Shelf, Store};
+use crate::store::{Epoch, Inventory, Store};
 use crate::{Event, system};
 
 pub const RANK_LISTENER_TOKEN: usize = 0;
@@ -31,7 +31,7 @@ pub struct Attempt {
     pub tally: Tally,
     pub copier: Arc<Copier>,
     /// What other machines may fetch, until all have.
-    pub shelf: Arc<Shelf>,
+    pub inventory: Arc<Inventory>,
     pub store: Option<Arc<Store>>,
     pub routes: Routes,
 }
@@ -87,14 +87,14 @@ impl Attempt {
         let inbox = fixtures.inbox.clone();
         let copier = Copier::new(keeper.clone(), epoch, config.beat(), move |news| inbox.send(news.into()));
         let routes = Routes::new(keeper.clone(), routers);
-        Ok(Self { epoch, layout, crew, tally, copier, shelf: Arc::default(), store: None, routes })
+        Ok(Self { epoch, layout, crew, tally, copier, inventory: Arc::default(), store: None, routes })
     }
 
     pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, view: &mut CrewView) {
         let (site, crew) = (&fixtures.site, &self.crew);
         match order {
             CrewOrder::Welcome => {
-                self.shelf = Arc::default();
+                self.inventory = Arc::default();
                 crew.welcome(Terms {
                     welcome: site.welcome(&self.layout, crew.ranks().len()),
                     store: self.store.clone().expect("the store opens before the welcome"),

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use hashferry_control::random_bytes;
 
 use super::attempt::{Attempt, RANK_LISTENER_TOKEN};
-use super::clerk::Clerk;
+use super::disk_thread::DiskThread;
 use super::fixtures::Fixtures;
 use super::input::Input;
-use super::status_writer::Scribe;
+use super::status_writer::StatusWriter;
 use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, disk_patience, stop_patience};
 use crate::launcher_messages::{Down, Up};
 use crate::mailbox::Desk;
@@ -34,8 +34,8 @@ pub struct Agent<'a> {
     keeper: Arc<Doorkeeper>,
     node: Node,
     mesh: Option<Mesh>,
-    clerk: Clerk,
-    scribe: Scribe,
+    disk_thread: DiskThread,
+    status_writer: StatusWriter,
     attempt: Option<Attempt>,
     last_crew: Option<Teardown>,
     /// A machine with other terms, and when it was met.
@@ -48,7 +48,7 @@ impl<'a> Agent<'a> {
     pub fn new(fixtures: &'a mut Fixtures, desk: &'a mut Desk<Input>) -> io::Result<Self> {
         let (site, life) = (&fixtures.site, u64::from_le_bytes(random_bytes()));
         let (config, me) = (Arc::new(site.config()), Ident { machine: site.machine, life });
-        let (clerk, standing) = Clerk::start(fixtures, life)?;
+        let (disk_thread, standing) = DiskThread::start(fixtures, life)?;
         let keeper = Arc::new(Doorkeeper {
             me,
             terms: site.terms(),
@@ -68,7 +68,7 @@ impl<'a> Agent<'a> {
         };
         Ok(Self {
             mesh: fixtures.listeners.agents.as_ref().map(mesh).transpose()?,
-            scribe: Scribe::start(site, standing.record.is_none())?,
+            status_writer: StatusWriter::start(site, standing.record.is_none())?,
             node: Node::new(config.clone(), life, standing, site.setback.clone(), Duration::ZERO),
             attempt: None,
             last_crew: None,
@@ -79,7 +79,7 @@ impl<'a> Agent<'a> {
             desk,
             config,
             keeper,
-            clerk,
+            disk_thread,
         })
     }
 
@@ -129,12 +129,12 @@ impl<'a> Agent<'a> {
             actions.into_iter().for_each(|action| self.act(action));
         }
         self.mesh.iter_mut().for_each(|mesh| mesh.flush(now));
-        self.scribe.note(&self.node, now);
+        self.status_writer.note(&self.node, now);
     }
 
     /// Gives a deadline to the waits that the protocol cannot see.
     fn watch_waits(&mut self, now: Duration) {
-        let (config, silence) = (self.config.clone(), self.clerk.pulse.silence(now));
+        let (config, silence) = (self.config.clone(), self.disk_thread.stall_detector.silence(now));
         self.node.note_disk_silence(silence);
         self.node.note_stalls(self.mesh.as_mut().map(|mesh| mesh.stalls(now)).unwrap_or_default());
         // Outside an attempt there is nothing to commit, and no leader may hear this machine.
@@ -173,14 +173,14 @@ impl<'a> Agent<'a> {
     fn act(&mut self, action: Action) {
         match action {
             Action::Send(machine, gossip) => self.mesh.iter_mut().for_each(|mesh| mesh.send(machine, gossip.clone())),
-            Action::Disk(epoch, job) => self.clerk.send(epoch, job),
+            Action::Disk(epoch, job) => self.disk_thread.send(epoch, job),
             Action::Fetch { epoch, from, ranks } => {
-                if let Some(Attempt { copier, shelf, store: Some(store), .. }) = self.attempt_of(epoch) {
-                    copier.fetch(from, ranks, store.clone(), shelf.clone());
+                if let Some(Attempt { copier, inventory, store: Some(store), .. }) = self.attempt_of(epoch) {
+                    copier.fetch(from, ranks, store.clone(), inventory.clone());
                 }
             }
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
-                self.clerk.watch.begin();
+                self.disk_thread.watch.begin();
                 let (agent, last_crew) = ((&self.config, &self.keeper), self.last_crew.take());
                 match Attempt::begin(self.fixtures, agent, (epoch, layout), last_crew, self.desk.registry()) {
                     Ok(attempt) => self.attempt = Some(attempt),
@@ -210,7 +210,7 @@ impl<'a> Agent<'a> {
                     self.explain(message, None);
                 }
                 // The culprit must be written down before the ranks hear of it: `mpirun` kills everything once one exits.
-                self.scribe.finish(&self.node, &ending, stop_patience(self.config.timeout) / 2);
+                self.status_writer.finish(&self.node, &ending, stop_patience(self.config.timeout) / 2);
                 let site = &self.fixtures.site;
                 if let (Some(_), Err(error)) = (&site.placed, &ending.verdict) {
                     crate::stderr::say_error(site.machine, error, site.dir.as_deref());
@@ -259,7 +259,7 @@ impl<'a> Agent<'a> {
                     attempt.routes.answer(to_place, from_router, card.from.machine, stream);
                 }
                 (Purpose::Fetch(epoch), Some(attempt)) if epoch == attempt.epoch => {
-                    attempt.copier.serve_fetch(card.from.machine, stream, attempt.shelf.clone());
+                    attempt.copier.serve_fetch(card.from.machine, stream, attempt.inventory.clone());
                 }
                 _ => {}
             },
@@ -298,7 +298,7 @@ impl<'a> Agent<'a> {
             Input::Disk { result: Ok((epoch, done, standing)), .. } => {
                 self.node.disk_done(epoch, &done, standing);
                 match (done, self.attempt_of(epoch)) {
-                    (Done::Surveyed(shelf), Some(attempt)) => attempt.shelf = shelf,
+                    (Done::Surveyed(inventory), Some(attempt)) => attempt.inventory = inventory,
                     (Done::Opened(store), Some(attempt)) => attempt.store = Some(store),
                     _ => {}
                 }
@@ -368,7 +368,7 @@ impl<'a> Agent<'a> {
             }
         }
         self.last_crew.inspect(|crew| crew.wait(self.config.timeout));
-        self.clerk.finish(self.config.timeout, self.born);
+        self.disk_thread.finish(self.config.timeout, self.born);
         exit
     }
 }

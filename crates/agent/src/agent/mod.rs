@@ -1,7 +1,7 @@
 //! One machine's agent: the loop that joins the protocol to real ranks, sockets and disks. It waits for none of them.
 
 mod attempt;
-mod clerk;
+mod disk_thread;
 mod event_loop;
 mod fixtures;
 mod input;

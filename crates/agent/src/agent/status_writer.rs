@@ -6,33 +6,33 @@ use std::time::Duration;
 use std::{fs, io};
 
 use crate::bounds::STATUS_INTERVAL;
-use crate::folder::{STATUS, Sheet};
+use crate::folder::{STATUS, StatusFile};
 use crate::protocol::{Ending, Node};
 use crate::site::Site;
 use crate::store::{Disk, Folder, RealDisk};
 use crate::{ErrorKind, Progress, State, Status};
 
 /// Keeps the status file up to date, on a thread of its own. Nothing depends on that file, so errors are dropped.
-pub struct Scribe {
+pub struct StatusWriter {
     /// The second closes when the thread has ended.
-    writer: Option<(Sender<Sheet>, Receiver<()>)>,
-    sheet: Sheet,
+    writer: Option<(Sender<StatusFile>, Receiver<()>)>,
+    content: StatusFile,
     /// Nobody else's status file can be seen from here.
     is_alone: bool,
     is_new_job: bool,
     next_due: Duration,
 }
 
-impl Scribe {
+impl StatusWriter {
     pub fn start(site: &Site, is_new_job: bool) -> io::Result<Self> {
         let writer = |dir: &PathBuf| {
-            let (folder, (sender, sheets)) = (Folder::path_of(dir, site.machine), channel::<Sheet>());
+            let (folder, (sender, contents)) = (Folder::path_of(dir, site.machine), channel::<StatusFile>());
             let (present, presence) = channel();
             let write = move || {
                 let _present = present;
-                while let Ok(sheet) = sheets.recv() {
-                    let text =
-                        serde_json::to_string(&sheets.try_iter().last().unwrap_or(sheet)).expect("a status serialises");
+                while let Ok(content) = contents.recv() {
+                    let text = serde_json::to_string(&contents.try_iter().last().unwrap_or(content))
+                        .expect("a status serialises");
                     let draft = folder.join(format!("{STATUS}.new"));
                     let written = RealDisk.create(&draft).and_then(|file| file.write_at((text + "\n").as_bytes(), 0));
                     let _ = written.and_then(|()| fs::rename(&draft, folder.join(STATUS)));
@@ -54,7 +54,7 @@ impl Scribe {
         };
         Ok(Self {
             writer: site.dir.as_ref().map(writer).transpose()?,
-            sheet: Sheet { message: None, status, identity: site.launch.identity },
+            content: StatusFile { message: None, status, identity: site.launch.identity },
             is_alone: !site.shares_launcher() && !site.launch.shared_storage,
             is_new_job,
             next_due: Duration::ZERO,
@@ -62,7 +62,7 @@ impl Scribe {
     }
 
     fn update(&mut self, node: &Node) -> bool {
-        let (directive, status) = (node.directive(), &mut self.sheet.status);
+        let (directive, status) = (node.directive(), &mut self.content.status);
         let state = if directive.waiting.is_some() { State::Waiting } else { State::Running };
         let culprit = directive.waiting.as_ref().or(directive.setback.as_ref().map(|setback| &setback.culprit));
         let is_news = (state, culprit) != (status.state, status.culprit.as_ref());
@@ -70,12 +70,12 @@ impl Scribe {
         status.epoch = directive.epoch.map_or(status.epoch, |epoch| epoch.counter);
         status.restarts = directive.setback.as_ref().map_or(0, |setback| setback.count);
         status.waits.clone_from(&directive.waits);
-        self.sheet.message = culprit.map(ToString::to_string);
+        self.content.message = culprit.map(ToString::to_string);
         is_news
     }
 
     fn write(&self) {
-        self.writer.iter().for_each(|(sender, _)| drop(sender.send(self.sheet.clone())));
+        self.writer.iter().for_each(|(sender, _)| drop(sender.send(self.content.clone())));
     }
 
     pub fn note(&mut self, node: &Node, now: Duration) {
@@ -93,8 +93,8 @@ impl Scribe {
         let error = ending.verdict.as_ref().err();
         if error.is_none_or(|error| error.kind != ErrorKind::Usage) && (self.is_alone || node.is_in_charge()) {
             self.update(node);
-            self.sheet.status.state = if error.is_some() { State::Stopped } else { State::Finished };
-            self.sheet.status.stopped_because = error.map(ToString::to_string);
+            self.content.status.state = if error.is_some() { State::Stopped } else { State::Finished };
+            self.content.status.stopped_because = error.map(ToString::to_string);
             self.write();
         }
         if let Some((sender, presence)) = self.writer.take() {

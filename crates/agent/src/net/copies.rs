@@ -13,7 +13,7 @@ use super::card::{Doorkeeper, Purpose};
 use super::flow::{Heart, Inflow, Outflow, Timed};
 use super::waits::locked;
 use crate::mailbox;
-use crate::store::{Epoch, Parcel, Shelf, Store, misuse};
+use crate::store::{Epoch, Inventory, Parcel, Store, misuse};
 
 /// What the copying threads tell the agent.
 pub enum CopyNews {
@@ -112,13 +112,13 @@ impl Copier {
         });
     }
 
-    /// Copies ranks into the store from another machine's shelf, or from this one's if that has borrowed them.
-    pub fn fetch(self: &Arc<Self>, from: u16, ranks: Vec<u32>, store: Arc<Store>, own_shelf: Arc<Shelf>) {
+    /// Copies ranks into the store from another machine's inventory, or from this one's if that has borrowed them.
+    pub fn fetch(self: &Arc<Self>, from: u16, ranks: Vec<u32>, store: Arc<Store>, own_inventory: Arc<Inventory>) {
         let server = self.clone();
         self.spawn("fetch", from, move |copier| {
             if from == copier.keeper.me.machine {
                 let ((near, far), wanted) = (UnixStream::pair()?, ranks.clone());
-                server.spawn("serve", from, move |_| send_ranks(BufWriter::new(far), &wanted, &own_shelf));
+                server.spawn("serve", from, move |_| send_ranks(BufWriter::new(far), &wanted, &own_inventory));
                 take_ranks(BufReader::new(near), &ranks, &store)?;
             } else {
                 let mut stream = copier.call(from, Purpose::Fetch(copier.epoch))?;
@@ -130,11 +130,11 @@ impl Copier {
         });
     }
 
-    pub fn serve_fetch(self: &Arc<Self>, to: u16, stream: TcpStream, shelf: Arc<Shelf>) {
+    pub fn serve_fetch(self: &Arc<Self>, to: u16, stream: TcpStream, inventory: Arc<Inventory>) {
         self.spawn("serve", to, move |copier| {
             let stream = copier.keep_track(stream)?;
             let ranks: Vec<u32> = wire::receive(copier.timed(&stream, to, "a list of ranks to fetch"))?;
-            send_ranks(copier.outflow(stream), &ranks, &shelf)
+            send_ranks(copier.outflow(stream), &ranks, &inventory)
         });
     }
 }
@@ -146,12 +146,12 @@ fn take_ranks(mut stream: impl io::Read, ranks: &[u32], store: &Arc<Store>) -> i
         .try_for_each(|_| Parcel::receive(&mut stream, store, &mut buffer).map(|parcel| store.add_origin(parcel)))
 }
 
-fn send_ranks(mut stream: impl Write, ranks: &[u32], shelf: &Shelf) -> io::Result<()> {
+fn send_ranks(mut stream: impl Write, ranks: &[u32], inventory: &Inventory) -> io::Result<()> {
     let mut buffer = Vec::new();
     for &rank in ranks {
-        shelf
+        inventory
             .parcel(rank)
-            .ok_or_else(|| misuse(format!("rank {rank} is not on this shelf")))?
+            .ok_or_else(|| misuse(format!("rank {rank} is not in this inventory")))?
             .send(&mut stream, &mut buffer)?;
     }
     stream.flush()

@@ -155,12 +155,17 @@ impl Member {
             Done::Promised => reach(Stage::Promised),
             Done::Adopted => reach(Stage::Adopted),
             Done::Sealed => reach(Stage::Prepared),
-            Done::Surveyed(shelf) => {
+            Done::Surveyed(inventory) => {
                 attempt.is_busy = false;
-                attempt.owned =
-                    shelf.parts.keys().copied().filter(|rank| shelf.borrowed.binary_search(rank).is_err()).collect();
-                work.found = attempt.surveying.map(|commit| (commit, Arc::new(shelf.parts.keys().copied().collect())));
-                work.damage.clone_from(&shelf.damage);
+                attempt.owned = inventory
+                    .parts
+                    .keys()
+                    .copied()
+                    .filter(|rank| inventory.borrowed.binary_search(rank).is_err())
+                    .collect();
+                work.found =
+                    attempt.surveying.map(|commit| (commit, Arc::new(inventory.parts.keys().copied().collect())));
+                work.damage.clone_from(&inventory.damage);
             }
             Done::Opened(_) => {
                 actions.extend(attempt.fetches.iter().map(|(&from, ranks)| Action::Fetch {

@@ -109,7 +109,7 @@ pub enum Action {
     Send(u16, Gossip),
     /// Answer with [`Node::disk_done`].
     Disk(Epoch, Job),
-    /// Copy these ranks from a machine's shelf into the open store. Answer with [`Node::fetched`].
+    /// Copy these ranks from a machine's inventory into the open store. Answer with [`Node::fetched`].
     Fetch { epoch: Epoch, from: u16, ranks: Vec<u32> },
     /// Show the effect in [`Node::crew`].
     Crew(CrewOrder),

@@ -52,14 +52,14 @@ impl World {
         let is_tidy = self.rng.u8(..8) == 0;
         let agent = self.agent(machine).expect("it lives");
         let Some((epoch, job)) = agent.jobs.pop_front().filter(|_| !agent.has_failed) else { return Ok(()) };
-        let done = agent.vault.execute(epoch, job)?;
-        agent.node.disk_done(epoch, &done, agent.vault.standing());
+        let done = agent.runner.execute(epoch, job)?;
+        agent.node.disk_done(epoch, &done, agent.runner.standing());
         match (done, agent.crew.as_mut().filter(|crew| crew.epoch == epoch)) {
-            (Done::Surveyed(shelf), Some(crew)) => crew.shelf = shelf,
+            (Done::Surveyed(inventory), Some(crew)) => crew.inventory = inventory,
             (Done::Opened(store), Some(crew)) => crew.store = Some(store),
             _ => {}
         }
-        if is_tidy { agent.vault.tidy() } else { Ok(()) }
+        if is_tidy { agent.runner.tidy() } else { Ok(()) }
     }
 
     fn step_rank(&mut self, machine: u16, epoch: Epoch, post: usize) -> io::Result<()> {
@@ -115,14 +115,15 @@ impl World {
     fn fetch(&mut self, machine: u16, epoch: Epoch, from: u16, ranks: Vec<u32>) -> io::Result<()> {
         let Some(store) = self.crew(machine, epoch).and_then(|(crew, _)| crew.store.clone()) else { return Ok(()) };
         let can_reach = self.are_joined(machine, from);
-        let Some(shelf) = self.crew(from, epoch).filter(|_| can_reach).map(|(crew, _)| crew.shelf.clone()) else {
+        let Some(inventory) = self.crew(from, epoch).filter(|_| can_reach).map(|(crew, _)| crew.inventory.clone())
+        else {
             self.after(millis(100), machine, Due::Fetch(epoch, from, ranks));
             return Ok(());
         };
         for rank in ranks {
             let mut bytes = Vec::new();
             if let Err(error) =
-                shelf.parcel(rank).expect("the source has said that it has it").send(&mut bytes, &mut Vec::new())
+                inventory.parcel(rank).expect("the source has said that it has it").send(&mut bytes, &mut Vec::new())
             {
                 return self.suffer(from, &error).map_err(io::Error::other);
             }
@@ -174,7 +175,7 @@ impl World {
                     epoch,
                     layout,
                     ranks,
-                    shelf: Arc::default(),
+                    inventory: Arc::default(),
                     store: None,
                     order: Default::default(),
                     is_held: false,

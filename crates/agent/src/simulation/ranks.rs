@@ -9,7 +9,7 @@ use hashferry_control::{Cut, Edit, Exposure, Order};
 
 use super::oracle::Content;
 use crate::protocol::Layout;
-use crate::store::{CutWriter, Epoch, Parcel, Shelf, Store};
+use crate::store::{CutWriter, Epoch, Inventory, Parcel, Store};
 
 /// The safe point at which the job ends, with a commit that the ranks await.
 pub const LAST_SAFE_POINT: u64 = 24;
@@ -31,7 +31,7 @@ pub struct Crew {
     pub epoch: Epoch,
     pub layout: Arc<Layout>,
     pub ranks: Vec<Rank>,
-    pub shelf: Arc<Shelf>,
+    pub inventory: Arc<Inventory>,
     pub store: Option<Arc<Store>>,
     pub order: Order,
     pub is_held: bool,

@@ -14,7 +14,7 @@ use super::oracle::Oracle;
 use super::ranks::Crew;
 use crate::mutation::ACTIVE;
 use crate::protocol::{Action, Config, CrewStage, Ending, Gossip, Ident, Node};
-use crate::store::{Epoch, Folder, Job, Vault, is_disk_error};
+use crate::store::{Epoch, Folder, Job, JobRunner, is_disk_error};
 use crate::{Error, ErrorKind, Event, Pace};
 
 pub const TIMEOUT: Duration = Duration::from_secs(1);
@@ -60,7 +60,7 @@ pub enum Due {
 pub struct Agent {
     pub ident: Ident,
     pub node: Node,
-    pub vault: Vault,
+    pub runner: JobRunner,
     pub fuse: Arc<Mutex<u64>>,
     /// Whether the fuse stands for a loss of power, and not for a full disk.
     pub fuse_cuts_power: bool,
@@ -164,9 +164,9 @@ impl World {
         let (fuse, only) = (Arc::new(Mutex::new(u64::MAX)), (!self.config.shared_storage).then(|| folder_of(machine)));
         let disk = Arc::new(MemoryDisk { files: self.files.clone(), only, fuse: fuse.clone() });
         let folder = Folder::new(disk, Path::new("job"), machine, [7; 32]);
-        let (vault, _) = Vault::open(folder, machine, self.config.machines(), Arc::default()).unwrap();
+        let (runner, _) = JobRunner::open(folder, machine, self.config.machines(), Arc::default()).unwrap();
         let (config, life) = (Arc::new(Config { machine, ..self.config.clone() }), self.rng.u64(..));
-        let mut node = Node::new(config, life, vault.standing(), None, self.now);
+        let mut node = Node::new(config, life, runner.standing(), None, self.now);
         for other in crate::protocol::neighbours(machine, self.config.machines()) {
             node.link_up(other);
         }
@@ -174,7 +174,7 @@ impl World {
         let agent = Agent {
             ident,
             node,
-            vault,
+            runner,
             fuse,
             fuse_cuts_power: true,
             crew: None,

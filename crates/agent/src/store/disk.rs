@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::error::{DiskError, at};
-use super::pulse::Pulse;
 use super::shares::in_shares;
+use super::stall_detector::DiskCalls;
 use crate::bounds::{MAX_IO_THREADS, SLOW_REMOVAL_BYTES};
 
 /// The files by which a folder is known to hold a job.
@@ -175,12 +175,12 @@ pub struct Folder {
     pub path: PathBuf,
     /// The job that it is for.
     pub identity: [u8; 32],
-    pub pulse: Arc<Pulse>,
+    pub calls: Arc<DiskCalls>,
 }
 
 impl Folder {
     pub fn new(disk: Arc<dyn Disk>, job_dir: &Path, machine: u16, identity: [u8; 32]) -> Self {
-        Self { disk, job_dir: job_dir.into(), path: Self::path_of(job_dir, machine), identity, pulse: Arc::default() }
+        Self { disk, job_dir: job_dir.into(), path: Self::path_of(job_dir, machine), identity, calls: Arc::default() }
     }
 
     pub fn path_of(job_dir: &Path, machine: u16) -> PathBuf {
@@ -212,7 +212,7 @@ impl Folder {
 
     /// A folder that does not exist is empty.
     pub fn list(&self) -> io::Result<Vec<String>> {
-        match self.pulse.others.call(&self.path, || self.disk.list(&self.path)) {
+        match self.calls.others.call(&self.path, || self.disk.list(&self.path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
             names => names,
         }
@@ -226,18 +226,18 @@ impl Folder {
     pub fn create(&self, name: &str) -> io::Result<NamedFile> {
         let path = self.path.join(name);
         Ok(NamedFile {
-            file: self.pulse.others.call(&path, || self.disk.create(&path))?,
+            file: self.calls.others.call(&path, || self.disk.create(&path))?,
             path,
-            pulse: self.pulse.clone(),
+            calls: self.calls.clone(),
         })
     }
 
     pub fn open(&self, name: &str, writable: bool) -> io::Result<NamedFile> {
         let path = self.path.join(name);
         Ok(NamedFile {
-            file: self.pulse.others.call(&path, || self.disk.open(&path, writable))?,
+            file: self.calls.others.call(&path, || self.disk.open(&path, writable))?,
             path,
-            pulse: self.pulse.clone(),
+            calls: self.calls.clone(),
         })
     }
 
@@ -247,14 +247,14 @@ impl Folder {
         fill(&draft)?;
         draft.sync()?;
         let path = self.path.join(name);
-        self.pulse.others.call(&path, || self.disk.rename(&draft.path, &path))?;
+        self.calls.others.call(&path, || self.disk.rename(&draft.path, &path))?;
         self.sync()?;
         Ok(NamedFile { path, ..draft })
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
-        self.pulse.others.call(&path, || self.disk.remove(&path))
+        self.calls.others.call(&path, || self.disk.remove(&path))
     }
 
     /// Removes files that hold about so many bytes together.
@@ -268,11 +268,11 @@ impl Folder {
 
     /// Makes this folder's own name durable.
     pub fn sync_name(&self) -> io::Result<()> {
-        self.pulse.syncs.call(&self.job_dir, || self.disk.sync_folder(&self.job_dir))
+        self.calls.syncs.call(&self.job_dir, || self.disk.sync_folder(&self.job_dir))
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.pulse.syncs.call(&self.path, || self.disk.sync_folder(&self.path))
+        self.calls.syncs.call(&self.path, || self.disk.sync_folder(&self.path))
     }
 }
 
@@ -280,32 +280,32 @@ impl Folder {
 pub struct NamedFile {
     file: Box<dyn DiskFile>,
     pub path: PathBuf,
-    pulse: Arc<Pulse>,
+    calls: Arc<DiskCalls>,
 }
 
 impl NamedFile {
     pub fn bytes(&self) -> io::Result<u64> {
-        self.pulse.others.call(&self.path, || self.file.bytes())
+        self.calls.others.call(&self.path, || self.file.bytes())
     }
 
     pub fn times(&self) -> io::Result<FileTimes> {
-        self.pulse.others.call(&self.path, || self.file.times())
+        self.calls.others.call(&self.path, || self.file.times())
     }
 
     /// A file that ends too soon is damaged.
     pub fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
-        self.pulse.others.call(&self.path, || self.file.read_at(into, offset)).map_err(|error| match error.kind() {
+        self.calls.others.call(&self.path, || self.file.read_at(into, offset)).map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => self.damage("it is cut short"),
             _ => error,
         })
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.pulse.others.call(&self.path, || self.file.write_at(bytes, offset))
+        self.calls.others.call(&self.path, || self.file.write_at(bytes, offset))
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.pulse
+        self.calls
             .syncs
             .call(&self.path, || self.file.sync().map_err(|error| io::Error::other(format!("a sync failed: {error}"))))
     }

@@ -20,7 +20,7 @@ fn folder_in(dir: &Path) -> Folder {
 
 /// One attempt on one machine, led by hand.
 struct Attempt {
-    vault: Vault,
+    runner: JobRunner,
     store: Arc<Store>,
     record: Record,
     safe_point: u64,
@@ -28,8 +28,8 @@ struct Attempt {
 
 impl Attempt {
     fn begin(folder: &Folder) -> Self {
-        let (mut vault, _) = Vault::open(folder.clone(), 0, 1, Arc::default()).unwrap();
-        let standing = vault.standing();
+        let (mut runner, _) = JobRunner::open(folder.clone(), 0, 1, Arc::default()).unwrap();
+        let standing = runner.standing();
         let (epoch, commit) =
             (Epoch { counter: standing.promised + 1, id: 9 }, standing.record.and_then(|record| record.commit));
         let record = Record { epoch, commit, machines: 1, fingerprint: [0; 32] };
@@ -38,11 +38,13 @@ impl Attempt {
             .into_iter()
             .flatten()
         {
-            vault.execute(epoch, job).unwrap();
+            runner.execute(epoch, job).unwrap();
         }
-        let Done::Opened(store) = vault.execute(epoch, Job::Open { processes: RANKS }).unwrap() else { unreachable!() };
-        vault.execute(epoch, Job::Seal { ranks: (0..RANKS).collect() }).unwrap();
-        Self { vault, store, record, safe_point: commit.map_or(0, |commit| commit.safe_point) }
+        let Done::Opened(store) = runner.execute(epoch, Job::Open { processes: RANKS }).unwrap() else {
+            unreachable!()
+        };
+        runner.execute(epoch, Job::Seal { ranks: (0..RANKS).collect() }).unwrap();
+        Self { runner, store, record, safe_point: commit.map_or(0, |commit| commit.safe_point) }
     }
 
     fn commit(&mut self, contents: &mut [Content], cuts: u64, most_bytes: usize, rng: &mut Rng) -> Commit {
@@ -59,9 +61,9 @@ impl Attempt {
         }
         let commit = Commit { epoch, safe_point: self.safe_point, round: 0, processes: RANKS };
         for job in [Job::Sync, Job::Record(Record { commit: Some(commit), ..self.record }), Job::Settle(commit)] {
-            self.vault.execute(epoch, job).unwrap();
+            self.runner.execute(epoch, job).unwrap();
         }
-        self.vault.look_after().unwrap();
+        self.runner.look_after().unwrap();
         commit
     }
 }
@@ -110,7 +112,7 @@ fn a_damaged_file_never_yields_wrong_bytes() {
         std::fs::write(&path, bad).unwrap();
         let read = Ledger::read(&folder, &mut Vec::new()).unwrap();
         assert!(read == ledger || !is_flip, "one flipped bit must not take the ledger back");
-        for (rank, streams) in Shelf::survey(&folder, commit).parts {
+        for (rank, streams) in Inventory::survey(&folder, commit).parts {
             let bytes = |extents: Vec<Extent>| {
                 extents.iter().flat_map(|extent| extent.read(&mut Vec::new()).unwrap().to_vec()).collect()
             };
@@ -130,7 +132,7 @@ fn a_damaged_parcel_is_refused() {
     let mut attempt = Attempt::begin(&folder);
     let commit = attempt.commit(&mut vec![Content::new(); RANKS as usize], 3, 40, &mut rng);
     let mut good = Vec::new();
-    Shelf::survey(&folder, commit).parcel(1).unwrap().send(&mut good, &mut Vec::new()).unwrap();
+    Inventory::survey(&folder, commit).parcel(1).unwrap().send(&mut good, &mut Vec::new()).unwrap();
     let is_taken = |bytes: &[u8]| Parcel::receive(&mut &*bytes, &attempt.store, &mut Vec::new()).is_ok();
     assert!(is_taken(&good));
     for bit in 0..8 * good.len() {
@@ -146,14 +148,14 @@ fn a_ledger_refuses_older_epochs_after_a_restart() {
     let folder = folder_in(dir.path());
     let old = Attempt::begin(&folder).record;
     let new = Attempt::begin(&folder).record;
-    let (mut vault, _) = Vault::open(folder, 0, 1, Arc::default()).unwrap();
+    let (mut runner, _) = JobRunner::open(folder, 0, 1, Arc::default()).unwrap();
     let rival = Epoch { id: 10, ..new.epoch };
     for (epoch, job) in [
         (old.epoch, Job::Promise { founding: false }),
         (rival, Job::Promise { founding: false }),
         (old.epoch, Job::Record(old)),
     ] {
-        assert!(matches!(vault.execute(epoch, job), Ok(Done::Refused)));
+        assert!(matches!(runner.execute(epoch, job), Ok(Done::Refused)));
     }
 }
 

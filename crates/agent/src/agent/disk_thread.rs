@@ -13,14 +13,14 @@ use crate::bounds::{FLUSH_INTERVAL, stop_patience};
 use crate::launcher_messages::Up;
 use crate::site::Site;
 use crate::sources::{Guard, GuardSettings, Watch};
-use crate::store::{Disk, Epoch, Folder, Job, NoDisk, PulseWatch, RealDisk, Standing, Vault};
+use crate::store::{Disk, Epoch, Folder, Job, JobRunner, NoDisk, RealDisk, StallDetector, Standing};
 use crate::{Event, Pace, renumber};
 
-pub struct Clerk {
+pub struct DiskThread {
     jobs: Sender<(Epoch, Job)>,
     /// Closes when the thread has ended.
     presence: Receiver<()>,
-    pub pulse: PulseWatch,
+    pub stall_detector: StallDetector,
     pub watch: Arc<Watch>,
 }
 
@@ -35,7 +35,7 @@ fn not_shared_warning(site: &Site) -> Option<String> {
     ))
 }
 
-impl Clerk {
+impl DiskThread {
     /// Locks and reads this machine's folder.
     pub fn start(fixtures: &Fixtures, life: u64) -> io::Result<(Self, Standing)> {
         let site = &fixtures.site;
@@ -45,17 +45,17 @@ impl Clerk {
         let disk: Arc<dyn Disk> = if site.launch.pace == Pace::Never { Arc::new(NoDisk) } else { Arc::new(RealDisk) };
         let folder =
             Folder::new(disk, site.dir.as_deref().unwrap_or(Path::new("")), site.machine, site.launch.identity);
-        let (mut vault, damage) =
-            Vault::open(folder.clone(), site.machine, site.hosts.len() as u16, fixtures.written_bytes.clone())?;
+        let (mut runner, damage) =
+            JobRunner::open(folder.clone(), site.machine, site.hosts.len() as u16, fixtures.written_bytes.clone())?;
         if site.has_committed {
-            vault.expect_history();
+            runner.expect_history();
         }
         for what in renumbered.into_iter().chain(damage) {
             let _ = fixtures
                 .outbox
                 .send(Up::Event(Event::Notice(format!("on {}, {what}", site.hosts[usize::from(site.machine)]))));
         }
-        let (standing, inbox, (jobs, queue)) = (vault.standing(), fixtures.inbox.clone(), channel());
+        let (standing, inbox, (jobs, queue)) = (runner.standing(), fixtures.inbox.clone(), channel());
         let settings = GuardSettings {
             sources: &site.launch.sources,
             host: &site.hosts[usize::from(site.machine)],
@@ -65,7 +65,7 @@ impl Clerk {
         };
         let mut guard = Guard::open(settings, folder.clone(), &standing)?;
         let (watch, host) = (guard.watch.clone(), site.hosts[usize::from(site.machine)].clone());
-        let pulse = PulseWatch::new(folder.pulse.clone());
+        let stall_detector = StallDetector::new(folder.calls.clone());
         let (outbox, mut not_shared) = (fixtures.outbox.clone(), not_shared_warning(site));
         let mut work = move || -> io::Result<()> {
             // Here it takes place while the ranks start.
@@ -73,7 +73,7 @@ impl Clerk {
             loop {
                 match queue.recv_timeout(FLUSH_INTERVAL) {
                     Ok((epoch, job)) => {
-                        if let Some(refusal) = guard.before(&job, &vault.standing())? {
+                        if let Some(refusal) = guard.before(&job, &runner.standing())? {
                             inbox.send(Input::Refused(refusal));
                             continue;
                         }
@@ -86,8 +86,8 @@ impl Clerk {
                         if matches!(job, Job::Open { .. }) {
                             note_host();
                         }
-                        let done = vault.execute(epoch, job)?;
-                        inbox.send(Input::Disk { life, result: Ok((epoch, done, vault.standing())) });
+                        let done = runner.execute(epoch, job)?;
+                        inbox.send(Input::Disk { life, result: Ok((epoch, done, runner.standing())) });
                     }
                     Err(RecvTimeoutError::Timeout) => {}
                     Err(RecvTimeoutError::Disconnected) => return guard.look_closely(),
@@ -96,7 +96,7 @@ impl Clerk {
                 for notice in guard.notices.drain(..) {
                     let _ = outbox.send(Up::Event(Event::Notice(format!("on {host}, {notice}"))));
                 }
-                vault.look_after()?;
+                runner.look_after()?;
             }
         };
         let (inbox, (present, presence)) = (fixtures.inbox.clone(), channel());
@@ -104,7 +104,7 @@ impl Clerk {
             let _held = (lock, present);
             let _ = work().map_err(|error| inbox.send(Input::Disk { life, result: Err(error) }));
         })?;
-        Ok((Self { jobs, presence, pulse, watch }, standing))
+        Ok((Self { jobs, presence, stall_detector, watch }, standing))
     }
 
     /// After a failure, which has been reported, jobs are dropped.
@@ -112,10 +112,10 @@ impl Clerk {
         let _ = self.jobs.send((epoch, job));
     }
 
-    /// Waits for the jobs in hand, which unlocks the folder, unless the disk hangs. The pulse counts from `born`.
+    /// Waits for the jobs in hand, which unlocks the folder, unless the disk hangs. The stall detector counts from `born`.
     pub fn finish(mut self, timeout: Duration, born: Instant) {
         drop(self.jobs);
-        while self.pulse.silence(born.elapsed()) < stop_patience(timeout)
+        while self.stall_detector.silence(born.elapsed()) < stop_patience(timeout)
             && self.presence.recv_timeout(FLUSH_INTERVAL) == Err(RecvTimeoutError::Timeout)
         {}
     }

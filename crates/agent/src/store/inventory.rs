@@ -14,7 +14,7 @@ use crate::bounds::{EARLY_FLUSH_BYTES, MAX_VERIFIERS};
 
 /// The ranks that a folder holds whole at a commit.
 #[derive(Default)]
-pub struct Shelf {
+pub struct Inventory {
     pub parts: BTreeMap<u32, Streams>,
     /// Those of them that lie in another machine's folder, in order.
     pub borrowed: Vec<u32>,
@@ -22,21 +22,21 @@ pub struct Shelf {
     pub damage: Vec<String>,
 }
 
-impl Shelf {
-    /// Whatever cannot be read is left off the shelf, since another machine may have it.
+impl Inventory {
+    /// Whatever cannot be read is left out, since another machine may have it.
     pub fn survey(folder: &Folder, commit: Commit) -> Self {
-        let mut shelf = Self::default();
-        if let Err(error) = shelf.load(folder, commit) {
-            shelf.damage.push(error.to_string());
+        let mut inventory = Self::default();
+        if let Err(error) = inventory.load(folder, commit) {
+            inventory.damage.push(error.to_string());
         }
-        for (rank, error) in shelf.verify() {
-            shelf.parts.remove(&rank);
-            shelf.damage.push(error.to_string());
+        for (rank, error) in inventory.verify() {
+            inventory.parts.remove(&rank);
+            inventory.damage.push(error.to_string());
         }
         // One bad file explains every rank that it spoils.
-        shelf.damage.dedup();
-        shelf.damage.truncate(3);
-        shelf
+        inventory.damage.dedup();
+        inventory.damage.truncate(3);
+        inventory
     }
 
     /// A rank's whole state, to send.

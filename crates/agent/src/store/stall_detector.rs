@@ -11,7 +11,7 @@ use super::error::at;
 
 /// Counts the calls on one agent's folders, from all of its threads.
 #[derive(Default)]
-pub struct Pulse {
+pub struct DiskCalls {
     /// Apart, because the page cache goes on answering other calls while the disk behind it hangs.
     pub(super) syncs: Calls,
     pub(super) others: Calls,
@@ -41,20 +41,20 @@ impl Calls {
     }
 }
 
-pub struct PulseWatch {
-    pulse: Arc<Pulse>,
+pub struct StallDetector {
+    calls: Arc<DiskCalls>,
     awaited: [Option<(u64, Duration)>; 2],
 }
 
-impl PulseWatch {
-    pub fn new(pulse: Arc<Pulse>) -> Self {
-        Self { pulse, awaited: [None; 2] }
+impl StallDetector {
+    pub fn new(calls: Arc<DiskCalls>) -> Self {
+        Self { calls, awaited: [None; 2] }
     }
 
     /// For how long every look has found the same syncs under way, or the same other calls.
     pub fn silence(&mut self, now: Duration) -> Duration {
         let [sync, other] = &mut self.awaited;
-        self.pulse.syncs.silence(sync, now).max(self.pulse.others.silence(other, now))
+        self.calls.syncs.silence(sync, now).max(self.calls.others.silence(other, now))
     }
 }
 
@@ -64,29 +64,29 @@ mod tests {
 
     #[test]
     fn only_a_call_that_outlasts_all_others_is_a_silence() {
-        let pulse = Arc::new(Pulse::default());
-        let (mut watch, path) = (PulseWatch::new(pulse.clone()), Path::new("file"));
+        let calls = Arc::new(DiskCalls::default());
+        let (mut watch, path) = (StallDetector::new(calls.clone()), Path::new("file"));
         let mut silence = |seconds| watch.silence(Duration::from_secs(seconds)).as_secs();
         assert_eq!([1, 50].map(&mut silence), [0, 0]);
         let long_call = || {
             assert_eq!([60, 70].map(&mut silence), [0, 10]);
-            pulse.others.call(path, || Ok(()))?;
+            calls.others.call(path, || Ok(()))?;
             assert_eq!([80, 85].map(&mut silence), [0, 5]);
             Ok(())
         };
-        pulse.others.call(path, long_call).unwrap();
+        calls.others.call(path, long_call).unwrap();
         assert_eq!([90, 99].map(&mut silence), [0, 0]);
     }
 
     #[test]
     fn writes_that_return_do_not_hide_a_sync_that_hangs() {
-        let pulse = Arc::new(Pulse::default());
-        let (mut watch, path) = (PulseWatch::new(pulse.clone()), Path::new("file"));
+        let calls = Arc::new(DiskCalls::default());
+        let (mut watch, path) = (StallDetector::new(calls.clone()), Path::new("file"));
         let write_and_look = |seconds| {
-            pulse.others.call(path, || Ok(())).map(|()| watch.silence(Duration::from_secs(seconds)).as_secs())
+            calls.others.call(path, || Ok(())).map(|()| watch.silence(Duration::from_secs(seconds)).as_secs())
         };
         let silences =
-            pulse.syncs.call(path, || [1, 2, 9].map(write_and_look).into_iter().collect::<Result<Vec<_>, _>>());
+            calls.syncs.call(path, || [1, 2, 9].map(write_and_look).into_iter().collect::<Result<Vec<_>, _>>());
         assert_eq!(silences.unwrap(), [0, 1, 8]);
     }
 }

@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::{Folder, LEDGER};
 use super::index::IndexWriter;
+use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::lineage::Lineage;
 use super::live::{Point, Store};
 use super::origin::Origin;
 use super::record::{Commit, Epoch, Record};
-use super::shelf::Shelf;
 use crate::bounds::{EARLY_FLUSH_BYTES, SIBLINGS_READ};
 use crate::mutation::Mutation;
 
@@ -46,7 +46,7 @@ pub enum Done {
     /// The ledger has promised a newer epoch.
     Refused,
     Promised,
-    Surveyed(Arc<Shelf>),
+    Surveyed(Arc<Inventory>),
     Adopted,
     Opened(Arc<Store>),
     Sealed,
@@ -73,7 +73,7 @@ pub struct Standing {
     pub lost_history: Option<String>,
 }
 
-pub struct Vault {
+pub struct JobRunner {
     folder: Folder,
     machine: u16,
     ledger: Ledger,
@@ -81,13 +81,13 @@ pub struct Vault {
     orphans: BTreeMap<u16, Ledger>,
     lost_history: Option<String>,
     /// What the survey found in this machine's own folder.
-    surveyed: Shelf,
+    surveyed: Inventory,
     store: Option<(Arc<Store>, Option<IndexWriter>)>,
     written_bytes: Arc<AtomicU64>,
     flushed_bytes: u64,
 }
 
-impl Vault {
+impl JobRunner {
     /// Reads the folder, and writes nothing. Returns any damage too.
     ///
     /// # Errors
@@ -118,7 +118,7 @@ impl Vault {
             }
         }
         let (ledger, flushed_bytes) = (ledger.unwrap_or_default(), written_bytes.load(Relaxed));
-        let surveyed = Shelf::default();
+        let surveyed = Inventory::default();
         Ok((
             Self {
                 folder,
@@ -163,7 +163,7 @@ impl Vault {
         }
     }
 
-    /// After an error the vault must be dropped: a second sync can report success with the data gone.
+    /// After an error the runner must be dropped: a second sync can report success with the data gone.
     pub fn execute(&mut self, epoch: Epoch, job: Job) -> io::Result<Done> {
         Ok(match job {
             Job::Promise { founding } => {
@@ -171,7 +171,7 @@ impl Vault {
                     return Ok(Done::Refused);
                 }
                 self.store.take().inspect(|(store, _)| store.close());
-                self.surveyed = Shelf::default();
+                self.surveyed = Inventory::default();
                 self.ledger.caught_up |= founding;
                 self.ledger.write(&self.folder)?;
                 Done::Promised
@@ -229,14 +229,17 @@ impl Vault {
         Ok(())
     }
 
-    fn survey(&mut self, commit: Commit, absent: &[u16]) -> Shelf {
-        self.surveyed = Shelf::survey(&self.folder, commit);
-        let mut all =
-            Shelf { parts: self.surveyed.parts.clone(), damage: self.surveyed.damage.clone(), borrowed: Vec::new() };
+    fn survey(&mut self, commit: Commit, absent: &[u16]) -> Inventory {
+        self.surveyed = Inventory::survey(&self.folder, commit);
+        let mut all = Inventory {
+            parts: self.surveyed.parts.clone(),
+            damage: self.surveyed.damage.clone(),
+            borrowed: Vec::new(),
+        };
         for &machine in self.orphans.keys().chain(absent) {
-            let shelf = Shelf::survey(&self.folder.sibling(machine), commit);
-            all.damage.extend(shelf.damage);
-            for (rank, streams) in shelf.parts {
+            let inventory = Inventory::survey(&self.folder.sibling(machine), commit);
+            all.damage.extend(inventory.damage);
+            for (rank, streams) in inventory.parts {
                 all.parts.entry(rank).or_insert_with(|| {
                     all.borrowed.push(rank);
                     streams
