@@ -9,7 +9,7 @@ use crate::protocol::Ending;
 
 /// From an agent to its launcher.
 #[derive(Serialize, Deserialize)]
-pub enum Up {
+pub enum ToLauncher {
     Event(Event),
     /// Rank 0 is here, and waits for a request.
     WantsRequest,
@@ -22,7 +22,7 @@ pub enum Up {
 
 /// From a launcher to its agent.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Down {
+pub enum FromLauncher {
     Request(Option<hashferry_control::Requests>),
     /// Commit, then stop, on every machine.
     Stop,
@@ -31,4 +31,4 @@ pub enum Down {
 }
 
 /// Takes what an agent says. It may block.
-pub type Sink = Arc<dyn Fn(Up) + Send + Sync>;
+pub type Sink = Arc<dyn Fn(ToLauncher) + Send + Sync>;

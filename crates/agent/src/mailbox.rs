@@ -16,7 +16,7 @@ pub struct Mailbox<T> {
 }
 
 /// The receiving end.
-pub struct Desk<T> {
+pub struct EventQueue<T> {
     pub mail: Receiver<T>,
     poll: Poll,
     events: Events,
@@ -25,12 +25,12 @@ pub struct Desk<T> {
 }
 
 impl<T> Mailbox<T> {
-    pub fn new() -> io::Result<(Self, Desk<T>)> {
+    pub fn new() -> io::Result<(Self, EventQueue<T>)> {
         let (poll, (sender, mail)) = (Poll::new()?, channel());
         let waker = Arc::new(Waker::new(poll.registry(), WAKE)?);
         Ok((
             Self { sender, waker: waker.clone() },
-            Desk { mail, poll, events: Events::with_capacity(256), _waker: waker },
+            EventQueue { mail, poll, events: Events::with_capacity(256), _waker: waker },
         ))
     }
 
@@ -48,7 +48,7 @@ impl<T> Clone for Mailbox<T> {
     }
 }
 
-impl<T> Desk<T> {
+impl<T> EventQueue<T> {
     pub fn registry(&self) -> &Registry {
         self.poll.registry()
     }

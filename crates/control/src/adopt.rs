@@ -2,7 +2,7 @@
 //!
 //! The agent's standard input is a socket. The rank sends a byte that carries no files, its
 //! [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION) and an [`Adoption`]. The agent answers with a `Result` of a
-//! [`Doorstep`] or a message. Once the ranks have gathered those, it gets every agent's address, in a `Vec`.
+//! [`AgentAddress`] or a message. Once the ranks have gathered those, it gets every agent's address, in a `Vec`.
 //! An empty message follows when the rank has joined. If the socket closes before that, the agent ends.
 
 use std::net::SocketAddr;
@@ -65,7 +65,7 @@ pub struct Adoption {
 
 /// Where a new agent listens.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Doorstep {
+pub struct AgentAddress {
     /// For the other agents.
     pub address: SocketAddr,
     /// For its ranks, as in [`env::AGENT`](crate::env::AGENT).

@@ -13,7 +13,7 @@ mod shared;
 pub mod wire;
 
 pub use address_space::address_space_bytes;
-pub use adopt::{Adoption, Doorstep, Settings};
+pub use adopt::{Adoption, AgentAddress, Settings};
 pub use board::{Board, Order, Post, Reading, Wait};
 pub use exposure::{Exposure, MAX_EXPOSURE};
 pub use message::{Cut, Edit, Failure, Requests, Resume, Sizing, Stats, ToAgent, ToRank, Welcome};

@@ -12,7 +12,7 @@ use std::path::Path;
 use std::process::{Child, Command};
 use std::time::Duration;
 
-use hashferry_control::{Adoption, Doorstep, MAX_PROCESSES, PROTOCOL_VERSION, Secret, Settings, wire};
+use hashferry_control::{Adoption, AgentAddress, MAX_PROCESSES, PROTOCOL_VERSION, Secret, Settings, wire};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -56,14 +56,16 @@ impl World {
         let is_first = !adoption.machine_of[..rank as usize].contains(&machine);
         let mut process = None;
         let start = || Ok((machine, process.insert(AgentProcess::spawn(settings)?).brief(&adoption)?));
-        let started: Vec<Option<(u16, Doorstep)>> = gather(size, is_first.then(start).transpose(), &mut all_gather)?;
-        let mut doorsteps: Vec<_> = started.into_iter().flatten().collect();
-        doorsteps.sort_by_key(|(machine, _)| *machine);
+        let started: Vec<Option<(u16, AgentAddress)>> =
+            gather(size, is_first.then(start).transpose(), &mut all_gather)?;
+        let mut agent_addresses: Vec<_> = started.into_iter().flatten().collect();
+        agent_addresses.sort_by_key(|(machine, _)| *machine);
         if let Some(process) = &process {
-            process.send(&doorsteps.iter().map(|(_, doorstep)| doorstep.address).collect::<Vec<_>>())?;
+            process
+                .send(&agent_addresses.iter().map(|(_, agent_address)| agent_address.address).collect::<Vec<_>>())?;
         }
-        let (_, Doorstep { agent, token, .. }) = doorsteps.swap_remove(machine.into());
-        drop((adoption, doorsteps));
+        let (_, AgentAddress { agent, token, .. }) = agent_addresses.swap_remove(machine.into());
+        drop((adoption, agent_addresses));
 
         let mut world = Self::join_with(&Invitation { rank, agent, token }, fingerprint)?;
         // If the agent has gone by now, the world's next call says why.
@@ -186,8 +188,8 @@ impl AgentProcess {
         write_all(&self.socket, &[&wire::encode(message)])
     }
 
-    fn brief(&self, adoption: &Adoption) -> Result<Doorstep> {
-        let talk = || -> io::Result<Result<Doorstep, String>> {
+    fn brief(&self, adoption: &Adoption) -> Result<AgentAddress> {
+        let talk = || -> io::Result<Result<AgentAddress, String>> {
             wire::send_files(&self.socket, &[])?;
             self.send(&PROTOCOL_VERSION)?;
             self.send(adoption)?;

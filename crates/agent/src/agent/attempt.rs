@@ -14,8 +14,8 @@ use mio::{Interest, Registry, Token};
 use super::fixtures::Fixtures;
 use super::input::Input;
 use crate::bounds::open_files_needed;
-use crate::launcher_messages::Up;
-use crate::net::{Copier, Doorkeeper, Routes};
+use crate::launcher_messages::ToLauncher;
+use crate::net::{Copier, Endpoint, Routes};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
 use crate::ranks::{Crew, News, RankListener, Tally, Teardown, Terms};
 use crate::site::Site;
@@ -39,7 +39,7 @@ pub struct Attempt {
 impl Attempt {
     pub fn begin(
         fixtures: &mut Fixtures,
-        (config, keeper): (&Arc<Config>, &Arc<Doorkeeper>),
+        (config, endpoint): (&Arc<Config>, &Arc<Endpoint>),
         (epoch, layout): (Epoch, Arc<Layout>),
         last_crew: Option<Teardown>,
         registry: &Registry,
@@ -66,7 +66,7 @@ impl Attempt {
         // A host may have come back at another address.
         if fixtures.crews_made > 0 {
             let others = layout.members.iter().filter(|member| **member != site.machine);
-            others.for_each(|member| keeper.directory.look_up(*member));
+            others.for_each(|member| endpoint.directory.look_up(*member));
         }
         fixtures.crews_made += 1;
         let tally = Tally::new(config.clone(), layout.clone(), ranks.len());
@@ -85,8 +85,8 @@ impl Attempt {
             crew.spawn(&site.launch, site.machine, last_crew, fixtures.sink.clone())?;
         }
         let inbox = fixtures.inbox.clone();
-        let copier = Copier::new(keeper.clone(), epoch, config.beat(), move |news| inbox.send(news.into()));
-        let routes = Routes::new(keeper.clone(), routers);
+        let copier = Copier::new(endpoint.clone(), epoch, config.beat(), move |news| inbox.send(news.into()));
+        let routes = Routes::new(endpoint.clone(), routers);
         Ok(Self { epoch, layout, crew, tally, copier, inventory: Arc::default(), store: None, routes })
     }
 
@@ -141,13 +141,15 @@ impl Attempt {
         now: Duration,
     ) -> Option<News> {
         let up = match self.tally.note(&self.crew, post, news, view, now)? {
-            News::Published(result) => Up::Event(Event::Published(fixtures.result.insert(Arc::new(result)).to_vec())),
-            News::Notice(notice) => Up::Event(Event::Notice(notice)),
-            News::Answered(id, bytes) => Up::Answer(*fixtures.last_answered.insert(id), bytes),
-            News::Sizing(sizing) => Up::Event(super::sizing::note(sizing, view, &mut fixtures.site)?),
+            News::Published(result) => {
+                ToLauncher::Event(Event::Published(fixtures.result.insert(Arc::new(result)).to_vec()))
+            }
+            News::Notice(notice) => ToLauncher::Event(Event::Notice(notice)),
+            News::Answered(id, bytes) => ToLauncher::Answer(*fixtures.last_answered.insert(id), bytes),
+            News::Sizing(sizing) => ToLauncher::Event(super::sizing::note(sizing, view, &mut fixtures.site)?),
             News::WantsRequest => {
                 (view.is_idle, view.lacks_requests) = (true, fixtures.site.lacks_requests());
-                Up::WantsRequest
+                ToLauncher::WantsRequest
             }
             other => return Some(other),
         };

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use super::fixtures::Fixtures;
 use super::input::Input;
 use crate::bounds::{FLUSH_INTERVAL, stop_patience};
-use crate::launcher_messages::Up;
+use crate::launcher_messages::ToLauncher;
 use crate::site::Site;
 use crate::sources::{Guard, GuardSettings, Watch};
 use crate::store::{Disk, Epoch, Folder, Job, JobRunner, NoDisk, RealDisk, StallDetector, Standing};
@@ -51,9 +51,10 @@ impl DiskThread {
             runner.expect_history();
         }
         for what in renumbered.into_iter().chain(damage) {
-            let _ = fixtures
-                .outbox
-                .send(Up::Event(Event::Notice(format!("on {}, {what}", site.hosts[usize::from(site.machine)]))));
+            let _ = fixtures.outbox.send(ToLauncher::Event(Event::Notice(format!(
+                "on {}, {what}",
+                site.hosts[usize::from(site.machine)]
+            ))));
         }
         let (standing, inbox, (jobs, queue)) = (runner.standing(), fixtures.inbox.clone(), channel());
         let settings = GuardSettings {
@@ -81,7 +82,7 @@ impl DiskThread {
                         if let Some(warning) = not_shared.take_if(|_| matches!(job, Job::Open { .. }))
                             && folder.visible_machines()?.len() == 1
                         {
-                            let _ = outbox.send(Up::Event(Event::Notice(warning)));
+                            let _ = outbox.send(ToLauncher::Event(Event::Notice(warning)));
                         }
                         if matches!(job, Job::Open { .. }) {
                             note_host();
@@ -94,7 +95,7 @@ impl DiskThread {
                 }
                 guard.look()?;
                 for notice in guard.notices.drain(..) {
-                    let _ = outbox.send(Up::Event(Event::Notice(format!("on {host}, {notice}"))));
+                    let _ = outbox.send(ToLauncher::Event(Event::Notice(format!("on {host}, {notice}"))));
                 }
                 runner.look_after()?;
             }

@@ -13,9 +13,9 @@ use super::fixtures::Fixtures;
 use super::input::Input;
 use super::status_writer::StatusWriter;
 use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, disk_patience, stop_patience};
-use crate::launcher_messages::{Down, Up};
-use crate::mailbox::Desk;
-use crate::net::{Arrival, Doorkeeper, Mesh, Purpose};
+use crate::launcher_messages::{FromLauncher, ToLauncher};
+use crate::mailbox::EventQueue;
+use crate::net::{Arrival, Endpoint, Mesh, Purpose};
 use crate::protocol::{Action, Config, CrewOrder, CrewView, Ending, Ident, Layout, Node, Setback};
 use crate::ranks::{News, Teardown};
 use crate::store::{Done, Epoch, is_disk_error};
@@ -29,9 +29,9 @@ pub enum Exit {
 
 pub struct Agent<'a> {
     fixtures: &'a mut Fixtures,
-    desk: &'a mut Desk<Input>,
+    queue: &'a mut EventQueue<Input>,
     config: Arc<Config>,
-    keeper: Arc<Doorkeeper>,
+    endpoint: Arc<Endpoint>,
     node: Node,
     mesh: Option<Mesh>,
     disk_thread: DiskThread,
@@ -45,11 +45,11 @@ pub struct Agent<'a> {
 }
 
 impl<'a> Agent<'a> {
-    pub fn new(fixtures: &'a mut Fixtures, desk: &'a mut Desk<Input>) -> io::Result<Self> {
+    pub fn new(fixtures: &'a mut Fixtures, queue: &'a mut EventQueue<Input>) -> io::Result<Self> {
         let (site, life) = (&fixtures.site, u64::from_le_bytes(random_bytes()));
         let (config, me) = (Arc::new(site.config()), Ident { machine: site.machine, life });
         let (disk_thread, standing) = DiskThread::start(fixtures, life)?;
-        let keeper = Arc::new(Doorkeeper {
+        let endpoint = Arc::new(Endpoint {
             me,
             terms: site.terms(),
             secret: site.secret.clone(),
@@ -60,9 +60,9 @@ impl<'a> Agent<'a> {
         let mesh = |listener: &std::net::TcpListener| {
             Mesh::new(
                 config.clone(),
-                keeper.clone(),
+                endpoint.clone(),
                 listener.try_clone()?,
-                desk.registry().try_clone()?,
+                queue.registry().try_clone()?,
                 RANK_LISTENER_TOKEN + 1,
             )
         };
@@ -76,9 +76,9 @@ impl<'a> Agent<'a> {
             born: Instant::now(),
             exit: None,
             fixtures,
-            desk,
+            queue,
             config,
-            keeper,
+            endpoint,
             disk_thread,
         })
     }
@@ -90,10 +90,10 @@ impl<'a> Agent<'a> {
                 break exit;
             }
             let due = self.mesh.iter().map(|mesh| mesh.next_tending).fold(self.node.next_beat(), Duration::min);
-            let ready = self.desk.wait(Some(due.saturating_sub(self.born.elapsed())));
+            let ready = self.queue.wait(Some(due.saturating_sub(self.born.elapsed())));
             let now = self.born.elapsed();
             ready.into_iter().for_each(|token| self.serve_socket(token, now));
-            while let Ok(input) = self.desk.mail.try_recv() {
+            while let Ok(input) = self.queue.mail.try_recv() {
                 self.take(input, now);
             }
         };
@@ -139,7 +139,7 @@ impl<'a> Agent<'a> {
         self.node.note_stalls(self.mesh.as_mut().map(|mesh| mesh.stalls(now)).unwrap_or_default());
         // Outside an attempt there is nothing to commit, and no leader may hear this machine.
         if self.fixtures.is_stopping && self.attempt.is_some() {
-            let _ = self.fixtures.outbox.send(Up::Stopping);
+            let _ = self.fixtures.outbox.send(ToLauncher::Stopping);
         }
         let host = config.host(config.machine);
         if silence >= disk_patience(config.timeout) {
@@ -167,7 +167,7 @@ impl<'a> Agent<'a> {
     }
 
     fn tell(&self, event: Event) {
-        let _ = self.fixtures.outbox.send(Up::Event(event));
+        let _ = self.fixtures.outbox.send(ToLauncher::Event(event));
     }
 
     fn act(&mut self, action: Action) {
@@ -181,8 +181,8 @@ impl<'a> Agent<'a> {
             }
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
                 self.disk_thread.watch.begin();
-                let (agent, last_crew) = ((&self.config, &self.keeper), self.last_crew.take());
-                match Attempt::begin(self.fixtures, agent, (epoch, layout), last_crew, self.desk.registry()) {
+                let (agent, last_crew) = ((&self.config, &self.endpoint), self.last_crew.take());
+                match Attempt::begin(self.fixtures, agent, (epoch, layout), last_crew, self.queue.registry()) {
                     Ok(attempt) => self.attempt = Some(attempt),
                     Err(error) => self.fail(ErrorKind::Budget, &error),
                 }
@@ -249,17 +249,17 @@ impl<'a> Agent<'a> {
             Arrival::Down(machine) => self.node.link_down(machine),
             Arrival::Gossip(from, gossip) => self.node.hear(from, gossip, now),
             Arrival::Gone(agent) => self.node.mourn(agent, now),
-            Arrival::Bulk(card, stream) => match (card.purpose, &self.attempt) {
+            Arrival::Bulk(greeting, stream) => match (greeting.purpose, &self.attempt) {
                 (Purpose::Ship(epoch), Some(Attempt { epoch: ours, copier, store: Some(store), .. }))
                     if epoch == *ours =>
                 {
-                    copier.take_shipment(card.from.machine, epoch, stream, store.clone());
+                    copier.take_shipment(greeting.from.machine, epoch, stream, store.clone());
                 }
                 (Purpose::Route { epoch, from_router, to_place }, Some(attempt)) if epoch == attempt.epoch => {
-                    attempt.routes.answer(to_place, from_router, card.from.machine, stream);
+                    attempt.routes.answer(to_place, from_router, greeting.from.machine, stream);
                 }
                 (Purpose::Fetch(epoch), Some(attempt)) if epoch == attempt.epoch => {
-                    attempt.copier.serve_fetch(card.from.machine, stream, attempt.inventory.clone());
+                    attempt.copier.serve_fetch(greeting.from.machine, stream, attempt.inventory.clone());
                 }
                 _ => {}
             },
@@ -282,9 +282,9 @@ impl<'a> Agent<'a> {
 
     fn take(&mut self, input: Input, now: Duration) {
         match input {
-            Input::Launcher(Down::Stop) => self.fixtures.is_stopping = true,
-            Input::Launcher(Down::Interrupt) => self.quit(Error::new(ErrorKind::Resumable, "interrupted")),
-            Input::Launcher(Down::Request(request)) => {
+            Input::Launcher(FromLauncher::Stop) => self.fixtures.is_stopping = true,
+            Input::Launcher(FromLauncher::Interrupt) => self.quit(Error::new(ErrorKind::Resumable, "interrupted")),
+            Input::Launcher(FromLauncher::Request(request)) => {
                 // An answer to a question of an earlier attempt can bring a request twice.
                 if let Some((attempt, view, fixtures)) = self.current()
                     && request.as_ref().is_none_or(|(id, _)| Some(*id) != fixtures.last_answered)
@@ -293,7 +293,7 @@ impl<'a> Agent<'a> {
                     attempt.crew.request(request);
                 }
             }
-            Input::Disk { life, .. } if life != self.keeper.me.life => {}
+            Input::Disk { life, .. } if life != self.endpoint.me.life => {}
             Input::Disk { result: Err(error), .. } => self.suffer(&error, self.config.machine),
             Input::Disk { result: Ok((epoch, done, standing)), .. } => {
                 self.node.disk_done(epoch, &done, standing);
@@ -364,7 +364,7 @@ impl<'a> Agent<'a> {
         if let Some(mut mesh) = self.mesh.take() {
             let deadline = self.born.elapsed() + FAREWELL;
             while mesh.say_farewell(self.born.elapsed()) && self.born.elapsed() < deadline {
-                self.desk.wait(Some(deadline.saturating_sub(self.born.elapsed())));
+                self.queue.wait(Some(deadline.saturating_sub(self.born.elapsed())));
             }
         }
         self.last_crew.inspect(|crew| crew.wait(self.config.timeout));

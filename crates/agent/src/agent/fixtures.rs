@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use super::input::Input;
-use crate::launcher_messages::{Sink, Up};
+use crate::launcher_messages::{Sink, ToLauncher};
 use crate::mailbox::Mailbox;
 use crate::site::Site;
 
@@ -26,7 +26,7 @@ pub struct Fixtures {
     pub inbox: Mailbox<Input>,
     pub sink: Sink,
     /// To the sink, without waiting for it.
-    pub outbox: std::sync::mpsc::Sender<Up>,
+    pub outbox: std::sync::mpsc::Sender<ToLauncher>,
     pub payload: Arc<std::fs::File>,
     pub written_bytes: Arc<AtomicU64>,
     pub result: Option<Arc<Vec<u8>>>,

@@ -3,14 +3,14 @@
 use std::io;
 
 use crate::Error;
-use crate::launcher_messages::Down;
+use crate::launcher_messages::FromLauncher;
 use crate::net::CopyNews;
 use crate::ranks::News;
 use crate::store::{Done, Epoch, Standing};
 
 /// What the agent's other threads tell its loop.
 pub enum Input {
-    Launcher(Down),
+    Launcher(FromLauncher),
     /// From the disk thread of one life of the agent.
     Disk {
         life: u64,

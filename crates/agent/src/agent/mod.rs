@@ -19,7 +19,7 @@ pub use fixtures::Listeners;
 use hashferry_control::memory_file;
 use input::Input;
 
-use crate::launcher_messages::{Down, Sink, Up};
+use crate::launcher_messages::{FromLauncher, Sink, ToLauncher};
 use crate::mailbox::{self, Mailbox};
 use crate::protocol::Ending;
 use crate::ranks::RankListener;
@@ -27,10 +27,10 @@ use crate::site::Site;
 use crate::{Error, ErrorKind};
 
 /// Runs an agent to the end of its launch.
-pub fn serve(site: Site, listeners: Listeners, orders: Receiver<Down>, sink: &Sink) {
+pub fn serve(site: Site, listeners: Listeners, orders: Receiver<FromLauncher>, sink: &Sink) {
     let host = site.hosts[usize::from(site.machine)].clone();
     let ending = try_serve(site, listeners, orders, sink).unwrap_or_else(|error| cannot_start(&host, &error));
-    sink(Up::End(ending));
+    sink(ToLauncher::End(ending));
 }
 
 fn cannot_start(host: &str, error: &io::Error) -> Ending {
@@ -38,8 +38,8 @@ fn cannot_start(host: &str, error: &io::Error) -> Ending {
     Ending { verdict: Err(Error::new(kind, format!("on {host}, {error}"))), has_quorum: true }
 }
 
-fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<Down>, sink: &Sink) -> io::Result<Ending> {
-    let (inbox, mut desk) = Mailbox::new()?;
+fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher>, sink: &Sink) -> io::Result<Ending> {
+    let (inbox, mut queue) = Mailbox::new()?;
     let forward = inbox.clone();
     mailbox::spawn("orders", move || orders.iter().for_each(|order| forward.send(Input::Launcher(order))))?;
     let payload = memory_file("hashferry-payload", 0)?;
@@ -47,7 +47,11 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<Down>, sink:
     let (outbox, said) = channel();
     std::thread::scope(|scope| {
         // A thread that hangs on the disk keeps the channel open.
-        scope.spawn(|| said.into_iter().take_while(|up| !matches!(up, Up::End(_))).for_each(|up| sink(up)));
+        scope.spawn(|| {
+            said.into_iter()
+                .take_while(|message| !matches!(message, ToLauncher::End(_)))
+                .for_each(|message| sink(message))
+        });
         let (payload, written_bytes) = (Arc::new(payload), Arc::default());
         let mut fixtures = Fixtures {
             site,
@@ -63,7 +67,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<Down>, sink:
             is_stopping: false,
         };
         let ending = loop {
-            match Agent::new(&mut fixtures, &mut desk).map(Agent::run) {
+            match Agent::new(&mut fixtures, &mut queue).map(Agent::run) {
                 Ok(Exit::Reboot) => {}
                 Ok(Exit::End(ending)) => break ending,
                 Err(error) => break cannot_start(&fixtures.site.hosts[usize::from(fixtures.site.machine)], &error),
@@ -75,7 +79,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<Down>, sink:
             let rank_listener = RankListener::around(listener, &Site::rank_listener_key(&site.secret, site.machine));
             let _ = rank_listener.and_then(|rank_listener| rank_listener.turn_away(ranks, &error.message));
         }
-        let _ = fixtures.outbox.send(Up::End(ending.clone()));
+        let _ = fixtures.outbox.send(ToLauncher::End(ending.clone()));
         Ok(ending)
     })
 }

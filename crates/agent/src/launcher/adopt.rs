@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::parent_id;
 
-use hashferry_control::{Adoption, Doorstep, PROTOCOL_VERSION, wire};
+use hashferry_control::{Adoption, AgentAddress, PROTOCOL_VERSION, wire};
 use rustix::process::{Signal, getpid, kill_process};
 use rustix::thread::{CpuSet, sched_setaffinity};
 
@@ -26,11 +26,11 @@ use crate::{Event, Launch, Pace, Sources, folder, mailbox, system};
 /// Returns an exit status.
 pub fn serve(mut socket: UnixStream) -> io::Result<u8> {
     let (site, listeners) = match open(&socket) {
-        Ok((site, listeners, doorstep)) => {
-            socket.write_all(&wire::encode(&Ok::<_, String>(doorstep)))?;
+        Ok((site, listeners, agent_address)) => {
+            socket.write_all(&wire::encode(&Ok::<_, String>(agent_address)))?;
             (site, listeners)
         }
-        Err(error) => return socket.write_all(&wire::encode(&Err::<Doorstep, _>(error.to_string()))).map(|()| 2),
+        Err(error) => return socket.write_all(&wire::encode(&Err::<AgentAddress, _>(error.to_string()))).map(|()| 2),
     };
     // If another machine's agent did not start, the ranks say so.
     let Ok(addresses) = wire::receive::<Vec<SocketAddr>>(&socket) else { return Ok(2) };
@@ -39,7 +39,7 @@ pub fn serve(mut socket: UnixStream) -> io::Result<u8> {
     Ok(run(Site { addresses: addresses.into_iter().map(Some).collect(), ..site }, listeners))
 }
 
-fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, Doorstep)> {
+fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, AgentAddress)> {
     let version: u32 = wire::receive(socket)?;
     if version != PROTOCOL_VERSION {
         return Err(io::Error::other(format!("its library speaks protocol {version}, its agent {PROTOCOL_VERSION}")));
@@ -57,11 +57,12 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, Doorstep)> {
     let listener = listen((own_address(&adoption)?, 0).into())?;
     let Adoption { settings, secret, hosts, machine_of, machine, .. } = adoption;
     let rank_listener = RankListener::open(&Site::rank_listener_key(&secret, machine))?;
-    let doorstep = Doorstep { address: listener.local_addr()?, agent: rank_listener.name, token: rank_listener.token };
+    let agent_address =
+        AgentAddress { address: listener.local_addr()?, agent: rank_listener.name, token: rank_listener.token };
     let alone = Site::alone(launch);
     let memory_bytes = alone.memory_bytes / u64::from(settings.machines.unwrap_or(1).max(1));
     let site = Site { machine, hosts, secret, memory_bytes, placed: Some(machine_of), ..alone };
-    Ok((site, Listeners { agents: Some(listener), ranks: Some(rank_listener.socket) }, doorstep))
+    Ok((site, Listeners { agents: Some(listener), ranks: Some(rank_listener.socket) }, agent_address))
 }
 
 fn launch(Adoption { settings, identity, machine_of, .. }: &Adoption) -> Launch {

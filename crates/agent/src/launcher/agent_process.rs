@@ -11,7 +11,7 @@ use hashferry_control::wire;
 use super::inbox::watch_signals;
 use crate::agent::{self, Listeners};
 use crate::bounds::open_files_needed;
-use crate::launcher_messages::{Sink, Up};
+use crate::launcher_messages::{Sink, ToLauncher};
 use crate::site::Site;
 use crate::{mailbox, system};
 
@@ -37,12 +37,12 @@ fn serve() -> io::Result<u8> {
     })?;
     // If the launcher is gone, the lifeline ends this process.
     let sink: Sink =
-        Arc::new(move |up| drop(to_launcher.lock().map(|mut socket| socket.write_all(&wire::encode(&up)))));
+        Arc::new(move |message| drop(to_launcher.lock().map(|mut socket| socket.write_all(&wire::encode(&message)))));
     // The kernel warns only this process, or its rank, of the limit of CPU time. Other signals reach the launcher too.
     let notices = sink.clone();
     let explain = move |signal| {
         if signal == libc::SIGXCPU {
-            notices(Up::Event(system::explain_signal(signal)));
+            notices(ToLauncher::Event(system::explain_signal(signal)));
         }
     };
     watch_signals(explain, move |signal| drop(signals.send(signal)))?;

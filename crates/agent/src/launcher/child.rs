@@ -12,7 +12,7 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use hashferry_control::wire;
 
 use super::inbox::Message;
-use crate::launcher_messages::{Down, Up};
+use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::protocol::Ending;
 use crate::site::Site;
 use crate::system::{self, Lifeline};
@@ -29,7 +29,7 @@ pub fn start(
     site: Site,
     listener: TcpListener,
     lifeline: Arc<Lifeline>,
-    orders: Receiver<Down>,
+    orders: Receiver<FromLauncher>,
     messages: SyncSender<Message>,
 ) -> io::Result<()> {
     let place = usize::from(site.machine);
@@ -49,12 +49,13 @@ pub fn start(
                     .and_then(|()| orders.iter().try_for_each(|order| to_child.write_all(&wire::encode(&order))));
             })?;
             let mut socket = BufReader::new(socket);
-            std::iter::from_fn(|| wire::receive(&mut socket).ok()).for_each(|up| tell(Message::Up(place, up)));
+            std::iter::from_fn(|| wire::receive(&mut socket).ok())
+                .for_each(|message| tell(Message::Agent(place, message)));
             system::reap(pid)
         };
         let status = run().inspect_err(|error| {
             let error = Error::new(ErrorKind::Failed, format!("cannot start an agent: {error}"));
-            tell(Message::Up(place, Up::End(Ending { verdict: Err(error), has_quorum: true })));
+            tell(Message::Agent(place, ToLauncher::End(Ending { verdict: Err(error), has_quorum: true })));
         });
         tell(Message::Ended(place, status.ok()));
     })

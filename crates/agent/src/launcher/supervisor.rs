@@ -13,16 +13,16 @@ use super::inbox::{Message, watch_signals};
 use super::{child, last_resort};
 use crate::agent::{self, Listeners};
 use crate::bounds::{FAREWELL, MAX_QUEUED_LINES};
-use crate::launcher_messages::{Down, Sink, Up};
+use crate::launcher_messages::{FromLauncher, Sink, ToLauncher};
 use crate::protocol::{Ending, Layout, Setback, Verdict};
 use crate::site::Site;
 use crate::system::{self, Lifeline};
 use crate::{Error, ErrorKind, Event, Fault, Placement, mailbox};
 
-struct Ward {
+struct AgentHandle {
     listeners: Listeners,
     /// `None` once it is no more.
-    orders: Option<Sender<Down>>,
+    orders: Option<Sender<FromLauncher>>,
     has_spoken_last: bool,
     /// Since the last commit.
     deaths: u32,
@@ -49,7 +49,7 @@ pub struct Supervisor<'a> {
     events: &'a mut dyn FnMut(Event),
     messages: SyncSender<Message>,
     lifeline: Arc<Lifeline>,
-    wards: Vec<Ward>,
+    agents: Vec<AgentHandle>,
     /// Those without an answer, then `None` if no more will come. The first has `request_id`.
     requests: VecDeque<Option<Vec<u8>>>,
     request_id: u64,
@@ -74,7 +74,8 @@ impl<'a> Supervisor<'a> {
         let (messages, inbox) = sync_channel(MAX_QUEUED_LINES);
         let (lifeline, keeps_them_alive) = Lifeline::new().map_err(failure)?;
         let (forward, notices) = (messages.clone(), messages.clone());
-        let explain = move |signal| drop(notices.send(Message::Up(0, Up::Event(system::explain_signal(signal)))));
+        let explain =
+            move |signal| drop(notices.send(Message::Agent(0, ToLauncher::Event(system::explain_signal(signal)))));
         let signals =
             watch_signals(explain, move |signal| drop(forward.send(Message::Signal(signal)))).map_err(failure)?;
         last_resort::note_life();
@@ -82,9 +83,9 @@ impl<'a> Supervisor<'a> {
             events,
             messages,
             lifeline: Arc::new(lifeline),
-            wards: listeners
+            agents: listeners
                 .into_iter()
-                .map(|listeners| Ward { listeners, orders: None, has_spoken_last: false, deaths: 0 })
+                .map(|listeners| AgentHandle { listeners, orders: None, has_spoken_last: false, deaths: 0 })
                 .collect(),
             requests: VecDeque::new(),
             // Far enough from those of every other launch.
@@ -99,9 +100,9 @@ impl<'a> Supervisor<'a> {
             site,
         };
         supervisor.read_requests(requests).map_err(failure)?;
-        (0..supervisor.wards.len()).try_for_each(|place| supervisor.start(place, None)).map_err(failure)?;
+        (0..supervisor.agents.len()).try_for_each(|place| supervisor.start(place, None)).map_err(failure)?;
         let mut keeps_them_alive = Some(keeps_them_alive);
-        while supervisor.wards.iter().any(|ward| ward.orders.is_some()) {
+        while supervisor.agents.iter().any(|handle| handle.orders.is_some()) {
             let message = match supervisor.deadline.filter(|_| keeps_them_alive.is_some()) {
                 Some(deadline) => inbox.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok(),
                 None => inbox.recv().ok(),
@@ -138,21 +139,21 @@ impl<'a> Supervisor<'a> {
     }
 
     fn start(&mut self, place: usize, setback: Option<Setback>) -> io::Result<()> {
-        let (ward, messages, (orders, orders_read)) = (&mut self.wards[place], self.messages.clone(), channel());
+        let (handle, messages, (orders, orders_read)) = (&mut self.agents[place], self.messages.clone(), channel());
         if self.is_stopping {
-            let _ = orders.send(Down::Stop);
+            let _ = orders.send(FromLauncher::Stop);
         }
-        ward.orders = Some(orders);
+        handle.orders = Some(orders);
         if let Placement::Machines { agent_command, count } = &self.site.launch.placement {
             let memory_bytes = self.site.memory_bytes / u64::from(*count);
             let site = Site { machine: place as u16, memory_bytes, setback, ..self.site.clone() };
-            let listener = ward.listeners.agents.as_ref().expect("each of several machines listens").try_clone()?;
+            let listener = handle.listeners.agents.as_ref().expect("each of several machines listens").try_clone()?;
             return child::start(agent_command.clone(), site, listener, self.lifeline.clone(), orders_read, messages);
         }
         let payload = std::mem::take(&mut self.site.launch.payload);
-        let (mut site, listeners, sink) = (self.site.clone(), std::mem::take(&mut ward.listeners), messages.clone());
+        let (mut site, listeners, sink) = (self.site.clone(), std::mem::take(&mut handle.listeners), messages.clone());
         site.launch.payload = payload;
-        let sink: Sink = Arc::new(move |up| drop(sink.send(Message::Up(place, up))));
+        let sink: Sink = Arc::new(move |up| drop(sink.send(Message::Agent(place, up))));
         mailbox::spawn("agent", move || {
             // A panic has been printed, and must not leave the launcher waiting.
             let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
@@ -162,29 +163,32 @@ impl<'a> Supervisor<'a> {
         })
     }
 
-    fn order(&self, order: &Down) {
-        self.wards.iter().filter_map(|ward| ward.orders.as_ref()).for_each(|orders| drop(orders.send(order.clone())));
+    fn order(&self, order: &FromLauncher) {
+        self.agents
+            .iter()
+            .filter_map(|handle| handle.orders.as_ref())
+            .for_each(|orders| drop(orders.send(order.clone())));
     }
 
     fn take(&mut self, message: Message) -> io::Result<()> {
         match message {
-            Message::Up(_, Up::Event(event)) => self.pass_on(event),
-            Message::Up(place, Up::WantsRequest) => self.asking = Some(place),
-            Message::Up(_, Up::Answer(id, answer)) => {
+            Message::Agent(_, ToLauncher::Event(event)) => self.pass_on(event),
+            Message::Agent(place, ToLauncher::WantsRequest) => self.asking = Some(place),
+            Message::Agent(_, ToLauncher::Answer(id, answer)) => {
                 if id == self.request_id && matches!(self.requests.front(), Some(Some(_))) {
                     self.requests.pop_front();
                     self.request_id += 1;
                     (self.events)(Event::Answer(answer));
                 }
             }
-            Message::Up(_, Up::Stopping) => last_resort::note_life(),
-            Message::Up(place, Up::End(ending)) => {
-                self.wards[place].has_spoken_last = true;
+            Message::Agent(_, ToLauncher::Stopping) => last_resort::note_life(),
+            Message::Agent(place, ToLauncher::End(ending)) => {
+                self.agents[place].has_spoken_last = true;
                 self.conclude(ending);
             }
             Message::Request(request) => self.requests.push_back(request),
-            Message::Signal(Down::Interrupt) => {
-                self.order(&Down::Interrupt);
+            Message::Signal(FromLauncher::Interrupt) => {
+                self.order(&FromLauncher::Interrupt);
                 self.conclude(Ending {
                     verdict: Err(Error::new(ErrorKind::Resumable, "interrupted")),
                     has_quorum: true,
@@ -198,17 +202,17 @@ impl<'a> Supervisor<'a> {
         }
         if !self.is_stopping
             && let Some(request) = self.requests.front()
-            && let Some(orders) = self.asking.take().and_then(|place| self.wards[place].orders.as_ref())
+            && let Some(orders) = self.asking.take().and_then(|place| self.agents[place].orders.as_ref())
         {
             let waiting = self.requests.iter().flatten().take(crate::bounds::REQUESTS_AT_ONCE).cloned();
-            let _ = orders.send(Down::Request(request.is_some().then(|| (self.request_id, waiting.collect()))));
+            let _ = orders.send(FromLauncher::Request(request.is_some().then(|| (self.request_id, waiting.collect()))));
         }
         Ok(())
     }
 
     fn pass_on(&mut self, event: Event) {
         if matches!(event, Event::Committed { .. }) {
-            self.wards.iter_mut().for_each(|ward| ward.deaths = 0);
+            self.agents.iter_mut().for_each(|handle| handle.deaths = 0);
         }
         if self.awaited.is_repeat(&event) {
             return;
@@ -231,7 +235,7 @@ impl<'a> Supervisor<'a> {
         if ending.has_quorum && self.deadline.is_none() {
             self.deadline = Some(Instant::now() + 2 * FAREWELL);
             // Only a verdict that the agents did not reach together leaves any of them running.
-            self.order(&Down::Interrupt);
+            self.order(&FromLauncher::Interrupt);
             self.ending = Some(ending);
         } else {
             self.ending.get_or_insert(ending);
@@ -239,12 +243,12 @@ impl<'a> Supervisor<'a> {
     }
 
     fn bury(&mut self, place: usize, status: Option<ExitStatus>) -> io::Result<()> {
-        let ward = &mut self.wards[place];
-        (ward.orders, ward.deaths) = (None, ward.deaths + 1);
-        if ward.has_spoken_last || self.deadline.is_some() {
+        let handle = &mut self.agents[place];
+        (handle.orders, handle.deaths) = (None, handle.deaths + 1);
+        if handle.has_spoken_last || self.deadline.is_some() {
             return Ok(());
         }
-        let (config, machine, deaths) = (self.site.config(), place as u16, ward.deaths);
+        let (config, machine, deaths) = (self.site.config(), place as u16, handle.deaths);
         let detail = format!("its machine's agent {}", status.map_or("has failed".into(), system::describe_exit));
         let culprit =
             config.culprit(Layout::home(&config).first_rank(machine), machine, self.round, Fault::Dead, detail);

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use hashferry_control::wire;
 
-use super::card::{Doorkeeper, Purpose};
-use super::flow::{Heart, Inflow, Outflow, Timed};
+use super::flow::{Heartbeat, Inflow, Outflow, Timed};
+use super::handshake::{Endpoint, Purpose};
 use super::waits::locked;
 use crate::mailbox;
 use crate::store::{Epoch, Inventory, Parcel, Store, misuse};
@@ -26,24 +26,24 @@ pub enum CopyNews {
 
 /// The copying of one attempt.
 pub struct Copier {
-    keeper: Arc<Doorkeeper>,
+    endpoint: Arc<Endpoint>,
     epoch: Epoch,
     tell: Box<dyn Fn(CopyNews) + Send + Sync>,
     beat: Duration,
     /// To be shut when the attempt ends, which wakes the threads. `None` from then on.
     open: Mutex<Option<Vec<TcpStream>>>,
-    hearts: Mutex<Vec<Heart>>,
+    heartbeats: Mutex<Vec<Heartbeat>>,
 }
 
 impl Copier {
     pub fn new(
-        keeper: Arc<Doorkeeper>,
+        endpoint: Arc<Endpoint>,
         epoch: Epoch,
         beat: Duration,
         tell: impl Fn(CopyNews) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let tell = Box::new(tell);
-        Arc::new(Self { keeper, epoch, tell, beat, open: Mutex::new(Some(Vec::new())), hearts: Mutex::default() })
+        Arc::new(Self { endpoint, epoch, tell, beat, open: Mutex::new(Some(Vec::new())), heartbeats: Mutex::default() })
     }
 
     pub fn cancel(&self) {
@@ -57,21 +57,21 @@ impl Copier {
 
     /// Shows each reader that its connection works. Call it once a beat.
     pub fn beat(&self) {
-        locked(&self.hearts).retain(Heart::beat);
+        locked(&self.heartbeats).retain(Heartbeat::beat);
     }
 
     fn call(&self, machine: u16, purpose: Purpose) -> io::Result<TcpStream> {
-        self.keep_track(self.keeper.reach(machine, purpose, self.beat)?)
+        self.keep_track(self.endpoint.reach(machine, purpose, self.beat)?)
     }
 
     fn outflow(&self, stream: TcpStream) -> BufWriter<Outflow> {
-        let (outflow, heart) = Outflow::new(stream);
-        locked(&self.hearts).push(heart);
+        let (outflow, heartbeat) = Outflow::new(stream);
+        locked(&self.heartbeats).push(heartbeat);
         BufWriter::new(outflow)
     }
 
     fn timed<R>(&self, stream: R, from: u16, what: &str) -> Timed<R> {
-        Timed(stream, self.keeper.waits.watch(from, what))
+        Timed(stream, self.endpoint.waits.watch(from, what))
     }
 
     fn spawn(self: &Arc<Self>, name: &str, machine: u16, work: impl FnOnce(&Self) -> io::Result<()> + Send + 'static) {
@@ -116,7 +116,7 @@ impl Copier {
     pub fn fetch(self: &Arc<Self>, from: u16, ranks: Vec<u32>, store: Arc<Store>, own_inventory: Arc<Inventory>) {
         let server = self.clone();
         self.spawn("fetch", from, move |copier| {
-            if from == copier.keeper.me.machine {
+            if from == copier.endpoint.me.machine {
                 let ((near, far), wanted) = (UnixStream::pair()?, ranks.clone());
                 server.spawn("serve", from, move |_| send_ranks(BufWriter::new(far), &wanted, &own_inventory));
                 take_ranks(BufReader::new(near), &ranks, &store)?;

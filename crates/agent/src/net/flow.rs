@@ -19,17 +19,17 @@ const CHUNK: u8 = 1;
 pub struct Outflow(Arc<Mutex<TcpStream>>);
 
 /// Sends an outflow's beats.
-pub struct Heart(Weak<Mutex<TcpStream>>);
+pub struct Heartbeat(Weak<Mutex<TcpStream>>);
 
 impl Outflow {
-    pub fn new(stream: TcpStream) -> (Self, Heart) {
+    pub fn new(stream: TcpStream) -> (Self, Heartbeat) {
         let stream = Arc::new(Mutex::new(stream));
-        let heart = Heart(Arc::downgrade(&stream));
-        (Self(stream), heart)
+        let heartbeat = Heartbeat(Arc::downgrade(&stream));
+        (Self(stream), heartbeat)
     }
 }
 
-impl Heart {
+impl Heartbeat {
     /// Never waits: a chunk under way or a full socket shows life as well. Returns whether the outflow still exists.
     pub fn beat(&self) -> bool {
         let Some(stream) = self.0.upgrade() else { return false };
@@ -112,13 +112,13 @@ mod tests {
     #[test]
     fn beats_at_any_moment_change_no_byte() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let (mut outflow, heart) = Outflow::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+        let (mut outflow, heartbeat) = Outflow::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
         let mut rng = fastrand::Rng::with_seed(1);
         let sent: Vec<u8> = (0..8 << 20).map(|_| rng.u8(..3)).collect();
         let (mut got, mut rest) = (Vec::new(), &sent[..]);
         std::thread::scope(|scope| {
             scope.spawn(move || {
-                while heart.beat() {
+                while heartbeat.beat() {
                     std::thread::yield_now();
                 }
             });

@@ -10,7 +10,7 @@ use hashferry_control::wire;
 use mio::net::TcpStream;
 use socket2::SockRef;
 
-use super::card::Handshake;
+use super::handshake::Handshake;
 use crate::bounds::{BLOCK_BYTES, MAX_PADDING_BYTES};
 use crate::frames::Frames;
 use crate::protocol::{Gossip, Ident};

@@ -9,8 +9,8 @@ use std::time::Duration;
 use hashferry_control::wire;
 use mio::{Interest, Registry, Token};
 
-use super::card::{Card, Doorkeeper, Handshake, Purpose};
 use super::failed_calls::FailedCalls;
+use super::handshake::{Endpoint, Greeting, Handshake, Purpose};
 use super::link::{Link, Standing, Topic};
 use crate::bounds::{DIAL_COURTESY, MAX_STRANGERS};
 use crate::protocol::{Config, Gossip, Ident, neighbours};
@@ -23,7 +23,7 @@ pub enum Arrival {
     /// This agent's port refuses connections, or another agent has taken its place.
     Gone(Ident),
     /// A connection for copies.
-    Bulk(Card, TcpStream),
+    Bulk(Greeting, TcpStream),
     /// A machine that knows the secret, but runs another job.
     Mismatch(u16),
 }
@@ -42,7 +42,7 @@ struct Peer {
 
 pub struct Mesh {
     config: Arc<Config>,
-    keeper: Arc<Doorkeeper>,
+    endpoint: Arc<Endpoint>,
     registry: Registry,
     listener: mio::net::TcpListener,
     neighbours: Vec<u16>,
@@ -65,7 +65,7 @@ impl Mesh {
     /// Takes `first_token` and all above it.
     pub fn new(
         config: Arc<Config>,
-        keeper: Arc<Doorkeeper>,
+        endpoint: Arc<Endpoint>,
         listener: TcpListener,
         registry: Registry,
         first_token: usize,
@@ -89,7 +89,7 @@ impl Mesh {
             next_tending: Duration::ZERO,
             arrivals: Vec::new(),
             config,
-            keeper,
+            endpoint,
             registry,
             listener,
             neighbours,
@@ -130,7 +130,7 @@ impl Mesh {
                 continue;
             }
             peer.dial_after = now + beat;
-            let address = self.keeper.directory.address_to_try(machine, peer.failed_calls.count);
+            let address = self.endpoint.directory.address_to_try(machine, peer.failed_calls.count);
             peer.failed_calls.note_call(&address);
             if let Ok(address) = address
                 && let Err(error) = self.dial(machine, address, now)
@@ -154,7 +154,7 @@ impl Mesh {
 
     /// For how long other connections have waited for each machine whose heartbeats pass. Call it once a beat.
     pub fn stalls(&mut self, now: Duration) -> BTreeMap<u16, Duration> {
-        let stalls = self.keeper.waits.look(self.config.beat(), |machine| self.is_heard(machine, now));
+        let stalls = self.endpoint.waits.look(self.config.beat(), |machine| self.is_heard(machine, now));
         self.awaited = stalls.keys().copied().collect();
         stalls
     }
@@ -166,9 +166,9 @@ impl Mesh {
         // The first call may still be on its way.
         let is_answering = peer.failed_calls.count <= 1;
         if is_answering && peer.unspoken_since.is_some_and(|since| now - since > 2 * config.beat()) {
-            let address = self.keeper.directory.address(machine)?;
+            let address = self.endpoint.directory.address(machine)?;
             Some(format!("{here} gets small packets from {there} at {address}, but no large ones: check the MTU"))
-        } else if let Some(what) = self.keeper.waits.overdue(machine, 3 * config.beat()) {
+        } else if let Some(what) = self.endpoint.waits.overdue(machine, 3 * config.beat()) {
             Some(format!("{here} hears {there}, but waits for {what}"))
         } else {
             (!is_answering).then(|| format!("{here} has called {there} {}", peer.failed_calls))
@@ -179,7 +179,7 @@ impl Mesh {
         // The oldest call stays, in case the other side is only slow. The others make way.
         let calls = self.links.iter().filter(|(_, link)| link.dialled == Some(machine) && link.peer().is_none());
         calls.skip(1).map(|(token, _)| *token).collect::<Vec<_>>().into_iter().for_each(|token| self.close(token, now));
-        let socket = self.keeper.socket_to(address)?;
+        let socket = self.endpoint.socket_to(address)?;
         socket.set_nonblocking(true)?;
         match socket.connect(&address.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
@@ -197,7 +197,7 @@ impl Mesh {
         peer.failed_calls.note_error(address, error);
         // A refusal at any other address says nothing of the agent.
         if error.kind() == io::ErrorKind::ConnectionRefused
-            && self.keeper.directory.is_proved(machine, address)
+            && self.endpoint.directory.is_proved(machine, address)
             && let Some(life) = peer.life.take()
         {
             self.arrivals.push(Arrival::Gone(Ident { machine, life }));
@@ -254,8 +254,8 @@ impl Mesh {
     fn try_serve(&mut self, token: usize, now: Duration) -> io::Result<()> {
         let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
         match &mut link.standing {
-            Standing::Proving(handshake) => match handshake.advance(&mut link.stream, &self.keeper)? {
-                Some(card) => self.admit(token, card, now).and_then(|()| self.try_serve(token, now)),
+            Standing::Proving(handshake) => match handshake.advance(&mut link.stream, &self.endpoint)? {
+                Some(greeting) => self.admit(token, greeting, now).and_then(|()| self.try_serve(token, now)),
                 None => Ok(()),
             },
             &mut Standing::Proved(Ident { machine, .. }) => {
@@ -270,25 +270,27 @@ impl Mesh {
         }
     }
 
-    fn admit(&mut self, token: usize, card: Card, now: Duration) -> io::Result<()> {
-        let Ident { machine, life } = card.from;
+    fn admit(&mut self, token: usize, greeting: Greeting, now: Duration) -> io::Result<()> {
+        let Ident { machine, life } = greeting.from;
         let mut link = self.links.remove(&token).expect("the link has just been served");
-        if card.terms != self.keeper.terms || machine >= self.config.machines() || machine == self.config.machine {
+        if greeting.terms != self.endpoint.terms || machine >= self.config.machines() || machine == self.config.machine
+        {
             self.arrivals.push(Arrival::Mismatch(machine));
-        } else if card.purpose != Purpose::Gossip {
+        } else if greeting.purpose != Purpose::Gossip {
             self.registry.deregister(&mut link.stream)?;
             let stream = TcpStream::from(link.stream);
             stream.set_nonblocking(false)?;
-            self.arrivals.push(Arrival::Bulk(card, stream));
+            self.arrivals.push(Arrival::Bulk(greeting, stream));
         } else {
             let peer = self.peers.entry(machine).or_default();
             if let Some(old) = peer.life.replace(life).filter(|old| *old != life) {
                 self.arrivals.push(Arrival::Gone(Ident { machine, life: old }));
             }
-            (peer.link, peer.heard, link.standing, link.heard) = (Some(token), now, Standing::Proved(card.from), now);
+            (peer.link, peer.heard, link.standing, link.heard) =
+                (Some(token), now, Standing::Proved(greeting.from), now);
             peer.failed_calls = FailedCalls::default();
             peer.unspoken_since.get_or_insert(now);
-            self.keeper.directory.note_proof(machine, link.address.unwrap_or(card.address));
+            self.endpoint.directory.note_proof(machine, link.address.unwrap_or(greeting.address));
             self.links.insert(token, link);
             self.pad(token);
             self.arrivals.push(Arrival::Up(machine));
@@ -335,7 +337,7 @@ impl Mesh {
 
 impl Drop for Mesh {
     fn drop(&mut self) {
-        self.keeper.waits.close();
+        self.endpoint.waits.close();
         // The port stays open for the agent's next life, so closing this copy of it would leave it registered.
         let _ = self.registry.deregister(&mut self.listener);
     }
@@ -368,12 +370,12 @@ mod tests {
         let (me, terms) = (Ident { machine: 0, life: 1 }, [0; 32]);
         let (secret, address) = (Secret::from_text(b"secret"), listener.local_addr().unwrap());
         let directory = Directory::new(&[None; 2], None);
-        let keeper = Arc::new(Doorkeeper { me, terms, secret, address, directory, waits: Default::default() });
+        let endpoint = Arc::new(Endpoint { me, terms, secret, address, directory, waits: Default::default() });
         let registry = mio::Poll::new().unwrap().registry().try_clone().unwrap();
-        let mut mesh = Mesh::new(Arc::new(config(2, 2, Pace::Timed)), keeper, listener, registry, 0).unwrap();
+        let mut mesh = Mesh::new(Arc::new(config(2, 2, Pace::Timed)), endpoint, listener, registry, 0).unwrap();
         let handshake = Handshake::dial(PEER.machine, Purpose::Gossip);
         mesh.add(Link::new(mio::net::TcpStream::from_std(near), handshake, None, Duration::ZERO)).unwrap();
-        mesh.admit(mesh.last_token, Card { from: PEER, address, terms, purpose: Purpose::Gossip }, Duration::ZERO)
+        mesh.admit(mesh.last_token, Greeting { from: PEER, address, terms, purpose: Purpose::Gossip }, Duration::ZERO)
             .unwrap();
         mesh.send(PEER.machine, Gossip::Gone(PEER));
         (mesh, far)

@@ -9,29 +9,29 @@ use std::time::Duration;
 use hashferry_router::{Call, Routers};
 
 use super::waits::Wait;
-use super::{Doorkeeper, Purpose};
+use super::{Endpoint, Purpose};
 use crate::bounds::MAX_ROUTE_CALLERS;
 use crate::mailbox;
 use crate::store::Epoch;
 
 pub struct Routes {
-    keeper: Arc<Doorkeeper>,
+    endpoint: Arc<Endpoint>,
     routers: Arc<Routers>,
     /// For the machines that do not acknowledge what is sent to them.
     waits: BTreeMap<u16, Arc<Wait>>,
 }
 
 impl Routes {
-    pub fn new(keeper: Arc<Doorkeeper>, routers: Arc<Routers>) -> Self {
-        Self { keeper, routers, waits: BTreeMap::new() }
+    pub fn new(endpoint: Arc<Endpoint>, routers: Arc<Routers>) -> Self {
+        Self { endpoint, routers, waits: BTreeMap::new() }
     }
 
     /// Opens links in the background. One that cannot be opened is reported like a cut.
     pub fn call(&self, calls: &[Call], epoch: Epoch, beat: Duration) -> io::Result<()> {
         calls.chunks(calls.len().div_ceil(MAX_ROUTE_CALLERS).max(1)).try_for_each(|calls| {
-            let (calls, keeper, routers) = (calls.to_vec(), self.keeper.clone(), Arc::downgrade(&self.routers));
+            let (calls, endpoint, routers) = (calls.to_vec(), self.endpoint.clone(), Arc::downgrade(&self.routers));
             mailbox::spawn("routes", move || {
-                _ = calls.into_iter().try_for_each(|call| make(call, &keeper, &routers, epoch, beat))
+                _ = calls.into_iter().try_for_each(|call| make(call, &endpoint, &routers, epoch, beat))
             })
         })
     }
@@ -47,15 +47,15 @@ impl Routes {
         let machines = self.routers.unacknowledged();
         self.waits.retain(|machine, _| machines.contains(machine));
         for machine in machines {
-            let watch = || self.keeper.waits.watch(machine, "an acknowledgement of its ranks' frames");
+            let watch = || self.endpoint.waits.watch(machine, "an acknowledgement of its ranks' frames");
             self.waits.entry(machine).or_insert_with(watch).begin();
         }
     }
 }
 
 /// `None` once the attempt is over.
-fn make(call: Call, keeper: &Doorkeeper, routers: &Weak<Routers>, epoch: Epoch, beat: Duration) -> Option<()> {
+fn make(call: Call, endpoint: &Endpoint, routers: &Weak<Routers>, epoch: Epoch, beat: Duration) -> Option<()> {
     let purpose = Purpose::Route { epoch, from_router: call.router, to_place: call.other_place };
-    let stream = keeper.reach(call.other_machine, purpose, beat).ok()?;
+    let stream = endpoint.reach(call.other_machine, purpose, beat).ok()?;
     routers.upgrade()?.attach(call.place, call.other_router, call.other_machine, stream).ok()
 }

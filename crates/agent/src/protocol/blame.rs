@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::Config;
 use super::layout::Layout;
+use super::membership::Membership;
 use super::message::{Ident, Report, Stuck, Work};
-use super::roll::Roll;
 use crate::bounds::SYMPTOM_GRACE;
 use crate::{Culprit, Fault};
 
@@ -29,7 +29,7 @@ struct Knot {
 /// An attempt, as its leader sees it now.
 pub struct Scene<'a> {
     pub config: &'a Config,
-    pub roll: &'a Roll,
+    pub membership: &'a Membership,
     pub members: &'a [Ident],
     pub works: &'a [(&'a Report, &'a Work)],
     pub layout: &'a Layout,
@@ -80,7 +80,7 @@ pub fn most_cut(cuts: &[(u16, u16, Duration)], suspect: Option<u16>) -> Option<u
 }
 
 /// What the leader remembers between looks.
-pub struct Inquest {
+pub struct Diagnosis {
     /// When there last was a suspect. Ranks need time to move again after one, so only later waits count as a cycle.
     last_suspect: Duration,
     symptom_since: Option<Duration>,
@@ -98,7 +98,7 @@ pub struct Inquest {
     finished: BTreeMap<u32, Duration>,
 }
 
-impl Inquest {
+impl Diagnosis {
     pub fn new(now: Duration) -> Self {
         Self {
             last_suspect: now,
@@ -149,7 +149,7 @@ impl Inquest {
             return is_unexplained.then(|| Finding::Guilty(culprit.clone(), false));
         }
         // After its own pause, a leader holds reports from before it beside reports from after it.
-        let calm_since = self.last_suspect.max(scene.roll.woke.unwrap_or_default());
+        let calm_since = self.last_suspect.max(scene.membership.woke.unwrap_or_default());
         let is_calm = is_beat && scene.now - calm_since >= scene.config.timeout + SYMPTOM_GRACE;
         if is_calm && let Some(knot) = scene.knot(&self.finished, scene.config.timeout) {
             return Some(Finding::Guilty(scene.deadlock(&knot), true));
@@ -170,11 +170,12 @@ impl Inquest {
     }
 
     fn silent_machine(&mut self, scene: &Scene<'_>) -> Option<(Culprit, Duration)> {
-        let Scene { config, roll, now, .. } = *scene;
-        let silences = scene.members.iter().rev().map(|member| (member.machine, roll.silence(member.machine, now)));
+        let Scene { config, membership, now, .. } = *scene;
+        let silences =
+            scene.members.iter().rev().map(|member| (member.machine, membership.silence(member.machine, now)));
         let (machine, silence) =
             silences.max_by_key(|(_, silence)| *silence).filter(|(_, silence)| *silence > config.lull())?;
-        let heard = roll.fresh(now, config.lull()).count();
+        let heard = membership.fresh(now, config.lull()).count();
         if 2 * heard < config.hosts.len() {
             self.last_isolated = Some(now);
         }
@@ -209,14 +210,17 @@ impl Scene<'_> {
     }
 
     fn can_do_without_the_silent(&self) -> bool {
-        let is_silent = |machine: &u16| self.roll.silence(*machine, self.now) > self.config.lull();
+        let is_silent = |machine: &u16| self.membership.silence(*machine, self.now) > self.config.lull();
         let silent: Vec<_> = self.layout.members.iter().copied().filter(is_silent).collect();
         self.config.can_do_without(self.layout, &silent)
     }
 
     fn death(&self) -> Option<Finding> {
         let has_ended = |member: &&Ident| {
-            self.roll.entries.get(&member.machine).is_some_and(|entry| entry.is_gone || entry.report.from != **member)
+            self.membership
+                .entries
+                .get(&member.machine)
+                .is_some_and(|entry| entry.is_gone || entry.report.from != **member)
         };
         if let Some(member) = self.members.iter().find(has_ended) {
             return Some(Finding::Guilty(self.lost(member.machine, Fault::Dead), false));
@@ -244,7 +248,7 @@ impl Scene<'_> {
     }
 
     fn cut_pair(&self, last_silent: Option<u16>) -> Option<(Culprit, Duration)> {
-        let is_heard = |report: &&Report| self.roll.silence(report.from.machine, self.now) <= self.config.lull();
+        let is_heard = |report: &&Report| self.membership.silence(report.from.machine, self.now) <= self.config.lull();
         let cuts = cuts(&self.works.iter().map(|(report, _)| *report).filter(is_heard).collect::<Vec<_>>());
         let machine = most_cut(&cuts, last_silent)?;
         let &(one, other, silence) =

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::blame::{Finding, Inquest, Scene};
+use super::blame::{Diagnosis, Finding, Scene};
+use super::membership::Membership;
 use super::message::{Report, Work};
-use super::roll::Roll;
 use super::*;
 use crate::simulation::config;
 use crate::store::Epoch;
@@ -13,15 +13,20 @@ use crate::store::Epoch;
 /// A leader of two machines, which run the ranks 0 and 1.
 struct Leader {
     config: Config,
-    roll: Roll,
-    inquest: Inquest,
+    membership: Membership,
+    diagnosis: Diagnosis,
     now: Duration,
 }
 
 impl Leader {
     fn new() -> Self {
         let now = Duration::ZERO;
-        Self { config: config(2, 2, Pace::Timed), roll: Roll::new(now), inquest: Inquest::new(now), now }
+        Self {
+            config: config(2, 2, Pace::Timed),
+            membership: Membership::new(now),
+            diagnosis: Diagnosis::new(now),
+            now,
+        }
     }
 
     /// Hears both machines one beat later, and returns the verdict.
@@ -30,13 +35,14 @@ impl Leader {
         let members = [0, 1].map(|machine| Ident { machine, life: 0 });
         for (from, crew) in members.into_iter().zip(crews) {
             let work = Some(Work { crew, ..Work::default() });
-            self.roll.hear(Arc::new(Report { from, work, ..Report::default() }), self.now);
+            self.membership.hear(Arc::new(Report { from, work, ..Report::default() }), self.now);
         }
-        let Self { config, roll, inquest, now } = self;
-        let (works, layout): (Vec<_>, _) = (roll.works(&members, Epoch::default()).collect(), Layout::home(config));
+        let Self { config, membership, diagnosis, now } = self;
+        let (works, layout): (Vec<_>, _) =
+            (membership.works(&members, Epoch::default()).collect(), Layout::home(config));
         let scene = Scene {
             config,
-            roll,
+            membership,
             members: &members,
             works: &works,
             layout: &layout,
@@ -44,7 +50,7 @@ impl Leader {
             patience: config.timeout,
             now: *now,
         };
-        inquest.look(&scene, true).map(|(Finding::Guilty(culprit, _) | Finding::Suspect(culprit))| culprit.detail)
+        diagnosis.look(&scene, true).map(|(Finding::Guilty(culprit, _) | Finding::Suspect(culprit))| culprit.detail)
     }
 
     /// Rank 1 waits for rank 0, which computes for longer than any limit.
@@ -82,7 +88,7 @@ fn a_leader_that_was_paused_makes_no_cycle_of_an_old_report_and_a_new_one() {
     let mut leader = Leader::after_a_long_wait();
     let (before, pause) = (leader.now, 3 * leader.config.timeout);
     leader.now += pause;
-    leader.roll.forgive_silence(leader.now);
+    leader.membership.forgive_silence(leader.now);
     // Meanwhile the two ranks have changed parts, and only one machine's news of that has been read.
     assert_eq!(leader.beat([waiting(0, 1, pause / 2), waiting(1, 0, before)]), None);
     assert_eq!(leader.beat([waiting(0, 1, pause / 2), CrewView::default()]), None);

@@ -11,13 +11,13 @@ mod blame_tests;
 mod layout;
 mod leader;
 mod member;
+mod membership;
 mod message;
 mod news;
 mod node;
 mod pace;
 mod patience;
 mod recovery;
-mod roll;
 #[cfg(test)]
 mod tests;
 mod waiver;

@@ -157,7 +157,7 @@ impl Node {
         self.gone.insert(agent, now);
         self.flood(&Gossip::Gone(agent), None);
         match &mut self.leader {
-            Some(leader) => leader.roll.mourn(agent),
+            Some(leader) => leader.membership.mourn(agent),
             None if self.directive.leader == agent => self.lose_leader(Fault::Dead, now),
             None => {}
         }
@@ -276,7 +276,7 @@ impl Node {
 
     fn pass_up(&mut self, report: Arc<Report>, now: Duration) {
         match &mut self.leader {
-            Some(leader) if report.heard.0 == self.me => leader.roll.hear(report, now),
+            Some(leader) if report.heard.0 == self.me => leader.membership.hear(report, now),
             Some(_) => {}
             None => self.actions.push(Action::Send(self.parent.0, Gossip::Report(report))),
         }
@@ -335,11 +335,11 @@ impl Node {
     /// Time that this agent slept through says nothing about the others.
     fn notice_pause(&mut self, now: Duration) {
         let pause = now - std::mem::replace(&mut self.last_step, now);
-        self.leader.iter_mut().for_each(|leader| leader.roll.lapse = leader.roll.lapse.max(pause));
+        self.leader.iter_mut().for_each(|leader| leader.membership.lapse = leader.membership.lapse.max(pause));
         if pause > self.directive.patience(&self.config) / 2 {
             self.parent.1 = now;
             self.member.forgive_silence(now);
-            self.leader.iter_mut().for_each(|leader| leader.roll.forgive_silence(now));
+            self.leader.iter_mut().for_each(|leader| leader.membership.forgive_silence(now));
         }
     }
 }

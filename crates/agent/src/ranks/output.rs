@@ -12,7 +12,7 @@ use mio::{Interest, Registry, Token};
 use super::shared::{News, Shared};
 use crate::Event;
 use crate::bounds::{LAST_WORDS_BYTES, MAX_LINE_BYTES};
-use crate::launcher_messages::{Sink, Up};
+use crate::launcher_messages::{Sink, ToLauncher};
 use crate::mailbox::{self, Mailbox};
 
 pub enum Trace {
@@ -26,16 +26,16 @@ pub struct Output(Mailbox<Option<(usize, Trace)>>);
 
 impl Output {
     pub fn start(shared: &Arc<Shared>, sink: Sink) -> io::Result<Self> {
-        let (mailbox, mut desk) = Mailbox::<Option<_>>::new()?;
+        let (mailbox, mut queue) = Mailbox::<Option<_>>::new()?;
         let mut reader = Reader { shared: shared.clone(), sink, pipes: HashMap::new(), last_words: HashMap::new() };
         mailbox::spawn("output", move || {
             let mut ready = BTreeSet::new();
             loop {
-                ready.extend(desk.wait((!ready.is_empty()).then_some(Duration::ZERO)));
+                ready.extend(queue.wait((!ready.is_empty()).then_some(Duration::ZERO)));
                 ready.retain(|key| reader.read(*key));
-                for trace in desk.mail.try_iter() {
+                for trace in queue.mail.try_iter() {
                     let Some((post, trace)) = trace else { return };
-                    reader.follow(desk.registry(), post, trace);
+                    reader.follow(queue.registry(), post, trace);
                 }
             }
         })?;
@@ -111,6 +111,6 @@ impl Reader {
             words.extend(b" ".iter().chain(&line));
             words.drain(..words.len().saturating_sub(LAST_WORDS_BYTES));
         }
-        (self.sink)(Up::Event(Event::Output { rank: self.shared.ranks[post], is_stderr, line }));
+        (self.sink)(ToLauncher::Event(Event::Output { rank: self.shared.ranks[post], is_stderr, line }));
     }
 }

@@ -8,7 +8,7 @@ use mio::{Interest, Token};
 
 use super::session::{Call, Session};
 use crate::bounds::{BLOCK_BYTES, BUSY_TURNS};
-use crate::mailbox::{self, Desk, Mailbox};
+use crate::mailbox::{self, EventQueue, Mailbox};
 
 pub enum Task {
     Serve(Box<Session>),
@@ -16,7 +16,7 @@ pub enum Task {
 }
 
 struct IoThread {
-    desk: Desk<Task>,
+    queue: EventQueue<Task>,
     /// Each with the turns in which it has had more to move.
     sessions: BTreeMap<usize, (Box<Session>, u32)>,
     ready: BTreeSet<usize>,
@@ -29,9 +29,9 @@ struct IoThread {
 
 /// Starts an I/O thread, which ends at [`Call::Abort`].
 pub fn start(most_helpers: usize) -> io::Result<Mailbox<Task>> {
-    let (mailbox, desk) = Mailbox::new()?;
+    let (mailbox, queue) = Mailbox::new()?;
     let (sessions, ready, helpers) = Default::default();
-    let rank_io = IoThread { desk, sessions, ready, taken: 0, helpers, most_helpers, handed_on: 0 };
+    let rank_io = IoThread { queue, sessions, ready, taken: 0, helpers, most_helpers, handed_on: 0 };
     mailbox::spawn("rank-io", move || rank_io.run()).map(|()| mailbox)
 }
 
@@ -39,8 +39,8 @@ impl IoThread {
     fn run(mut self) {
         let mut buffer = Vec::with_capacity(BLOCK_BYTES);
         loop {
-            self.ready.extend(self.desk.wait((!self.ready.is_empty()).then_some(Duration::ZERO)));
-            while let Ok(task) = self.desk.mail.try_recv() {
+            self.ready.extend(self.queue.wait((!self.ready.is_empty()).then_some(Duration::ZERO)));
+            while let Ok(task) = self.queue.mail.try_recv() {
                 let call = match task {
                     Task::Serve(session) => {
                         self.take(session);
@@ -66,7 +66,7 @@ impl IoThread {
     fn take(&mut self, mut session: Box<Session>) {
         self.taken += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
-        match self.desk.registry().register(&mut session.socket, Token(self.taken), interest) {
+        match self.queue.registry().register(&mut session.socket, Token(self.taken), interest) {
             Ok(()) => {
                 self.sessions.insert(self.taken, (session, 0));
                 self.ready.insert(self.taken);
@@ -97,7 +97,7 @@ impl IoThread {
         }
         if let Some(place) = self.handed_on.checked_rem(self.helpers.len())
             && let btree_map::Entry::Occupied(mut entry) = self.sessions.entry(key)
-            && self.desk.registry().deregister(&mut entry.get_mut().0.socket).is_ok()
+            && self.queue.registry().deregister(&mut entry.get_mut().0.socket).is_ok()
         {
             self.helpers[place].send(Task::Serve(entry.remove().0));
             self.handed_on += 1;

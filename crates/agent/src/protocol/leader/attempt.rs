@@ -8,12 +8,12 @@ use super::summary;
 use crate::bounds::stop_patience;
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES};
 use crate::protocol::Config;
-use crate::protocol::blame::{self, Finding, Inquest, Scene};
+use crate::protocol::blame::{self, Diagnosis, Finding, Scene};
 use crate::protocol::layout::Layout;
+use crate::protocol::membership::Membership;
 use crate::protocol::message::{CrewStage, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
 use crate::protocol::pace::{Pacer, fullest_bytes};
 use crate::protocol::recovery::{self, Ruling};
-use crate::protocol::roll::Roll;
 use crate::store::{Commit, Epoch, Lineage, Point, Record, uneven_safe_points};
 use crate::{Error, ErrorKind, Fault, Pace};
 
@@ -55,7 +55,7 @@ pub struct Attempt {
     restore_time: Duration,
     /// Once it has adopted a commit.
     lineage: Lineage,
-    inquest: Inquest,
+    diagnosis: Diagnosis,
     pacer: Pacer,
     /// Since when a machine that is not a member has been back.
     returned: Option<Duration>,
@@ -67,7 +67,7 @@ impl Attempt {
         Self {
             layout: Layout::new(&config, members.iter().map(|member| member.machine).collect()),
             pacer: Pacer::new(config.pace, now),
-            inquest: Inquest::new(now),
+            diagnosis: Diagnosis::new(now),
             began: now,
             fingerprint: [0; 32],
             sources: Arc::default(),
@@ -105,18 +105,18 @@ impl Attempt {
 
     pub fn step(
         &mut self,
-        roll: &Roll,
+        membership: &Membership,
         directive: &mut Directive,
         wants_stop: bool,
         now: Duration,
         is_beat: bool,
     ) -> Turn {
         let members = self.members.clone();
-        let works: Vec<_> = roll.works(&members, self.epoch).collect();
+        let works: Vec<_> = membership.works(&members, self.epoch).collect();
         if is_beat {
             summary::update_progress(directive, &works);
         }
-        if let Some(turn) = self.look_for_trouble(roll, &works, directive, now, is_beat) {
+        if let Some(turn) = self.look_for_trouble(membership, &works, directive, now, is_beat) {
             return turn;
         }
         let is_running = matches!(directive.phase, Phase::Start(_) | Phase::Run | Phase::Finish);
@@ -129,10 +129,10 @@ impl Attempt {
             return Turn::Stay;
         }
         if is_beat {
-            self.hear_outsiders(roll, directive, now);
+            self.hear_outsiders(membership, directive, now);
         }
         let next = match directive.phase {
-            Phase::Run => self.run(roll, &works, directive, wants_stop, now, is_beat),
+            Phase::Run => self.run(membership, &works, directive, wants_stop, now, is_beat),
             _ => self.advance(&works, directive, now),
         };
         next.map_or_else(
@@ -145,10 +145,13 @@ impl Attempt {
     }
 
     /// A machine that returns may know of a reported commit that this attempt has left out.
-    fn hear_outsiders(&self, roll: &Roll, directive: &mut Directive, now: Duration) {
+    fn hear_outsiders(&self, membership: &Membership, directive: &mut Directive, now: Duration) {
         let is_outsider = |report: &&Report| self.layout.members.binary_search(&report.from.machine).is_err();
-        let undone =
-            recovery::undone(&self.config, &self.lineage, roll.fresh(now, self.config.lull()).filter(is_outsider));
+        let undone = recovery::undone(
+            &self.config,
+            &self.lineage,
+            membership.fresh(now, self.config.lull()).filter(is_outsider),
+        );
         // Members that have fallen silent may have begun a newer attempt, whose commits lie off this line too.
         if directive.waiting.is_none() {
             directive.notices.extend(undone.filter(|notice| !directive.notices.contains(notice)));
@@ -167,7 +170,7 @@ impl Attempt {
 
     fn look_for_trouble(
         &mut self,
-        roll: &Roll,
+        membership: &Membership,
         works: &Works<'_>,
         directive: &mut Directive,
         now: Duration,
@@ -191,8 +194,9 @@ impl Attempt {
         let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;
         let round = directive.progress.round;
         let patience = directive.patience(config);
-        let scene = Scene { config, roll, members: &self.members, works, layout: &self.layout, round, patience, now };
-        directive.waiting = match self.inquest.look(&scene, is_beat) {
+        let scene =
+            Scene { config, membership, members: &self.members, works, layout: &self.layout, round, patience, now };
+        directive.waiting = match self.diagnosis.look(&scene, is_beat) {
             Some(Finding::Guilty(culprit, is_crash)) => return Some(Turn::Fail(Setback { count, culprit, is_crash })),
             // The same suspect keeps its first description, or every beat would bring news.
             Some(Finding::Suspect(new)) => {
@@ -201,7 +205,7 @@ impl Attempt {
             None => None,
         };
         let mut reports =
-            self.members.iter().filter_map(|member| roll.entries.get(&member.machine)).map(|entry| &entry.report);
+            self.members.iter().filter_map(|member| membership.entries.get(&member.machine)).map(|entry| &entry.report);
         let leaver = reports.find(|report| {
             report.heard.1 >= directive.first_serial && report.work.as_ref().is_none_or(|work| work.epoch != self.epoch)
         })?;
@@ -209,7 +213,10 @@ impl Attempt {
             return Some(Turn::Regroup);
         };
         // If one machine alone missed this leader, it was that machine that was cut off.
-        if setback.culprit.machine == config.machine && directive.waiting.is_none() && roll.woke < Some(self.began) {
+        if setback.culprit.machine == config.machine
+            && directive.waiting.is_none()
+            && membership.woke < Some(self.began)
+        {
             setback.culprit = config.lost_machine(&self.layout, leaver.from.machine, round, Fault::CutOff);
         }
         Some(Turn::Fail(setback))
@@ -355,7 +362,7 @@ impl Attempt {
 
     fn run(
         &mut self,
-        roll: &Roll,
+        membership: &Membership,
         works: &Works<'_>,
         directive: &mut Directive,
         wants_stop: bool,
@@ -365,7 +372,7 @@ impl Attempt {
         let committed_before = directive.commits.committed;
         self.count_votes(works, directive).map_err(|error| Turn::End(Err(error)))?;
         let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
-        let is_urgent = wants_stop || self.has_help_returned(roll, now);
+        let is_urgent = wants_stop || self.has_help_returned(membership, now);
         const HANDING_BACK: &str = "a machine has returned; committing, to give it its ranks again";
         if is_urgent && !wants_stop && directive.notices.iter().all(|notice| notice != HANDING_BACK) {
             directive.notices.push(HANDING_BACK.to_owned());
@@ -432,11 +439,11 @@ impl Attempt {
     }
 
     /// Whether a machine whose ranks were taken over has been back for long enough to be worth a new attempt.
-    fn has_help_returned(&mut self, roll: &Roll, now: Duration) -> bool {
+    fn has_help_returned(&mut self, membership: &Membership, now: Duration) -> bool {
         if !self.is_takeover() || self.config.pace == Pace::Never {
             return false;
         }
-        let here: Vec<_> = roll.fresh(now, self.config.lull()).collect();
+        let here: Vec<_> = membership.fresh(now, self.config.lull()).collect();
         let is_back = here.len() > self.members.len() && blame::cuts(&here).is_empty();
         self.returned = is_back.then(|| self.returned.unwrap_or(now));
         self.returned.is_some_and(|since| now - since >= self.config.timeout)

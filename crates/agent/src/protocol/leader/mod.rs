@@ -10,17 +10,17 @@ use std::time::Duration;
 use attempt::{Attempt, Turn};
 
 use super::layout::Layout;
+use super::membership::Membership;
 use super::message::{Commits, Directive, Ident, Phase, Report, Setback, Verdict};
 use super::patience::Patience;
 use super::recovery::{self, Ruling};
-use super::roll::Roll;
 use super::{Config, blame};
 use crate::store::Epoch;
 use crate::{Culprit, Error, ErrorKind, Fault};
 
 pub struct Leader {
     config: Arc<Config>,
-    pub roll: Roll,
+    pub membership: Membership,
     /// What it wants. The node sends it out whenever it differs from the last.
     pub directive: Directive,
     attempt: Option<Attempt>,
@@ -38,10 +38,10 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(config: Arc<Config>, me: Ident, now: Duration) -> Self {
-        let (roll, directive) = (Roll::new(now), Directive { leader: me, ..Directive::default() });
+        let (membership, directive) = (Membership::new(now), Directive { leader: me, ..Directive::default() });
         Self {
             config,
-            roll,
+            membership,
             directive,
             attempt: None,
             since: now,
@@ -56,7 +56,7 @@ impl Leader {
     /// Takes the place of the leader of `last`, who was last heard at `heard`, and did without the machines `away`.
     pub fn succeed(&mut self, last: &Directive, heard: Duration, away: Vec<u16>) {
         self.directive.progress = last.progress;
-        self.roll.predecessor = Some((last.leader, heard));
+        self.membership.predecessor = Some((last.leader, heard));
         self.missed = away;
     }
 
@@ -68,15 +68,16 @@ impl Leader {
         if self.directive.first_serial == 0 {
             self.directive.first_serial = serial;
         }
-        self.directive.has_quorum = 2 * self.roll.fresh(now, self.config.lull()).count() >= self.config.hosts.len();
+        self.directive.has_quorum =
+            2 * self.membership.fresh(now, self.config.lull()).count() >= self.config.hosts.len();
         self.learn(now, is_beat);
-        let reports = || self.roll.entries.values().map(|entry| &*entry.report);
+        let reports = || self.membership.entries.values().map(|entry| &*entry.report);
         if let Some(error) = reports().find_map(|report| report.fatal.clone()) {
             return self.end(Err(error));
         }
         let wants_stop = reports().any(|report| report.wants_stop);
         let turn = match &mut self.attempt {
-            Some(attempt) => attempt.step(&self.roll, &mut self.directive, wants_stop, now, is_beat),
+            Some(attempt) => attempt.step(&self.membership, &mut self.directive, wants_stop, now, is_beat),
             None if wants_stop => Turn::End(Err(self.stopped())),
             None => self.gather(now, is_beat),
         };
@@ -113,14 +114,14 @@ impl Leader {
     fn learn(&mut self, now: Duration, is_beat: bool) {
         let experience = &mut self.directive.experience;
         if self.last_counter == 0 {
-            for earlier in self.roll.entries.values().map(|entry| entry.report.experience) {
+            for earlier in self.membership.entries.values().map(|entry| entry.report.experience) {
                 experience.forgiven = experience.forgiven.max(earlier.forgiven);
                 experience.respite = experience.respite.max(earlier.respite);
                 earlier.patience.inspect(|limit| self.patience.inherit(*limit, now));
             }
         }
         self.attempt.as_ref().and_then(Attempt::restart_cost).inspect(|cost| self.patience.note_restart_cost(*cost));
-        self.patience.note_lapse(std::mem::take(&mut self.roll.lapse), now);
+        self.patience.note_lapse(std::mem::take(&mut self.membership.lapse), now);
         // With no restart left, ending an attempt ends the job.
         let may_act = self.attempt.is_none() || self.restarts_left() > 0;
         let limit = self.patience.limit(now).filter(|limit| may_act && *limit < self.config.timeout);
@@ -175,7 +176,7 @@ impl Leader {
     fn gather(&mut self, now: Duration, is_beat: bool) -> Turn {
         let config = &*self.config;
         let mut here: Vec<_> = self
-            .roll
+            .membership
             .fresh(now, config.lull())
             .filter(|report| report.heard.1 >= self.directive.first_serial)
             .collect();
@@ -202,10 +203,10 @@ impl Leader {
         let limit = self.directive.patience(config);
         let is_given_up = |machine: &u16| match cut_off.contains(machine) {
             true => now - self.since >= config.timeout,
-            false if self.missed.contains(machine) && !self.roll.entries.contains_key(machine) => true,
+            false if self.missed.contains(machine) && !self.membership.entries.contains_key(machine) => true,
             false => {
                 let was_missed = Some(*machine) == suspect || self.missed.contains(machine);
-                (has_settled || was_missed) && self.roll.silence(*machine, now) >= limit
+                (has_settled || was_missed) && self.membership.silence(*machine, now) >= limit
             }
         };
         let too_few = self.too_few.as_ref().filter(|(tried, _)| machines.iter().all(|machine| tried.contains(machine)));
@@ -230,7 +231,7 @@ impl Leader {
         let culprit = self.first_away(&away, why.as_ref());
         // Each timeout spent waiting stands for a restart that is not made.
         let patience = config.timeout.saturating_mul(self.restarts_left().saturating_add(1));
-        if now - self.since.max(self.roll.woke.unwrap_or_default()) >= patience {
+        if now - self.since.max(self.membership.woke.unwrap_or_default()) >= patience {
             return Turn::End(Err(Error::new(ErrorKind::Resumable, format!("giving up waiting: {culprit}"))));
         }
         self.directive.waiting = Some(culprit);
@@ -239,8 +240,8 @@ impl Leader {
 
     /// On a large cluster it can take seconds for all to hear of a new leader.
     fn is_surely_in_a_minority(&self, now: Duration) -> bool {
-        let has_waited = self.roll.predecessor.is_none_or(|(_, heard)| now - heard >= self.config.timeout);
-        has_waited && now - self.roll.last_arrival > self.config.lull()
+        let has_waited = self.membership.predecessor.is_none_or(|(_, heard)| now - heard >= self.config.timeout);
+        has_waited && now - self.membership.last_arrival > self.config.lull()
     }
 
     /// A failure that some machine counted while it had no leader, or another one.

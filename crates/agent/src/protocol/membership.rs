@@ -1,4 +1,4 @@
-//! The leader's roll of machines: the last that it has heard from each, and when.
+//! The machines as the leader knows them: the last that it has heard from each, and when.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ pub struct Entry {
     pub is_gone: bool,
 }
 
-pub struct Roll {
+pub struct Membership {
     pub entries: BTreeMap<u16, Entry>,
     /// A machine that has never been heard has been silent since then.
     since: Duration,
@@ -28,7 +28,7 @@ pub struct Roll {
     pub lapse: Duration,
 }
 
-impl Roll {
+impl Membership {
     pub fn new(now: Duration) -> Self {
         Self {
             entries: BTreeMap::new(),

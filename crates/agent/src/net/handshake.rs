@@ -1,7 +1,7 @@
 //! How two agents prove to each other that they know the job's secret.
 //!
-//! The listener sends a nonce. The dialler answers with its own nonce, its card and a proof, and the listener with
-//! its card and a proof. Every piece has a fixed size, and no card is decoded before its proof is verified.
+//! The listener sends a nonce. The dialler answers with its own nonce, its greeting and a proof, and the listener with
+//! its greeting and a proof. Every piece has a fixed size, and no greeting is decoded before its proof is verified.
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -19,14 +19,14 @@ use crate::protocol::Ident;
 use crate::store::Epoch;
 
 const NONCE_BYTES: usize = 16;
-const CARD_BYTES: usize = 112;
-const SIGNED_CARD_BYTES: usize = CARD_BYTES + 32;
+const GREETING_BYTES: usize = 112;
+const SIGNED_GREETING_BYTES: usize = GREETING_BYTES + 32;
 
 type Nonce = [u8; NONCE_BYTES];
 
 /// Who an agent is, and what it wants.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Card {
+pub struct Greeting {
     pub from: Ident,
     /// Where it listens, which its name may not say.
     pub address: SocketAddr,
@@ -51,7 +51,7 @@ pub enum Purpose {
 }
 
 /// What an agent needs to open or accept a connection.
-pub struct Doorkeeper {
+pub struct Endpoint {
     pub me: Ident,
     pub terms: [u8; 32],
     pub secret: Secret,
@@ -61,7 +61,7 @@ pub struct Doorkeeper {
     pub waits: Waits,
 }
 
-impl Doorkeeper {
+impl Endpoint {
     /// A socket that will call from this machine's own address, if that is of the same family.
     pub fn socket_to(&self, address: SocketAddr) -> io::Result<Socket> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
@@ -125,13 +125,13 @@ impl Handshake {
         stream.write_all(&handshake.own_nonce).map(|()| handshake)
     }
 
-    /// Reads what has come, and no byte beyond the handshake. Returns the other side's card once it is proved.
+    /// Reads what has come, and no byte beyond the handshake. Returns the other side's greeting once it is proved.
     ///
     /// The pieces are far smaller than a new socket's buffer, so writing never has to wait.
-    pub fn advance(&mut self, stream: &mut (impl Read + Write), keeper: &Doorkeeper) -> io::Result<Option<Card>> {
+    pub fn advance(&mut self, stream: &mut (impl Read + Write), endpoint: &Endpoint) -> io::Result<Option<Greeting>> {
         loop {
-            let mut piece = [0; SIGNED_CARD_BYTES];
-            let wanted = if self.other_nonce.is_none() { NONCE_BYTES } else { SIGNED_CARD_BYTES };
+            let mut piece = [0; SIGNED_GREETING_BYTES];
+            let wanted = if self.other_nonce.is_none() { NONCE_BYTES } else { SIGNED_GREETING_BYTES };
             match stream.read(&mut piece[self.received.len()..wanted]) {
                 Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Ok(count) => self.received.extend_from_slice(&piece[self.received.len()..][..count]),
@@ -145,35 +145,40 @@ impl Handshake {
             let Some(other_nonce) = self.other_nonce else {
                 let other_nonce = *self.other_nonce.insert(received.try_into().expect("a nonce's worth has come"));
                 if let Some(machine) = self.dialled {
-                    stream.write_all(&[&self.own_nonce[..], &self.sign(keeper, machine, other_nonce)].concat())?;
+                    stream.write_all(&[&self.own_nonce[..], &self.sign(endpoint, machine, other_nonce)].concat())?;
                 }
                 continue;
             };
-            let (card, proof) = received.split_last_chunk().expect("a signed card's worth has come");
+            let (greeting, proof) = received.split_last_chunk().expect("a signed greeting's worth has come");
             let signed = [
                 &[u8::from(self.dialled.is_none())],
-                &keeper.me.machine.to_le_bytes()[..],
+                &endpoint.me.machine.to_le_bytes()[..],
                 &self.own_nonce,
                 &other_nonce,
-                card,
+                greeting,
             ];
-            let card = keeper.secret.verify(&signed, proof).then(|| postcard::from_bytes::<Card>(card).ok()).flatten();
-            let is_expected = |card: &Card| self.dialled.is_none_or(|machine| machine == card.from.machine);
-            let card = card.filter(is_expected).ok_or(io::ErrorKind::PermissionDenied)?;
+            let greeting = endpoint
+                .secret
+                .verify(&signed, proof)
+                .then(|| postcard::from_bytes::<Greeting>(greeting).ok())
+                .flatten();
+            let is_expected = |greeting: &Greeting| self.dialled.is_none_or(|machine| machine == greeting.from.machine);
+            let greeting = greeting.filter(is_expected).ok_or(io::ErrorKind::PermissionDenied)?;
             if self.dialled.is_none() {
-                stream.write_all(&self.sign(keeper, card.from.machine, other_nonce))?;
+                stream.write_all(&self.sign(endpoint, greeting.from.machine, other_nonce))?;
             }
-            return Ok(Some(card));
+            return Ok(Some(greeting));
         }
     }
 
     /// The proof covers which side makes it and for whom, so it cannot be reflected or passed on.
-    fn sign(&self, keeper: &Doorkeeper, reader: u16, other_nonce: Nonce) -> Vec<u8> {
-        let (mut card, &Doorkeeper { me: from, address, terms, .. }) = ([0; CARD_BYTES], keeper);
-        postcard::to_slice(&Card { from, address, terms, purpose: self.purpose }, &mut card).expect("any card fits");
+    fn sign(&self, endpoint: &Endpoint, reader: u16, other_nonce: Nonce) -> Vec<u8> {
+        let (mut greeting, &Endpoint { me: from, address, terms, .. }) = ([0; GREETING_BYTES], endpoint);
+        postcard::to_slice(&Greeting { from, address, terms, purpose: self.purpose }, &mut greeting)
+            .expect("any greeting fits");
         let signed =
-            [&[u8::from(self.dialled.is_some())], &reader.to_le_bytes()[..], &other_nonce, &self.own_nonce, &card];
-        [&card[..], &keeper.secret.prove(&signed)].concat()
+            [&[u8::from(self.dialled.is_some())], &reader.to_le_bytes()[..], &other_nonce, &self.own_nonce, &greeting];
+        [&greeting[..], &endpoint.secret.prove(&signed)].concat()
     }
 }
 
@@ -183,10 +188,10 @@ mod tests {
 
     use super::*;
 
-    fn keeper(machine: u16, secret: &[u8]) -> Doorkeeper {
+    fn endpoint(machine: u16, secret: &[u8]) -> Endpoint {
         let me = Ident { machine, life: u64::MAX };
         let (address, directory) = (([u16::MAX; 8], u16::MAX).into(), Directory::new(&[], None));
-        Doorkeeper {
+        Endpoint {
             me,
             terms: [0xff; 32],
             secret: Secret::from_text(secret),
@@ -197,7 +202,7 @@ mod tests {
     }
 
     /// What the listener makes of a dialler that wants machine `wanted`.
-    fn meet(dialler: &Doorkeeper, wanted: u16, listener: &Doorkeeper) -> io::Result<Option<Card>> {
+    fn meet(dialler: &Endpoint, wanted: u16, listener: &Endpoint) -> io::Result<Option<Greeting>> {
         let (mut near, mut far) = UnixStream::pair()?;
         near.set_nonblocking(true)?;
         let purpose = Purpose::Route {
@@ -207,16 +212,16 @@ mod tests {
         };
         let (mut dialling, mut answering) = (Handshake::dial(wanted, purpose), Handshake::answer(&mut far)?);
         assert_eq!(dialling.advance(&mut near, dialler)?, None);
-        let card = answering.advance(&mut far, listener)?;
-        assert_eq!(dialling.advance(&mut near, dialler)?.map(|card| card.from), Some(listener.me));
-        Ok(card)
+        let greeting = answering.advance(&mut far, listener)?;
+        assert_eq!(dialling.advance(&mut near, dialler)?.map(|greeting| greeting.from), Some(listener.me));
+        Ok(greeting)
     }
 
     #[test]
     fn only_the_right_secret_and_machine_are_let_in() {
-        let dialler = keeper(u16::MAX, b"right");
-        assert_eq!(meet(&dialler, 1, &keeper(1, b"right")).unwrap().unwrap().from, dialler.me);
-        assert!(meet(&dialler, 1, &keeper(1, b"wrong")).is_err());
-        assert!(meet(&dialler, 2, &keeper(1, b"right")).is_err());
+        let dialler = endpoint(u16::MAX, b"right");
+        assert_eq!(meet(&dialler, 1, &endpoint(1, b"right")).unwrap().unwrap().from, dialler.me);
+        assert!(meet(&dialler, 1, &endpoint(1, b"wrong")).is_err());
+        assert!(meet(&dialler, 2, &endpoint(1, b"right")).is_err());
     }
 }
