@@ -8,12 +8,12 @@ use std::marker::PhantomData;
 use multiversion::multiversion;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-/// The masks that the portable versions join together, so that a place fits a byte, and those that they sum together.
+/// The masks that the portable versions take together, so that a place fits a byte, and those whose gates they list.
 const CHUNK: usize = 256;
-const SUMMED: usize = 64;
+const LISTED: usize = 64;
 
-/// Above so many gates a mask, adding to all sums of one point takes less time than finding the right ones.
-const DENSE: usize = 4;
+/// So many masks repay the 2,048 entries of tables for whole bytes.
+const WORTH_BYTE_TABLES: usize = 128;
 
 /// One number for each of `L` points.
 pub type Lanes<const L: usize> = [f64; L];
@@ -75,7 +75,13 @@ macro_rules! word_joins {
     )+};
 }
 
-word_joins!(Xor: std::ops::BitXor::bitxor, Or: std::ops::BitOr::bitor, Max: u64::max, Sum: u64::wrapping_add);
+/// A plain maximum is compiled to branches here, and those mispredict.
+#[inline(always)]
+fn larger(a: u64, b: u64) -> u64 {
+    std::hint::select_unpredictable(a > b, a, b)
+}
+
+word_joins!(Xor: std::ops::BitXor::bitxor, Or: std::ops::BitOr::bitor, Max: larger, Sum: u64::wrapping_add);
 
 /// For each byte of a mask, the joined entries of its low nibble and of its high one.
 #[repr(align(64))]
@@ -134,7 +140,9 @@ impl<J: Join> Tables<J> {
     #[inline(always)]
     pub fn look_up(&self, masks: &[u64], into: &mut [J::Entry]) {
         if !self.join_by_vectors(masks, into, Some(J::NEUTRAL.as_bytes())) {
-            for (masks, into) in masks.chunks(CHUNK).zip(into.chunks_mut(CHUNK)) {
+            // Entries of many points would leave the cache between the two passes.
+            let chunk = if size_of::<J::Entry>() == 8 { usize::MAX } else { CHUNK };
+            for (masks, into) in masks.chunks(chunk).zip(into.chunks_mut(chunk)) {
                 into.fill(J::NEUTRAL);
                 join_portably(self, masks, into);
             }
@@ -155,14 +163,13 @@ impl<J: Join> Tables<J> {
 
 #[multiversion(targets("x86_64+avx512f+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn join_portably<J: Join>(tables: &Tables<J>, masks: &[u64], into: &mut [J::Entry]) {
+    if size_of::<J::Entry>() == 8 && masks.len() >= WORTH_BYTE_TABLES {
+        return join_by_bytes(tables, masks, into);
+    }
     // Most masks have few bytes with a bit. Each sweep takes one off every mask that has any, so no branch is hard.
-    let (mut places, mut rests) = ([0u8; CHUNK], [0; CHUNK]);
+    let (mut places, mut rests) = ([0; CHUNK], [0; CHUNK]);
     for (masks, into) in masks.chunks(CHUNK).zip(into.chunks_mut(CHUNK)) {
-        let mut count = 0;
-        for (place, &mask) in masks.iter().enumerate() {
-            (places[count % CHUNK], rests[count % CHUNK]) = (place as u8, mask);
-            count += usize::from(mask != 0);
-        }
+        let mut count = sieve(masks, &mut places, &mut rests);
         while count > 0 {
             for number in 0..std::mem::take(&mut count).min(CHUNK) {
                 let (place, rest) = (places[number], rests[number]);
@@ -178,6 +185,32 @@ fn join_portably<J: Join>(tables: &Tables<J>, masks: &[u64], into: &mut [J::Entr
     }
 }
 
+/// Spreads the tables out to whole bytes, so that a mask takes eight plain loads.
+#[inline(always)]
+fn join_by_bytes<J: Join>(tables: &Tables<J>, masks: &[u64], into: &mut [J::Entry]) {
+    let mut bytes: [[[J::Entry; 16]; 16]; 8] = FromZeros::new_zeroed();
+    for (rows, [low, high]) in bytes.iter_mut().zip(&tables.nibbles) {
+        for (row, &high) in rows.iter_mut().zip(high) {
+            (0..16).for_each(|index| row[index] = J::join(low[index], high));
+        }
+    }
+    for (mask, into) in masks.iter().zip(into) {
+        let entries = bytes.iter().zip(mask.to_le_bytes()).map(|(rows, byte)| rows.as_flattened()[usize::from(byte)]);
+        *into = entries.fold(*into, J::join);
+    }
+}
+
+/// Lists the masks of a chunk that are not 0, with their places. Returns how many there are.
+#[inline(always)]
+fn sieve(masks: &[u64], places: &mut [u8; CHUNK], sieved: &mut [u64; CHUNK]) -> usize {
+    let mut count = 0;
+    for (place, &mask) in masks.iter().enumerate() {
+        (places[count % CHUNK], sieved[count % CHUNK]) = (place as u8, mask);
+        count += usize::from(mask != 0);
+    }
+    count
+}
+
 /// Adds each of `numbers` to the sums of the gates in its mask, in order.
 #[inline(always)]
 pub fn sum_by_gate<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &mut [Lanes<L>; 64]) {
@@ -190,33 +223,40 @@ pub fn sum_by_gate<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &m
 
 #[multiversion(targets("x86_64+avx512f+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn sum_portably<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &mut [Lanes<L>; 64]) {
-    // A mask lists its gates in fours, whether it has so many or not, since a loop over just its bits mispredicts.
-    let mut listed = [0u16; 64 * SUMMED + 4];
-    for (masks, numbers) in masks.chunks(SUMMED).zip(numbers.chunks(SUMMED)) {
-        if L == 1 && masks.iter().map(|mask| mask.count_ones() as usize).sum::<usize>() > DENSE * masks.len() {
-            sum_densely(masks, numbers.as_flattened(), sums.as_flattened_mut());
+    let (mut places, mut sieved, mut listed) = ([0; CHUNK], [0; CHUNK], [0u16; 64 * LISTED + 4]);
+    for (masks, numbers) in masks.chunks(CHUNK).zip(numbers.chunks(CHUNK)) {
+        let count = sieve(masks, &mut places, &mut sieved);
+        if L == 1 {
+            sum_densely(&sieved[..count], &places, numbers.as_flattened(), sums.as_flattened_mut());
             continue;
         }
-        let mut count = 0;
-        for (&mask, place) in masks.iter().zip((0..).step_by(128)) {
-            let (mut rest, mut at) = (mask, count);
-            count += mask.count_ones() as usize;
-            loop {
-                for item in &mut listed[at..at + 4] {
-                    *item = place | rest.trailing_zeros() as u16;
-                    rest &= rest.wrapping_sub(1);
-                }
-                at += 4;
-                if rest == 0 {
-                    break;
-                }
+        for (masks, places) in sieved[..count].chunks(LISTED).zip(places.chunks(LISTED)) {
+            let count = list_gates(masks, places, &mut listed);
+            for &item in &listed[..count] {
+                let sum = &mut sums[usize::from(item % 64)];
+                *sum = zip(*sum, numbers[usize::from(item >> 8)], |a, b| a + b);
             }
         }
-        for &item in &listed[..count] {
-            let sum = &mut sums[usize::from(item % 64)];
-            *sum = zip(*sum, numbers[usize::from(item / 128)], |a, b| a + b);
+    }
+}
+
+/// Lists each mask's gates, below its place. Returns how many there are.
+#[inline(always)]
+fn list_gates(masks: &[u64], places: &[u8], listed: &mut [u16]) -> usize {
+    let mut count = 0;
+    for (&mask, &place) in masks.iter().zip(places) {
+        let (mut rest, mut at) = (mask, count);
+        count += mask.count_ones() as usize;
+        // It writes four at a time, whether there are so many or not, since a loop over just the bits mispredicts.
+        while rest != 0 {
+            for item in &mut listed[at..at + 4] {
+                *item = u16::from(place) << 8 | rest.trailing_zeros() as u16;
+                rest &= rest.wrapping_sub(1);
+            }
+            at += 4;
         }
     }
+    count
 }
 
 /// For each nibble, a word of ones for each bit that is set.
@@ -229,13 +269,13 @@ static SPREAD: [[u64; 4]; 16] = {
     spread
 };
 
-/// Adds every number to every sum, as 0 where its mask lacks the gate.
+/// Adds each mask's number to every sum of one point, as 0 where its mask lacks the gate.
 #[inline(always)]
-fn sum_densely(masks: &[u64], numbers: &[f64], sums: &mut [f64]) {
+fn sum_densely(masks: &[u64], places: &[u8], numbers: &[f64], sums: &mut [f64]) {
     for (half, sums) in sums.as_chunks_mut::<4>().0.as_chunks_mut::<8>().0.iter_mut().enumerate() {
         let mut held = *sums;
-        for (&mask, number) in masks.iter().zip(numbers) {
-            let gates = mask >> (32 * half);
+        for (&mask, &place) in masks.iter().zip(places) {
+            let (gates, number) = (mask >> (32 * half), numbers[usize::from(place)]);
             for (nibble, held) in held.iter_mut().enumerate() {
                 let spread = &SPREAD[(gates >> (4 * nibble)) as usize % 16];
                 (0..4).for_each(|bit| held[bit] += f64::from_bits(number.to_bits() & spread[bit]));

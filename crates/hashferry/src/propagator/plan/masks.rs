@@ -41,11 +41,11 @@ impl Planes {
         }
     }
 
-    /// Takes the shifts of a stage's gates.
-    pub fn set_shifts(&mut self, window: &Window) -> Result<()> {
+    /// Takes the shifts of some of a stage's gates, and 0 for the others.
+    pub fn set_shifts(&mut self, window: &Window, gates: u64) -> Result<()> {
         self.resize(window.len())?;
         self.planes.fill(0);
-        for (gate, shift) in window.shifts().enumerate() {
+        for (gate, shift) in window.shifts().enumerate().filter(|(gate, _)| gates >> gate & 1 != 0) {
             shift.iter().for_each(|&bit| self.planes[bit as usize / 64 * self.len + gate] ^= 1 << (bit % 64));
         }
         Ok(())

@@ -10,7 +10,7 @@
 //! | plan | circuits | a block has | a stage's table has |
 //! | --- | --- | --- | --- |
 //! | with [`counts`] | of few distinct angles | an entry for each end and output | each entry's cosines of each angle |
-//! | with keys | any | one key for each group, which gives its [`masks`] | the gates' shifts |
+//! | with keys | any | one key for each group, which gives its [`masks`] | the shifts of its pairs |
 //!
 //! A stage's bytes are the number of its segments, those, its blocks, its table, and the length of that.
 

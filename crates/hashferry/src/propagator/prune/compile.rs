@@ -77,7 +77,9 @@ impl Compiler {
         if self.distinct.is_none() {
             self.distinct = Some(DistinctAngles::of(target.circuit)?);
         }
-        self.shifts.set_shifts(target.window)?;
+        // No path has a gate without pairs.
+        let gates = pieces.iter().flat_map(|piece| piece.pairs).fold(0, |gates, pair| gates | 1 << pair.gate);
+        self.shifts.set_shifts(target.window, gates)?;
         target.plan.push_segments(&segments)?;
         write_blocks(self, pieces, &segments, target)?;
         find_worths(&mut self.valued_keys, self.words, target.algebra, &mut target.plan.worths)?;
