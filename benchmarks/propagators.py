@@ -57,8 +57,10 @@ def measure(name: str, options: argparse.Namespace) -> dict[str, list[Result]]:
     results: dict[str, list[Result]] = {solver: [] for solver in commands}
     for _ in range(options.runs):
         for solver, command in commands.items():
-            results[solver].append(launch(command, options.processes))
-            check(job, results[solver][-1], results["bundled"][-1])
+            result = launch(command, options.processes)
+            results[solver].append(result)
+            check(job, result, results["bundled"][-1])
+            print(name, solver, *(f"{figure(result):.3g}" for figure in FIGURES.values()), file=sys.stderr)
     return results
 
 
