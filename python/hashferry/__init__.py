@@ -8,6 +8,7 @@ from hashferry._driver import PauliJob
 from hashferry._launcher import JobError, executable
 from hashferry._mpi import join_among
 from hashferry._native import (
+    AddTape,
     Budget,
     BudgetError,
     Circuit,
@@ -18,6 +19,7 @@ from hashferry._native import (
     Keys,
     LinearHash,
     OpenLayer,
+    PairTape,
     PartnerLostError,
     Propagator,
     Replay,
@@ -35,6 +37,7 @@ from hashferry._optimize import Minimum, minimize
 from hashferry._threads import run_in_threads
 
 __all__ = [
+    "AddTape",
     "Budget",
     "BudgetError",
     "Circuit",
@@ -47,6 +50,7 @@ __all__ = [
     "LinearHash",
     "Minimum",
     "OpenLayer",
+    "PairTape",
     "PartnerLostError",
     "PauliJob",
     "Propagator",

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 __all__ = [
+    "AddTape",
     "Budget",
     "BudgetError",
     "Circuit",
@@ -22,6 +23,7 @@ __all__ = [
     "Keys",
     "LinearHash",
     "OpenLayer",
+    "PairTape",
     "PartnerLostError",
     "Propagator",
     "Replay",
@@ -155,6 +157,114 @@ class Keys:
 
         It is for layers that no `World.build` could make again. Collective, and before any step.
         """
+
+@final
+class AddTape:
+    """Layers in which each send adds its slot's value, as it was before the layer, to its target, times a weight.
+
+    Many sparse layers share one exchange. It is declared state, and every call is collective. `targets` is "hot" if a
+    few keys get many sends, and "shifted" if each layer XORs all keys with one generator, under a `LinearHash`. With
+    `has_fixed_index`, no layer depends on keys that an earlier one has added, so keys are looked up a wave at a time.
+    """
+
+    def __new__(
+        cls,
+        world: World,
+        name: str,
+        dtype: DTypeLike | None = None,
+        *,
+        words: int = 1,
+        targets: Literal["spread", "hot", "shifted"] = "spread",
+        has_tags: bool = False,
+        has_weights: bool = False,
+        has_fixed_index: bool = False,
+    ) -> AddTape: ...
+    def record(
+        self,
+        slots: _Indices,
+        keys: _Keys,
+        hashes: _U32,
+        resolve: Callable[[NDArray[np.uint64]], _Indices],
+        *,
+        tags: _Indices | None = None,
+        weights: NDArray[Any] | None = None,
+        shift: int = 0,
+    ) -> None:
+        """Records the next layer, within a step: each sender's slot, and the key and owner hash of its target.
+
+        `resolve` gives the slots of keys that arrive here, as `Keys.insert` does. `shift` is the generator's hash.
+        """
+    def finish(self, resolve: Callable[[NDArray[np.uint64]], _Indices]) -> None:
+        """Ends the recording, in steps of its own. More layers may be recorded later."""
+    def replay(
+        self,
+        values: NDArray[Any],
+        *,
+        direction: Literal["forward", "backward"] = "forward",
+        factors: NDArray[Any] | None = None,
+    ) -> None:
+        """Takes the values of a named `Column` through all layers, in steps of its own.
+
+        A tape without weights may get `factors`: one for each tag, or for each layer if it has no tags.
+        """
+    def clear(self) -> None:
+        """Forgets all layers, within a step."""
+
+@final
+class PairTape:
+    """Layers that each pair some terms with their keys XOR a generator, and replace the two values of each pair.
+
+    A pass takes one exchange for each stage of many layers. It is declared state, and every method is collective. With
+    `has_idle_terms`, layers also change terms that they do not pair.
+
+    A kernel has these methods, which return new values or adjoints. A pair is a row, whose first term has asked.
+
+    - `turn(layers, tags, values)` takes pairs through their layers.
+    - `idle(keys, starts, ends, values)` takes terms through runs of layers that do not pair them.
+    - `turn_back(layers, tags, before, adjoints, sums)` and `idle_back(keys, starts, ends, before, adjoints, sums)` give
+      the adjoints before those, and may add to `sums`.
+    """
+
+    def __new__(
+        cls, world: World, name: str, hash: LinearHash, dtype: DTypeLike | None = None, *, has_idle_terms: bool = True
+    ) -> PairTape: ...
+    def record(
+        self,
+        shift: int | Sequence[int] | _Keys,
+        slots: _Indices,
+        keys: _Keys,
+        resolve: Callable[[NDArray[np.uint64]], _Indices],
+        *,
+        tags: _Indices | None = None,
+    ) -> int:
+        """Records the next layer, within a step, from the slots and keys of the terms that ask for their partners.
+
+        Until the tape is compiled, the layer that it returns can be replayed in "both" directions. There, a pair's
+        first term has twice the pair's tag, and its second has one more.
+        """
+    def compile(self, keys: _Keys, inputs: _Indices, outputs: _Indices) -> None:
+        """Ends the recording, in steps of its own. `keys` are those of all slots.
+
+        Only the slots in `inputs` start with a value, and whatever cannot reach those in `outputs` is dropped.
+        """
+    def forward(self, inputs: NDArray[Any], kernel: object) -> None:
+        """Takes a value for each input to the `outputs`, in steps of its own."""
+    def backward(self, adjoints: NDArray[Any], sums: int, kernel: object) -> None:
+        """Follows a forward pass back from the adjoint of each output, in steps of its own, to so many `sums`."""
+    @property
+    def outputs(self) -> NDArray[Any]:
+        """A copy of the outputs of the last forward pass."""
+    @property
+    def sums(self) -> NDArray[np.float64]:
+        """The kernel's sums over all ranks, from the last backward pass."""
+    @property
+    def input_adjoints(self) -> NDArray[Any]:
+        """A copy of the inputs' adjoints, which is empty unless the last pass went backward."""
+    @property
+    def counts(self) -> dict[str, int]:
+        """The "pairs", "kept_pairs" and "stages" of a compiled tape."""
+    def clear(self) -> None:
+        """Forgets all layers, within a step."""
 
 @final
 class Column:

@@ -18,6 +18,7 @@ mod round;
 mod state;
 mod steps;
 mod table;
+mod tape;
 mod variable;
 mod world;
 
@@ -38,6 +39,7 @@ mod _native {
         replay::PyReplay,
         round::PyRoute,
         table::PyTable,
+        tape::{PyAddTape, PyPairTape},
         variable::PyVariable,
         world::PyWorld,
     };

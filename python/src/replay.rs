@@ -109,7 +109,7 @@ fn check_range(Layer(layer): Layer, what: &str, indices: &[u32], rows: usize, na
     }
 }
 
-fn parse_direction(name: &str) -> PyResult<Direction> {
+pub fn parse_direction(name: &str) -> PyResult<Direction> {
     match name {
         "forward" => Ok(Direction::Forward),
         "backward" => Ok(Direction::Backward),

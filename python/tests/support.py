@@ -59,6 +59,16 @@ def ranks(launcher: int) -> dict[int, int]:
     return found
 
 
+def kill_once(cue: str, program: Path, *arguments: object) -> str:
+    """Kills one of two ranks once the log has a line with `cue`, and returns the output of the job that resumes."""
+    words = [hashferry.executable(), "run", "-n", "2", "--commit-every", "1", "--", sys.executable, program, *arguments]
+    with subprocess.Popen(list(map(str, words)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as launcher:
+        next(line for line in launcher.stderr if cue in line)
+        os.kill(ranks(launcher.pid)[1], signal.SIGKILL)
+        assert "restart 1: rank 1" in launcher.stderr.read()
+        return launcher.stdout.read()
+
+
 def wait_until(condition: Callable[[], object], seconds: float = 30) -> None:
     deadline = time.monotonic() + seconds
     while not condition():

@@ -1,10 +1,6 @@
 """The propagator, with rules in numpy."""
 
 import json
-import os
-import signal
-import subprocess
-import sys
 from collections.abc import Callable
 from functools import reduce
 from pathlib import Path
@@ -16,7 +12,7 @@ import scipy.linalg
 import scipy.optimize
 
 import hashferry
-from support import RING_JOB, ROOT, command, ranks, run_ranks
+from support import RING_JOB, ROOT, command, kill_once, run_ranks
 
 EXAMPLE = ROOT / "examples/python/propagation.py"
 X, Z = 1, 2
@@ -53,13 +49,7 @@ def test_the_example_keeps_its_bits_through_a_kill(tmp_path: Path) -> None:
     job.write_text(json.dumps(json.loads(RING_JOB.read_text()) | {"evaluate_at": points, "min_coefficient": 2e-3}))
     undisturbed = run_ranks("-n 2 --no-commit", EXAMPLE, job).stdout
     assert_is_right(job, undisturbed)
-
-    words = [hashferry.executable(), "run", "-n", "2", "--commit-every", "1", "--", sys.executable, EXAMPLE, job]
-    with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as launcher:
-        next(line for line in launcher.stderr if "committed round" in line)
-        os.kill(ranks(launcher.pid)[1], signal.SIGKILL)
-        assert "restart 1: rank 1" in launcher.stderr.read()
-        assert numbers(launcher.stdout.read()) == numbers(undisturbed)
+    assert numbers(kill_once("committed round", EXAMPLE, job)) == numbers(undisturbed)
 
 
 def test_majorana_monomials_match_their_matrices() -> None:

@@ -29,6 +29,10 @@
 // Where `HF_ARRAY_OF` puts the type.
 #define HF_TYPE_SHIFT 8
 
+// Layers in which each send adds a linear function of its slot, as that was before the layer, to its target. Many
+// sparse layers share one exchange. It is saved until it is freed.
+typedef struct hf_add_tape hf_add_tape;
+
 // A column, a variable or a rank's own array. It is charged to the budget, and saved until it is freed.
 typedef struct hf_array hf_array;
 
@@ -41,6 +45,10 @@ typedef struct hf_keys hf_keys;
 
 // A hash with `hash(k ^ g) == hash(k) ^ hash(g)`. A round that moves every key by `g` is then a shift round.
 typedef struct hf_linear_hash hf_linear_hash;
+
+// Layers that each pair some terms with their keys XOR a generator, and replace the two values of each pair. A pass
+// takes one exchange for each stage of many layers. It is saved until it is freed.
+typedef struct hf_pair_tape hf_pair_tape;
 
 // Propagates an observable through a circuit. It owns the job's state and its safe points, so a job has one, and no
 // steps. A resumed program runs from its top, and gets the evaluations that were finished at once.
@@ -230,6 +238,134 @@ typedef struct hf_summary {
     double seconds;
 } hf_summary;
 
+// Where the sends of a layer go.
+typedef uint32_t hf_targets;
+
+// What all layers of an `hf_add_tape` have in common. It is the same on all ranks.
+typedef struct hf_add_options {
+    // The words of a key.
+    size_t words;
+    // `HF_SPREAD`, `HF_HOT` or `HF_SHIFTED`.
+    hf_targets targets;
+    // Each send has a tag. Otherwise its tag is the number of its layer.
+    bool has_tags;
+    // No layer depends on keys that an earlier one has added to the index. Keys are then looked up a wave at a time,
+    // which saves two exchanges a layer while recording.
+    bool has_fixed_index;
+} hf_add_options;
+
+// One rank's part of a layer.
+typedef struct hf_sends {
+    // How many.
+    size_t count;
+    // The slot of each sender.
+    const uint32_t *slots;
+    // The key of each target, back to back.
+    const uint64_t *keys;
+    // The owner hash of each target.
+    const uint32_t *hashes;
+    // A number for each send, if the tape has tags.
+    const uint32_t *tags;
+    // With `HF_SHIFTED`, the hash of the layer's generator.
+    uint32_t shift;
+} hf_sends;
+
+// The solver's index. It fills in the slot of each of `count` keys that lie back to back, as `hf_keys_insert` does.
+typedef int (*hf_resolve)(void *context, size_t count, const uint64_t *keys, uint32_t *slots);
+
+// Sets each of `to` to a linear function of its `from`, for a run of sends. Going backward, `from` is the value of the
+// target, and `to` is added to the sender. The two arrays do not overlap.
+typedef int (*hf_weigh)(void *context, const struct hf_entries *senders, const void *from, void *to);
+
+// The terms of one rank that ask for their partners in a layer.
+typedef struct hf_asks {
+    // The layer's generator, which is the same on all ranks. A term's partner is its key XOR this.
+    const uint64_t *shift;
+    // How many.
+    size_t count;
+    // Their slots, each at most once.
+    const uint32_t *slots;
+    // Their own keys, back to back. They are read before `resolve` is called.
+    const uint64_t *keys;
+    // A number below 65536 for each pair, as seen from the term that asks, or NULL for all 0.
+    const uint32_t *tags;
+} hf_asks;
+
+// One rank's terms, once all layers are recorded.
+typedef struct hf_terms {
+    // The number of slots.
+    size_t count;
+    // Their keys, back to back.
+    const uint64_t *keys;
+    // The length of `inputs`.
+    size_t input_count;
+    // The slots that have a value before the first layer. All others start as 0.
+    const uint32_t *inputs;
+    // The length of `outputs`.
+    size_t output_count;
+    // The slots whose values are wanted after the last layer.
+    const uint32_t *outputs;
+} hf_terms;
+
+// Some pairs, no two of which share a term. Each has two values, of which the first is that of a term that asked.
+typedef struct hf_pairs {
+    // How many.
+    size_t count;
+    // The layer of each.
+    const uint32_t *layers;
+    // The tag that its first term gave it.
+    const uint32_t *tags;
+} hf_pairs;
+
+// Some terms, each with a run of layers that do not pair it.
+typedef struct hf_idle {
+    // How many.
+    size_t count;
+    // Their keys, back to back.
+    const uint64_t *keys;
+    // The first layer of each run.
+    const uint32_t *from;
+    // The layer after its last.
+    const uint32_t *until;
+} hf_idle;
+
+// What layers do to values. Calls come on any rank and in any order that the pairs allow, and may be repeated, so each
+// result must follow from its own arguments alone. A function that is never needed may be NULL.
+typedef struct hf_pair_kernel {
+    // Replaces the two values of each pair with those after its layer.
+    int (*turn)(void *context, const struct hf_pairs *pairs, void *values);
+    // Takes each term's value through its run of layers. A value of 0 must stay 0.
+    int (*idle)(void *context, const struct hf_idle *terms, void *values);
+    // Replaces the adjoints after `turn` with those before it, and adds to any of the sums.
+    int (*turn_back)(void *context, const struct hf_pairs *pairs, const void *before, void *adjoints, double *sums);
+    // The same for `idle`.
+    int (*idle_back)(void *context, const struct hf_idle *terms, const void *before, void *adjoints, double *sums);
+    // What each of them gets.
+    void *context;
+} hf_pair_kernel;
+
+// What a tape of pairs holds. The pointers last until the next call that takes the tape and a world.
+typedef struct hf_pair_results {
+    // The pairs that all ranks recorded. It is 0 until the tape is compiled, as are the next two.
+    uint64_t pairs;
+    // Those that can reach an output.
+    uint64_t kept_pairs;
+    // The exchanges of a pass.
+    uint64_t stages;
+    // The length of `outputs`.
+    size_t output_count;
+    // The value of each output after the last forward pass.
+    const void *outputs;
+    // The length of `sums`.
+    size_t sum_count;
+    // The kernel's sums over all ranks, after the last backward pass.
+    const double *sums;
+    // The length of `input_adjoints`, which is 0 unless the last pass went backward.
+    size_t input_count;
+    // The adjoint of each input.
+    const void *input_adjoints;
+} hf_pair_results;
+
 // What a region is. Use `HF_ARRAY_OF(type)` for numbers, so that they cannot be restored as anything else.
 //
 // Whatever it is, a cut finds its changes by the checksums of blocks of 64 KiB, and writes only those that differ.
@@ -373,6 +509,15 @@ typedef struct hf_budget {
 
 // The larger. A NaN loses to any number.
 #define HF_MAX 3
+
+// Anywhere.
+#define HF_SPREAD 0
+
+// Often to the same few keys, so that they are worth combining.
+#define HF_HOT 1
+
+// Each to its own key XOR the layer's generator, under an `hf_linear_hash`.
+#define HF_SHIFTED 2
 
 // Bytes of no stated type.
 #define HF_REWRITTEN 0
@@ -756,6 +901,90 @@ hf_status hf_propagator_finish(struct hf_world *world, struct hf_propagator *pro
 
 // Frees a propagator, or NULL.
 void hf_propagator_free(struct hf_propagator *propagator);
+
+// Declares an empty tape. Collective. A value is one number of 4 or 8 bytes, 2 floats, or 2, 4 or 8 doubles.
+hf_status hf_add_tape_declare(struct hf_world *world,
+                              const char *name,
+                              hf_type type,
+                              size_t width,
+                              const struct hf_add_options *options,
+                              struct hf_add_tape **tape);
+
+// Records the next layer. Collective, and within a step.
+hf_status hf_add_tape_record(struct hf_world *world,
+                             struct hf_add_tape *tape,
+                             const struct hf_sends *sends,
+                             hf_resolve resolve,
+                             void *context);
+
+// Ends the recording, in steps of its own. Collective. More layers may be recorded later.
+hf_status hf_add_tape_finish(struct hf_world *world, struct hf_add_tape *tape, hf_resolve resolve, void *context);
+
+// Takes `values`, which are `slots` values within a declared array, through all layers, in steps of its own.
+// Collective. If `weigh` is NULL, every weight is 1.
+hf_status hf_add_tape_replay(struct hf_world *world,
+                             struct hf_add_tape *tape,
+                             hf_direction direction,
+                             void *values,
+                             size_t slots,
+                             hf_weigh weigh,
+                             void *context);
+
+// Forgets all layers. Collective, and within a step.
+hf_status hf_add_tape_clear(struct hf_world *world, struct hf_add_tape *tape);
+
+// Frees a tape, or NULL. Its layers stay retained unless it was cleared.
+void hf_add_tape_free(struct hf_add_tape *tape);
+
+// Declares an empty tape, for terms that `hash` gives their owners. Collective. Values are as for
+// `hf_add_tape_declare`. With `has_idle_terms`, layers also change terms that they do not pair, so the tape keeps keys.
+hf_status hf_pair_tape_declare(struct hf_world *world,
+                               const char *name,
+                               hf_type type,
+                               size_t width,
+                               const struct hf_linear_hash *hash,
+                               bool has_idle_terms,
+                               struct hf_pair_tape **tape);
+
+// Records the next layer, with each pair once, whichever of its terms asked. Collective, and within a step.
+//
+// Until the tape is compiled, `layer` can be replayed with `HF_BOTH`, which gives each term its partner's value. There,
+// a pair's first term has twice the pair's tag, and its second has one more.
+hf_status hf_pair_tape_record(struct hf_world *world,
+                              struct hf_pair_tape *tape,
+                              const struct hf_asks *asks,
+                              hf_resolve resolve,
+                              void *context,
+                              hf_layer *layer);
+
+// Ends the recording, drops what cannot reach an output, and cuts stages, in steps of its own. Collective. Passes need
+// none of the solver's keys or slots, so it may then free them.
+hf_status hf_pair_tape_compile(struct hf_world *world, struct hf_pair_tape *tape, const struct hf_terms *terms);
+
+// Takes a value for each input to the outputs, in steps of its own. Collective.
+hf_status hf_pair_tape_forward(struct hf_world *world,
+                               struct hf_pair_tape *tape,
+                               const void *values,
+                               size_t count,
+                               const struct hf_pair_kernel *kernel);
+
+// Follows a forward pass back from the adjoint of each output, in steps of its own. Collective. The kernel adds to so
+// many `sums`, such as the slope for each parameter.
+hf_status hf_pair_tape_backward(struct hf_world *world,
+                                struct hf_pair_tape *tape,
+                                const void *values,
+                                size_t count,
+                                size_t sums,
+                                const struct hf_pair_kernel *kernel);
+
+// Reads the tape's sizes, and what its last passes gave.
+hf_status hf_pair_tape_results(const struct hf_pair_tape *tape, struct hf_pair_results *results);
+
+// Forgets all layers, so that others can be recorded. Collective, and within a step.
+hf_status hf_pair_tape_clear(struct hf_world *world, struct hf_pair_tape *tape);
+
+// Frees a tape, or NULL. Its layers stay retained unless it was cleared.
+void hf_pair_tape_free(struct hf_pair_tape *tape);
 
 // Marks a place from which the solver can resume, given these regions and its layers. Collective, but it mostly
 // stores nothing, and waits for a commit only after running for 9.5 s past the last one. `prepare` may be NULL.

@@ -14,6 +14,7 @@
 #else
 #include "hashferry/propagator.hpp"
 #include "hashferry/state.hpp"
+#include "hashferry/tape.hpp"
 #include "hashferry/world.hpp"
 #endif
 

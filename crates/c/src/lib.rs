@@ -32,6 +32,8 @@ mod steps;
 mod circuit;
 mod propagator;
 
+mod tape;
+
 mod commit;
 mod resize;
 

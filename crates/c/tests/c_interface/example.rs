@@ -31,11 +31,13 @@ fn answer(output: &str) -> (Value, Value) {
 
 #[test]
 fn the_port_gives_the_answer_of_the_dense_solver() {
-    let (_built, _turn, sizes) = (&*BUILT, turn(), ["50000", "60", "2"]);
+    let (_built, turn, sizes) = (&*BUILT, turn(), ["50000", "60", "2"]);
     let expected = answer(&succeed(mpirun(3, &BUILT.join("walks-dense")).args(sizes)));
     assert!(expected.0.as_u64().unwrap() > 25_000, "the layers make new keys");
     assert_eq!(answer(&succeed(command(BUILT.join("walks")).args(sizes))), expected);
     assert_eq!(answer(&succeed(ported(20, &["--machines", "3"]).args(sizes))), expected);
+    let taped = crate::in_cpp::BUILT.join("walks");
+    assert_eq!(answer(&succeed(launch("run -n 5", turn.folder.path(), &taped).args(sizes))), expected);
     assert_eq!(answer(&succeed(mpirun(4, &BUILT.join("walks-mpi")).args(sizes))), expected);
 }
 

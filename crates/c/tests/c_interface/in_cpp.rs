@@ -1,17 +1,16 @@
 //! `hashferry.hpp`, and the programs of `examples/cpp`.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::LazyLock;
 
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
+use crate::kill::{kill_once, with_pid_files};
 use crate::support::*;
 
-static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
+pub static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
     let built = PREFIX.join("cpp");
     succeed(command("cmake").args(["-S", &example(""), "-B"]).arg(&built).env("CMAKE_PREFIX_PATH", &*PREFIX));
     succeed(command("cmake").arg("--build").arg(&built).arg("--parallel"));
@@ -20,7 +19,7 @@ static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
 
 static WRAPPED: LazyLock<PathBuf> = LazyLock::new(|| compile_file("c++", "tests/programs/wrapped.cpp"));
 
-fn example(name: &str) -> String {
+pub fn example(name: &str) -> String {
     format!("{CRATE}/../../examples/cpp/{name}")
 }
 
@@ -65,10 +64,7 @@ fn write_job(folder: &Path, name: &str, changes: Value) {
 }
 
 fn propagation(words: &str, folder: &Path) -> Command {
-    let mut launch = launch(words, folder, Path::new("sh"));
-    let script = r#"echo $$ > "pid-$HASHFERRY_RANK"; exec "$0" job.txt"#;
-    launch.args(["-c", script]).arg(BUILT.join("propagation"));
-    launch
+    with_pid_files(words, folder, &BUILT.join("propagation"), "job.txt")
 }
 
 /// The counts, and then each value and its gradient.
@@ -111,13 +107,7 @@ fn the_propagation_example_keeps_its_bits_through_a_kill() {
     let undisturbed = succeed(&mut propagation("run -n 3 --no-commit", folder.path()));
     assert_is_right(folder.path(), &undisturbed);
 
-    let mut job = propagation("run -n 3 --commit-every 1", folder.path());
-    let mut job = job.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut log = BufReader::new(job.stderr.take().unwrap()).lines().map(Result::unwrap);
-    log.find(|line| line.contains("committed round")).expect("it commits");
-    let pid = fs::read_to_string(folder.path().join("pid-1")).unwrap();
-    kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
-    let (log, ended) = (log.collect::<Vec<_>>().join("\n"), job.wait_with_output().unwrap());
-    assert!(ended.status.success() && log.contains("restart 1: rank 1"), "{log}");
-    assert_eq!(numbers(&String::from_utf8_lossy(&ended.stdout)), numbers(&undisturbed));
+    let killed =
+        kill_once(&mut propagation("run -n 3 --commit-every 1", folder.path()), folder.path(), "committed round");
+    assert_eq!(numbers(&killed), numbers(&undisturbed));
 }

@@ -9,6 +9,8 @@ mod header;
 mod in_cpp;
 mod inside_mpi;
 mod interface;
+mod kill;
 mod propagator;
 mod stored_folders;
 mod support;
+mod tape;

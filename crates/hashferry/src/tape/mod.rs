@@ -37,12 +37,12 @@ fn slots_needed(slots: &[u32]) -> Result<u32> {
 
 /// Refuses a resize unless the tape had no layers.
 fn check_was_empty<H: DeserializeOwned>(world: &mut World, name: &str, layers: fn(H) -> u32) -> Result<()> {
+    let mut most = [0];
     for old_rank in world.inherited_ranks() {
-        if world.inherited(old_rank)?.value(name)?.is_some_and(|head| layers(head) > 0) {
-            return Err(cannot_move(&format!("{name:?}"), "a tape is scheduled for one number"));
-        }
+        most[0] = most[0].max(world.inherited(old_rank)?.value(name)?.map_or(0, layers));
     }
-    Ok(())
+    world.all_reduce(&mut most, u32::max)?;
+    if most == [0] { Ok(()) } else { Err(cannot_move(&format!("{name:?}"), "a tape is scheduled for one number")) }
 }
 
 /// A struct of buffers, each given by its element, that are saved as regions named after them.

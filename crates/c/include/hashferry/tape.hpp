@@ -1,0 +1,253 @@
+// Part of hashferry.hpp: tapes. The solver records its layers, and the library schedules and replays them. A tape is
+// declared state. docs/tape.md is the guide.
+//
+// `resolve(Words keys, std::span<uint32_t> slots)` is the solver's index: it fills in the slot of each key that
+// arrives.
+
+#ifndef HASHFERRY_TAPE_HPP
+#define HASHFERRY_TAPE_HPP
+
+#include "world.hpp"
+
+namespace hf {
+
+namespace detail {
+
+void with_resolve(size_t words, auto& resolve, auto&& call) {
+    with_callback<size_t, const uint64_t*, uint32_t*>(
+        [&](size_t count, const uint64_t* keys, uint32_t* slots) {
+            resolve(Words(keys, count * words), std::span(slots, count));
+        },
+        call);
+}
+
+}  // namespace detail
+
+// What all layers of an AddTape have in common. See hf_add_options.
+struct AddOptions {
+    size_t words = 1;
+    hf_targets targets = HF_SPREAD;
+    bool has_tags = false;
+    bool has_fixed_index = false;
+};
+
+// One rank's part of a layer: the slot of each sender, and the key and owner hash of its target. See hf_sends.
+struct Sends {
+    Slots slots;
+    Words keys;
+    Slots hashes;
+    Slots tags = {};
+    uint32_t shift = 0;
+};
+
+// Layers in which each send adds a linear function of its slot, as that was before the layer, to its target. All calls
+// are collective.
+template <Number T>
+class AddTape {
+public:
+    AddTape(World& world, const std::string& name, const AddOptions& options = {})
+        : world_(&world),
+          options_{options.words, options.targets, options.has_tags, options.has_fixed_index},
+          handle_(detail::make<Handle>([&](auto tape) {
+              using L = detail::Layout<T>;
+              return hf_add_tape_declare(world.get(), name.c_str(), L::type, L::width, &options_, tape);
+          })) {}
+
+    // Records the next layer, within a step.
+    void record(const Sends& sends, auto&& resolve) {
+        const size_t count = sends.slots.size();
+        detail::require(sends.keys.size() == count * options_.words && sends.hashes.size() == count,
+                        "each sender needs one key and one hash");
+        detail::require(sends.tags.size() == (options_.has_tags ? count : 0), "tags are for a tape that has them");
+        const hf_sends raw{count,      sends.slots.data(), sends.keys.data(), sends.hashes.data(), sends.tags.data(),
+                           sends.shift};
+        detail::with_resolve(options_.words, resolve, [&](hf_resolve callback, void* context) {
+            return hf_add_tape_record(world_->get(), get(), &raw, callback, context);
+        });
+    }
+
+    // Ends the recording, in steps of its own.
+    void finish(auto&& resolve) {
+        detail::with_resolve(options_.words, resolve, [&](hf_resolve callback, void* context) {
+            return hf_add_tape_finish(world_->get(), get(), callback, context);
+        });
+    }
+
+    // Takes declared values through all layers, in steps of its own. Every weight is 1.
+    void replay(Direction direction, std::span<T> values) { check(raw_replay(direction, values, nullptr, nullptr)); }
+
+    // The same, with `weigh(Entries senders, std::span<const T> from, std::span<T> to)` as in hf_weigh.
+    void replay(Direction direction, std::span<T> values, auto&& weigh) {
+        detail::with_callback<const hf_entries*, const void*, void*>(
+            [&](const hf_entries* senders, const void* from, void* to) {
+                weigh(Entries(*senders), std::span(static_cast<const T*>(from), senders->count),
+                      std::span(static_cast<T*>(to), senders->count));
+            },
+            [&](hf_weigh callback, void* context) { return raw_replay(direction, values, callback, context); });
+    }
+
+    // Forgets all layers, within a step.
+    void clear() { check(hf_add_tape_clear(world_->get(), get())); }
+
+    hf_add_tape* get() const noexcept { return handle_.get(); }
+
+private:
+    using Handle = detail::Handle<hf_add_tape, hf_add_tape_free>;
+
+    hf_status raw_replay(Direction direction, std::span<T> values, hf_weigh weigh, void* context) {
+        return hf_add_tape_replay(world_->get(), get(), hf_direction(direction), values.data(), values.size(), weigh,
+                                  context);
+    }
+
+    World* world_;
+    hf_add_options options_;
+    Handle handle_;
+};
+
+// Layers that each pair some terms with their keys XOR a generator, and replace the two values of each pair. A key has
+// so many words. All calls that are not const are collective.
+//
+// A kernel takes one pair or one term a call. The library may call it on any rank, and more than once. With
+// `Pair = std::array<T, 2>`, of which the first is a term that asked:
+//
+//   Pair turn(uint32_t layer, uint32_t tag, Pair values)      the values after the layer
+//   T idle(Key key, uint32_t from, uint32_t until, T value)   the value after layers that do not pair the term
+//   Pair turn_back(layer, tag, Pair before, Pair adjoints, std::span<double> sums)   the adjoints before the layer
+//   T idle_back(key, from, until, T before, T adjoint, std::span<double> sums)
+template <Number T, size_t WORDS>
+class PairTape {
+public:
+    using Key = std::array<uint64_t, WORDS>;
+    using Pair = std::array<T, 2>;
+
+    // With `has_idle_terms`, layers also change terms that they do not pair.
+    PairTape(World& world, const std::string& name, const LinearHash& hash, bool has_idle_terms = true)
+        : world_(&world), handle_(detail::make<Handle>([&](auto tape) {
+              using L = detail::Layout<T>;
+              detail::require(hash(Key{}).size() == 1, "the hash is for other keys");
+              return hf_pair_tape_declare(world.get(), name.c_str(), L::type, L::width, hash.get(), has_idle_terms,
+                                          tape);
+          })) {}
+
+    // Records the next layer, within a step, from the terms that ask. `resolve(Key)` gives a partner's slot. Until the
+    // tape is compiled, the layer can be replayed with Direction::both. See hf_pair_tape_record.
+    Layer record(const Key& shift, Slots slots, std::span<const Key> keys, Slots tags, auto&& resolve) {
+        detail::require(keys.size() == slots.size() && (tags.empty() || tags.size() == slots.size()),
+                        "each term that asks needs one key, and one tag or none");
+        const hf_asks asks{shift.data(), slots.size(), slots.data(), words(keys), tags.empty() ? nullptr : tags.data()};
+        const auto resolve_all = [&](Words keys, std::span<uint32_t> slots) {
+            for (size_t at = 0; at < slots.size(); at++) slots[at] = resolve(key(keys.data(), at));
+        };
+        Layer layer = 0;
+        detail::with_resolve(WORDS, resolve_all, [&](hf_resolve callback, void* context) {
+            return hf_pair_tape_record(world_->get(), get(), &asks, callback, context, &layer);
+        });
+        return layer;
+    }
+
+    // Ends the recording, in steps of its own. `keys` are those of all slots. Only `inputs` start with a value, and
+    // whatever cannot reach `outputs` is dropped.
+    void compile(std::span<const Key> keys, Slots inputs, Slots outputs) {
+        const hf_terms terms{keys.size(), words(keys), inputs.size(), inputs.data(), outputs.size(), outputs.data()};
+        check(hf_pair_tape_compile(world_->get(), get(), &terms));
+    }
+
+    // Takes a value for each input to the outputs(), in steps of its own.
+    void forward(std::span<const T> inputs, auto&& kernel) {
+        with_kernel(kernel, 0, [&](const hf_pair_kernel* raw) {
+            return hf_pair_tape_forward(world_->get(), get(), inputs.data(), inputs.size(), raw);
+        });
+    }
+
+    // Follows a forward pass back from the adjoint of each output, in steps of its own, and fills so many sums().
+    void backward(std::span<const T> adjoints, size_t sums, auto&& kernel) {
+        with_kernel(kernel, sums, [&](const hf_pair_kernel* raw) {
+            return hf_pair_tape_backward(world_->get(), get(), adjoints.data(), adjoints.size(), sums, raw);
+        });
+    }
+
+    // Forgets all layers, within a step.
+    void clear() { check(hf_pair_tape_clear(world_->get(), get())); }
+
+    // What the last passes gave. The spans last until the next collective call on the tape.
+    std::span<const T> outputs() const { return values(results().outputs, results().output_count); }
+    std::span<const T> input_adjoints() const { return values(results().input_adjoints, results().input_count); }
+    std::span<const double> sums() const { return {results().sums, results().sum_count}; }
+
+    hf_pair_results results() const {
+        hf_pair_results results{};
+        check(hf_pair_tape_results(get(), &results));
+        return results;
+    }
+
+    hf_pair_tape* get() const noexcept { return handle_.get(); }
+
+private:
+    using Handle = detail::Handle<hf_pair_tape, hf_pair_tape_free>;
+
+    static const uint64_t* words(std::span<const Key> keys) { return keys.empty() ? nullptr : keys.front().data(); }
+    static std::span<const T> values(const void* data, size_t count) { return {static_cast<const T*>(data), count}; }
+
+    static Key key(const uint64_t* keys, size_t at) {
+        Key key;
+        for (size_t word = 0; word < WORDS; word++) key[word] = keys[at * WORDS + word];
+        return key;
+    }
+
+    // A function that the kernel lacks stays null, and a pass that needs it says so.
+    template <class Kernel>
+    static void with_kernel(Kernel& kernel, size_t sum_count, auto&& call) {
+        struct Context {
+            Kernel& kernel;
+            size_t sum_count;
+            detail::Relay relay;
+        } context{kernel, sum_count, {}};
+        static constexpr auto each = [](void* pointer, size_t count, auto&& body) noexcept {
+            auto& self = *static_cast<Context*>(pointer);
+            return self.relay.run([&] {
+                for (size_t at = 0; at < count; at++) body(self, at);
+            });
+        };
+        hf_pair_kernel raw{};
+        raw.context = &context;
+        raw.turn = [](void* pointer, const hf_pairs* pairs, void* values) {
+            return each(pointer, pairs->count, [&](Context& self, size_t at) {
+                Pair& pair = static_cast<Pair*>(values)[at];
+                pair = self.kernel.turn(pairs->layers[at], pairs->tags[at], pair);
+            });
+        };
+        if constexpr (requires { kernel.idle(Key{}, 0u, 0u, T{}); })
+            raw.idle = [](void* pointer, const hf_idle* terms, void* values) {
+                return each(pointer, terms->count, [&](Context& self, size_t at) {
+                    T& value = static_cast<T*>(values)[at];
+                    value = self.kernel.idle(key(terms->keys, at), terms->from[at], terms->until[at], value);
+                });
+            };
+        if constexpr (requires { kernel.turn_back(0u, 0u, Pair{}, Pair{}, std::span<double>()); })
+            raw.turn_back = [](void* pointer, const hf_pairs* pairs, const void* before, void* adjoints, double* sums) {
+                return each(pointer, pairs->count, [&](Context& self, size_t at) {
+                    Pair& pair = static_cast<Pair*>(adjoints)[at];
+                    pair =
+                        self.kernel.turn_back(pairs->layers[at], pairs->tags[at], static_cast<const Pair*>(before)[at],
+                                              pair, std::span(sums, self.sum_count));
+                });
+            };
+        if constexpr (requires { kernel.idle_back(Key{}, 0u, 0u, T{}, T{}, std::span<double>()); })
+            raw.idle_back = [](void* pointer, const hf_idle* terms, const void* before, void* adjoints, double* sums) {
+                return each(pointer, terms->count, [&](Context& self, size_t at) {
+                    T& adjoint = static_cast<T*>(adjoints)[at];
+                    adjoint = self.kernel.idle_back(key(terms->keys, at), terms->from[at], terms->until[at],
+                                                    static_cast<const T*>(before)[at], adjoint,
+                                                    std::span(sums, self.sum_count));
+                });
+            };
+        context.relay.check(call(&raw));
+    }
+
+    World* world_;
+    Handle handle_;
+};
+
+}  // namespace hf
+
+#endif

@@ -1,0 +1,170 @@
+//! Tapes of layers that turn pairs of terms into each other.
+
+use std::collections::BTreeMap;
+
+use hashferry::{Asks, Budget, Buffer, Layer, PairCounts, PairOptions, PairTape, Result, Terms, World};
+use numpy::PyArray1;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use zerocopy::IntoBytes;
+
+use super::kernel::Methods;
+use super::{Values, indices, resolver};
+use crate::array::{self, Array};
+use crate::error::{ensure, raise};
+use crate::hash::PyLinearHash;
+use crate::number::{Number, with_number};
+use crate::world::PyWorld;
+
+/// A call into numpy costs as much as some thousand pairs do, so blocks are far larger than the cache would want.
+const BLOCK_TERMS: u32 = 1 << 16;
+
+trait AnyTape: Send + Sync {
+    fn record(&self, world: &mut World, asks: Asks<'_>, resolve: &Py<PyAny>) -> Result<Layer>;
+    fn compile(&self, world: &mut World, terms: Terms<'_>) -> Result<()>;
+    /// A pass that goes backward has its number of sums.
+    fn pass(&self, world: &mut World, values: &Array, sums: Option<usize>, kernel: Methods<'_>) -> Result<()>;
+    /// The outputs, or else the adjoints of the inputs.
+    fn copy_ends(&self, budget: &Budget, are_outputs: bool) -> Result<Buffer<u8>>;
+    fn sums_and_counts(&self) -> Result<(Vec<f64>, PairCounts)>;
+    fn clear(&self, world: &mut World) -> Result<()>;
+}
+
+impl<V: Number> AnyTape for PairTape<V> {
+    fn record(&self, world: &mut World, asks: Asks<'_>, resolve: &Py<PyAny>) -> Result<Layer> {
+        self.record(world, asks, resolver(resolve, asks.shift.len()))
+    }
+
+    fn compile(&self, world: &mut World, terms: Terms<'_>) -> Result<()> {
+        self.compile(world, terms)
+    }
+
+    fn pass(&self, world: &mut World, values: &Array, sums: Option<usize>, mut kernel: Methods<'_>) -> Result<()> {
+        match sums {
+            Some(sums) => self.backward(world, values.elements(), sums, &mut kernel),
+            None => self.forward(world, values.elements(), &mut kernel),
+        }
+    }
+
+    fn copy_ends(&self, budget: &Budget, are_outputs: bool) -> Result<Buffer<u8>> {
+        let (tape, mut copy) = (self.try_read()?, Buffer::new(budget));
+        copy.extend_from_slice(if are_outputs { tape.outputs() } else { tape.input_adjoints() }.as_bytes())?;
+        Ok(copy)
+    }
+
+    fn sums_and_counts(&self) -> Result<(Vec<f64>, PairCounts)> {
+        self.try_read().map(|tape| (tape.sums().to_vec(), tape.counts()))
+    }
+
+    fn clear(&self, world: &mut World) -> Result<()> {
+        self.try_write().map(|mut tape| tape.clear(world))
+    }
+}
+
+#[pyclass(frozen, name = "PairTape", module = "hashferry")]
+pub struct PyPairTape {
+    world: Py<PyWorld>,
+    tape: Box<dyn AnyTape>,
+    values: Values,
+    words: usize,
+}
+
+impl PyPairTape {
+    fn pass(
+        &self,
+        name: &'static str,
+        values: &Bound<'_, PyAny>,
+        sums: Option<usize>,
+        kernel: Py<PyAny>,
+    ) -> PyResult<()> {
+        let (py, values) = (values.py(), self.values.check(values.py(), Array::new(name, values)?)?);
+        let kernel = Methods { object: &kernel, dtype: &self.values.dtype, words: self.words };
+        self.world.get().call(py, |world| self.tape.pass(world, &values, sums, kernel))
+    }
+
+    fn ends<'py>(&self, py: Python<'py>, are_outputs: bool) -> PyResult<Bound<'py, PyAny>> {
+        let (bytes, dtype) =
+            (self.tape.copy_ends(&self.world.get().budget, are_outputs).map_err(raise)?, self.values.dtype.bind(py));
+        let rows = bytes.len() / array::size_bytes(dtype, &[]);
+        array::wrap(bytes, dtype.clone(), &[rows])
+    }
+}
+
+#[pymethods]
+impl PyPairTape {
+    #[new]
+    #[pyo3(signature = (world, name, hash, dtype=None, *, has_idle_terms=true))]
+    fn new(
+        world: Bound<'_, PyWorld>,
+        name: &str,
+        hash: &PyLinearHash,
+        dtype: Option<Py<PyAny>>,
+        has_idle_terms: bool,
+    ) -> PyResult<Self> {
+        let (py, values) = (world.py(), Values::new(world.py(), dtype)?);
+        let options = PairOptions { hash: hash.hash.clone(), has_idle_terms, block_terms: BLOCK_TERMS };
+        let name = values.name(py, name);
+        let tape = with_number!(values.kind, V => world.get().call(py, |world| {
+            Ok(Box::new(PairTape::<V>::declare(world, &name, options)?) as Box<dyn AnyTape>)
+        }))?;
+        Ok(Self { world: world.unbind(), tape, values, words: hash.words })
+    }
+
+    #[pyo3(signature = (shift, slots, keys, resolve, *, tags=None))]
+    fn record(
+        &self,
+        shift: &Bound<'_, PyAny>,
+        slots: &Bound<'_, PyAny>,
+        keys: &Bound<'_, PyAny>,
+        resolve: Py<PyAny>,
+        tags: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<u64> {
+        let (py, slots, tags) = (slots.py(), indices("slots", Some(slots))?, indices("tags", tags)?);
+        let shift: Vec<u64> = shift.extract().map(|word| vec![word]).or_else(|_| shift.extract())?;
+        ensure!(shift.len() == self.words, PyValueError, "shift must have {} words, not {}", self.words, shift.len());
+        let keys = Array::keys(keys, self.words)?;
+        keys.check_rows(slots.len(), "slot")?;
+        let asks = Asks { shift: &shift, slots: &slots, keys: keys.elements(), tags: &tags };
+        self.world.get().call(py, |world| Ok(self.tape.record(world, asks, &resolve)?.0))
+    }
+
+    fn compile(&self, keys: &Bound<'_, PyAny>, inputs: &Bound<'_, PyAny>, outputs: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (py, keys) = (keys.py(), Array::keys(keys, self.words)?);
+        let (inputs, outputs) = (indices("inputs", Some(inputs))?, indices("outputs", Some(outputs))?);
+        let terms = Terms { keys: keys.elements(), inputs: &inputs, outputs: &outputs };
+        self.world.get().call(py, |world| self.tape.compile(world, terms))
+    }
+
+    fn forward(&self, inputs: &Bound<'_, PyAny>, kernel: Py<PyAny>) -> PyResult<()> {
+        self.pass("inputs", inputs, None, kernel)
+    }
+
+    fn backward(&self, adjoints: &Bound<'_, PyAny>, sums: usize, kernel: Py<PyAny>) -> PyResult<()> {
+        self.pass("adjoints", adjoints, Some(sums), kernel)
+    }
+
+    #[getter]
+    fn outputs<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.ends(py, true)
+    }
+
+    #[getter]
+    fn input_adjoints<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.ends(py, false)
+    }
+
+    #[getter]
+    fn sums<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray1<f64>>> {
+        Ok(PyArray1::from_vec(py, self.tape.sums_and_counts().map_err(raise)?.0))
+    }
+
+    #[getter]
+    fn counts(&self) -> PyResult<BTreeMap<&'static str, u64>> {
+        let PairCounts { pairs, kept_pairs, stages } = self.tape.sums_and_counts().map_err(raise)?.1;
+        Ok(BTreeMap::from([("pairs", pairs), ("kept_pairs", kept_pairs), ("stages", stages)]))
+    }
+
+    fn clear(&self, py: Python<'_>) -> PyResult<()> {
+        self.world.get().call(py, |world| self.tape.clear(world))
+    }
+}
