@@ -210,7 +210,8 @@ impl<'a> Agent<'a> {
                     self.explain(message, None);
                 }
                 // The culprit must be written down before the ranks hear of it: `mpirun` kills everything once one exits.
-                self.status_writer.finish(&self.node, &ending, stop_patience(self.config.timeout) / 2);
+                let patience = self.less_disk_silence(stop_patience(self.config.timeout) / 2);
+                self.status_writer.finish(&self.node, &ending, patience);
                 let site = &self.fixtures.site;
                 if let (Some(_), Err(error)) = (&site.placed, &ending.verdict) {
                     crate::stderr::say_error(site.machine, error, site.dir.as_deref());
@@ -356,6 +357,11 @@ impl<'a> Agent<'a> {
         }
     }
 
+    /// What is left of a wait for a thread that may be stuck on the disk, so that such waits do not add up.
+    fn less_disk_silence(&mut self, wait: Duration) -> Duration {
+        wait.saturating_sub(self.disk_thread.stall_detector.silence(self.born.elapsed()))
+    }
+
     fn finish(mut self, exit: Exit) -> Exit {
         self.dismiss(match &exit {
             Exit::End(Ending { verdict: Err(error), .. }) => error.to_string(),
@@ -367,7 +373,8 @@ impl<'a> Agent<'a> {
                 self.queue.wait(Some(deadline.saturating_sub(self.born.elapsed())));
             }
         }
-        self.last_crew.inspect(|crew| crew.wait(self.config.timeout));
+        let patience = self.less_disk_silence(self.config.timeout);
+        self.last_crew.inspect(|crew| crew.wait(patience));
         self.disk_thread.finish(self.config.timeout, self.born);
         exit
     }

@@ -103,13 +103,15 @@ impl<'a> Supervisor<'a> {
         (0..supervisor.agents.len()).try_for_each(|place| supervisor.start(place, None)).map_err(failure)?;
         let mut keeps_them_alive = Some(keeps_them_alive);
         while supervisor.agents.iter().any(|handle| handle.orders.is_some()) {
-            let message = match supervisor.deadline.filter(|_| keeps_them_alive.is_some()) {
+            let message = match supervisor.deadline {
                 Some(deadline) => inbox.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok(),
                 None => inbox.recv().ok(),
             };
             match message {
                 Some(message) => supervisor.take(message).map_err(failure)?,
-                None => keeps_them_alive = None,
+                None if keeps_them_alive.take().is_some() => supervisor.deadline = Some(Instant::now() + FAREWELL / 2),
+                // One that is stuck on its disk does not die even when it is killed.
+                None => break,
             }
         }
         signals.close();
