@@ -4,7 +4,7 @@
 bundled operator propagation from one ordinary Python process.
 """
 
-from hashferry._driver import PauliJob
+from hashferry._driver import PauliJob, PauliResult
 from hashferry._launcher import JobError, executable
 from hashferry._mpi import join_among
 from hashferry._native import (
@@ -33,6 +33,7 @@ from hashferry._native import (
     mixing_hash,
     owner,
 )
+from hashferry._operator import operator_parts
 from hashferry._optimize import Minimum, minimize
 from hashferry._threads import run_in_threads
 
@@ -53,6 +54,7 @@ __all__ = [
     "PairTape",
     "PartnerLostError",
     "PauliJob",
+    "PauliResult",
     "Propagator",
     "Replay",
     "Reservation",
@@ -66,6 +68,7 @@ __all__ = [
     "join_among",
     "minimize",
     "mixing_hash",
+    "operator_parts",
     "owner",
     "run_in_threads",
 ]

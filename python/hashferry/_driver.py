@@ -1,5 +1,6 @@
 """A `pauli` job as a function, for optimisers."""
 
+import dataclasses
 import json
 import os
 import weakref
@@ -17,6 +18,22 @@ ROUNDING = 1e-14
 
 # The launcher reads so many points ahead of its answers, so writing them never waits for a reply to be read.
 POINTS_AT_ONCE = 16
+
+
+@dataclasses.dataclass(frozen=True)
+class PauliResult:
+    """All that a job gives at one point. What it was not asked for is `None`."""
+
+    value: float
+    gradient: NDArray[np.float64] | None = None
+    fresh_value: float | None = None
+    """With `check`, the value by this point's own pairs. It differs from `value` by what the build lacks here."""
+    dropped: float | None = None
+    """With `check` or with no gradient, the norm of what truncation drops even with this point's own pairs."""
+    values: NDArray[np.float64] | None = None
+    """One for each of `values_of_last`."""
+    slopes: NDArray[np.float64] | None = None
+    """One for each candidate of the `pool`."""
 
 
 class PauliJob:
@@ -76,18 +93,39 @@ class PauliJob:
 
     def evaluate_all(self, points: Iterable[ArrayLike]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """The value at each point, and a row for each gradient. Where memory allows, up to eight share a pass."""
-        checked = [self._checked(point) for point in points]
-        if not self._close.alive:
-            raise UsageError("the job is closed")
-        replies = []
-        for first in range(0, len(checked), POINTS_AT_ONCE):
-            replies += self._launcher.ask(checked[first : first + POINTS_AT_ONCE])
-        for reply in replies:
-            if "error" in reply:
-                raise ValueError(reply["error"])
+        replies = self._ask([self._checked(point) for point in points])
+        if any("gradient" not in reply for reply in replies):
+            raise UsageError("the job has no gradient; call `evaluate`")
         gradients = np.array([reply["gradient"] for reply in replies], dtype=np.float64)
         values = np.array([reply["value"] for reply in replies], dtype=np.float64)
         return values, gradients.reshape(len(replies), len(self.parameters))
+
+    def evaluate(self, parameters: ArrayLike | None = None) -> PauliResult:
+        """All that the job gives at a point, which is its own unless given."""
+        return self._result(self._checked(self.parameters if parameters is None else parameters))
+
+    def grow(self, gates: Iterable[Mapping[str, Any]]) -> PauliResult:
+        """Puts gates before the circuit's own, so that they act first on the state, and evaluates at `parameters`.
+
+        It is for a job with no gradient. If the last evaluation was at `parameters` too, only the new gates are passed.
+        """
+        return self._result({"grow": json.loads(json.dumps([dict(gate) for gate in gates], default=plain))})
+
+    def _result(self, request: object) -> PauliResult:
+        (reply,) = self._ask([request])
+        reply.update({name: np.array(part, dtype=np.float64) for name, part in reply.items() if isinstance(part, list)})
+        return PauliResult(**reply)
+
+    def _ask(self, requests: Sequence[object]) -> list[dict[str, Any]]:
+        if not self._close.alive:
+            raise UsageError("the job is closed")
+        replies = []
+        for first in range(0, len(requests), POINTS_AT_ONCE):
+            replies += self._launcher.ask(requests[first : first + POINTS_AT_ONCE])
+        for reply in replies:
+            if "error" in reply:
+                raise ValueError(reply["error"])
+        return replies
 
     def _checked(self, parameters: ArrayLike) -> object:
         point = np.asarray(parameters).astype(np.float64, casting="same_kind")

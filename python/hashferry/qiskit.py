@@ -5,14 +5,14 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 from qiskit.circuit import Parameter, ParameterExpression, QuantumCircuit
-from qiskit.quantum_info import SparsePauliOp
+from qiskit.quantum_info import PauliList, SparsePauliOp
 
 from hashferry._driver import real
 from hashferry._native import InputError
 
-__all__ = ["job", "terms"]
+__all__ = ["job", "operator", "terms"]
 
 Entry = dict[str, Any]
 
@@ -50,12 +50,18 @@ def job(circuit: QuantumCircuit, observable: SparsePauliOp, parameters: ArrayLik
     }
 
 
-def terms(operator: SparsePauliOp) -> list[Entry]:
+def terms(observable: SparsePauliOp) -> list[Entry]:
     """A Hermitian operator as a job's list of terms."""
-    if operator.parameters:
+    if observable.parameters:
         raise InputError("an operator's coefficients must be numbers; assign its parameters first")
-    entries = operator.simplify(atol=0, rtol=0).to_sparse_list()
+    entries = observable.simplify(atol=0, rtol=0).to_sparse_list()
     return [{"pauli": string(letters, qubits), "coefficient": real(number)} for letters, qubits, number in entries]
+
+
+def operator(part: NDArray[np.void], qubits: int) -> SparsePauliOp:
+    """Some rows of `hashferry.operator_parts`, from a job of so many qubits."""
+    bits = np.unpackbits(part["pauli"], axis=1, count=2 * qubits, bitorder="little").astype(bool)
+    return SparsePauliOp(PauliList.from_symplectic(bits[:, 1::2], bits[:, ::2]), part["coefficient"])
 
 
 def string(letters: str, qubits: Sequence[int]) -> str:

@@ -1,6 +1,7 @@
 """Fermionic problems on native ranks, held against OpenFermion's matrices and against monoprop."""
 
 import itertools
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -57,7 +58,9 @@ def test_excitations_have_the_value_of_a_state_vector_through_a_kill(cut_off: di
 
 
 @pytest.mark.parametrize(("max_length", "min_coefficient"), [(4, None), (6, 1e-5)])
-def test_a_truncated_quench_has_monoprop_s_values_and_gradients(max_length: int, min_coefficient: float | None) -> None:
+def test_a_truncated_quench_has_monoprop_s_values_gradients_and_operator(
+    tmp_path: Path, max_length: int, min_coefficient: float | None
+) -> None:
     monoprop = pytest.importorskip("monoprop")
     fields = hubbard_quench(3, 4, max_length=max_length, min_coefficient=min_coefficient)
     modes, ones = fields["qubits"], fields["initial_state"]
@@ -78,6 +81,12 @@ def test_a_truncated_quench_has_monoprop_s_values_and_gradients(max_length: int,
             (value, gradient), expected = job(point), peer.expectation_value_and_gradient(point)
             assert np.r_[value, gradient] == pytest.approx(np.r_[expected], abs=1e-11)
     assert job.summary["restarts"] == 1
+
+    hashferry.PauliJob({**fields, "gradient": False, "operator": {"folder": str(tmp_path), "above": 1e-3}}, 2).close()
+    rows = np.concatenate(hashferry.operator_parts(tmp_path))
+    strings = [np.flatnonzero(bits).tolist() for bits in np.unpackbits(rows["majorana"], axis=1, bitorder="little")]
+    found = operator(list(zip(strings, rows["coefficient"], strict=True))).terms
+    assert found == pytest.approx(peer.evolved_operator(fields["parameters"], atol=1e-3).terms, abs=1e-11)
 
 
 def test_a_generator_that_is_not_one_gate_is_refused() -> None:

@@ -14,7 +14,7 @@ qiskit = pytest.importorskip("qiskit")
 from qiskit.circuit import Gate, Parameter, ParameterVector, QuantumCircuit  # noqa: E402
 from qiskit.circuit.library import PauliEvolutionGate, UnitaryGate, efficient_su2  # noqa: E402
 from qiskit.circuit.random import random_circuit  # noqa: E402
-from qiskit.quantum_info import SparsePauliOp, Statevector, random_unitary  # noqa: E402
+from qiskit.quantum_info import Operator, SparsePauliOp, Statevector, random_unitary  # noqa: E402
 
 import hashferry.qiskit  # noqa: E402
 
@@ -78,6 +78,24 @@ def test_library_circuits_matrices_and_openqasm_go_through_their_definitions() -
     observable, point = random_observable(3, 2), np.random.default_rng(2).uniform(-3, 3, circuit.num_parameters)
     with hashferry.PauliJob(hashferry.qiskit.job(circuit, observable, point), 2) as job:
         assert job(point)[0] == pytest.approx(exact(circuit, observable, point), abs=1e-11)
+
+
+@pytest.mark.parametrize("above", [0, 0.05])
+def test_the_operator_is_qiskit_s_through_a_kill(tmp_path: Path, above: float) -> None:
+    circuit, observable = random_circuit(5, 6, seed=3), random_observable(5, 3)
+    circuit.ry(Parameter("a"), 2)
+    files = {"folder": str(tmp_path / "an operator"), "above": above}
+    fields = hashferry.qiskit.job(circuit, observable, [0.1], gradient=False, operator=files, initial_state=[0])
+    with hashferry.PauliJob(fields, 3) as job:
+        kill_a_rank(job)
+        job.evaluate([0.7])
+    assert job.summary["restarts"] == 1
+    parts = hashferry.operator_parts(files["folder"])
+    assert len(parts) == 3 and all(len(part) > 50 for part in parts)
+    unitary = Operator(circuit.assign_parameters([0.7])).data
+    whole = SparsePauliOp.from_operator(unitary.conj().T @ observable.to_matrix() @ unitary, atol=1e-13, rtol=0)
+    found = hashferry.qiskit.operator(np.concatenate(parts), 5)
+    assert np.abs((found - whole[np.abs(whole.coeffs) > above]).to_matrix()).max() < 1e-11
 
 
 def test_what_cannot_be_expressed_is_named() -> None:

@@ -52,7 +52,8 @@ pub use layer::{Ends, Entries, Home, Layer, OpenLayer, Replay, Suspended};
 pub use memory::{Budget, Buffer, Plain, Prediction, Reservation, Sizes, Traffic};
 pub use owner::{LinearHash, first_hash, mixing_hash, owner};
 pub use propagator::{
-    Algebra, Angle, BLOCK_TERMS, Circuit, CircuitWriter, Evaluation, Gate, MOST_POINTS, Propagator, Size, Summary,
+    Algebra, Angle, BLOCK_TERMS, Circuit, CircuitWriter, Evaluation, Gate, MOST_POINTS, OwnTerms, Propagation,
+    Propagator, Size, Summary,
 };
 pub use round::{Arrivals, Combine, Direction, Records, RoundKind, Route, Value};
 pub use state::{Cells, Column, Declared, Keys, Part, Replicated, Section, Variable};

@@ -39,6 +39,13 @@ pub enum Results {
         /// One for each of [`PauliJob::points`](crate::job::PauliJob::points).
         evaluations: Vec<Expectation>,
     },
+    /// `pauli`, with no gradient or with a check.
+    Fresh {
+        /// Pairs, over all layers of the build, or else of the first point.
+        pairs: u64,
+        /// One for each point.
+        evaluations: Vec<Fresh>,
+    },
 }
 
 /// One forward and backward replay of a `synthetic` job.
@@ -64,4 +71,28 @@ impl Expectation {
     pub fn is_finite(&self) -> bool {
         self.value.is_finite() && self.gradient.iter().all(|slope| slope.is_finite())
     }
+}
+
+/// A `pauli` job that was propagated at one point with that point's own pairs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fresh {
+    /// The observable's expectation.
+    pub value: f64,
+    /// The root of what truncation took from the sum of the coefficients' squares.
+    pub dropped: f64,
+    /// One for each of the job's cuts.
+    pub values: Vec<f64>,
+    /// One for each candidate of its pool.
+    pub slopes: Vec<f64>,
+    /// What the build's pairs give at that point, if there is a build.
+    pub replayed: Option<Expectation>,
+}
+
+/// The reply of a `pauli` job that serves.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// By [`Method::Replayed`](crate::job::Method::Replayed).
+    Replayed(Expectation),
+    /// By either of the others.
+    Fresh(Fresh),
 }

@@ -8,15 +8,16 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
 use hashferry_agent::Event;
-use hashferry_workloads::answer::{self, Expectation};
+use hashferry_workloads::answer::{self, Outcome};
 use hashferry_workloads::job::{self, PauliJob};
+use hashferry_workloads::pauli::Requests;
 use hashferry_workloads::{Answer, Job};
 use rustix::process::{Signal, getpid, kill_process};
 use serde::Serialize;
 
 use super::solve::decode;
 use crate::args::Solve;
-use crate::display::{is_unread, json, print, say};
+use crate::display::{Evaluation, is_unread, json, print, say};
 use crate::error::{Error, ErrorKind, Result, failed, usage};
 use crate::{input, limits};
 
@@ -24,7 +25,7 @@ use crate::{input, limits};
 #[serde(untagged)]
 enum Reply {
     Ready { ready: bool, terms: u64, pairs: u64, parameters: Vec<f64> },
-    Answer(Expectation),
+    Answer(Evaluation),
     Refusal { error: String },
 }
 
@@ -110,7 +111,7 @@ impl Server {
             thread::spawn(stop_when_driver_dies);
         }
         thread::spawn(move || {
-            if let Err(error) = reader.read_points(points, &job, &sender) {
+            if let Err(error) = reader.read_points(points, job, &sender) {
                 reader.replies().broken.get_or_insert(input::unreadable(&path, &error));
             }
             reader.replies().is_reading = false;
@@ -125,9 +126,10 @@ impl Server {
     fn read_points(
         &self,
         mut points: impl BufRead,
-        job: &PauliJob,
+        mut job: PauliJob,
         ranks: &SyncSender<Vec<u8>>,
     ) -> std::io::Result<()> {
+        let mut requests = Requests::default();
         for number in 1u64.. {
             let mut line = Vec::new();
             let length = points.by_ref().take(job::limits::FILE_BYTES + 1).read_until(b'\n', &mut line)?;
@@ -141,10 +143,19 @@ impl Server {
                 continue;
             }
             self.replies().lines += 1;
-            match job.parse_point(line.trim_ascii_end()) {
+            let point = if job.additions.method == job::Method::Afresh && line.trim_ascii_start().starts_with(b"{") {
+                job.grown(line.trim_ascii_end()).map(|grown| {
+                    job = grown;
+                    requests.grow(&job);
+                    job.parameters.clone()
+                })
+            } else {
+                job.parse_point(line.trim_ascii_end())
+            };
+            match point {
                 Ok(point) => {
                     self.replies().queue.push_back(None);
-                    if ranks.send(point.iter().flat_map(|number| number.to_le_bytes()).collect()).is_err() {
+                    if ranks.send(requests.at(&point)).is_err() {
                         break;
                     }
                 }
@@ -191,9 +202,9 @@ fn stop_when_driver_dies() {
 }
 
 fn reply(answer: &[u8]) -> Reply {
-    let mut numbers = answer.as_chunks().0.iter().map(|&bytes| f64::from_le_bytes(bytes));
-    match numbers.next().map(|value| Expectation { value, gradient: numbers.collect() }) {
-        Some(expectation) if expectation.is_finite() => Reply::Answer(expectation),
+    match postcard::from_bytes::<Outcome>(answer).map(Evaluation::from) {
+        Ok(evaluation) if evaluation.is_finite() => Reply::Answer(evaluation),
+        Err(error) => Reply::Refusal { error: format!("rank 0 gave no readable answer: {error}") },
         _ => Reply::Refusal { error: "the answer overflowed: it does not fit in a 64-bit float".into() },
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use hashferry_workloads::Answer;
-use hashferry_workloads::answer::{self, Expectation};
+use hashferry_workloads::answer::{self, Expectation, Fresh, Outcome};
 use serde::Serialize;
 
 use super::{Count, Report, Table};
@@ -29,7 +29,7 @@ enum Interactions {
 
 #[derive(Serialize)]
 #[serde(untagged)]
-enum Evaluation {
+pub enum Evaluation {
     /// As text, since many JSON readers round whole numbers above 2^53.
     Exact {
         value: String,
@@ -42,6 +42,34 @@ enum Evaluation {
         scale: Option<f64>,
     },
     Pauli(Expectation),
+    Checked {
+        #[serde(flatten)]
+        replayed: Expectation,
+        fresh_value: f64,
+        dropped: f64,
+    },
+    Afresh {
+        value: f64,
+        dropped: f64,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        values: Vec<f64>,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        slopes: Vec<f64>,
+    },
+}
+
+impl From<Outcome> for Evaluation {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Replayed(expectation) => Self::Pauli(expectation),
+            Outcome::Fresh(Fresh { value, dropped, replayed: Some(replayed), .. }) => {
+                Self::Checked { replayed, fresh_value: value, dropped }
+            }
+            Outcome::Fresh(Fresh { value, dropped, values, slopes, .. }) => {
+                Self::Afresh { value, dropped, values, slopes }
+            }
+        }
+    }
 }
 
 impl Results {
@@ -65,6 +93,9 @@ impl Results {
             answer::Results::Pauli { pairs, evaluations } => {
                 (Interactions::Pairs(*pairs), evaluations.iter().cloned().map(Evaluation::Pauli).collect())
             }
+            answer::Results::Fresh { pairs, evaluations } => {
+                (Interactions::Pairs(*pairs), evaluations.iter().cloned().map(Outcome::Fresh).map(Into::into).collect())
+            }
         };
         match evaluations.iter().position(|evaluation| !evaluation.is_finite()) {
             Some(number) => Err(failed(format!("evaluation {number} overflowed: it does not fit in a 64-bit float"))),
@@ -74,11 +105,17 @@ impl Results {
 }
 
 impl Evaluation {
-    fn is_finite(&self) -> bool {
+    pub fn is_finite(&self) -> bool {
         match self {
             Self::Exact { .. } => true,
             Self::Rounded { value, adjoint, scale } => [value, adjoint].into_iter().chain(scale).all(|x| x.is_finite()),
             Self::Pauli(expectation) => expectation.is_finite(),
+            Self::Checked { replayed, fresh_value, dropped } => {
+                replayed.is_finite() && fresh_value.is_finite() && dropped.is_finite()
+            }
+            Self::Afresh { value, dropped, values, slopes } => {
+                [value, dropped].into_iter().chain(values).chain(slopes).all(|x| x.is_finite())
+            }
         }
     }
 }
@@ -90,12 +127,25 @@ impl Report for Results {
             Interactions::Contributions(count) => table.row("contributions", Count(count)),
             Interactions::Pairs(count) => table.row("pairs", Count(count)),
         }
+        let exact = |numbers: &[f64]| list(numbers, |number| format!("{number:?}"));
         for (number, evaluation) in self.evaluations.iter().enumerate() {
             let text = match evaluation {
                 Evaluation::Exact { value, adjoint } => format!("value {value}, adjoint {adjoint}"),
                 Evaluation::Rounded { value, adjoint, .. } => format!("value {value:?}, adjoint {adjoint:?}"),
                 Evaluation::Pauli(Expectation { value, gradient }) => {
-                    format!("value {value:?}, gradient [{}]", list(gradient, |slope| format!("{slope:?}")))
+                    format!("value {value:?}, gradient [{}]", exact(gradient))
+                }
+                Evaluation::Checked { replayed: Expectation { value, gradient }, fresh_value, dropped } => {
+                    format!(
+                        "value {value:?} (fresh {fresh_value:?}, dropped {dropped:.2e}), gradient [{}]",
+                        exact(gradient)
+                    )
+                }
+                Evaluation::Afresh { value, dropped, values, slopes } => {
+                    let lists =
+                        [("values", values), ("slopes", slopes)].into_iter().filter(|named| !named.1.is_empty());
+                    let lists: String = lists.map(|(name, numbers)| format!(", {name} [{}]", exact(numbers))).collect();
+                    format!("value {value:?} (dropped {dropped:.2e}){lists}")
                 }
             };
             table.row(format_args!("evaluation {number}"), text);

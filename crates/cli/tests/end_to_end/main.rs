@@ -1,5 +1,6 @@
 //! The `hashferry` binary, run as its users run it. One test program, so that it is linked once.
 
+mod afresh;
 mod answers;
 mod bad_input;
 mod budget;

@@ -9,10 +9,12 @@ use std::os::unix::fs::FileExt;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::IntoBytes;
 
 use super::Angle;
 use super::data::key::flip;
-use super::limits::{GATES_PER_RECORD, MOST_GATES, TERMS_PER_RECORD};
+use super::limits::{GATES_PER_RECORD, MOST_GATES, STAGE_GATES, TERMS_PER_RECORD};
 use crate::error::require;
 use crate::{Error, Result};
 
@@ -95,6 +97,11 @@ impl CircuitWriter {
         Ok(())
     }
 
+    /// The gates that were added and not left out.
+    pub fn gate_count(&self) -> usize {
+        self.header.gates
+    }
+
     /// The circuit, in memory.
     pub fn finish(self) -> Circuit {
         Circuit { header: self.header(), source: Source::Memory(self.into_bytes()) }
@@ -143,7 +150,15 @@ pub struct Circuit {
 impl Circuit {
     /// A circuit whose [bytes](CircuitWriter::into_bytes) start at `start`. It takes no memory, whatever its size.
     pub fn in_file(file: File, start: u64) -> Result<Self> {
-        let source = Source::File { bytes: file.metadata()?.len().saturating_sub(start), file, start };
+        Self::open(Source::File { bytes: file.metadata()?.len().saturating_sub(start), file, start })
+    }
+
+    /// The circuit with these [bytes](CircuitWriter::into_bytes).
+    pub fn from_bytes(bytes: Vec<u8>) -> Result<Self> {
+        Self::open(Source::Memory(bytes))
+    }
+
+    fn open(source: Source) -> Result<Self> {
         let mut circuit = Self { header: Header::default(), source };
         circuit.header = circuit.read(0..1, 0..1)?[0];
         Ok(circuit)
@@ -189,6 +204,20 @@ impl Circuit {
 
     pub(super) fn digest(&self) -> u64 {
         self.header.digest
+    }
+
+    /// A digest of the terms and of the first gates, which a longer circuit that starts with them has too.
+    pub(super) fn digest_up_to(&self, gates: usize) -> Result<u64> {
+        let mut digest = 0;
+        self.each_term(|key, coefficient| {
+            digest = xxh3_64_with_seed(key.as_bytes(), xxh3_64_with_seed(coefficient.as_bytes(), digest));
+            Ok(())
+        })?;
+        for first in (0..gates).step_by(STAGE_GATES) {
+            let some = self.gates(first..gates.min(first + STAGE_GATES))?;
+            digest = xxh3_64_with_seed(&postcard::to_stdvec(&some).expect("plain data serialises"), digest);
+        }
+        Ok(digest)
     }
 
     /// A power of two near the observable's largest coefficient.

@@ -8,7 +8,9 @@
 //! | find the pairs, at one point | `build` | the `record` |
 //! | drop what cannot reach the value | `prune` | the `plan` |
 //! | evaluate at any point | `replay` | the `log` |
+//! | or take one point's value, and retain nothing | `afresh` | |
 
+mod afresh;
 mod algebra;
 mod angle;
 mod build;
@@ -30,8 +32,11 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
+use self::afresh::Afresh;
+pub use self::afresh::Propagation;
 pub use self::algebra::Algebra;
 pub use self::angle::Angle;
+pub use self::build::OwnTerms;
 use self::build::{Build, Setting, Threshold};
 pub use self::circuit::{Circuit, CircuitWriter, Gate};
 pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
@@ -86,15 +91,18 @@ struct State {
     progress: Progress,
     phase: Phase,
     log: Log,
+    afresh: Afresh,
 }
 
 impl State {
     fn save_results<'a>(&'a self, save: &mut Save<'a>) {
         self.log.save(save.value("propagator", &self.progress));
+        self.afresh.save_results(save);
     }
 
     fn save<'a>(&'a self, save: &mut Save<'a>) {
         self.save_results(save);
+        self.afresh.save_terms(save);
         match &self.phase {
             Phase::Unbuilt => {}
             Phase::Building(build) => build.save(save),
@@ -182,10 +190,12 @@ impl<A: Algebra> Propagator<A> {
 
     /// The sizes of the build, which is made unless they are known.
     pub fn summary(&mut self, world: &mut World) -> Result<Summary> {
-        match self.state.progress {
-            Progress { build, summary: Some(summary), .. } if build == self.digest() => Ok(summary),
-            _ => self.build(world),
-        }
+        self.known_summary().map_or_else(|| self.build(world), Ok)
+    }
+
+    /// Those that were found or [assumed](Self::assume) for this circuit and this point.
+    pub fn known_summary(&self) -> Option<Summary> {
+        self.state.progress.summary.filter(|_| self.state.progress.build == self.digest())
     }
 
     /// Builds and prunes, unless that is done, and reserves what an evaluation takes.
@@ -228,6 +238,7 @@ impl<A: Algebra> Propagator<A> {
         let mut done = 0.0;
         while !matches!(self.state.phase, Phase::Ready(..)) {
             self.has_new_build = true;
+            self.state.afresh.drop_terms(world);
             done = match self.step(world).and_then(|work| self.pass(world, work).map(|()| work)) {
                 Err(Error::Budget(_)) if world.is_on_trial() => return Err(outgrown(done)),
                 work => work?,
@@ -271,6 +282,7 @@ impl<A: Algebra> Propagator<A> {
         if points.is_empty() {
             return Ok(Vec::new());
         }
+        self.state.afresh.drop_terms(world);
         self.build(world)?;
         // Lanes that are left over repeat the first points.
         let first =
@@ -336,8 +348,8 @@ impl<A: Algebra> Propagator<A> {
     /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
     fn step(&mut self, world: &mut World) -> Result<f64> {
         let (circuit, algebra, progress) = (&self.circuit, &mut self.algebra, &mut self.state.progress);
-        let (setting, gates) =
-            (Setting { circuit, point: &self.point, threshold: self.threshold }, circuit.gate_count());
+        let gates = circuit.gate_count();
+        let setting = Setting { circuit, point: &self.point, threshold: self.threshold, is_recorded: true, end: gates };
         let phase = std::mem::replace(&mut self.state.phase, Phase::Unbuilt);
         self.state.phase = match phase {
             Phase::Unbuilt => {
@@ -462,15 +474,18 @@ fn inherited_progress(world: &mut World, log: &Log) -> Result<Progress> {
 
 fn restore(world: &mut World, circuit: &Circuit) -> Result<State> {
     let (log, words) = (Log::restore(world, circuit.parameters())?, circuit.words());
+    let afresh = Afresh::restore(world, words)?;
     if !world.saved().has("propagator")? {
         if world.is_resumed() {
             // The layers and the journal are those of the engine of release 0.1.0.
             world.discard_saved_work();
         }
-        return Ok(State { progress: inherited_progress(world, &log)?, phase: Phase::Unbuilt, log });
+        return Ok(State { progress: inherited_progress(world, &log)?, phase: Phase::Unbuilt, log, afresh });
     }
     let mut progress: Progress = world.restore_value("propagator")?.unwrap_or_default();
-    let phase = if let Some(build) = Build::restore(world, words)? {
+    let phase = if !afresh.has_terms()
+        && let Some(build) = Build::restore(world, words)?
+    {
         Phase::Building(Box::new(build))
     } else if let Some(prune) = Prune::restore(world, words)? {
         Phase::Pruning(Box::new(prune))
@@ -489,5 +504,5 @@ fn restore(world: &mut World, circuit: &Circuit) -> Result<State> {
     } else {
         Phase::Unbuilt
     };
-    Ok(State { progress, phase, log })
+    Ok(State { progress, phase, log, afresh })
 }

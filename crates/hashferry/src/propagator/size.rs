@@ -86,6 +86,11 @@ impl<A: Algebra> Propagator<A> {
     /// [begins the trial](World::begin_trial), calls this, and then [`accept`](Self::accept).
     pub fn measure(&mut self, world: &mut World) -> Result<Size> {
         self.finish_build(world)?;
+        self.measure_so_far(world)
+    }
+
+    /// Like [`measure`](Self::measure), for whatever has been built and [propagated](Self::propagate) so far.
+    pub fn measure_so_far(&mut self, world: &mut World) -> Result<Size> {
         let (budget, progress) = (world.budget(), self.state.progress);
         let own_bytes = budget.peak_bytes().max(budget.used_bytes() + progress.round_bytes) - world.floor.bytes();
         // Results that were kept are the solver's to allow for, like those to come.
@@ -119,6 +124,7 @@ impl<A: Algebra> Propagator<A> {
         world.admit(need_bytes)?;
         if world.start_over_if_due()? {
             self.state.phase = super::Phase::Unbuilt;
+            self.state.afresh.forget(world);
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::string::{Phased, majoranas};
-use super::{Angle, Axis, Factor, Gate, PauliJob, PauliString, Term, limits};
+use super::{Angle, Axis, Cut, Factor, Gate, PauliJob, PauliString, Term, limits};
 
 /// A Clifford gate in its place.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +110,17 @@ impl PauliJob {
             image(usize::MAX, &term.pauli).map(|(sign, pauli)| Term { pauli, coefficient: sign * term.coefficient })
         });
         Some(Absorbed { observable: observable.collect::<Option<_>>()?, gates })
+    }
+
+    /// A cut before which the Clifford gates do not cancel, so that the terms there are in another frame than its own.
+    pub(crate) fn cut_within_cliffords(&self) -> Option<Cut> {
+        let (mut frame, mut done) = (Frame::default(), 0);
+        self.additions.cuts.iter().rev().copied().find(|cut| {
+            for gate in &self.additions.cliffords[std::mem::replace(&mut done, cut.cliffords)..cut.cliffords] {
+                frame.push(gate);
+            }
+            !frame.0.is_empty()
+        })
     }
 
     /// A Majorana string of odd length acts through all the Majoranas that it lacks.

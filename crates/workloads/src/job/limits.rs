@@ -30,3 +30,9 @@ pub const OBSERVABLE_ENTRIES: u64 = 1 << 24;
 /// Factors that are written while Clifford gates are absorbed and Majorana strings spelt out, either of which can turn
 /// a short file into strings on every qubit. The launcher holds them, at 8 bytes each.
 pub const FACTORS: u64 = 1 << 27;
+
+/// A job that can grow has room in its keys for every qubit, reached or not. At this size that adds 32 bytes to a term.
+pub const GROWING_QUBITS: u64 = 1 << 10;
+
+/// A pool's strings times the job's qubits. Every process holds three keys for each string, or 48 MiB at this size.
+pub const POOL_QUBITS: u64 = 1 << 26;

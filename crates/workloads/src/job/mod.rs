@@ -12,13 +12,14 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use clifford::{Absorbed, scaled};
 pub use clifford::{CLIFFORDS, Clifford};
-pub use pauli::{Additions, Angle, Axis, Factor, Gate, PauliJob, PauliString, Term};
+pub use pauli::{Additions, Angle, Axis, Cut, Factor, Gate, Method, Operator, PauliJob, PauliString, Term};
 pub use read::JobError;
 pub(crate) use string::majoranas;
 pub use synthetic::{Pattern, SyntheticJob, Values};
 
 /// What one job file asks for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a launch has one")]
 pub enum Job {
     /// Hash-owned terms with a chosen traffic pattern.
     Synthetic(SyntheticJob),

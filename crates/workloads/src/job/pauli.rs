@@ -3,7 +3,7 @@
 pub use hashferry::Angle;
 use serde::{Deserialize, Serialize};
 
-use super::Clifford;
+use super::{Clifford, limits};
 
 /// An observable, and the circuit through which it is propagated. Every number and every gate's angle is finite.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,9 +36,58 @@ pub struct Additions {
     pub initial_state: Vec<u32>,
     /// In place of `max_weight`: the most Majoranas in a partner, unless they are all in pairs.
     pub max_length: Option<u32>,
+    /// How each point is evaluated. The fields below are for [`Method::Afresh`] alone.
+    pub method: Method,
+    /// Ever longer ends of the circuit, whose values are wanted too.
+    pub cuts: Vec<Cut>,
+    /// Generators, each of a gate that might act before all others, whose slopes at θ = 0 are wanted.
+    pub pool: Vec<Vec<Term>>,
+    /// Where to write the propagated terms.
+    pub operator: Option<Operator>,
+}
+
+/// How a point is evaluated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Method {
+    /// With the pairs of the build, and with its gradient.
+    #[default]
+    Replayed,
+    /// With its own pairs, retaining nothing.
+    Afresh,
+    /// In both ways.
+    Checked,
+}
+
+/// A place among the gates. The Clifford gates before it cancel.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The rotations before it.
+    pub rotations: usize,
+    /// The Clifford gates before it.
+    pub cliffords: usize,
+}
+
+/// The terms that are written out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Operator {
+    /// Each rank makes a file in it.
+    pub folder: String,
+    /// A coefficient must be larger in size than this.
+    pub above: f64,
 }
 
 impl PauliJob {
+    /// Whether it may gain gates while it serves.
+    pub fn can_grow(&self) -> bool {
+        self.additions.method == Method::Afresh && u64::from(self.qubits) <= limits::GROWING_QUBITS
+    }
+
+    /// The room, in numbers, that a point's propagation afresh takes in an answer.
+    pub(crate) fn fresh_numbers(&self) -> usize {
+        let Additions { method, cuts, pool, .. } = &self.additions;
+        if *method == Method::Replayed { 0 } else { 16 + cuts.len() + pool.len() }
+    }
+
     /// The points to evaluate: `parameters`, then each of `evaluate_at`.
     pub fn points(&self) -> impl Iterator<Item = &[f64]> {
         std::iter::once(&self.parameters).chain(&self.evaluate_at).map(Vec::as_slice)

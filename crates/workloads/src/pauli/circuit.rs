@@ -1,7 +1,7 @@
 //! The job as ranks see it. They read the payload a little at a time, so that none holds the circuit or the points.
 //!
-//! The payload is the [`Header`] in a fixed room, the points as little-endian `f64`s, the algebra, and the library's
-//! circuit.
+//! The payload is the [`Header`] in a fixed room, the points as little-endian `f64`s, the algebra, the readout,
+//! and the library's circuit.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -10,10 +10,11 @@ use hashferry::{Circuit, Error, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::afresh::Readout;
 use super::layout::Layout;
 use super::strings::Strings;
 use crate::Mode;
-use crate::job::PauliJob;
+use crate::job::{Method, PauliJob};
 
 const HEADER_BYTES: usize = 128;
 
@@ -24,22 +25,35 @@ pub struct Header {
     pub parameters: usize,
     /// Points in the job file.
     pub points: usize,
-    rules_bytes: usize,
+    algebra_bytes: u32,
+    readout_bytes: u32,
     pub min_coefficient: Option<f64>,
+    pub method: Method,
+    /// See [`PauliJob::fresh_numbers`].
+    pub fresh_numbers: usize,
     pub mode: Mode,
 }
 
 /// What every rank of the job is given.
 pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
     let layout = Layout::new(job);
-    let rules = postcard::to_stdvec(&layout.algebra()).expect("plain data serialises");
-    let (parameters, points) = (job.parameters.len(), job.points().count());
-    let header = Header { parameters, points, rules_bytes: rules.len(), min_coefficient: job.min_coefficient, mode };
+    let (circuit, stops) = layout.circuit();
+    let algebra = postcard::to_stdvec(&layout.algebra()).expect("plain data serialises");
+    let readout = postcard::to_stdvec(&layout.readout(stops)).expect("plain data serialises");
+    let header = Header {
+        parameters: job.parameters.len(),
+        points: job.points().count(),
+        algebra_bytes: algebra.len() as u32,
+        readout_bytes: readout.len() as u32,
+        min_coefficient: job.min_coefficient,
+        method: job.additions.method,
+        fresh_numbers: job.fresh_numbers(),
+        mode,
+    };
     let mut bytes = vec![0; HEADER_BYTES];
     postcard::to_slice(&header, &mut bytes).expect("a few numbers fit");
     bytes.extend(job.points().flatten().flat_map(|number| number.to_le_bytes()));
-    bytes.extend(rules);
-    bytes.extend(layout.circuit().into_bytes());
+    bytes.extend([algebra, readout, circuit.into_bytes()].concat());
     bytes
 }
 
@@ -74,10 +88,18 @@ impl Payload {
     }
 
     pub fn algebra(&self) -> Result<Strings> {
-        decode(&self.file, self.point_start(self.header.points), self.header.rules_bytes)
+        decode(&self.file, self.point_start(self.header.points), self.header.algebra_bytes as usize)
+    }
+
+    fn readout_start(&self) -> u64 {
+        self.point_start(self.header.points) + u64::from(self.header.algebra_bytes)
+    }
+
+    pub fn readout(&self) -> Result<Readout> {
+        decode(&self.file, self.readout_start(), self.header.readout_bytes as usize)
     }
 
     pub fn circuit(&self) -> Result<Circuit> {
-        Circuit::in_file(self.file.try_clone()?, self.point_start(self.header.points) + self.header.rules_bytes as u64)
+        Circuit::in_file(self.file.try_clone()?, self.readout_start() + u64::from(self.header.readout_bytes))
     }
 }

@@ -26,7 +26,11 @@ pub(super) fn circuits() -> impl Strategy<Value = PauliJob> {
         // A string that passes over idle qubits has both Majoranas of each.
         let max_length = max_length.map(|length| length * spacing);
         let max_weight = job.max_weight.filter(|_| max_length.is_none());
-        PauliJob { max_weight, additions: Additions { cliffords, initial_state, max_length }, ..job }
+        PauliJob {
+            max_weight,
+            additions: Additions { cliffords, initial_state, max_length, ..Additions::default() },
+            ..job
+        }
     })
 }
 

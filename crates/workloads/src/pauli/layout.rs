@@ -2,26 +2,30 @@
 
 use hashferry::{CircuitWriter, Gate};
 
+use super::afresh::Readout;
 use super::majoranas;
+use super::operator::OperatorFiles;
+use super::pool::{Pool, PoolString};
 use super::strings::{Basis, Strings, WORD_QUBITS, conjugate};
-use crate::job::{self, Absorbed, Factor, PauliJob, scaled};
+use crate::job::{self, Absorbed, Additions, Factor, PauliJob, scaled};
 
 pub struct Layout<'a> {
     job: &'a PauliJob,
     observable: Vec<job::Term>,
-    /// Those that touch a qubit that some term may have by then, in the order of the build.
-    gates: Vec<job::Gate>,
-    /// The qubits that keys have room for, rising. Pauli keys leave out those that no term can reach.
+    /// In the order of the build: those that touch a qubit that some term may have by then, each with its number.
+    gates: Vec<(usize, job::Gate)>,
+    /// The qubits that keys have room for, rising.
     qubits: Vec<u32>,
 }
 
 impl<'a> Layout<'a> {
     pub fn new(job: &'a PauliJob) -> Self {
-        let Absorbed { observable, mut gates } = job.absorbed().expect("a job's size was checked");
-        let mut reached = vec![job.additions.max_length.is_some(); job.qubits as usize];
-        observable.iter().flat_map(|term| &term.pauli).for_each(|factor| reached[factor.qubit as usize] = true);
-        gates.reverse();
-        gates.retain(|gate| {
+        let Absorbed { observable, gates } = job.absorbed().expect("a job's size was checked");
+        let mut reached = vec![job.additions.max_length.is_some() || job.can_grow(); job.qubits as usize];
+        let terms = observable.iter().chain(job.additions.pool.iter().flatten());
+        terms.flat_map(|term| &term.pauli).for_each(|factor| reached[factor.qubit as usize] = true);
+        let mut gates: Vec<_> = gates.into_iter().enumerate().rev().collect();
+        gates.retain(|(_, gate)| {
             let is_inside = gate.pauli.iter().any(|factor| reached[factor.qubit as usize]);
             gate.pauli.iter().for_each(|factor| reached[factor.qubit as usize] |= is_inside);
             is_inside
@@ -64,21 +68,52 @@ impl<'a> Layout<'a> {
         Strings { basis, negative }
     }
 
-    /// The observable and the gates, last first.
-    pub fn circuit(&self) -> CircuitWriter {
+    /// The bits that decide whether a string anticommutes with the one that has these.
+    fn test(&self, shift: &[u32]) -> Vec<u32> {
+        match self.basis() {
+            Basis::Paulis { .. } => shift.iter().copied().map(conjugate).collect(),
+            Basis::Majoranas { .. } => majoranas::test(shift, 2 * self.job.qubits),
+        }
+    }
+
+    /// The observable and the gates, last first, and how many of those come before each of the job's cuts.
+    pub fn circuit(&self) -> (CircuitWriter, Vec<usize>) {
         let mut writer = CircuitWriter::new(self.words(), self.job.parameters.len());
         for term in &self.observable {
             let (bits, sign) = self.bits(&term.pauli);
             writer.term(&bits, sign * term.coefficient).expect("a job's terms were checked");
         }
-        for gate in &self.gates {
+        let (cuts, mut stops) = (&self.job.additions.cuts, Vec::new());
+        for (number, gate) in &self.gates {
+            stops.resize(cuts.partition_point(|cut| cut.rotations > *number), writer.gate_count());
             let (shift, sign) = self.bits(&gate.pauli);
-            let test = match self.basis() {
-                Basis::Paulis { .. } => shift.iter().copied().map(conjugate).collect(),
-                Basis::Majoranas { .. } => majoranas::test(&shift, 2 * self.job.qubits),
-            };
-            writer.gate(&Gate { shift, test, angle: scaled(gate.angle, sign) }).expect("a job's gates were checked");
+            let gate = Gate { test: self.test(&shift), shift, angle: scaled(gate.angle, sign) };
+            writer.gate(&gate).expect("a job's gates were checked");
         }
-        writer
+        stops.resize(cuts.len(), writer.gate_count());
+        (writer, stops)
+    }
+
+    pub fn readout(&self, stops: Vec<usize>) -> Readout {
+        let key = |bits: &[u32]| {
+            let mut key = vec![0; self.words()];
+            bits.iter().for_each(|&bit| key[bit as usize / 64] |= 1 << (bit % 64));
+            key
+        };
+        let string = |candidate, term: &job::Term| {
+            let (shift, sign) = self.bits(&term.pauli);
+            PoolString {
+                candidate,
+                coefficient: sign * term.coefficient,
+                shift: key(&shift),
+                test: key(&self.test(&shift)),
+            }
+        };
+        let Additions { pool, operator, .. } = &self.job.additions;
+        let strings =
+            (0..).zip(pool).flat_map(|(candidate, terms)| terms.iter().map(move |term| string(candidate, term)));
+        let files = |wanted| OperatorFiles { wanted, qubits: self.job.qubits, places: self.qubits.clone() };
+        let pool = Pool { candidates: pool.len(), strings: strings.collect() };
+        Readout { stops, pool, operator: operator.clone().map(files) }
     }
 }

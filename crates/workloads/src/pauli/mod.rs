@@ -1,10 +1,15 @@
 //! The `pauli` workload: the library's propagator, with Pauli or Majorana strings for its terms.
 
+mod afresh;
+#[cfg(test)]
+mod afresh_tests;
 mod circuit;
 #[cfg(test)]
 mod circuit_tests;
 mod layout;
 mod majoranas;
+mod operator;
+mod pool;
 mod session;
 #[cfg(test)]
 mod size_tests;
@@ -15,15 +20,16 @@ mod tests;
 
 use hashferry::{Propagator, Result, Summary, World};
 
+use self::afresh::Reader;
 use self::circuit::Payload;
 pub use self::circuit::payload;
+pub use self::session::Requests;
 pub use self::sizing::{COUNT_FORMAT, Count, Sizer};
 use crate::{Answer, PAYLOAD_HEADER_BYTES};
 
 /// A rank's program, in a world that was given a [`payload`].
 ///
-/// Rank 0 publishes an [`Answer`]. When serving, that has no evaluations. Each request is then a point
-/// in little-endian `f64`s, and its answer is the value and the gradient in the same form.
+/// Rank 0 publishes an [`Answer`]. When serving, that has no evaluations. It then answers [`Requests`].
 pub fn run(world: &mut World) -> Result<()> {
     answer(world).map(drop)
 }
@@ -38,13 +44,14 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
         propagator.assume(summary);
     }
     propagator.expect(if header.mode.only_counts { 0 } else { header.points as u64 });
-    if world.is_on_trial() && !sizing::try_out(world, &header, &mut propagator)? {
+    let reader = Reader::new(world, &payload)?;
+    if world.is_on_trial() && !sizing::try_out(world, &payload, &reader, &mut propagator)? {
         return Ok(None);
     }
     if header.mode.serve {
-        session::serve(world, &payload, propagator)
+        session::serve(world, &payload, &reader, propagator)
     } else {
-        session::solve(world, &payload, propagator)
+        session::solve(world, &payload, &reader, propagator)
     }
     .map(Some)
 }

@@ -15,7 +15,7 @@ use crate::job::{Angle, Axis, Gate, PauliJob, Term};
 /// The job's count, and the most that a rank has charged by the end of an evaluation.
 fn measure(job: &PauliJob, processes: u32) -> (Count, u64) {
     let ranks = local::run_with(processes, Options::default(), |world| {
-        let circuit = Layout::new(job).circuit().finish();
+        let circuit = Layout::new(job).circuit().0.finish();
         let algebra = Layout::new(job).algebra();
         let mut propagator = Propagator::new(world, circuit, algebra, &job.parameters, job.min_coefficient)?;
         let count = propagator.measure(world)?;
@@ -82,7 +82,7 @@ fn pairs_that_only_create_a_dead_end_are_pruned() {
     let held_bytes = |qubits| {
         let job = doubling_job(qubits);
         let ranks = local::run(1, |world| {
-            let circuit = Layout::new(&job).circuit().finish();
+            let circuit = Layout::new(&job).circuit().0.finish();
             let algebra = Layout::new(&job).algebra();
             let mut propagator = Propagator::new(world, circuit, algebra, &job.parameters, None)?;
             assert_eq!(propagator.build(world)?.pairs, (1 << qubits) - 1);

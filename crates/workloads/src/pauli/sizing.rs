@@ -2,10 +2,11 @@
 
 use hashferry::{Error, Prediction, Propagator, Result, World};
 
-use super::circuit::Header;
+use super::afresh::Reader;
+use super::circuit::Payload;
 use super::session::ANSWER_COPIES;
 use super::strings::Strings;
-use crate::job::PauliJob;
+use crate::job::{Method, PauliJob};
 
 /// What a trial finds.
 pub type Count = hashferry::Size;
@@ -16,39 +17,53 @@ pub const COUNT_FORMAT: &str = "hashferry pauli count 2";
 /// What it takes to predict a job's need, without the job.
 pub struct Sizer {
     points: usize,
-    parameters: usize,
+    /// In the results of one point.
+    numbers: usize,
 }
 
 impl Sizer {
     /// It builds nothing.
     pub fn new(job: &PauliJob) -> Self {
-        Self { points: job.points().count(), parameters: job.parameters.len() }
+        Self { points: job.points().count(), numbers: job.parameters.len() + job.fresh_numbers() }
     }
 
     /// The need of the worst of so many processes.
     pub fn need(&self, count: &Count, processes: u32) -> Prediction {
         let mut need = count.need(processes);
         // Rank 0 logs a digest, the seconds, the value and the gradient of each point.
-        let logged_bytes = 8 * self.points as u64 * (3 + self.parameters as u64);
+        let logged_bytes = 8 * self.points as u64 * (3 + self.numbers as u64);
         need.parts.push(("results".to_owned(), (1 + ANSWER_COPIES) * logged_bytes + Prediction::page_ends_bytes(2)));
         need
     }
 }
 
 /// Builds with no commit, and judges the count as `plan` would. Returns whether the job goes on.
-pub fn try_out(world: &mut World, header: &Header, propagator: &mut Propagator<Strings>) -> Result<bool> {
+pub fn try_out(
+    world: &mut World,
+    payload: &Payload,
+    reader: &Reader,
+    propagator: &mut Propagator<Strings>,
+) -> Result<bool> {
+    let header = &payload.header;
     // A job that has all of its results needs no build.
     if !header.mode.serve && propagator.has_finished(header.points) {
         return world.admit(0).map(|()| true);
     }
-    let count = propagator.measure(world)?;
+    if header.method != Method::Afresh {
+        propagator.measure(world)?;
+    }
+    if header.method != Method::Replayed && !(header.mode.serve && world.is_resumed()) {
+        reader.propagate_all(world, payload, propagator)?;
+    }
+    let count = propagator.measure_so_far(world)?;
     if world.rank() == 0 && !world.is_resumed() {
         world.report_count(postcard::to_stdvec(&count).expect("plain numbers serialise"))?;
     }
     if header.mode.only_counts {
         return Ok(false);
     }
-    let need = Sizer { points: header.points, parameters: header.parameters }.need(&count, world.size());
+    let need =
+        Sizer { points: header.points, numbers: header.parameters + header.fresh_numbers }.need(&count, world.size());
     if world.rank() == 0 && header.mode.disk_room_bytes.is_some_and(|room_bytes| need.disk_bytes > room_bytes) {
         return Err(Error::Budget("too little disk for the job's commits".into()));
     }

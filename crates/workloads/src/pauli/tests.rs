@@ -12,7 +12,7 @@ use crate::answer::{Expectation, Results};
 use crate::job::{Angle, Axis, Factor, Gate, PauliJob, PauliString, Term, named};
 use crate::{Job, Mode, reference};
 
-fn solve(job: &PauliJob, processes: u32) -> Answer {
+pub(super) fn solve(job: &PauliJob, processes: u32) -> Answer {
     let payload = crate::payload(&Job::Pauli(job.clone()), Mode::default());
     let mut answers = local::run_with(processes, Options { payload: &payload, ..Options::default() }, answer).unwrap();
     answers.swap_remove(0).expect("it is not only counted")

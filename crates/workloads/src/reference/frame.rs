@@ -1,6 +1,6 @@
 //! Takes the Clifford gates out of a job, by writing each as quarter turns and pushing every string back through those.
 
-use super::pauli::product;
+use super::pauli::{anticommute, product};
 use crate::job::{Angle, Axis, Clifford, Factor, PauliJob, PauliString};
 
 /// Rotations by π/2 that make up a gate but for its phase, in the order in which they act on the state.
@@ -38,8 +38,7 @@ pub fn without_cliffords(job: &PauliJob) -> PauliJob {
     let push_back = |string: &mut PauliString, rotations: usize| {
         let (earlier, mut sign) = (&turns[..turns.partition_point(|turns| turns.0 <= rotations)], 1.0);
         for turn in earlier.iter().flat_map(|turns| &turns.1).rev() {
-            let clashes = |own: &&Factor| turn.iter().any(|other| other.qubit == own.qubit && other.axis != own.axis);
-            if string.iter().filter(clashes).count() % 2 == 1 {
+            if anticommute(turn, string) {
                 let turned = product(turn, string);
                 (*string, sign) = (turned.0, sign * turned.1);
             }

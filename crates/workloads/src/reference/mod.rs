@@ -1,13 +1,14 @@
 //! Each job solved by its definition, in one process. Nothing here is shared with the workloads or the library.
 
 mod frame;
+mod fresh;
 mod pauli;
 mod synthetic;
 
 use std::time::Instant;
 
-use crate::answer::Results;
-use crate::job::Values;
+use crate::answer::{Fresh, Results};
+use crate::job::{Method, Values};
 use crate::{Answer, Job};
 
 /// An answer to check others against.
@@ -53,10 +54,27 @@ pub fn solve(job: &Job, memory_bytes: u64) -> Result<Reference, TooLarge> {
             (job.terms, results)
         }
         Job::Pauli(job) => {
-            let job = &frame::without_cliffords(job);
-            let circuit = clock.lap(pauli::Circuit::build(job, fits)?);
-            let evaluations = job.points().map(|point| clock.lap(circuit.evaluate(point))).collect();
-            (circuit.terms(), Results::Pauli { pairs: circuit.pairs(), evaluations })
+            let (method, plain) = (job.additions.method, frame::without_cliffords(job));
+            let circuit =
+                clock.lap((method != Method::Afresh).then(|| pauli::Circuit::build(&plain, fits)).transpose()?);
+            let mut counts = circuit.as_ref().map(|circuit| [circuit.terms(), circuit.pairs()]);
+            let (mut replays, mut fresh) = (Vec::new(), Vec::new());
+            for point in job.points() {
+                let replayed = circuit.as_ref().map(|circuit| circuit.evaluate(point));
+                if method == Method::Replayed {
+                    replays.extend(replayed);
+                } else {
+                    let (found, own_counts) = fresh::propagate(job, point, fits)?;
+                    fresh.push(Fresh { replayed, ..found });
+                    counts.get_or_insert(own_counts);
+                }
+                clock.lap(());
+            }
+            let [terms, pairs] = counts.expect("a job has a point");
+            match method {
+                Method::Replayed => (terms, Results::Pauli { pairs, evaluations: replays }),
+                _ => (terms, Results::Fresh { pairs, evaluations: fresh }),
+            }
         }
     };
     let build_seconds = clock.laps.remove(0);

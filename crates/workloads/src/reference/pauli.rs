@@ -107,6 +107,11 @@ pub fn product(gate: &[Factor], term: &[Factor]) -> (Vec<Factor>, f64) {
     (product, if powers_of_i % 4 == 0 { 1.0 } else { -1.0 })
 }
 
+pub fn anticommute(first: &[Factor], second: &[Factor]) -> bool {
+    let clashes = |own: &&Factor| first.iter().any(|other| other.qubit == own.qubit && other.axis != own.axis);
+    second.iter().filter(clashes).count() % 2 == 1
+}
+
 fn only_z(string: &[Factor]) -> bool {
     string.iter().all(|factor| factor.axis == Axis::Z)
 }
@@ -129,7 +134,7 @@ fn is_kept(job: &PauliJob, string: &[Factor]) -> bool {
 }
 
 /// A string's expectation in the initial state.
-fn worth(job: &PauliJob, string: &[Factor]) -> f64 {
+pub fn worth(job: &PauliJob, string: &[Factor]) -> f64 {
     let sign = |factor: &Factor| if job.additions.initial_state.contains(&factor.qubit) { -1.0 } else { 1.0 };
     if only_z(string) { string.iter().map(sign).product() } else { 0.0 }
 }
@@ -160,12 +165,14 @@ pub struct Circuit<'a> {
     job: &'a PauliJob,
     strings: Strings,
     layers: Vec<Layer<'a>>,
+    /// The coefficients at the end of the build.
+    built: Vec<f64>,
 }
 
 impl<'a> Circuit<'a> {
     /// `fits` is shown the bytes needed so far, as they grow.
     pub fn build(job: &'a PauliJob, fits: impl Fn(u64) -> Result<(), TooLarge>) -> Result<Self, TooLarge> {
-        let mut circuit = Self { job, strings: Strings::default(), layers: Vec::new() };
+        let mut circuit = Self { job, strings: Strings::default(), layers: Vec::new(), built: Vec::new() };
         for term in &job.observable {
             circuit.strings.number(&term.pauli);
         }
@@ -193,7 +200,7 @@ impl<'a> Circuit<'a> {
             }
             circuit.layers.push(Layer { gate, terms: values.len(), pairs });
         }
-        Ok(circuit)
+        Ok(Self { built: values, ..circuit })
     }
 
     fn find_pairs(&mut self, gate: &Gate, sin: f64, anticommuting: &[usize], values: &[f64]) -> Vec<Pair> {
@@ -215,6 +222,10 @@ impl<'a> Circuit<'a> {
         pairs.dedup_by_key(|pair| pair.first);
         pairs.shrink_to_fit();
         pairs
+    }
+
+    pub fn built_terms(&self) -> impl Iterator<Item = (Vec<Factor>, f64)> {
+        self.strings.by_number.iter().map(|string| string.to_vec()).zip(self.built.iter().copied())
     }
 
     pub fn terms(&self) -> u64 {

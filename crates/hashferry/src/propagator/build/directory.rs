@@ -121,6 +121,23 @@ impl Directory {
         Ok(())
     }
 
+    /// Closes up the terms for which `keeps` is true. It is given each term, its latest visit and what it would become.
+    pub fn retain(&mut self, mut keeps: impl FnMut(usize, u64, usize) -> bool) {
+        let (bytes, mut term, mut end) = (&mut self.entries[..], 0, 0);
+        self.terms = 0;
+        while let Some((visit, packed)) = bytes[term..].split_first_chunk() {
+            let length = VISIT_BYTES + key::length(packed, self.words);
+            if keeps(term, from_five(*visit), end) {
+                bytes.copy_within(term..term + length, end);
+                (end, self.terms) = (end + length, self.terms + 1);
+            }
+            term += length;
+        }
+        self.entries.truncate(end);
+        self.entries.shrink_to_fit();
+        self.drop_index();
+    }
+
     /// Frees the index, which [`make_room`](Self::make_room) would make again.
     pub fn drop_index(&mut self) {
         self.index.release();

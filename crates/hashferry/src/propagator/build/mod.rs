@@ -7,6 +7,7 @@ mod classes;
 mod directory;
 mod exchange;
 mod home;
+mod live;
 mod messages;
 mod rotations;
 mod work;
@@ -18,6 +19,7 @@ use self::classes::{Classes, LAST_MASK, MASK, Reach};
 use self::directory::Directory;
 use self::exchange::{Slice, agree, excess, keep_asking_classes, slice_records};
 use self::home::{Acted, Home, Sweep};
+pub use self::live::OwnTerms;
 use self::messages::{Outbox, VISIT_BITS};
 use self::rotations::Rotations;
 pub use self::rotations::Threshold;
@@ -57,11 +59,15 @@ pub struct Setting<'a> {
     pub circuit: &'a Circuit,
     pub point: &'a [f64],
     pub threshold: Threshold,
+    /// If not, it keeps only the terms that are not 0, and makes no blocks and no links.
+    pub is_recorded: bool,
+    /// No stage goes past this gate.
+    pub end: usize,
 }
 
 impl Setting<'_> {
     fn rotations(&self, gates: std::ops::Range<usize>) -> Result<Rotations> {
-        Ok(Rotations::new(Window::load(self.circuit, gates)?, self.point, self.threshold))
+        Ok(Rotations::new(Window::load(self.circuit, gates)?, self.point, self.threshold, self.is_recorded))
     }
 }
 
@@ -203,21 +209,29 @@ impl Build {
             let width = if position.largest_id >> 32 == 0 { 1 } else { 2 };
             (all_visits, position.pairs, position.largest_id) = (sums[0], position.pairs + sums[1], largest_id);
             if all_visits > 0 {
-                self.link(world, width, all_visits.div_ceil(slice))?;
+                self.link(world, width, all_visits.div_ceil(slice), setting.is_recorded)?;
             }
         }
         self.position.owes_cosines = true;
         let (first_gate, end_gate) = (first as u32, (first + gates) as u32);
-        let visits = outcome.map_or(0, |outcome| outcome.visits);
+        let visits = outcome.filter(|_| setting.is_recorded).map_or(0, |outcome| outcome.visits);
         self.record.stages.push(Stage { first_gate, end_gate, all_visits, first_visit, visits, start, links_start })
+    }
+
+    /// The gates whose cosines the live terms are due.
+    fn take_owed(&mut self, setting: Setting<'_>) -> Result<Rotations> {
+        setting.rotations(if std::mem::take(&mut self.position.owes_cosines) {
+            self.last_stage().gates()
+        } else {
+            0..0
+        })
     }
 
     /// Picks the next stage's gates, and finds the live terms that they act on.
     fn sweep(&mut self, setting: Setting<'_>) -> Result<(Rotations, Classes)> {
         let (first, circuit) = (self.gates_done(), setting.circuit);
-        let owed = if std::mem::take(&mut self.position.owes_cosines) { self.last_stage().gates() } else { 0..0 };
-        let last = setting.rotations(owed)?;
-        let mut next = setting.rotations(first..circuit.gate_count().min(first + STAGE_GATES))?;
+        let last = self.take_owed(setting)?;
+        let mut next = setting.rotations(first..setting.end.min(first + STAGE_GATES))?;
         let maps = &mut self.scratch.sweep_maps;
         maps.clear();
         next.window.tests.add_to(maps, MASK);
@@ -228,6 +242,9 @@ impl Build {
         let classes = Classes::new(&next, circuit.words(), first as u64, maps);
         let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold };
         self.home.sweep(&sweep, &mut self.scratch.acted)?;
+        if !setting.is_recorded {
+            self.home.drop_dead_terms();
+        }
         Ok((next, classes))
     }
 
@@ -242,7 +259,8 @@ impl Build {
         let progress = self.gates_done() as f64 / setting.circuit.gate_count() as f64;
         let Scratch { block_maps, acted, reports, work, most_records, .. } = &mut self.scratch;
         let (words, size) = (setting.circuit.words(), u64::from(world.size()));
-        let own = [self.home.directory.terms, acted.tags.len(), acted.askers()].map(|count| count as u64);
+        let own_terms = if setting.is_recorded { self.home.directory.terms } else { self.home.live_terms.len() };
+        let own = [own_terms, acted.tags.len(), acted.askers()].map(|count| count as u64);
         let ([terms, mut all_acted, askers], [excess, ..]) = agree(world, own, [excess(world, acted), 0, 0])?;
         let limit = (terms / CLASS_SHARE).clamp(LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT);
         let slice = slice_records(terms, progress, world.size());
@@ -269,7 +287,7 @@ impl Build {
         }
         let (gates, count) = (Gates::new(rotations, setting.threshold, words, block_maps), all_acted.div_ceil(slice));
         let most_terms = if is_last_resort { u64::MAX } else { all_acted / count / size * 2 + 8 * limit };
-        let mut sink = Sink::new(&mut self.record, reports, Ids::of(world), setting.threshold);
+        let mut sink = Sink::new(&mut self.record, reports, Ids::of(world), setting);
         let mut terms = Outbox::new(world.budget());
         for number in 0..count {
             self.home.send(acted, Slice { number, count }, &mut terms)?;
@@ -292,15 +310,17 @@ impl Build {
     }
 
     /// Reports the stage's visits to their terms' homes, which reply with the visits before.
-    fn link(&mut self, world: &mut World, width: usize, slices: u64) -> Result<()> {
+    fn link(&mut self, world: &mut World, width: usize, slices: u64, is_recorded: bool) -> Result<()> {
         let [mut replies, mut answers, mut earlier] = [(); 3].map(|()| Buffer::new(world.budget()));
         for reports in self.scratch.reports.slices(slices as usize) {
             replies.clear();
             self.scratch.most_records = self.scratch.most_records.max(reports.len() as u64);
             let route =
                 world.open_round(reports, Combine::No, |reports| self.home.receive(reports, width, &mut replies))?;
-            world.backward(&route, width, &replies, &mut answers)?;
-            earlier.extend_from_slice(&answers)?;
+            if is_recorded {
+                world.backward(&route, width, &replies, &mut answers)?;
+                earlier.extend_from_slice(&answers)?;
+            }
         }
         self.record.push_links(&earlier, width)
     }

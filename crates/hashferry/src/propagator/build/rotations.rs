@@ -37,12 +37,13 @@ pub struct Rotations {
 }
 
 impl Rotations {
-    pub fn new(window: Window, point: &[f64], threshold: Threshold) -> Self {
+    /// A build that is recorded also serves other points, so it makes pairs where a sine is 0 at this one.
+    pub fn new(window: Window, point: &[f64], threshold: Threshold, is_recorded: bool) -> Self {
         let turns = if threshold.only_marks() {
             let marks = window.angles.iter().map(|angle| angle.quarter_turns().unwrap_or((1.0, 1.0)));
             marks.map(|(sin, cos)| (sin.abs(), cos.abs())).collect()
         } else {
-            window.turns(|angle| angle.built_at(point)).collect()
+            window.turns(|angle| if is_recorded { angle.built_at(point) } else { angle.at(point) }).collect()
         };
         Self { window, turns }
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use multiversion::multiversion;
 
+use super::Setting;
 use super::block::{Block, Cell, Gates};
 use super::messages::{ASKS, Outbox, Term};
 use super::rotations::Threshold;
@@ -28,13 +29,15 @@ pub struct Sink<'a> {
     reports: &'a mut Outbox,
     ids: Ids,
     threshold: Threshold,
+    is_recorded: bool,
     pub outcome: Outcome,
 }
 
 impl<'a> Sink<'a> {
-    pub fn new(record: &'a mut Record, reports: &'a mut Outbox, ids: Ids, threshold: Threshold) -> Self {
+    pub fn new(record: &'a mut Record, reports: &'a mut Outbox, ids: Ids, setting: Setting<'_>) -> Self {
+        let Setting { threshold, is_recorded, .. } = setting;
         reports.clear();
-        Self { record, reports, ids, threshold, outcome: Outcome::default() }
+        Self { record, reports, ids, threshold, is_recorded, outcome: Outcome::default() }
     }
 }
 
@@ -102,8 +105,12 @@ impl Work {
                 }
                 continue;
             }
-            report(&self.block, &self.arrived, offsets, &mut self.forest, sink, self.words)?;
-            sink.outcome.visits += self.block.visits.len() as u64;
+            if sink.is_recorded {
+                report(&self.block, &self.arrived, offsets, &mut self.forest, sink, self.words)?;
+                sink.outcome.visits += self.block.visits.len() as u64;
+            } else {
+                report_values(&self.block, &self.arrived, offsets, sink, self.words)?;
+            }
             sink.outcome.pairs += self.block.pairs.len() as u64;
             (taken, grown) = (taken + offsets.len() as u64, grown + self.block.cells.len() as u64);
             if 2 * self.block.cells.len() as u64 > limit {
@@ -193,6 +200,21 @@ fn report<'a>(
         let (id, value) = (sink.ids.own(first + visit as u64), sink.threshold.rounded(cells[term as usize].value));
         let record = offsets.get(term as usize).map(|&offset| Term(&arrived[offset as usize..]));
         sink.reports.push_report(id, value, record, key_of(visit))?;
+    }
+    Ok(())
+}
+
+/// Reports only the values, and so says nothing of a term that was 0 both before the stage and after.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn report_values<'a>(block: &Block, arrived: &[u8], offsets: &[u64], sink: &mut Sink<'a>, words: usize) -> Result<()> {
+    sink.record.largest_block = sink.record.largest_block.max(block.visits.len() + block.pairs.len());
+    for term in block.visits.iter().map(|&term| term as usize) {
+        let value = sink.threshold.rounded(block.cells[term].value);
+        let record = offsets.get(term).map(|&offset| Term(&arrived[offset as usize..]));
+        if record.is_some() || value != 0.0 {
+            sink.reports.push_report(0, value, record, &block.keys[term * words..][..words])?;
+            sink.outcome.visits += 1;
+        }
     }
     Ok(())
 }

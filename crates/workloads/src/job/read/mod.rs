@@ -2,6 +2,7 @@
 
 mod node;
 mod pauli;
+mod readout;
 mod synthetic;
 #[cfg(test)]
 mod tests;
@@ -101,6 +102,11 @@ impl Job {
 }
 
 impl PauliJob {
+    /// Reads `{"grow": [...]}`, and returns the job with those gates before its own.
+    pub fn grown(&self, bytes: &[u8]) -> Result<Self, JobError> {
+        readout::grown(self, Node::root(text(bytes)?)?)
+    }
+
     /// Reads a JSON list of parameters, and checks it as if it were in `evaluate_at`.
     pub fn parse_point(&self, bytes: &[u8]) -> Result<Vec<f64>, JobError> {
         pauli::point(Node::root(text(bytes)?)?, &pauli::largest_scales(&self.gates, self.parameters.len()))

@@ -67,6 +67,10 @@ impl<'a> Node<'a> {
         serde_json::from_str(self.text).map_err(|_| self.expected("a string"))
     }
 
+    pub fn flag(&self) -> Result<bool, JobError> {
+        self.text.parse().map_err(|_| self.expected("true or false"))
+    }
+
     pub fn number(&self) -> Result<f64, JobError> {
         match self.text.parse::<f64>() {
             Ok(number) if number.is_finite() => Ok(number),

@@ -9,7 +9,7 @@ use crate::job::{
     Additions, Angle, Axis, CLIFFORDS, Clifford, Factor, Gate, Job, PauliJob, PauliString, Term, limits, scaled,
 };
 
-const FIELDS: [&str; 10] = [
+const FIELDS: [&str; 15] = [
     "kind",
     "qubits",
     "observable",
@@ -20,23 +20,21 @@ const FIELDS: [&str; 10] = [
     "evaluate_at",
     "initial_state",
     "max_length",
+    "gradient",
+    "check",
+    "values_of_last",
+    "pool",
+    "operator",
 ];
 
 pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     let object = object.only(&FIELDS)?;
     let qubits = object.required("qubits")?.whole(1..=limits::QUBITS)? as u32;
-    let mut strings = Strings { qubits, room: limits::FACTORS };
+    let mut strings = Strings::new(qubits);
     let observable = observable(object.required("observable")?, &mut strings)?;
     let parameters = object.optional("parameters");
     let count = parameters.map_or(Ok(0), |list| list.list(limits::PARAMETERS, |_| Ok(())).map(|all| all.len()))?;
-    let (mut gates, mut cliffords) = (Vec::new(), Vec::new());
-    object.required("gates")?.list(limits::LAYERS, |node| {
-        match node.object()?.optional("gate") {
-            Some(_) => cliffords.push(clifford(node, qubits, gates.len())?),
-            None => gates.push(gate(node, &mut strings, count)?),
-        }
-        Ok(())
-    })?;
+    let (gates, cliffords) = gates(object.required("gates")?, &mut strings, count)?;
     let scales = largest_scales(&gates, count);
     let further_points = limits::EVALUATIONS.min(limits::GRADIENT_ENTRIES / count.max(1) as u64) - 1;
     let cut_off = |name| object.optional(name).map(|node| Ok(node.whole(0..=u32::MAX.into())? as u32)).transpose();
@@ -47,7 +45,7 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     let ones = object.optional("initial_state");
     let mut initial_state = ones.map_or(Ok(Vec::new()), |list| distinct_qubits(list, qubits))?;
     initial_state.sort_unstable();
-    let job = PauliJob {
+    let mut job = PauliJob {
         qubits,
         observable,
         gates,
@@ -57,12 +55,29 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
         evaluate_at: object
             .optional("evaluate_at")
             .map_or(Ok(Vec::new()), |list| list.list(further_points, |node| point(node, &scales)))?,
-        additions: Additions { cliffords, initial_state, max_length },
+        additions: Additions { cliffords, initial_state, max_length, ..Additions::default() },
     };
-    if job.additions != Additions::default() && job.absorbed().is_none() {
-        return Err(too_many_factors(object.required("gates")?));
+    if job.additions != Additions::default() {
+        check_size(object.required("gates")?, &job)?;
     }
+    super::readout::read(&object, &mut strings, &mut job)?;
     Ok(Job::Pauli(job))
+}
+
+pub fn gates(list: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<(Vec<Gate>, Vec<Clifford>), JobError> {
+    let (mut gates, mut cliffords) = (Vec::new(), Vec::new());
+    list.list(limits::LAYERS, |node| {
+        match node.object()?.optional("gate") {
+            Some(_) => cliffords.push(clifford(node, strings.qubits, gates.len())?),
+            None => gates.push(gate(node, strings, parameters)?),
+        }
+        Ok(())
+    })?;
+    Ok((gates, cliffords))
+}
+
+pub fn check_size(node: Node<'_>, job: &PauliJob) -> Result<(), JobError> {
+    job.absorbed().map(drop).ok_or_else(|| too_many_factors(node))
 }
 
 fn too_many_factors(node: Node<'_>) -> JobError {
@@ -89,13 +104,17 @@ fn clifford(node: Node<'_>, qubits: u32, after: usize) -> Result<Clifford, JobEr
 }
 
 /// Reads strings in either spelling.
-struct Strings {
+pub struct Strings {
     qubits: u32,
     /// The factors that Majorana strings may still come to.
     room: u64,
 }
 
 impl Strings {
+    pub fn new(qubits: u32) -> Self {
+        Self { qubits, room: limits::FACTORS }
+    }
+
     fn read(&mut self, node: Node<'_>, entry: &Object<'_>) -> Result<Phased, JobError> {
         let Some(list) = entry.optional("majorana") else {
             return Ok(Phased { string: string(entry.required("pauli")?, self.qubits)?, power: 0 });
@@ -114,14 +133,14 @@ impl Strings {
     }
 }
 
-fn threshold(node: Node<'_>) -> Result<f64, JobError> {
+pub fn threshold(node: Node<'_>) -> Result<f64, JobError> {
     match node.number()? {
-        least if least < 0.0 => Err(node.error("cannot be negative; leave it out to keep every pair")),
+        least if least < 0.0 => Err(node.error("cannot be negative; leave it out to keep all")),
         least => Ok(least),
     }
 }
 
-fn observable(list: Node<'_>, strings: &mut Strings) -> Result<Vec<Term>, JobError> {
+pub fn observable(list: Node<'_>, strings: &mut Strings) -> Result<Vec<Term>, JobError> {
     let (mut terms, mut places) = (Vec::new(), HashMap::new());
     list.list(limits::OBSERVABLE_ENTRIES, |node| {
         let entry = node.object()?.only(&["pauli", "coefficient", "majorana"])?;

@@ -13,6 +13,9 @@ const PAULI: &str = r#"{"kind": "pauli", "qubits": 3,
 const CIRCUIT: &str = r#"{"kind": "pauli", "qubits": 3, "initial_state": [1, 0], "max_length": 4,
  "observable": [{"majorana": [2, 3], "coefficient": 1.0}],
  "gates": [{"gate": "cx", "qubits": [2, 0]}, {"majorana": [1, 4], "angle": 0.3}]}"#;
+const AFRESH: &str = r#"{"kind": "pauli", "qubits": 2, "observable": [], "gradient": false, "values_of_last": [0, 3],
+ "gates": [{"gate": "h", "qubits": [0]}, {"pauli": "Z0", "angle": 1}, {"gate": "h", "qubits": [0]}],
+ "pool": [[{"pauli": "Y1", "coefficient": 1}]], "operator": {"folder": "out", "above": 0.1}}"#;
 const SYNTHETIC: &str = r#"{"kind": "synthetic", "terms": 9000, "layers": 50, "one_in": 5, "pattern": "xor"}"#;
 
 fn parse(text: &str) -> Job {
@@ -99,6 +102,15 @@ fn an_error_gives_the_place_and_the_cause() {
         (CIRCUIT, "[1, 4]", "[1, 6]", "from 0 to 5"),
         (CIRCUIT, "[1, 4]", r#"[1, 4], "pauli": "X0""#, "not both"),
         (CIRCUIT, "\"max_length\"", r#""max_weight": 2, "max_length""#, "at max_length: a job takes"),
+        (CIRCUIT, "4,", r#"4, "check": 1,"#, "at check: expected true or false"),
+        (CIRCUIT, "4,", r#"4, "pool": [],"#, "at pool: only a job with \"gradient\": false"),
+        (AFRESH, "false", r#"false, "check": true"#, "at check: a job with no gradient"),
+        (AFRESH, "[0, 3]", "[3, 0]", "must rise"),
+        (AFRESH, "[0, 3]", "[4]", "from 0 to 3"),
+        (AFRESH, "[0, 3]", "[2]", "at values_of_last: the last 2 gates have no value of their own"),
+        (AFRESH, "Y1", "Y2", "at pool[0][0].pauli: qubit 2 is out of range"),
+        (AFRESH, "out", "", "at operator.folder: the name is empty"),
+        (AFRESH, "false", r#"false, "evaluate_at": [[]]"#, "the operator is that of one point"),
         (SYNTHETIC, "synthetic", "dense", "at kind: expected \"synthetic\" or \"pauli\""),
         (SYNTHETIC, r#""terms": 9000,"#, "", "line 1, column 1: the field \"terms\" is missing"),
         (SYNTHETIC, "9000", "0", "at terms: expected a whole number from 1 to 1099511627776, found 0"),
@@ -140,7 +152,7 @@ proptest! {
 
     #[test]
     fn a_damaged_file_is_read_or_refused_at_a_place_within_it(
-        clean in prop::sample::select(&[PAULI, CIRCUIT, SYNTHETIC][..]),
+        clean in prop::sample::select(&[PAULI, CIRCUIT, AFRESH, SYNTHETIC][..]),
         edits in prop::collection::vec((any::<prop::sample::Index>(), 0usize..4, "[\\]\\[{}\":,0-9eXI. \né-]{0,3}"), 1..4),
     ) {
         let mut bytes = Vec::from(clean);

@@ -1,0 +1,51 @@
+//! Jobs that propagate afresh, killed between commits that are cut within their propagations.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Scratch, result_bits};
+
+fn assert_kills_change_nothing(changes: Value, written: &[&str]) {
+    let scratch = Scratch::new();
+    scratch.vary("ising-ring.json", "job.json", changes);
+    let whole = scratch.json("solve job.json -n 3 --count count");
+    let take = |name: &&str| (fs::read(scratch.path(name)).unwrap(), fs::remove_file(scratch.path(name)).unwrap());
+    let files: Vec<_> = written.iter().map(take).collect();
+    for fifths in 1..4 {
+        let round = whole["rounds"].as_u64().unwrap() * fifths / 5;
+        let mut run = scratch.start("solve job.json -n 3 --count count --commit-every 3 --json");
+        run.hold_after_commit(round).signal(Signal::KILL);
+        let resumed = run.finish().json();
+        assert_eq!((result_bits(&resumed), &resumed["restarts"]), (result_bits(&whole), &json!(1)));
+        assert!(resumed["resumed_from_round"].as_u64().unwrap() >= round);
+        assert!(written.iter().map(take).eq(files.iter().cloned()));
+    }
+}
+
+#[test]
+fn values_of_ends_and_slopes_keep_their_bits() {
+    let pool = json!([[{"pauli": "Y0", "coefficient": 1}]]);
+    assert_kills_change_nothing(json!({"gradient": false, "values_of_last": [10, 50, 90], "pool": pool}), &[]);
+}
+
+#[test]
+fn checks_keep_their_bits() {
+    assert_kills_change_nothing(json!({"check": true}), &[]);
+}
+
+#[test]
+fn the_operator_keeps_its_bytes() {
+    let changes = json!({"gradient": false, "evaluate_at": [], "operator": {"folder": "out"}});
+    assert_kills_change_nothing(changes, &["out/terms-0-of-3.npy", "out/terms-1-of-3.npy", "out/terms-2-of-3.npy"]);
+}
+
+#[test]
+fn a_job_that_outgrows_its_budget_is_refused_and_writes_nothing() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-10m").stdout);
+    scratch.vary("job.json", "job.json", json!({"gradient": false, "evaluate_at": [], "operator": {"folder": "out"}}));
+    scratch.run("solve job.json -n 2 --memory 8MiB").expect(3, &["does not fit"]);
+    assert_eq!(scratch.tree("out").len(), 1);
+}

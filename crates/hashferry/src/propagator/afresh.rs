@@ -1,0 +1,267 @@
+//! Propagation at one point that retains nothing: a build with the true angles, and no record, links or pruning.
+
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::IntoBytes;
+
+use super::build::{Build, OwnTerms, Setting, Threshold};
+use super::limits::{self, BUILD_WORK};
+use super::{Algebra, Circuit, Phase, Propagator, log, outgrown};
+use crate::error::require;
+use crate::{Buffer, Error, Result, Save, Saved, World};
+
+/// The result of a propagation at one point, with the pairs of that point.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Propagation {
+    /// The sum over all terms of coefficient times worth.
+    pub value: f64,
+    /// The root of what truncation took from the sum of the coefficients' squares, which whole rotations keep.
+    pub dropped: f64,
+    /// Those at the end that are larger in size than `min_coefficient`, or than 0.
+    pub terms: u64,
+    /// Over all gates.
+    pub pairs: u64,
+    /// The value at each of the stops.
+    pub values: Vec<f64>,
+    /// What the ranks read from their terms, added up.
+    pub sums: Vec<f64>,
+    /// The time that it took, less that of an earlier one from which it went on.
+    pub seconds: f64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Position {
+    /// Digests: of the point, the threshold and the stops, and of the circuit.
+    request: u64,
+    circuit: u64,
+    /// Once it has passed all gates, their [`Circuit::digest_up_to`].
+    passed: Option<u64>,
+    /// The observable's sum of squares, in the circuit's unit.
+    squares: f64,
+    values: Vec<f64>,
+    seconds: f64,
+}
+
+/// The latest propagation, and the results that were remembered.
+pub struct Afresh {
+    run: Option<(Position, Box<Build>)>,
+    /// On rank 0, each result's digest and where its bytes start.
+    index: Buffer<[u64; 2]>,
+    results: Buffer<u8>,
+}
+
+impl Afresh {
+    /// The results are from the last commit, at this P or at another.
+    pub fn restore(world: &mut World, words: usize) -> Result<Self> {
+        let read = |mut saved: Saved<'_>| -> Result<_> {
+            Ok((saved.array_or_empty("index of propagations")?, saved.array_or_empty("propagations")?))
+        };
+        let is_inherited = world.inherited_size().is_some() && world.rank() == 0;
+        let (index, results) = if is_inherited { read(world.inherited(0)?) } else { read(world.saved()) }?;
+        let run = match world.saved().has("propagation")? {
+            true => world.restore_value("propagation")?.zip(Build::restore(world, words)?.map(Box::new)),
+            false => None,
+        };
+        Ok(Self { run, index, results })
+    }
+
+    /// Its terms then have the regions that a build would.
+    pub fn has_terms(&self) -> bool {
+        self.run.is_some()
+    }
+
+    pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
+        if !self.index.is_empty() {
+            save.append("index of propagations", &self.index).append("propagations", &self.results);
+        }
+    }
+
+    pub fn save_terms<'a>(&'a self, save: &mut Save<'a>) {
+        if let Some((position, build)) = &self.run {
+            build.save(save.value("propagation", position));
+        }
+    }
+
+    /// All ranks must call it.
+    pub fn drop_terms(&mut self, world: &mut World) {
+        if self.run.take().is_some() {
+            world.discard_journal();
+        }
+    }
+
+    pub fn forget(&mut self, world: &mut World) {
+        self.drop_terms(world);
+        self.index.clear();
+        self.results.clear();
+    }
+
+    fn recall(&self, digest: u64) -> Option<Propagation> {
+        let [_, start] = self.index.iter().find(|entry| entry[0] == digest)?;
+        postcard::from_bytes(self.results.get(*start as usize..)?).ok()
+    }
+}
+
+impl<A: Algebra> Propagator<A> {
+    /// Takes the observable through the circuit at one point, with that point's own pairs. It retains nothing, so it
+    /// takes less memory than a build and gives no gradient. An evaluation's build is left as it is.
+    ///
+    /// `stops` are rising numbers of gates, after each of which the value is taken too. At the end, `read` is shown
+    /// this rank's terms, and returns as many numbers as on every other rank.
+    ///
+    /// The terms stay, and are committed, until the next evaluation or the next propagation at another point. One at
+    /// the same point goes on from them, also after [`grow`](Self::grow). A solver makes a [trial](World::begin_trial)
+    /// of this with [`measure_so_far`](Self::measure_so_far).
+    pub fn propagate(
+        &mut self,
+        world: &mut World,
+        point: &[f64],
+        stops: &[usize],
+        read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
+    ) -> Result<Propagation> {
+        self.check(point)?;
+        let gates = self.circuit.gate_count();
+        require!(stops.is_sorted() && stops.last() <= Some(&gates), "stops must rise, up to the {gates} gates");
+        if matches!(self.state.phase, Phase::Building(_) | Phase::Pruning(_)) {
+            self.forget_build(world);
+        }
+        let mut done = 0;
+        let passed = self.pass_gates(world, point, stops, &mut done);
+        if matches!(passed, Err(Error::Budget(_))) && world.is_on_trial() {
+            return Err(outgrown(BUILD_WORK * done as f64 / gates.max(1) as f64));
+        }
+        passed?;
+
+        let setting = setting(&self.circuit, point, self.threshold, gates);
+        let (position, build) = self.state.afresh.run.as_mut().expect("it has passed the gates");
+        let (pairs, largest_block) = (build.pairs(), build.largest_block() as u64);
+        let (terms, least) = (build.settle(setting)?, self.threshold.least());
+        let count = terms.coefficients().iter().filter(|coefficient| coefficient.abs() > least).count();
+        let mut sums = read(&mut self.algebra, terms)?;
+        let own = sums.len();
+        sums.extend([value(&mut self.algebra, terms)?, squares(&self.circuit, terms), count as f64]);
+        world.all_reduce(&mut sums, |a, b| a + b)?;
+        let [value, squares, count] = sums.split_off(own).try_into().expect("three were added");
+        self.state.progress.largest_block = self.state.progress.largest_block.max(largest_block);
+        position.passed = Some(self.circuit.digest_up_to(gates)?);
+        Ok(Propagation {
+            value,
+            dropped: (position.squares - squares).max(0.0).sqrt() * self.circuit.unit(),
+            terms: count as u64,
+            pairs,
+            values: position.values.clone(),
+            sums,
+            seconds: position.seconds + self.clock.elapsed().as_secs_f64(),
+        })
+    }
+
+    /// Like [`propagate`](Self::propagate), but keeps the result in place of the terms. A call with the same point and
+    /// stops gets it at once, also in a resumed program, and `read` is then not called.
+    pub fn propagate_once(
+        &mut self,
+        world: &mut World,
+        point: &[f64],
+        stops: &[usize],
+        read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
+    ) -> Result<Propagation> {
+        let digest = self.request(point, stops) ^ self.circuit.digest();
+        if let Some(known) = world.broadcast_value(&self.state.afresh.recall(digest))? {
+            return Ok(known);
+        }
+        let found = self.propagate(world, point, stops, read)?;
+        let Afresh { run, index, results } = &mut self.state.afresh;
+        *run = None;
+        world.release_scratch();
+        if world.rank() == 0 {
+            index.push([digest, results.len() as u64])?;
+            results.extend_from_slice(&postcard::to_stdvec(&found).expect("plain numbers serialise"))?;
+        }
+        world.cheap_safe_point(|save| self.state.save(save))?;
+        Ok(found)
+    }
+
+    /// Changes to a circuit with the same words and parameters. If it only adds gates after those of the latest
+    /// propagation, the next one at that point passes just those. An evaluation takes a new build.
+    pub fn grow(&mut self, world: &mut World, circuit: Circuit) -> Result<()> {
+        let shape = |circuit: &Circuit| (circuit.words(), circuit.parameters());
+        require!(shape(&circuit) == shape(&self.circuit), "a grown circuit keeps its words and its parameters");
+        self.tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
+        self.circuit = circuit;
+        Ok(())
+    }
+
+    fn request(&self, point: &[f64], stops: &[usize]) -> u64 {
+        log::digest(xxh3_64_with_seed(stops.as_bytes(), self.threshold.least().to_bits()), point)
+    }
+
+    /// Goes on from the latest terms if they are on the way, and otherwise from the observable.
+    fn pass_gates(&mut self, world: &mut World, point: &[f64], stops: &[usize], done: &mut usize) -> Result<()> {
+        let (request, circuit, gates) = (self.request(point, stops), &self.circuit, self.circuit.gate_count());
+        let run = &mut self.state.afresh.run;
+        self.clock = Instant::now();
+        match run {
+            Some((at, _)) if (at.request, at.circuit, at.passed) == (request, circuit.digest(), None) => {}
+            Some((at, build))
+                if at.request == request && at.passed == Some(circuit.digest_up_to(build.gates_done().min(gates))?) =>
+            {
+                at.seconds *= f64::from(at.circuit == circuit.digest());
+                (at.circuit, at.passed) = (circuit.digest(), None);
+                world.discard_journal();
+            }
+            _ => {
+                // Another launch may ask for another point, so no journal may reach back past here.
+                *run = None;
+                world.discard_journal();
+                let setting = setting(circuit, point, self.threshold, gates);
+                let mut build = Box::new(Build::start(world, setting)?);
+                let mut sum = [squares(circuit, build.settle(setting)?)];
+                world.all_reduce(&mut sum, |a, b| a + b)?;
+                *run = Some((
+                    Position { request, circuit: circuit.digest(), squares: sum[0], ..Position::default() },
+                    build,
+                ));
+            }
+        }
+        loop {
+            let (position, build) = self.state.afresh.run.as_mut().expect("it was started");
+            let stop = stops.get(position.values.len()).copied();
+            let setting = setting(&self.circuit, point, self.threshold, stop.unwrap_or(gates));
+            *done = build.gates_done();
+            if *done < setting.end {
+                build.step(world, setting, &mut self.algebra)?;
+                position.seconds += std::mem::replace(&mut self.clock, Instant::now()).elapsed().as_secs_f64();
+                world.show_progress(build.own_terms() as u64, build.gates_done() as u64, gates as u64);
+                world.safe_point(|save| self.state.save(save))?;
+            } else if stop.is_some() {
+                let mut sum = [value(&mut self.algebra, build.settle(setting)?)?];
+                world.all_reduce(&mut sum, |a, b| a + b)?;
+                position.values.push(sum[0]);
+            } else {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// With no threshold, every term that is not 0 asks.
+fn setting<'a>(circuit: &'a Circuit, point: &'a [f64], threshold: Threshold, end: usize) -> Setting<'a> {
+    Setting { circuit, point, threshold: Threshold(Some(threshold.least())), is_recorded: false, end }
+}
+
+fn value(algebra: &mut impl Algebra, terms: OwnTerms<'_>) -> Result<f64> {
+    let (mut sum, mut worths) = (0.0, Vec::new());
+    terms.each_batch(|keys, coefficients| {
+        worths.resize(coefficients.len(), 0.0);
+        algebra.worth(keys, &mut worths)?;
+        sum += worths.iter().zip(coefficients).map(|(worth, coefficient)| worth * coefficient).sum::<f64>();
+        Ok(())
+    })?;
+    Ok(sum)
+}
+
+fn squares(circuit: &Circuit, terms: OwnTerms<'_>) -> f64 {
+    let unit = circuit.unit();
+    // Sums of a few at a time keep the rounding of many millions small.
+    terms.coefficients().chunks(4096).map(|some| some.iter().map(|own| (own / unit).powi(2)).sum::<f64>()).sum()
+}

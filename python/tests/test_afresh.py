@@ -1,0 +1,114 @@
+"""Jobs with no gradient, checks, pools and growth on native ranks, held against a state vector."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+from scipy.stats import spearmanr
+
+import hashferry
+from hashferry import PauliJob
+from support import command, exact_value, kill_a_rank
+
+STEP = [{"pauli": f"X{qubit}", "parameter": 0} for qubit in range(8)]
+STEP += [{"pauli": f"Z{qubit} Z{(qubit + 1) % 8}", "parameter": 1} for qubit in range(8)]
+
+
+def ring(steps: int, **fields: object) -> dict:
+    return {
+        "kind": "pauli",
+        "qubits": 8,
+        "initial_state": [2, 3],
+        "observable": [{"pauli": "Z3", "coefficient": 1.0}],
+        "gates": STEP * steps,
+        "parameters": [0.6, 0.9],
+        **fields,
+    }
+
+
+def test_a_job_grows_through_kills_and_has_the_value_of_every_step() -> None:
+    exact = [exact_value(ring(steps), [0.6, 0.9]) for steps in range(8)]
+    with PauliJob(ring(0, gradient=False), 3) as job:
+        values = [job.evaluate().value]
+        for step in range(1, 8):
+            if step in (3, 6):
+                kill_a_rank(job)
+            values.append(job.grow(STEP).value)
+        with pytest.raises(ValueError, match=r"at grow\[0\].pauli: qubit 8 is out of range"):
+            job.grow([{"pauli": "X8", "angle": 1}])
+        assert job.evaluate([0.2, 0.0]).value == pytest.approx(exact_value(ring(7), [0.2, 0.0]), abs=1e-12)
+        # A Clifford gate that is not undone changes every generator, so this one starts again.
+        flipped = job.grow([{"gate": "x", "qubits": [3]}])
+        assert flipped.value == pytest.approx(exact_value(ring(7, initial_state=[2]), [0.6, 0.9]), abs=1e-12)
+        with pytest.raises(hashferry.UsageError, match="no gradient"):
+            job(job.parameters)
+    assert job.summary["restarts"] == 2
+    assert values == pytest.approx(exact, abs=1e-12)
+
+    with PauliJob(ring(7, gradient=False, values_of_last=[16 * steps for steps in range(8)]), 2) as job:
+        result = job.evaluate()
+    assert result.values == pytest.approx(exact, abs=1e-12)
+    assert result.dropped < 1e-7
+
+
+def test_a_pool_has_the_slopes_of_a_state_vector_through_a_kill() -> None:
+    pool = [{"Y3": 1.0}, {"X3 Y4": 0.5, "Y3 X4": -0.5}, {"Z3": 1.0}, {"Z1 Y2 X3 X4": 2.0}, {}]
+    terms = [[{"pauli": string, "coefficient": number} for string, number in sums.items()] for sums in pool]
+    gates = [*STEP, {"pauli": "Y2", "angle": 0.7}, {"pauli": "Y3", "angle": 0.4}, {"pauli": "Y4", "angle": 1.1}] * 4
+
+    def value(candidate: dict[str, float], angle: float) -> float:
+        first = [{"pauli": string, "angle": angle * number} for string, number in candidate.items()]
+        return exact_value(ring(4, gates=first + gates), [0.5, 0.4])
+
+    with PauliJob(ring(4, gates=gates, gradient=False, pool=terms), 3) as job:
+        kill_a_rank(job)
+        slopes = job.evaluate([0.5, 0.4]).slopes
+    assert job.summary["restarts"] == 1
+    assert np.count_nonzero(np.abs(slopes) > 1e-3) == 3
+    assert slopes == pytest.approx([(value(own, 1e-5) - value(own, -1e-5)) / 2e-5 for own in pool], abs=1e-8)
+
+
+def test_a_check_follows_the_true_error_through_a_kill() -> None:
+    points = np.random.default_rng(1).uniform(0.1, 1.5, (30, 2))
+    exact = np.array([exact_value(ring(6), point) for point in points])
+    drifts, errors, dropped, fresh_errors = [], [], [], []
+    for least in (3e-2, 3e-3, 3e-4):
+        with PauliJob(ring(6, check=True, min_coefficient=least, parameters=[0.3, 0.3]), 2) as job:
+            own = job.evaluate()
+            kill_a_rank(job)
+            results = [job.evaluate(point) for point in points]
+        assert job.summary["restarts"] == 1
+        assert own.value == pytest.approx(own.fresh_value, abs=1e-12)
+        drifts += [abs(result.value - result.fresh_value) for result in results]
+        dropped += [result.dropped for result in results]
+        errors.extend(np.abs([result.value for result in results] - exact))
+        fresh_errors.extend(np.abs([result.fresh_value for result in results] - exact))
+    assert spearmanr(drifts, errors).statistic > 0.9
+    # The dropped norm knows nothing of the state, so it ranks cut-offs better than points, and errs on the safe side.
+    assert (np.array(fresh_errors) < dropped).all()
+    assert (np.diff(np.median(np.reshape([dropped, fresh_errors], (2, 3, -1)), axis=2)) < 0).all()
+
+
+def test_the_command_line_prints_what_the_reference_does_and_plan_writes_no_operator(tmp_path: Path) -> None:
+    def run(*words: object, **fields: object) -> dict:
+        (tmp_path / "job.json").write_text(json.dumps(ring(4, min_coefficient=1e-3, **fields)))
+        return json.loads(command(*words, tmp_path / "job.json", "--json").stdout)
+
+    for fields in ({"check": True}, {"gradient": False, "values_of_last": [20]}):
+        found, expected = (run(*words, evaluate_at=[[1, 0.2]], **fields) for words in (["solve", "-n2"], ["reference"]))
+        assert (found["terms"], found["pairs"]) == (expected["terms"], expected["pairs"])
+        for own, right in zip(found["evaluations"], expected["evaluations"], strict=True):
+            assert list(own) == list(right)
+            assert np.hstack(list(own.values())) == pytest.approx(np.hstack(list(right.values())), abs=1e-10)
+
+    folder = tmp_path / "terms"
+    written = {"gradient": False, "operator": {"folder": str(folder), "above": 1e-3}}
+    assert run("plan", "-n2", **written)["fits"] and not folder.exists()
+    assert run("solve", "-n2", **written)["terms"] == sum(map(len, hashferry.operator_parts(folder)))
+    (folder / "terms-1-of-2.npy").unlink()
+    with pytest.raises(hashferry.InputError, match="lacks terms-1-of-2"):
+        hashferry.operator_parts(folder)
+    run("solve", "-n3", **written)
+    with pytest.raises(hashferry.InputError, match=r"runs on \[2, 3\] processes"):
+        hashferry.operator_parts(folder)
