@@ -101,9 +101,9 @@ fn the_propagation_example_is_short_and_matches_the_reference() {
 #[test]
 fn the_propagation_example_keeps_its_bits_through_a_kill() {
     let folder = tempfile::tempdir().unwrap();
-    // No rank runs more than 256 cuts ahead of the commit, and these points take many more.
+    // No rank runs more than 256 cuts ahead of the commit, and these points take about 600 rounds.
     let points: Vec<_> = (0..400).map(|step| [0.5 + f64::from(step) / 999.0, 0.9]).collect();
-    write_job(folder.path(), "ising-ring", json!({"evaluate_at": points, "min_coefficient": 2e-3}));
+    write_job(folder.path(), "ising-ring", json!({"evaluate_at": points}));
     let undisturbed = succeed(&mut propagation("run -n 3 --no-commit", folder.path()));
     assert_is_right(folder.path(), &undisturbed);
 
