@@ -78,6 +78,7 @@ def test_a_check_follows_the_true_error_through_a_kill() -> None:
             own = job.evaluate()
             kill_a_rank(job)
             results = [job.evaluate(point) for point in points]
+            assert job.evaluate_all(points[:9])[0].tolist() == [result.value for result in results[:9]]
         assert job.summary["restarts"] == 1
         assert own.value == pytest.approx(own.fresh_value, abs=1e-12)
         drifts += [abs(result.value - result.fresh_value) for result in results]

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Scratch, result_bits};
+use crate::support::{Finished, Scratch, result_bits};
 
 fn assert_kills_change_nothing(changes: Value, written: &[&str]) {
     let scratch = Scratch::new();
@@ -48,4 +48,39 @@ fn a_job_that_outgrows_its_budget_is_refused_and_writes_nothing() {
     scratch.vary("job.json", "job.json", json!({"gradient": false, "evaluate_at": [], "operator": {"folder": "out"}}));
     scratch.run("solve job.json -n 2 --memory 8MiB").expect(3, &["does not fit"]);
     assert_eq!(scratch.tree("out").len(), 1);
+}
+
+#[test]
+fn a_growth_that_is_cut_short_is_applied_once() {
+    let scratch = Scratch::new();
+    let gates = scratch.read_json("ising-ring.json")["gates"].as_array().unwrap().clone();
+    scratch.vary("ising-ring.json", "whole.json", json!({"gradient": false, "evaluate_at": []}));
+    scratch.vary("whole.json", "job.json", json!({"gates": []}));
+    let lines = gates.rchunks(gates.len() / 3).map(|step| format!("{}\n", json!({"grow": step})));
+    scratch.write("lines", lines.collect::<String>());
+    let command = "solve job.json -n 3 --points lines --commit-every 3 --json";
+    let split = |finished: Finished| {
+        let mut lines: Vec<Value> = finished.expect(0, &[]).stdout.lines().map(|line| line.parse().unwrap()).collect();
+        (lines.pop().unwrap(), lines)
+    };
+    let (summary, answers) = split(scratch.run(command));
+    let (grown, expected) = (&answers[answers.len() - 1], &scratch.json("reference whole.json")["evaluations"][0]);
+    assert!((grown["value"].as_f64().unwrap() - expected["value"].as_f64().unwrap()).abs() < 1e-12, "{grown}");
+    for fifths in 1..4 {
+        let mut run = scratch.start(command);
+        run.hold_after_commit(summary["rounds"].as_u64().unwrap() * fifths / 5).signal(Signal::KILL);
+        let (resumed, resumed_answers) = split(run.finish());
+        assert_eq!((&resumed_answers, &resumed["restarts"]), (&answers, &json!(1)));
+        assert_eq!(resumed["rounds"], summary["rounds"], "it passed some gates again");
+    }
+}
+
+#[test]
+fn a_resize_keeps_the_points_that_were_propagated() {
+    let scratch = Scratch::new();
+    scratch.vary("ising-ring.json", "job.json", json!({"gradient": false}));
+    let (first, resized) =
+        (scratch.json("solve job.json -n 2 --dir state"), scratch.json("solve job.json -n 3 --dir state --resize"));
+    assert_eq!(result_bits(&resized), result_bits(&first));
+    assert_eq!(resized["seconds"]["evaluations"], first["seconds"]["evaluations"]);
 }
