@@ -12,9 +12,6 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 const CHUNK: usize = 256;
 const LISTED: usize = 64;
 
-/// So many masks repay the 2,048 entries of tables for whole bytes.
-const WORTH_BYTE_TABLES: usize = 128;
-
 /// One number for each of `L` points.
 pub type Lanes<const L: usize> = [f64; L];
 
@@ -140,9 +137,7 @@ impl<J: Join> Tables<J> {
     #[inline(always)]
     pub fn look_up(&self, masks: &[u64], into: &mut [J::Entry]) {
         if !self.join_by_vectors(masks, into, Some(J::NEUTRAL.as_bytes())) {
-            // Entries of many points would leave the cache between the two passes.
-            let chunk = if size_of::<J::Entry>() == 8 { usize::MAX } else { CHUNK };
-            for (masks, into) in masks.chunks(chunk).zip(into.chunks_mut(chunk)) {
+            for (masks, into) in masks.chunks(CHUNK).zip(into.chunks_mut(CHUNK)) {
                 into.fill(J::NEUTRAL);
                 join_portably(self, masks, into);
             }
@@ -163,9 +158,6 @@ impl<J: Join> Tables<J> {
 
 #[multiversion(targets("x86_64+avx512f+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn join_portably<J: Join>(tables: &Tables<J>, masks: &[u64], into: &mut [J::Entry]) {
-    if size_of::<J::Entry>() == 8 && masks.len() >= WORTH_BYTE_TABLES {
-        return join_by_bytes(tables, masks, into);
-    }
     // Most masks have few bytes with a bit. Each sweep takes one off every mask that has any, so no branch is hard.
     let (mut places, mut rests) = ([0; CHUNK], [0; CHUNK]);
     for (masks, into) in masks.chunks(CHUNK).zip(into.chunks_mut(CHUNK)) {
@@ -182,21 +174,6 @@ fn join_portably<J: Join>(tables: &Tables<J>, masks: &[u64], into: &mut [J::Entr
                 count += usize::from(rest != 0);
             }
         }
-    }
-}
-
-/// Spreads the tables out to whole bytes, so that a mask takes eight plain loads.
-#[inline(always)]
-fn join_by_bytes<J: Join>(tables: &Tables<J>, masks: &[u64], into: &mut [J::Entry]) {
-    let mut bytes: [[[J::Entry; 16]; 16]; 8] = FromZeros::new_zeroed();
-    for (rows, [low, high]) in bytes.iter_mut().zip(&tables.nibbles) {
-        for (row, &high) in rows.iter_mut().zip(high) {
-            (0..16).for_each(|index| row[index] = J::join(low[index], high));
-        }
-    }
-    for (mask, into) in masks.iter().zip(into) {
-        let entries = bytes.iter().zip(mask.to_le_bytes()).map(|(rows, byte)| rows.as_flattened()[usize::from(byte)]);
-        *into = entries.fold(*into, J::join);
     }
 }
 
