@@ -40,7 +40,7 @@ The plan was the key modulo the span of the stage's shifts. That had been counte
 fullest rank for `lattice-large`. But an X gate cannot move a term that has I or X on its qubit, and yet the coset lumps
 those together. A linked set of gates acts on a term either from the start or never, so only the shifts of sets that act
 need be divided out. It costs one more table lookup, from the mask to the coordinates that are free. With it, the lattice
-and the Ising circuit run nearly all stages at the full 64 gates with no class over 4,096 terms.
+and the Ising circuit run nearly all stages at the full 64 gates with no class over the limit.
 
 ### The same stages at every P
 
@@ -49,7 +49,7 @@ was timed: with one limit, the stages, and so all totals, are the same at every 
 P, and blocks always fit the cache. That needed the test for a class that is too large to be exact, so a block that
 overflows is split between its classes until one alone does.
 
-The least limit is 4,096 terms. A class is the unit of a rank's scratch in every phase, at about 150 bytes a term, which at
+The least limit was 4,096 terms at first, and is 5,120, since `ising-91m` has ZZ classes just over 4,096. A class is the unit of a rank's scratch in every phase, at about 150 bytes a term, which at
 P = 4,096 is half as much as all of the rank's data, so a lower one was tried. At 2,560 the jobs `ising-10m` and
 `lattice-large` took only 2% to 3% more rounds, but `ising-91m` took 28% more.
 
@@ -82,6 +82,13 @@ stages held only what waiting needs, so that all of them fitted, it was 11 ms.
 and a stage whose users are all there needs no round. Spreading them over one machine's ranks was not tried: every round
 is a collective.
 
+### Commits fall between evaluations
+
+A cut within an evaluation writes every input, 1.8 GB on `ising-91m`. On 32 machines that took 1 to 3 s, and ranks waited
+1 to 2 s for it. A commit between evaluations writes only the results. So an evaluation of 1 to 8 s passes no safe point
+and is committed at its end. The expected time is rank 0's, broadcast, so all ranks agree. It steers only where commits
+fall and how many points share a pass, and neither changes a bit.
+
 ## What each change gained by itself
 
 Worst rank in bytes a term, with one process unless it says otherwise.
@@ -101,5 +108,9 @@ Worst rank in bytes a term, with one process unless it says otherwise.
   and an index probed by cache line together left `ising-10m`'s build at 3.2 to 3.5 s on 8 cores.
 - **That two points in a pass would gain.** They took 3.0 s each where one alone took 2.5, and raised the peak at P = 512
   to 20.9 MiB. Passes now have one point, four or eight.
+- **That a wide pass always gains.** Between 32 machines an evaluation of `ising-91m` is bound by bytes, not rounds. Eight
+  points took 45 to 55 s, or 6 s each against 4 s alone, at 42 MiB a rank. The pass was cut in the middle, the cut held
+  the ranks for 17 s, and the bound on lost work was waived. The independent check found it. A wide pass must now be
+  expected to end within 8 s.
 - **That a round's memory was its records.** It is about four times that, and a pass of 65,536 records is larger than a
   whole rank's data at P = 4,096. Hence the slices.

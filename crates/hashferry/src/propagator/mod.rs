@@ -296,7 +296,8 @@ impl<A: Algebra> Propagator<A> {
             }
         }
         // Two or three points would gain too little for their memory.
-        let choices: Vec<usize> = [8, 4].into_iter().filter(|lanes| points.len() > (lanes / 2).max(3)).collect();
+        let is_worthwhile = |&lanes: &usize| points.len() > (lanes / 2).max(3) && self.pace.allows(lanes);
+        let choices: Vec<usize> = [8, 4].into_iter().filter(is_worthwhile).collect();
         let lanes = most_lanes(world, self.ready().1, self.state.progress, &choices)?;
         // Another launch may have other points or another budget, so no journal may reach back past here.
         world.links.journal.abandon();

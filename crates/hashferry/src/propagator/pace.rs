@@ -38,6 +38,11 @@ impl Pace {
         self.is_slow() && self.0.is_some_and(|seconds| seconds * (lanes as f64) < WHOLE_SECONDS.end)
     }
 
+    /// Whether so many points may share a pass. A long one would be cut, and the cut is as many times as large.
+    pub fn allows(self, lanes: usize) -> bool {
+        !self.is_slow() || self.is_whole(lanes)
+    }
+
     /// Notes what a point took. Quick jobs are spared the message, and keep their safe points.
     pub fn note(&mut self, world: &mut World, seconds: f64) -> Result<()> {
         if self.is_slow() {
