@@ -12,7 +12,8 @@ pub struct Layout {
     /// Each rank's machine.
     pub machine_of: Vec<u16>,
     pub members: Vec<u16>,
-    has_copies: bool,
+    /// The members whose partners are away, in order. `None` if no copies are made.
+    singles: Option<Vec<u16>>,
 }
 
 impl Layout {
@@ -32,7 +33,9 @@ impl Layout {
             }
         }
         let has_copies = config.pace != Pace::Never && !config.shared_storage && members.len() > 1;
-        Self { machine_of, members, has_copies }
+        let is_single = |machine: &u16| members.binary_search(&(machine ^ 1)).is_err();
+        let singles = has_copies.then(|| members.iter().copied().filter(is_single).collect());
+        Self { machine_of, members, singles }
     }
 
     /// The layout with every machine present.
@@ -54,10 +57,13 @@ impl Layout {
         self.machine_of.iter().position(|&runner| runner == machine).unwrap_or(0) as u32
     }
 
-    /// Where a machine's second copies go. Fixed pairs lose data only if both of one pair fail.
+    /// Where a machine's second copies go. Fixed pairs lose data only if both of one pair fail. They stay as they
+    /// are when another machine is lost, so that a take-over copies little.
     pub fn buddy(&self, machine: u16) -> Option<u16> {
-        let place = self.members.binary_search(&machine).ok().filter(|_| self.has_copies)?;
-        Some(*self.members.get(place ^ 1).unwrap_or(&self.members[0]))
+        let singles = self.singles.as_ref().filter(|_| self.members.binary_search(&machine).is_ok())?;
+        let Ok(place) = singles.binary_search(&machine) else { return Some(machine ^ 1) };
+        let next = || self.members.iter().find(|other| **other > machine).or(self.members.first());
+        singles.get(place ^ 1).or_else(next).copied()
     }
 
     /// The ranks that a machine runs or copies.

@@ -42,6 +42,19 @@ fn every_rank_is_kept_by_two_members_and_stays_home_if_it_can() {
     }
 }
 
+#[test]
+fn a_take_over_copies_only_the_ranks_of_the_lost_machine_and_its_buddy() {
+    let config = config(32, 512, Pace::Timed);
+    for lost in 0..32 {
+        let (home, layout) = (Layout::home(&config), Layout::new(&config, (0..32).filter(|m| *m != lost).collect()));
+        for &machine in &layout.members {
+            let (had, mut fetched) = (home.kept_by(machine), layout.kept_by(machine));
+            fetched.retain(|rank| !had.contains(rank));
+            assert!(fetched.iter().all(|rank| home.machine_of[*rank as usize] / 2 == lost / 2), "{lost}: {fetched:?}");
+        }
+    }
+}
+
 /// The seconds at which a job without cheap safe points commits, in its first 200.
 fn commit_seconds(private_bytes: u64, stall: Duration) -> Vec<u64> {
     let (mut pacer, mut commits) = (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::ranks::{self, Crew, LAST_SAFE_POINT, Rank};
 use super::world::{Checked, Due, World, millis};
-use crate::protocol::{Action, CrewOrder, CrewStage, CrewView, HeldBack};
+use crate::protocol::{Action, CrewOrder, CrewStage, CrewView, HeldBack, neighbours};
 use crate::store::{Done, Epoch, Parcel};
 use crate::{Event, Pace};
 
@@ -27,6 +27,7 @@ impl World {
             Due::Beat => {
                 let is_silent = agent.disk_hang.contains(&now) && !agent.jobs.is_empty();
                 agent.node.note_disk_silence(if is_silent { now - agent.disk_hang.start } else { Duration::ZERO });
+                self.link_to_the_needed(machine);
                 self.after(self.config.beat(), machine, Due::Beat);
             }
             Due::Gossip(from, gossip) => agent.node.hear(from, gossip, now),
@@ -46,6 +47,17 @@ impl World {
             Due::Shipment(from, epoch) => self.take_shipment(machine, from, epoch)?,
         }
         Ok(())
+    }
+
+    /// Beyond a full mesh, a buddy need not be a neighbour.
+    fn link_to_the_needed(&mut self, machine: u16) {
+        let needed: Vec<_> = self.agent(machine).expect("it lives").node.needed().collect();
+        let near = neighbours(machine, self.config.machines());
+        for other in needed.into_iter().filter(|other| !near.contains(other)) {
+            for (one, far) in [(machine, other), (other, machine)] {
+                self.agent(one).into_iter().for_each(|agent| agent.node.link_up(far));
+            }
+        }
     }
 
     fn work_disk(&mut self, machine: u16) -> io::Result<()> {

@@ -83,6 +83,17 @@ fn one_leader_after_another_costs_no_more() {
 }
 
 #[test]
+fn machines_far_apart_that_have_lost_their_buddies_keep_each_others_copies() {
+    let mut world = with_defaults(1, 32, |_| {});
+    for victim in [4, 17, 5] {
+        world.destroy(victim);
+        world.time_to_start();
+        world.wait(seconds(3)).unwrap();
+    }
+    assert_eq!(world.verdict().unwrap().unwrap().restarts, 3);
+}
+
+#[test]
 fn a_new_leader_that_is_slow_to_be_heard_does_not_blame_itself() {
     let mut world = with_defaults(1, 256, |_| {});
     world.destroy(0);
