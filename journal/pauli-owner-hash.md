@@ -50,3 +50,4 @@ entries. A test puts 32 keys from a five-dimensional span on 32 ranks, one each.
 
 Between P = 32 and 256 or so, a fitted hash that a pilot has shown to be even would save messages for little memory.
 The owner hash would then depend on P, which carrying a job on at another P would have to allow for.
+[A later trial](staged-or-fitted-build.md) fitted only the bits that choose the machine.
