@@ -78,6 +78,10 @@ pub const SMALL_COLLECTIVE_BYTES: usize = 2 << 10;
 /// How long a rank with its own core polls before it sleeps. Waking an idle core takes about 0.2 ms.
 pub const POLL_TIME: Duration = Duration::from_millis(2);
 
+/// How often a rank that shares a core lets the others run before it sleeps. A small exchange is over by then, and
+/// nobody has had to wake anybody.
+pub const CROWDED_YIELDS: u32 = 8;
+
 /// How often a rank that sleeps checks that its agent is still there.
 pub const HOLD_CHECK: Duration = Duration::from_millis(500);
 

@@ -6,7 +6,7 @@ use hashferry_router::wire::EVERYONE;
 
 use super::Links;
 use super::frame::Transfer;
-use crate::limits::{HOLD_CHECK, POLL_TIME};
+use crate::limits::{CROWDED_YIELDS, HOLD_CHECK, POLL_TIME};
 use crate::{Error, Result};
 
 /// Looks at the rings between two system calls, while polling.
@@ -49,7 +49,8 @@ impl Links {
 
     #[inline(never)]
     fn yield_or_arm(&mut self, patience: &mut Patience) {
-        if self.own_core && self.polling.yield_within(POLL_TIME) {
+        let takes_turns = self.routed.is_idle() && patience.looks <= CROWDED_YIELDS;
+        if (self.own_core || takes_turns) && self.polling.yield_within(POLL_TIME) {
             return;
         }
         let is_writing = self.routed.is_writing() || pending(&self.sends).next().is_some();

@@ -1,0 +1,111 @@
+# Machines talk, and ranks do not
+
+## The problem
+
+On separate machines 0.1.0 sent half a million small packets a machine in a job. An open round at P = 512 crossed five
+hops between ranks, each with its own sockets, and carried each value over the network about twice. On the test network,
+one-core virtual machines behind a software tunnel, a packet costs about 0.15 ms of CPU and a latency is 2.3 ms. Sockets were
+also the next table that grew with P: 214 a rank on `xor-90m` at 512, and 279 at 4,096.
+
+## The design
+
+The constraint is that the order of arrival and of additions may depend only on the job and P, while the way that bytes
+take must depend on the machines. So there are two levels. The library chooses a *logical* route from P alone, and stores
+only that. Routers in the agent choose the physical way in each attempt, and store nothing.
+
+| question | chosen | the other options |
+| --- | --- | --- |
+| who holds the sockets | a router thread for every 4 ranks, up to one a core | Ranks that take turns need the sockets and the queues in memory that all share, and one that is paused in its turn stops the machine. That was not built. Its nearest relative, a router for each rank on that rank's core, is measured below. |
+| wide machines | more routers, each a member of the grid in its own right | One router with worker threads needs locks. This needs no code at all, but multiplies a machine's sockets by up to 16. |
+| where an early frame waits | at the receiver's router, until the rank asks for it | In the rank, its memory would depend on timing, and the budget with it. |
+| credit | for each rank with each router | For each pair of ranks it is a table of 16 x P a machine. For each pair of routers, a rank that runs ahead can take all of it and starve the one that others wait for. |
+| an open round | one logical hop, the *spread* | The old grid of ranks over merged frames: measured below. |
+| what routers gather in a spread | maxima only | Sums were the first plan. Unless the routers are a power of two, a rank's word reaches some of them twice, so sums would depend on the placement. |
+| a sparse layer | replays by frames if no rank has over 32 lanes | As a spread it would cost idle ranks bytes and a message in every layer, and make all wait for a paused one. |
+| up to 64 processes | the grid of ranks, as before | Spreads always pass through a router, and one machine with a core for each rank must not pay for that copy. |
+| finding a link that drops frames | ask `TCP_INFO` of the routers' few sockets at each beat | The old way had the leader doubt a cycle of waits, and agents search `/proc/net/tcp`. With relays, the link at fault need not be on the cycle. |
+
+## What each part gains
+
+32 machines with 16 ranks each, P = 512, `benchmarks/rounds`. Milliseconds, as means of 30 rounds in one run each. Single
+machines stall for 40 to 300 ms at random, so a difference under a quarter means little.
+
+ABLATION
+
+Wrong guesses:
+
+- **The fixed cost of a spread looked like ours**: 48 ms on one group of machines, beside 13 for plain TCP. The times of single
+  rounds showed a median of 13 ms against 12, and stalls that hit reductions as often. A profile gave the routers and ranks 1.5 ms
+  of it. Only fewer rounds help.
+- **Congestion control.** The machines use BBR, which paces. Reno changed nothing: 65 and 69 ms against 116 and 81 for a replay and a
+  round in one trial, 62 and 70 against 84 and 57 in another. Nor did the kernel's own least wait before a resend.
+- **Copies** were expected to lead the profile. Page faults did, since glibc returned the routers' buffers after every round.
+
+## Whole jobs
+
+Default commits, P = 512 on 32 machines, in turn with 0.1.0. Seconds, with the range of the runs.
+
+JOBS
+
+The target was 3 times for `uniform` and `zipf`, and 10 for `xor`. An evaluation of `uniform-90m` moves 1,800 million values, which
+plain TCP does in 10 to 12 s on these machines, so three times is the network's limit and leaves nothing for the solver. In a profile of
+a replay on an ordinary machine, the tunnel took 21% of the core, the router 14% and the ranks 11%, and the core was idle for the rest. It
+was waiting for the slowest machines, which lost up to 13% of their time to other tenants and were half as fast besides.
+
+## Combining
+
+Sums must form at places that do not depend on the placement, so they form at ranks. Combining at the sender alone leaves the owner of a hot
+key P records a layer: 20 million on `zipf-90m` at 4,096, where its share is 220,000. So these rounds keep a grid of ranks, whose first hop stays among 16
+consecutive ranks and so, as a rule, within a machine. One run each of `zipf-90m`, P = 512:
+
+| hops | build, s | evaluation, s | worst rank, MiB | its routing, MB |
+| --- | --: | --: | --: | --: |
+| 4, 4, 4, 4, 2 without routers (0.1.0) | 33 | 24 to 26 | 13.4 | 7.2 |
+| 16, 32 | 20 | 17 to 18 | 16.2 | 9.1 |
+| 16, 8, 4 (chosen) | 28 | 18 to 20 | 13.5 | 7.7 |
+
+## Wide records to a hot key
+
+0.1.0 let each pair of ranks send at least one record in a pass, so the owner of a hot key held P of them. Three bounds were weighed.
+
+- A fraction of a record for each pass and pair is fixed in advance and needs no message. But records leave in order, so each
+  would wait for half of its period. Even traffic of 16 KiB records at P = 4,096 would move an eighth of a record a pass, where it moves 128.
+- Asking first costs every round two more latencies.
+- Chosen: a lane within the quota goes at once, and a larger one is announced and then admitted by its owner. Even traffic pays nothing, and a
+  sender with much for one owner no longer needs a pass for each quota.
+
+With 20,000 records of 16 KiB, a tenth of them to one key, the worst rank held 14.6, 18.9 and 29.7 MiB at P = 64, 256 and 1,000.
+HOTKEY
+A router between two others holds what its row of the grid sends to its column. That is bounded by the senders' passes, and can be as many times
+its usual load as a hop has ways.
+
+## One machine
+
+32 cores with nothing else on them, `--no-commit`. Each figure is 0.1.0's time over the new one, for the build and an evaluation, from the
+best of two runs. Above 1 is faster.
+
+Through routers, with a core for each rank:
+
+| variant | `uniform-9m`, 32 in 2 machines | `xor-9m`, the same | `hot-keys-small`, the same | `uniform-9m`, 16, `--tcp` | `hot-keys-small`, 16, `--tcp` |
+| --- | --- | --- | --- | --- | --- |
+| ranks poll, routers sleep | 0.95, 0.69 | 0.92, 1.15 | 0.55, 0.25 | 0.72, 0.65 | 0.92, 1.25 |
+| both sleep | 0.82, 0.41 | 0.70, 0.65 | 0.47, 0.17 | 0.66, 0.52 | 0.60, 0.62 |
+| a router for every 2 ranks | 0.79, 0.63 | 0.95, 1.20 | 0.64, 0.27 | 0.70, 0.70 | 0.72, 0.75 |
+| one for each rank | 1.01, 0.57 | 0.76, 1.03 | 0.29, 0.18 | 0.72, 0.57 | 0.43, 0.45 |
+| the same, on its rank's core, and polling | 0.78, 0.61 | 0.67, 0.99 | 0.56, 0.31 | 0.75, 0.73 | 0.84, 0.82 |
+| both poll (chosen) | 0.87, 0.71 | 0.73, 1.02 | 1.14, 0.51 | 0.82, 0.70 | 1.28, 1.72 |
+
+So where the network is as fast as loopback, direct sockets win by up to twice: 0.1.0 is that side of the trade. A frame is copied four
+more times, by threads that take their cores from the ranks. Keeping direct sockets for large frames would bring back the ranks' ports, their handshake and a socket
+for each partner, and was not done.
+
+With more ranks than cores, here 8 cores:
+
+| ranks | `uniform-9m`: rings (chosen) | through routers | `hot-keys-small`: rings (chosen) | through routers |
+| --: | --- | --- | --- | --- |
+| 16 | 1.15, 1.15 | 0.88, 0.85 | 1.96, 2.65 | 1.15, 1.13 |
+| 32 | 0.74, 0.73 | 0.80, 0.68 | 1.74, 2.74 | 1.23, 1.08 |
+| 64 | 0.78, 0.82 | 0.94, 0.80 | 2.31, 3.08 | 1.11, 0.96 |
+
+CROWDED
+[The variants](../experiments/router-variants/README.md) are kept as a patch.
