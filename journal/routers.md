@@ -30,7 +30,24 @@ only that. Routers in the agent choose the physical way in each attempt, and sto
 32 machines with 16 ranks each, P = 512, `benchmarks/rounds`. Milliseconds, as means of 30 rounds in one run each. Single
 machines stall for 40 to 300 ms at random, so a difference under a quarter means little.
 
-ABLATION
+| variant | round of 1,000 values | its replay | round of 6 million | its replay | reduction |
+| --- | --: | --: | --: | --: | --: |
+| plain TCP in one hop, five runs | 7.5 to 12 | | 19 to 50 | | |
+| **as chosen**, four runs | 12 to 17 | 9.5 to 10 | 55 to 61 | 43 to 57 | 8 to 12 |
+| merged frames alone: 0.1.0's grid of ranks, radix 4 | 18 | 18 | 128 | 100 | |
+| the same with radix 32 | 18 | 16 | 100 | 80 | |
+| that, and frames never wait for each other | 20 | 16 | 93 | 85 | |
+| two hops between routers | 9.5 | 10 | 74 | 68 | |
+| reductions one level at a time, and freed buffers returned | 13 | 11 | 50 | 46 | 20 to 23 |
+
+- **Merging by machine alone gains little on large rounds.** 0.1.0 takes about 115 ms for 6 million values of `uniform-90m`, solver
+  included. The bytes that cross the network twice cost as much as the small packets did. The spread is what halves the time.
+- **Flat reductions** take 2 latencies where the tree takes 10, and halve their time.
+- **Waiting for other ranks' frames showed no gain here**, since the ranks of this benchmark hardly compute, and post before the router gets
+  the core. It stays for rounds between which they do, and that case was not measured by itself.
+- **Keeping freed buffers** is lost in the noise too. In a profile it removes page faults that took 4% of a core, or 3 ms a round.
+- **Hops by the size of a round were not built.** Two hops win 3 ms on an empty round and lose 13 on a full one, and all routers would have to
+  agree on the size beforehand. The grid depends only on the number of routers.
 
 Wrong guesses:
 
@@ -43,12 +60,11 @@ Wrong guesses:
 
 ## Whole jobs
 
-Default commits, P = 512 on 32 machines, in turn with 0.1.0. Seconds, with the range of the runs.
-
-JOBS
+The manual has [the table](../docs/transport.md): evaluations are 2.0 times as fast on `uniform-90m`, 1.3 on `zipf-90m` and 8 on
+`xor-90m`, whose 5,000 shifts now travel as 85 waves.
 
 The target was 3 times for `uniform` and `zipf`, and 10 for `xor`. An evaluation of `uniform-90m` moves 1,800 million values, which
-plain TCP does in 10 to 12 s on these machines, so three times is the network's limit and leaves nothing for the solver. In a profile of
+plain TCP does in 6 to 15 s on these machines, so three times, which is 11 s, leaves little or nothing for the solver. In a profile of
 a replay on an ordinary machine, the tunnel took 21% of the core, the router 14% and the ranks 11%, and the core was idle for the rest. It
 was waiting for the slowest machines, which lost up to 13% of their time to other tenants and were half as fast besides.
 
@@ -75,7 +91,7 @@ consecutive ranks and so, as a rule, within a machine. One run each of `zipf-90m
   sender with much for one owner no longer needs a pass for each quota.
 
 With 20,000 records of 16 KiB, a tenth of them to one key, the worst rank held 14.6, 18.9 and 29.7 MiB at P = 64, 256 and 1,000.
-HOTKEY
+It now holds 13.4, 5.4 and 4.2 MiB. The routers of that one machine hold the whole round twice, since it is one pass: 1.9 and 0.6 MiB a rank.
 A router between two others holds what its row of the grid sends to its column. That is bounded by the senders' passes, and can be as many times
 its usual load as a hop has ways.
 
@@ -95,7 +111,10 @@ Through routers, with a core for each rank:
 | the same, on its rank's core, and polling | 0.78, 0.61 | 0.67, 0.99 | 0.56, 0.31 | 0.75, 0.73 | 0.84, 0.82 |
 | both poll (chosen) | 0.87, 0.71 | 0.73, 1.02 | 1.14, 0.51 | 0.82, 0.70 | 1.28, 1.72 |
 
-So where the network is as fast as loopback, direct sockets win by up to twice: 0.1.0 is that side of the trade. A frame is copied four
+A later run of the chosen variant, on a host that took a tenth of the cores' time away, gave 0.51 and 0.23 in the first column. Polling threads
+suffer most from that.
+
+So where the network is as fast as loopback, direct sockets win by up to twice or more: 0.1.0 is that side of the trade. A frame is copied four
 more times, by threads that take their cores from the ranks. Keeping direct sockets for large frames would bring back the ranks' ports, their handshake and a socket
 for each partner, and was not done.
 
@@ -107,5 +126,8 @@ With more ranks than cores, here 8 cores:
 | 32 | 0.74, 0.73 | 0.80, 0.68 | 1.74, 2.74 | 1.23, 1.08 |
 | 64 | 0.78, 0.82 | 0.94, 0.80 | 2.31, 3.08 | 1.11, 0.96 |
 
-CROWDED
+Those ranks slept at once. Yielding up to 8 times first took the evaluation of `hot-keys-small` to 7.1, 6.6 and 9.4 times 0.1.0's speed, and left
+`uniform-9m` at 0.98, 0.67 and 0.66. Its frames are several times as large as a ring at 32 and 64 processes, where a socket held them whole. Rings twice
+as large gave 1.02 and 0.80 on another host, and would cost each rank half a MiB more of its budget, so they stay as they are.
+
 [The variants](../experiments/router-variants/README.md) are kept as a patch.

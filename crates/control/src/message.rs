@@ -190,7 +190,7 @@ pub enum Failure {
 pub struct Stats {
     /// `VmHWM`.
     pub peak_rss_bytes: u64,
-    /// The private part of that peak.
+    /// The most private memory that it held.
     pub private_bytes: u64,
     /// `RssShmem` at the end.
     pub shared_bytes: u64,

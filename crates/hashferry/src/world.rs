@@ -164,8 +164,7 @@ impl World {
         let resident = self.budget.resident()?;
         Ok(Stats {
             peak_rss_bytes: resident.peak_bytes,
-            // Mapped files and rings only grow, so the rest of the peak was private.
-            private_bytes: resident.peak_bytes.saturating_sub(resident.file_bytes + resident.shared_bytes),
+            private_bytes: resident.private_bytes,
             shared_bytes: resident.shared_bytes,
             routing_bytes,
             local_bytes,

@@ -15,7 +15,7 @@ use crate::{Error, Result};
 #[derive(Clone, Debug)]
 pub struct Budget(Arc<Account>);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Account {
     limit_bytes: u64,
     used_bytes: AtomicU64,
@@ -23,6 +23,9 @@ struct Account {
     /// The charge at which the resident size was last read, and the largest reading.
     read_at_bytes: AtomicU64,
     resident_bytes: AtomicU64,
+    /// The largest reading of private memory, and the peak at the first reading, most of which was code.
+    private_bytes: AtomicU64,
+    starting_peak_bytes: OnceLock<u64>,
     /// The charge at which unused code was last shed.
     shed_at_bytes: AtomicU64,
     first_refusal: OnceLock<String>,
@@ -31,16 +34,7 @@ struct Account {
 impl Budget {
     /// An empty account.
     pub fn new(limit_bytes: u64) -> Self {
-        let (used_bytes, peak_bytes, read_at_bytes, resident_bytes, shed_at_bytes, first_refusal) = Default::default();
-        Self(Arc::new(Account {
-            limit_bytes,
-            used_bytes,
-            peak_bytes,
-            read_at_bytes,
-            resident_bytes,
-            shed_at_bytes,
-            first_refusal,
-        }))
+        Self(Arc::new(Account { limit_bytes, ..Account::default() }))
     }
 
     /// An account that refuses nothing.
@@ -70,14 +64,23 @@ impl Budget {
         Ok(reservation)
     }
 
-    /// What the kernel says that the process holds, with a peak that is no less than any earlier reading.
+    /// What the kernel says that the process holds, with a peak and a private size that are no less than any earlier reading.
     ///
     /// The kernel's own peak comes from counters that lag by up to 64 pages a core, which can hide half of a small
     /// rank. Its present size is exact, so that is also read whenever memory is freed at a new high.
     pub(crate) fn resident(&self) -> io::Result<Resident> {
         let resident = process::resident()?;
         let earlier_bytes = self.0.resident_bytes.fetch_max(resident.now_bytes, Relaxed);
-        Ok(Resident { peak_bytes: resident.peak_bytes.max(earlier_bytes).max(resident.now_bytes), ..resident })
+        let read_bytes = earlier_bytes.max(resident.now_bytes);
+        let starting_bytes = *self.0.starting_peak_bytes.get_or_init(|| resident.peak_bytes);
+        // A peak that came and went between two readings was the solver's own memory.
+        let unread_bytes = resident.peak_bytes.saturating_sub(read_bytes.max(starting_bytes));
+        let private_bytes = self.0.private_bytes.fetch_max(resident.private_bytes, Relaxed).max(resident.private_bytes);
+        Ok(Resident {
+            peak_bytes: resident.peak_bytes.max(read_bytes),
+            private_bytes: private_bytes + unread_bytes,
+            ..resident
+        })
     }
 
     /// Sheds the code of the process's start. Returns its size, with room for the code that it may yet map.

@@ -6,6 +6,7 @@ use std::{fs, io};
 pub struct Resident {
     pub now_bytes: u64,
     pub peak_bytes: u64,
+    pub private_bytes: u64,
     pub file_bytes: u64,
     pub shared_bytes: u64,
 }
@@ -20,6 +21,7 @@ pub fn resident() -> io::Result<Resident> {
     Ok(Resident {
         now_bytes: bytes("VmRSS:")?,
         peak_bytes: bytes("VmHWM:")?,
+        private_bytes: bytes("RssAnon:")?,
         file_bytes: bytes("RssFile:")?,
         shared_bytes: bytes("RssShmem:")?,
     })
