@@ -3,6 +3,7 @@
 
 By default this host plays the machines, and the script strikes them. With `--watch SECONDS -- --hosts ...` it is the
 first of several real hosts, and only watches: start the same job on the others, and strike them by your own means.
+Leave several evaluations between faults, or they share a gap.
 """
 
 from __future__ import annotations
@@ -135,7 +136,8 @@ def watch(stream: Stream, seconds: float) -> dict[float, str]:
 
 def report(stream: Stream, moments: dict[float, str]) -> None:
     gaps = sorted(stream.gaps())
-    evaluation, slowest = statistics.median(gaps), gaps[-max(1, len(gaps) // 100) :]
+    # No fault has met the first few.
+    evaluation, slowest = statistics.median(stream.gaps()[:DISTINCT_POINTS]), gaps[-max(1, len(gaps) // 100) :]
     by_fault = defaultdict(list)
     for moment, fault in moments.items():
         by_fault[fault].append(stream.longest_gap_near(moment) - evaluation)
@@ -143,7 +145,8 @@ def report(stream: Stream, moments: dict[float, str]) -> None:
     for fault, costs in by_fault.items():
         row(fault, len(costs), statistics.median(costs), max(costs))
     print(
-        f"{len(gaps)} answers, of which {stream.changed} changed: median {evaluation:.3g} s, "
+        f"{len(gaps)} answers, of which {stream.changed} changed: undisturbed {evaluation:.3g} s, "
+        f"median {statistics.median(gaps):.3g} s, "
         f"mean of the slowest 1% {statistics.mean(slowest):.3g} s, slowest {gaps[-1]:.3g} s"
     )
 

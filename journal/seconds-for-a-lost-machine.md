@@ -59,3 +59,28 @@ A folder is named for its machine's number, so a swapped host found none, and in
 
 Two hosts that share a disk must not take each other's, so a folder notes its host's name. A host with *another* list than the rest claimed a
 number that was taken, and the agent that had it was called dead. The list is now among the terms that links compare.
+
+## Where the seconds go on real machines
+
+`ising-91m` at P = 512 on 32 one-core machines, with evaluations of 6.4 s, from the job's log:
+
+| part | a rank is killed | a machine is frozen |
+| --- | --: | --: |
+| noticing | at once | 4.2 to 4.8 s |
+| new ranks, the promise, checking every byte, and fetching | 0.3 to 0.5 s | 3 to 4.4 s |
+| reading the state back, and the solver's first commit | 0.5 s | 0.5 s |
+| the evaluation that is lost | 1 to 5 s | up to 6 s |
+
+The fetch was a surprise: only 16 ranks had moved. But buddies were paired by their place among the members, so every machine
+after the lost one had a new buddy, and copied its whole state. Pairs now stay, and only the lost machine's ranks and its buddy's
+are copied. All of those still leave one machine, three times its own state. Resuming before the second copies are whole would cut that to a
+third, but a commit could then not follow until they were; it is not built.
+
+**Rolling back in place was not built either.** It would spare survivors the second and third rows, which is under 1 s of
+a gap of 5. It cannot spare them the rollback itself, since the dead rank's state exists only at the commit. And every solver
+would have to unwind out of a round and restore over live state, where now a new process does that for nothing. The lost
+evaluation is what counts, and it shrinks only with the evaluation: a cut in mid-replay takes 1 to 3 s here.
+
+The first plan for measuring struck one machine every 41 s, ten times over, and got one restart. The machine was never back for the 30 s
+after which it is given its ranks again, so nine of the faults hit a bystander. That shows that a flapping machine does not make the job
+flap, but it is why the figures rest on so few faults.
