@@ -99,6 +99,7 @@ Worst rank in bytes a term, with one process unless it says otherwise.
 | the same | `lattice-large` | 112 | 92 |
 | terms go out in slices | `lattice-large` | 92 | 75 |
 | tags and reports go in slices too, and a large block is freed | `lattice-large`, P = 512, charged KiB | 4,299 | 3,715 |
+| each step of pruning a large stage frees its scratch | `ising-10m`, P = 448, charged KiB | 3,583 | 2,392 |
 
 ## Wrong guesses
 

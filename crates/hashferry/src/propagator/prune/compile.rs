@@ -91,6 +91,11 @@ impl Compiler {
         Ok(valued)
     }
 
+    pub fn release_scratch(&mut self, budget: &Budget) {
+        (self.arranger, self.groups) = (Arranger::new(budget, self.words), Groups::new(budget, self.words));
+        self.valued_keys.release();
+    }
+
     fn find_segments(&mut self, pieces: &Pieces, last: usize) -> Result<Vec<Segment>> {
         self.segment_of.resize(last + 1, 0)?;
         let (counts, mut stages) = (&mut self.segment_of[..], Vec::new());

@@ -15,7 +15,7 @@ use self::compile::{Compiler, Target};
 use self::piece::{Pieces, Request, Requests, User};
 use self::select::Selector;
 use super::build::Build;
-use super::limits::{GATHERED, SMALL_STAGE};
+use super::limits::{BLOCK_VISITS, GATHERED, SMALL_STAGE};
 use super::plan::{LOCAL_EXIT, NO_EXIT, Plan, PlannedStage};
 use super::record::{Ids, Record};
 use super::window::Window;
@@ -123,6 +123,12 @@ impl Prune {
             self.pieces.clear();
             self.selector.select(&self.record, &window, &self.users, &mut self.pieces, &mut self.requests)?;
             self.record.pop();
+            // A large stage's steps each free their scratch, so that a rank never holds that of all at once.
+            let is_large = self.users.len() > BLOCK_VISITS;
+            if is_large {
+                self.users.release();
+                self.selector = Selector::new(world.budget(), circuit.words());
+            }
             let mut sizes = [self.pieces.size, self.requests.len() as u64];
             // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
             if self.position.is_all_gathered {
@@ -136,6 +142,10 @@ impl Prune {
             }
             if sizes != [0, 0] {
                 self.requests.send(world, &mut self.waiting)?;
+            }
+            if is_large {
+                self.requests = Requests::new(world);
+                world.release_scratch();
             }
         } else {
             self.record.pop();
@@ -195,6 +205,10 @@ impl Prune {
         };
         let first_sent = self.compiler.compile(&self.pieces, &mut target)? as u32;
         stage.end = self.plan.bytes.len() as u64;
+        if self.pieces.size > BLOCK_VISITS as u64 {
+            self.pieces = Pieces::new(world.budget());
+            self.compiler.release_scratch(world.budget());
+        }
         let Compiler { hashes, slots, .. } = &mut self.compiler;
         if self.position.is_all_gathered {
             stage.exit = LOCAL_EXIT;
@@ -206,6 +220,8 @@ impl Prune {
         slots.iter_mut().zip(first_sent..).for_each(|(source, output)| *source = output);
         self.position.largest_round = self.position.largest_round.max(slots.len().max(targets.len()) as u64);
         stage.exit = world.retain(&route, Ends::new(slots), Ends::new(&targets))?.0;
+        hashes.release();
+        slots.release();
         Ok(())
     }
 }
