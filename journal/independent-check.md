@@ -101,7 +101,7 @@ that lost large packets was named 16 times in seeds 9101 to 9105, in 3.8 to 4.1 
 ## The fourth check
 
 Routers, stages and the mended faults of 0.1.0 changed what is promised, so the promises were listed afresh. Statements 31 to 39
-and 18 kinds of trial are new, and CI runs seven short trials. To find the passes in an index and to count the kinds of
+and 19 kinds of trial are new, and CI runs seven short trials. To find the passes in an index and to count the kinds of
 connection, this check did read a few files of the product, and after a failure the code that caused it.
 
 **One connection at a time.** All connections now share a port, so a rule by port cannot tell them apart. `ss` lists them, and

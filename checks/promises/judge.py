@@ -264,7 +264,9 @@ def agrees(job: Event, given: Event, right: Event) -> bool:
     if job["kind"] == "synthetic":
         pairs.append(("adjoint", given["adjoint"], right["adjoint"]))
     else:
-        pairs += [("gradient", a, b) for a, b in zip(given["gradient"], right["gradient"], strict=True)]
+        slopes = zip(given.get("gradient", []), right.get("gradient", []), strict=True)
+        pairs += [("gradient", a, b) for a, b in slopes]
+        pairs += [("value", given["fresh_value"], right["fresh_value"])] if job.get("check") else []
     return all(abs(a - b) <= tolerance(job, field, right) for field, a, b in pairs)
 
 

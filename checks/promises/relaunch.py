@@ -287,6 +287,7 @@ SCENARIOS = {
     "crowded": (shapes.chatty, crowded),
     "stages": (shapes.staged, budgets.stages),
     "batches": (shapes.batched, budgets.stages),
+    "afresh": (shapes.afresh, budgets.stages),
     "tight": (shapes.any_circuit, budgets.tight),
     "regrown": (shapes.staged, budgets.regrown),
     "reader": (shapes.served, streams.reader),

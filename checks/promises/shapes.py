@@ -207,6 +207,13 @@ def batched(draw: Random) -> Shape:
     return Shape(job, draw.choice([2, 3, 4, 7, 66]), draw.choice([None, 1, 5, 20]), LONG_TIMEOUT_S)
 
 
+def afresh(draw: Random) -> Shape:
+    """Each point is propagated afresh, beside its evaluation or in place of it."""
+    shape = staged(draw)
+    shape.job = with_points(draw, shape.job, 4) | draw.choice([{"check": True}, {"gradient": False}])
+    return shape
+
+
 def any_circuit(draw: Random) -> Shape:
     job = draw.choice([kicked_ring(draw), kicked_ring(draw), large_circuit(draw).job, sudden(draw)])
     job = with_points(draw, job, draw.choice([0, 3, 9]))
