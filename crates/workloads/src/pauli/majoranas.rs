@@ -32,8 +32,9 @@ pub fn signs(shift: &[u64], keys: &[u64], is_negative: &mut [bool]) {
             let passing = within ^ u64::from(length % 2u32).wrapping_neg();
             length += word.count_ones();
             for (counts, key) in counts.iter_mut().zip(keys.chunks_exact(shift.len())) {
-                let found = [key[at], key[at] & word, key[at] & passing].map(u64::count_ones);
-                (0..3).for_each(|count| counts[count] += found[count]);
+                counts[0] += key[at].count_ones();
+                counts[1] += (key[at] & word).count_ones();
+                counts[2] += (key[at] & passing).count_ones();
             }
         }
         for (is_negative, &mut [own, shared, passed]) in is_negative.iter_mut().zip(counts) {
