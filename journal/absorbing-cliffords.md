@@ -36,3 +36,20 @@ strings, and the solver maps them back to a bit for each Majorana, with a sign r
 check each other on every random job with `max_length`, odd lengths included. Pauli keys with the second weight were not timed.
 
 Term counts, values, gradients and the operator equal monoprop's on the 3 x 3 quench, to 1e-11.
+
+## Speed: a miss
+
+The aim was three times monoprop's speed on 16 cores at 10 million terms. On 8 cores, at 12.5 million terms of a 6 x 6 quench,
+a gradient is 6.8 times as fast, but the build runs at 0.69 of its speed and a value alone at 0.54. Sixteen were not timed.
+
+The angles are small and every term stays alive, so few are large enough to ask. A trace at 0.7 million terms had 91 tries at
+a stage. In the hops of its last steps, 2 to 3% of the terms that a stage acted on asked. Yet each try sweeps all live terms, most
+send one to five times as many as they pair, and about one in five is given up. The profile is flat: 17% in the sweep, 13% in
+blocks, 11% waiting, 7% in sending.
+
+| tried | result |
+| --- | --- |
+| bit counts in the sign rule without an array's `map`, which was not inlined | signs fell from 5.1% to 2.5%. Kept, after the figures above |
+| classes of at most 256, 1,024, 5,120 or 32,768 terms | 158, 157, 128 and 113 s of processor time, on a loaded host. Shorter stages do not help, and the last is within the noise |
+
+What is left is to spare terms that cannot ask both the sweep and the journey, which is a change to the stages themselves.
