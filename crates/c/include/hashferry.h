@@ -98,7 +98,7 @@ typedef struct hf_settings {
     bool no_commit;
     // `dir` is one folder that every machine sees and that outlives them, so make no second copies.
     bool shared_storage;
-    // Use TCP also within a machine.
+    // Send all traffic through routers that talk TCP, also within a machine.
     bool tcp_only;
     // If both copies of part of the last commit are lost, go further back, to the start if need be.
     bool accept_loss;
@@ -120,7 +120,7 @@ typedef struct hf_stats {
     uint64_t traffic_bytes;
     // Frames sent in this attempt.
     uint64_t messages;
-    // Links opened in this attempt.
+    // Rings to other ranks and to its router.
     uint64_t links;
     // Rounds over the job's life.
     uint64_t rounds;
@@ -669,8 +669,8 @@ hf_status hf_route_keep(struct hf_world *world,
 // Adds another route's entries after this one's, so that one layer can hold both. All ranks must do the same.
 hf_status hf_route_append(struct hf_route *route, const struct hf_route *other);
 
-// Sets the most ways out of one hop of an open round, from 2 to 32. Collective. Fewer mean fewer messages and links,
-// and more hops. It changes the order of arrival, so set it again after a resume.
+// Makes open rounds cross a grid of ranks, with at most so many ways out of a hop, from 2 to 32. Collective. Without
+// it the library chooses, which is faster beyond 64 processes. It changes the order of arrival, so a commit keeps it.
 hf_status hf_set_radix(struct hf_world *world, uint32_t radix);
 
 // Keeps a route, with the slots at its two ends. Collective, but it sends nothing. The route may then be freed.

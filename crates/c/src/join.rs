@@ -60,7 +60,7 @@ pub struct hf_settings {
     pub no_commit: bool,
     /// `dir` is one folder that every machine sees and that outlives them, so make no second copies.
     pub shared_storage: bool,
-    /// Use TCP also within a machine.
+    /// Send all traffic through routers that talk TCP, also within a machine.
     pub tcp_only: bool,
     /// If both copies of part of the last commit are lost, go further back, to the start if need be.
     pub accept_loss: bool,

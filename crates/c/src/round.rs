@@ -236,8 +236,8 @@ pub unsafe extern "C" fn hf_route_append(route: *mut hf_route, other: *const hf_
     })
 }
 
-/// Sets the most ways out of one hop of an open round, from 2 to 32. Collective. Fewer mean fewer messages and links,
-/// and more hops. It changes the order of arrival, so set it again after a resume.
+/// Makes open rounds cross a grid of ranks, with at most so many ways out of a hop, from 2 to 32. Collective. Without
+/// it the library chooses, which is faster beyond 64 processes. It changes the order of arrival, so a commit keeps it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_set_radix(world: *mut hf_world, radix: u32) -> hf_status {
     enter(world, |state| state.idle()?.set_radix(radix))

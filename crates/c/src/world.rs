@@ -150,7 +150,7 @@ pub struct hf_stats {
     pub traffic_bytes: u64,
     /// Frames sent in this attempt.
     pub messages: u64,
-    /// Links opened in this attempt.
+    /// Rings to other ranks and to its router.
     pub links: u64,
     /// Rounds over the job's life.
     pub rounds: u64,

@@ -36,7 +36,7 @@ pub struct Settings {
     pub no_commit: bool,
     /// `dir` is one folder that every machine sees and that outlives them, so no second copies are made.
     pub shared_storage: bool,
-    /// Use TCP also within a machine.
+    /// Send all traffic through routers that talk TCP, also within a machine.
     pub tcp_only: bool,
     /// If both copies of part of the last commit are lost, go further back, to the start if need be.
     pub accept_loss: bool,
