@@ -136,8 +136,9 @@ def watch(stream: Stream, seconds: float) -> dict[float, str]:
 
 def report(stream: Stream, moments: dict[float, str]) -> None:
     gaps = sorted(stream.gaps())
-    # No fault has met the first few.
-    evaluation, slowest = statistics.median(stream.gaps()[:DISTINCT_POINTS]), gaps[-max(1, len(gaps) // 100) :]
+    # No fault has met the first few, but other work on the host may have.
+    evaluation = min(statistics.median(stream.gaps()[:DISTINCT_POINTS]), statistics.median(gaps))
+    slowest = gaps[-max(1, len(gaps) // 100) :]
     by_fault = defaultdict(list)
     for moment, fault in moments.items():
         by_fault[fault].append(stream.longest_gap_near(moment) - evaluation)
