@@ -34,6 +34,10 @@ It did not show: best evaluations at P = 2 on a busy host, before and after, wer
 passes, for a budget of 12 ns a send. The tape stores a weight for each send, whose tag is its place. That is fast, and
 triples the memory of this job.
 
+**C.** Its weight function takes 16% of the samples at P = 1. I guessed that it waited for its keys, which Rust fetches
+ahead and C cannot. Fetching by hand left it at 16%, and a path for consecutive slots made it 18%, so the example has neither.
+Why C is 1.34 times the bundled solver at P = 64 on 8 cores, and 1.09 times at P = 8, was not found.
+
 **Folders of 0.1.0.** Their waves have today's format, and could have been adopted. That would have needed a public way
 to forge a tape's position, so they keep their results and build again, as after a resize.
 
