@@ -47,7 +47,8 @@ machines stall for 40 to 300 ms at random, so a difference under a quarter means
   the core. It stays for rounds between which they do, and that case was not measured by itself.
 - **Keeping freed buffers** is lost in the noise too. In a profile it removes page faults that took 4% of a core, or 3 ms a round.
 - **Hops by the size of a round were not built.** Two hops win 3 ms on an empty round and lose 13 on a full one, and all routers would have to
-  agree on the size beforehand. The grid depends only on the number of routers.
+  agree on the size beforehand. The grid depends only on the number of routers. On 256 machines, three hops took 51 and 145 ms for those
+  two rounds, where two hops took 44 and 80.
 
 Wrong guesses:
 
@@ -67,6 +68,10 @@ The target was 3 times for `uniform` and `zipf`, and 10 for `xor`. An evaluation
 plain TCP does in 6 to 15 s on these machines, so three times, which is 11 s, leaves little or nothing for the solver. In a profile of
 a replay on an ordinary machine, the tunnel took 21% of the core, the router 14% and the ranks 11%, and the core was idle for the rest. It
 was waiting for the slowest machines, which lost up to 13% of their time to other tenants and were half as fast besides.
+
+On 256 machines the gain is in `xor` alone, 6 times. A round there is about twice plain TCP's, and `zipf` is no faster than it was: its rounds cross three hops
+between machines by frames. Neither was profiled at that size. A reduction, with 15 partners in each of two steps, took as long as an empty round, so fewer
+partners in more steps may be better there.
 
 ## Combining
 
