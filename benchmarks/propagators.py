@@ -49,11 +49,11 @@ def measure(name: str, options: argparse.Namespace) -> dict[str, list[Result]]:
     text.write_bytes(subprocess.check_output([sys.executable, EXAMPLES / "cpp/job_as_text.py", path]))
     commands = {
         "bundled": [program, "solve", str(path), *flags],
-        "C++": [program, "run", *flags, "--", str(options.prefix / "cpp/propagation"), str(text)],
+        "C++": [program, "run", *flags, "--", str(options.prefix / "cpp/propagation"), str(text), "--times"],
     }
     if options.python:
         script = str(EXAMPLES / "python/propagation.py")
-        commands["Python"] = [program, "run", *flags, "--", options.python, script, str(path)]
+        commands["Python"] = [program, "run", *flags, "--", options.python, script, str(path), "--times"]
     results: dict[str, list[Result]] = {solver: [] for solver in commands}
     for _ in range(options.runs):
         for solver, command in commands.items():

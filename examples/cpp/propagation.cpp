@@ -1,5 +1,5 @@
 // Propagates Pauli strings through a circuit, and gives the value and the gradient at each of the job's points.
-// It survives a kill, with no code for that. job_as_text.py writes its input.
+// It survives a kill, with no code for that. job_as_text.py writes its input, and --times adds the seconds.
 #include <bit>
 #include <fstream>
 #include <hashferry.hpp>
@@ -81,8 +81,9 @@ std::ostream& operator<<(std::ostream& output, const std::vector<double>& number
 
 int main(int count, char** arguments) {
     return hf::run("Pauli propagation", [&](hf::World& world) {
-        std::ifstream input(count == 2 ? arguments[1] : "");
-        if (!input) throw hf::Error(HF_ERROR_INPUT, "usage: propagation JOB.txt, which must be a readable file");
+        const bool is_timed = count == 3 && arguments[2] == std::string("--times");
+        std::ifstream input(count == 2 + is_timed ? arguments[1] : "");
+        if (!input) throw hf::Error(HF_ERROR_INPUT, "usage: propagation JOB.txt [--times], with a readable file");
         const size_t words = (read<size_t>(input) + 31) / 32, parameters = read<size_t>(input);
         const Paulis paulis{.max_weight = read<int>(input)};
         const double least = read<double>(input);
@@ -101,7 +102,10 @@ int main(int count, char** arguments) {
         result << R"({"terms": )" << build.terms << R"(, "pairs": )" << build.pairs << R"(, "evaluations": [)";
         for (const char* comma = ""; const auto& [value, gradient] : evaluations)
             result << std::exchange(comma, ", ") << R"({"value": )" << value << R"(, "gradient": )" << gradient << '}';
-        result << R"(], "seconds": {"build": )" << build.seconds << R"(, "evaluations": )" << propagator.seconds();
-        if (world.rank() == 0) world.publish(result.str() + "}}");
+        result << ']';
+        if (is_timed)
+            result << R"(, "seconds": {"build": )" << build.seconds << R"(, "evaluations": )" << propagator.seconds()
+                   << '}';
+        if (world.rank() == 0) world.publish(result.str() + '}');
     });
 }

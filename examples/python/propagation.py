@@ -1,6 +1,7 @@
 """Propagates Pauli strings through the rotations of a `pauli` job, and gives the value and the gradient at its points.
 
 It survives a kill, with no code for that, and needs numpy 2: `hashferry run -n 4 -- python propagation.py JOB.json`.
+With `--times` after the job, the result has the seconds too.
 """
 
 import json
@@ -69,4 +70,5 @@ with hashferry.join("Pauli propagation") as world:
     if world.rank == 0:
         results = [{"value": each.value, "gradient": each.gradient.tolist()} for each in evaluations]
         seconds = {"build": build["seconds"], "evaluations": [each.seconds for each in evaluations]}
-        world.publish(json.dumps({**build, "evaluations": results, "seconds": seconds}))
+        result = {"terms": build["terms"], "pairs": build["pairs"], "evaluations": results}
+        world.publish(json.dumps({**result, "seconds": seconds} if "--times" in sys.argv else result))

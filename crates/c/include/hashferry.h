@@ -21,10 +21,10 @@
 #define HF_ARRAY_OF(type) ((hf_change)(type) << HF_TYPE_SHIFT)
 
 // What `hf_keys_find` gives for a key that is not there.
-#define HF_ABSENT 4294967295
+#define HF_ABSENT 4294967295u
 
 // The `parameter` of a gate whose angle is the same at every point.
-#define HF_NO_PARAMETER 4294967295
+#define HF_NO_PARAMETER 4294967295u
 
 // Where `HF_ARRAY_OF` puts the type.
 #define HF_TYPE_SHIFT 8

@@ -7,7 +7,7 @@ use crate::limits::MAX_KEY_WORDS;
 use crate::status::{guard, hf_status, require};
 
 /// The `parameter` of a gate whose angle is the same at every point.
-pub const HF_NO_PARAMETER: u32 = 0xFFFF_FFFF;
+pub const HF_NO_PARAMETER: u32 = 0xFFFF_FFFFu32;
 
 /// An observable's terms, and then the gates in the order in which they act on those. Every rank writes the same.
 pub struct hf_circuit {

@@ -14,7 +14,7 @@ use crate::status::{guard, hf_status, require};
 use crate::world::{enter, hf_world};
 
 /// What `hf_keys_find` gives for a key that is not there.
-pub const HF_ABSENT: u32 = 0xFFFF_FFFF;
+pub const HF_ABSENT: u32 = 0xFFFF_FFFFu32;
 
 /// This rank's keys, as declared state. Slots count from 0 in order of insertion. The calls that take no world may be
 /// made in a callback.

@@ -52,9 +52,10 @@ private:
 };
 
 // The rules of a solver's terms, for one key. They are compiled into loops over blocks of keys.
-//   bool is_negative(Words shift, Words key)   whether `key ^ shift` gains -sin θ, not +sin θ, times the key's
-//   coefficient double worth(Words key)                    what a coefficient of 1 adds to the value bool keep(Words
-//   key)                       optional: whether a term may ask for a partner with this key
+//
+//   bool is_negative(Words shift, Words key)   whether `key ^ shift` gains -sin θ times the key's coefficient
+//   double worth(Words key)                    what a coefficient of 1 adds to the value
+//   bool keep(Words key)                       optional: whether a term may ask for a partner with this key
 template <class A>
 concept Algebra = requires(A algebra, Words key) {
     { algebra.is_negative(key, key) } -> std::convertible_to<bool>;
@@ -76,7 +77,7 @@ public:
     Propagator(World& world, Circuit circuit, A algebra, Point point, std::optional<double> min_coefficient = {})
         : world_(&world),
           parameters_(circuit.parameters()),
-          rules_(new Rules{std::move(algebra), circuit.words(), {}}) {
+          rules_(new Rules{std::move(algebra), circuit.words(), {}, {}}) {
         hf_algebra callbacks{signs, nullptr, worth, rules_.get(), 0};
         // Asking only for the name makes a `keep` of the wrong shape fail to compile.
         if constexpr (requires { &A::keep; } || requires(Words key) { algebra.keep(key); }) callbacks.keep = keep;
@@ -133,6 +134,7 @@ private:
     struct Rules {
         A algebra;
         size_t words;
+        std::vector<uint64_t> partner;
         detail::Relay relay;
     };
 
@@ -161,7 +163,15 @@ private:
 
     static int signs(void* context, const uint64_t* shift, const uint64_t* keys, size_t count, bool* results) noexcept {
         const auto rule = [=](A& algebra, Words key) { return algebra.is_negative(Words(shift, key.size()), key); };
-        return for_each(context, keys, count, results, rule);
+        if (const int failed = for_each(context, keys, count, results, rule); failed || count == 0) return failed;
+        // A rule that is not opposite on a pair would give a wrong value in silence, so each block tries one pair.
+        auto& rules = *static_cast<Rules*>(context);
+        return rules.relay.run([&] {
+            rules.partner.resize(rules.words);
+            for (size_t at = 0; at < rules.words; at++) rules.partner[at] = keys[at] ^ shift[at];
+            detail::require(bool(rule(rules.algebra, rules.partner)) != results[0],
+                            "is_negative must give opposite answers for a key and for key ^ shift");
+        });
     }
 
     static int keep(void* context, const uint64_t* keys, size_t count, bool* results) noexcept {

@@ -37,6 +37,7 @@ fn an_exception_ends_the_job_once_even_if_it_is_caught() {
         ("receive", 1, "the callback `receive` returned 1"),
         ("step", 1, "left a step half done"),
         ("rule", 1, "from a rule"),
+        ("sign", 1, "opposite answers"),
         ("odd", 1, "not a std::exception"),
         ("input", 2, "a bad job"),
     ] {
@@ -94,6 +95,8 @@ fn the_propagation_example_is_short_and_matches_the_reference() {
         write_job(folder.path(), name, changes);
         assert_is_right(folder.path(), &succeed(&mut propagation("run -n 5 --machines 2", folder.path())));
     }
+    write_job(folder.path(), "three-qubits", json!({}));
+    succeed(&mut propagation("test-resume -n 2", folder.path()));
     fs::write(folder.path().join("job.txt"), "3 two").unwrap();
     assert_eq!(fail(&mut propagation("run -n 2", folder.path())).0, 2);
 }

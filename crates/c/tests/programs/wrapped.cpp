@@ -144,6 +144,14 @@ struct Throwing {
     double worth(hf::Words) const { return 1; }
 };
 
+struct OneSided {
+    bool is_negative(hf::Words, hf::Words) const { return false; }
+    double worth(hf::Words) const { return 1; }
+};
+
+// As wider types they would be narrowed in braces, which is an error.
+static_assert(std::is_same_v<decltype(HF_NO_PARAMETER), uint32_t> && std::is_same_v<decltype(HF_ABSENT), uint32_t>);
+
 static void make_mistake(hf::World& world, std::string_view mistake) {
     const Numbers hashes = to_everyone(world);
     if (mistake == "receive")
@@ -151,12 +159,13 @@ static void make_mistake(hf::World& world, std::string_view mistake) {
     if (mistake == "step") THROWS(Mishap, world.steps(3, [](uint64_t) { throw Mishap(); }));
     if (mistake == "input") throw hf::Error(HF_ERROR_INPUT, "a bad job");
     if (mistake == "odd") throw Mishap();
-    if (mistake == "rule") {
+    if (mistake == "rule" || mistake == "sign") {
         const uint64_t x[] = {1}, z[] = {2};
         hf::Circuit circuit(1, 0);
         THROWS(hf::Error, circuit.term({}, 1));
         circuit.term(z, 1);
         circuit.gate(x, z, {.scale = 0.3});
+        if (mistake == "sign") return void(hf::Propagator(world, std::move(circuit), OneSided(), {}).evaluate({}));
         hf::Propagator propagator(world, std::move(circuit), Throwing(), {});
         THROWS(hf::Error, propagator.evaluate(std::array{1.0}));
         propagator.evaluate({});
