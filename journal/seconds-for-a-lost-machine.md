@@ -73,7 +73,7 @@ number that was taken, and the agent that had it was called dead. The list is no
 
 The fetch was a surprise: only 16 ranks had moved. But buddies were paired by their place among the members, so every machine
 after the lost one had a new buddy, and copied its whole state. Pairs now stay, and only the lost machine's ranks and its buddy's
-are copied. All of those still leave one machine, three times its own state. Resuming before the second copies are whole would cut that to a
+are copied. That was measured only on 256 machines, where each holds an eighth as much: the fetch took 0.7 s. All of those still leave one machine, three times its own state. Resuming before the second copies are whole would cut that to a
 third, but a commit could then not follow until they were; it is not built.
 
 **Rolling back in place was not built either.** It would spare survivors the second and third rows, which is under 1 s of
