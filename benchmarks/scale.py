@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs jobs on machines that are network namespaces of this host, and prints the tables of docs/scale.md.
+"""Runs jobs on machines that are network namespaces of this host, and prints tables of the runs.
 
 It needs root. Each run is checked and added to the results file at once, so steps can be taken one at a time. A later
 run replaces an earlier one of the same kind in the tables. The exit status is 1 if a run fails or misses a limit.

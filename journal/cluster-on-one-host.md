@@ -59,7 +59,7 @@ named as deadlocked. A dial that a waiting rank leaves unanswered is now [blamed
 
 ## At full size
 
-These findings come from the first run of each kind; [the manual](../docs/scale.md) has later runs. Every answer was right, and all eight faults were
+These findings come from the first run of each kind; [another entry](scale-in-namespaces.md) has later runs. Every answer was right, and all eight faults were
 blamed on the right machine. What we had not expected:
 
 - **The switch costs a third of the host**, 10 to 12 cores at 4,096 processes. `zipf-90m` takes 147 s there, and 60 s

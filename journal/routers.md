@@ -61,7 +61,7 @@ Wrong guesses:
 
 ## Whole jobs
 
-The manual has [the table](../docs/transport.md): evaluations are 2.0 times as fast on `uniform-90m`, 1.3 on `zipf-90m` and 8 on
+[The tables](#against-010-on-separate-machines) are at the end: evaluations are 2.0 times as fast on `uniform-90m`, 1.3 on `zipf-90m` and 8 on
 `xor-90m`, whose 5,000 shifts now travel as 85 waves.
 
 The target was 3 times for `uniform` and `zipf`, and 10 for `xor`. An evaluation of `uniform-90m` moves 1,800 million values, which
@@ -136,3 +136,60 @@ Those ranks slept at once. Yielding up to 8 times first took the evaluation of `
 as large gave 1.02 and 0.80 on another host, and would cost each rank half a MiB more of its budget, so they stay as they are.
 
 [The variants](../experiments/router-variants/README.md) are kept as a patch.
+
+## Against 0.1.0, on separate machines
+
+One-core virtual machines with 16 processes each, behind a software tunnel that costs about 0.15 ms of CPU a packet and has a
+latency of 2.3 ms. Speeds differ by up to twice between machines, and single ones stall for up to 300 ms. The jobs ran in turn with
+default commits, as `hashferry solve JOB -n P --hosts ...`, with two evaluations each. Every run gave the same value.
+
+32 machines, P = 512. Seconds and MiB, with the range of three runs. 0.1.0 ran `xor-90m` once.
+
+| job | build: 0.1.0, now | evaluation: 0.1.0, now | worst rank: 0.1.0, now | a machine's total a rank |
+| --- | --- | --- | --- | --: |
+| `uniform-90m` | 34 to 35, 19 to 21 | 31 to 39, 16 to 19 | 13.1, 12.1 | 12.4 |
+| `zipf-90m` | 32 to 33, 24 to 28 | 23 to 26, 18 to 20 | 13.2, 13.3 | 12.1 |
+| `xor-90m` | 66, 17 to 18 | 117 to 119, 13 to 17 | 8.3, 9.1 | 9.3 |
+
+Of that total, the agent with its router is 1.1 to 1.3 MiB a rank, and the kernel's socket buffers are 0.13 to 0.19.
+
+One round, in ms, from three runs of [`benchmarks/rounds`](../benchmarks/rounds/README.md), each beside one of plain TCP:
+
+| values | plain TCP, one hop | open round | replay |
+| --- | --- | --- | --- |
+| 1,000 | 8.5, 8.0, 9.7 | 14, 12, 17 | 9.5, 10, 9.7 |
+| 6 million | 19, 50, 45 | 59, 57, 55 | 50, 50, 43 |
+
+A reduction of a few words takes 8 to 12 ms.
+
+256 machines, P = 4,096, one run each. 0.1.0's figures are from another day and other machines of the same kind, so the times compare
+only roughly.
+
+| job | build: 0.1.0, now | evaluation: 0.1.0, now | worst rank: 0.1.0, now | a machine's total a rank |
+| --- | --- | --- | --- | --: |
+| `uniform-90m` | not run, 22 | not run, 24 | not run, 2.83 | 3.07 |
+| `zipf-90m` | 24, 15 | 26, 26 to 28 | 3.79, 3.61 | 2.89 |
+| `xor-90m` | 92, 22 | 137, 22 to 25 | 2.55, 2.32 | 2.53 |
+
+On `xor-90m` that total is 1.25 MiB of private memory, 0.05 of rings, 0.04 of sockets and 1.19 of the agent, for which every machine is
+counted with the largest agent of the job. An open round of 6 million values took 80 ms and its replay 88, beside 40 for plain TCP in two hops.
+An empty one took 44 beside 22, and a reduction 54.
+
+## Against 0.1.0, on one machine
+
+32 AMD EPYC cores, `--no-commit`. Each figure is 0.1.0's time over today's, for the build and then an evaluation, from the best of
+two or more runs. Above 1 is faster.
+
+| processes | `uniform-9m` | `xor-9m` | `zipf-9m` | `hot-keys-small` |
+| --- | --- | --- | --- | --- |
+| 4 | 0.97, 1.00 | 1.00, 0.99 | 0.96, 1.00 | 0.92, 0.90 |
+| 16 | 1.26, 1.25 | 0.94, 1.05 | 0.95, 0.99 | 0.42, 1.01 |
+| 32 | 0.99, 0.85 | 0.83, 0.93 | 0.96, 1.02 | 0.99, 0.56 |
+| 64 | 0.82, 0.93 | 2.16, 4.35 | 0.87, 1.08 | |
+| 256 | 1.32, 1.95 | 2.57, 5.98 | 1.07, 1.16 | |
+| 64 on 8 cores | 0.67, 0.66 | | | 4.96, 9.44 |
+| 16 with `--tcp` | 0.85, 0.61 | 0.88, 0.81 | 0.86, 0.80 | 1.34, 1.76 |
+| 32 with `--machines 2` | 0.51 to 0.87, 0.23 to 0.71 | 0.64 to 0.73, 0.83 to 1.02 | 0.76, 0.67 | 0.79, 0.54 |
+
+`hot-keys-small` builds in 30 ms and evaluates in 12. Where the network is as fast as loopback and every rank has a core, routers are
+slower than direct sockets were.

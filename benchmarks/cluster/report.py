@@ -1,4 +1,4 @@
-"""The tables of docs/scale.md."""
+"""The tables of `scale.py report`."""
 
 import re
 from collections.abc import Callable, Iterator

@@ -1,11 +1,13 @@
-# Scale: measured figures
+# Scale of 0.1.0, in network namespaces
+
+This was the manual's page on scale until [separate machines](separate-machines.md) replaced it. Its figures are of 0.1.0.
 
 **No figure here is from separate machines.** All are single runs on one virtual machine with 32 AMD EPYC cores, 125 GiB
 and one disk. So sizes, counts and answers carry over to a cluster, and times do not: they grow with P, because the cores
 stay the same. In every section before [Headroom](#headroom), a machine is a network namespace of that host.
 
 `benchmarks/scale.py STEP` takes the runs and checks their answers. `benchmarks/scale.py report` prints the tables from
-[their records](../benchmarks/scale.jsonl). [Growth](#growth) is for commit `bf9afe8`. The other steps are for `175d711`, where a rank
+their records, which are in git as `benchmarks/scale.jsonl`. [Growth](#growth) is for commit `bf9afe8`. The other steps are for `175d711`, where a rank
 mapped 0.5 MiB more code, and are held against that commit's own `growth` runs. Those took 50 to 70% of the time, since
 the host's speed varies, so compare times only within a table.
 
@@ -13,7 +15,7 @@ the host's speed varies, so compare times only within a table.
 
 | each has | |
 | --- | --- |
-| an agent | its own command with `--hosts`, as [on a cluster](cluster.md), and `--memory 230MiB` |
+| an agent | its own command with `--hosts`, as [on a cluster](../docs/cluster.md), and `--memory 230MiB` |
 | a network | its own host name, address and TCP stack, behind a switch that adds 0.1 ms each way |
 | a core | it is pinned to one, which it shares once there are over 32 machines |
 | a folder | its own, on the one disk |
@@ -25,7 +27,7 @@ of up to 64 KiB as one packet.
 ## Growth
 
 `growth`: 16 processes a machine, with default commits. Every answer was right. The limits and the two measures of memory
-are those of [the memory page](memory.md), whose runs have all ranks under one agent.
+are those of [the memory page](../docs/memory.md), whose runs have all ranks under one agent.
 
 | job | P | machines | worst rank, MiB | ceiling | fall from P/2 | machine's total a rank, MiB | its fall | agent, MiB |
 | --- | --: | --: | --: | --: | --: | --: | --: | --: |
@@ -57,7 +59,7 @@ are those of [the memory page](memory.md), whose runs have all ranks under one a
 | messages, links | those of the worst rank |
 | written, sent | by all machines, with second copies |
 | most at risk | the running time that a crash would have lost at the worst moment, just before a commit was reported |
-| waited for commits | how long the ranks stood still to [keep that bound](recovery.md#what-a-crash-can-lose), in all |
+| waited for commits | how long the ranks stood still to [keep that bound](../docs/recovery.md#what-a-crash-can-lose), in all |
 
 The aim for the work at risk is 10 s, so the reading of 10.2 s is a **miss**. Rounds are turned into time by `status`, whose
 lag blurs each figure by a second or two. Here the machines share one disk, so commits can become dear enough for the
@@ -82,7 +84,7 @@ was struck. Both jobs ended with the bits of their runs without faults.
 
 | column | meaning |
 | --- | --- |
-| dropped | how much shorter the machine's files were after the power cut. Little or nothing was unsynced in these two, so unsynced data is tested by [the simulation](recovery.md#testing) and [smaller runs](../journal/cluster-on-one-host.md#losing-power) |
+| dropped | how much shorter the machine's files were after the power cut. Little or nothing was unsynced in these two, so unsynced data is tested by [the simulation](../docs/recovery.md#testing) and [smaller runs](cluster-on-one-host.md#losing-power) |
 | memory, of the peak | the largest rank that `status` had seen in that attempt, against the peak of the run without faults |
 | work lost | the time that the lost rounds took in the run without faults |
 | redone in | from resuming until `status` is past the round of the fault. It includes opening the links again |
@@ -123,7 +125,7 @@ record. The whole job was not run.
 
 The baseline runs under Open MPI, with shared memory within a machine and TCP between them. Its ranks poll and yield, 16 to
 a core, and it sent 6 to 10 million packets through the switch where hashferry sent 0.2 million. Both cost it more here than on
-real machines, so take the ratios from [the speed page](speed.md). With so few layers, a build includes opening every link,
+real machines, so take the ratios from [the speed page](../docs/speed.md). With so few layers, a build includes opening every link,
 and MPI's tables for each layer stay small.
 
 ## A slow network
