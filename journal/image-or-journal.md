@@ -8,7 +8,7 @@ writes the frames that arrived, but it grows without end, and recovery must run 
 ## The two, measured
 
 `benchmarks/recovery.py pace`, with the patches in `experiments/image-or-journal`. The product's own figures are in
-[the docs](../docs/recovery-figures.md#the-pace-of-commits). The load on the machine moved tenfold between these runs, so
+[another entry](recovery-runs.md#the-pace-of-commits). The load on the machine moved tenfold between these runs, so
 the bytes can be compared, and the times only where they differ greatly. A run that was stopped gives all that its agent
 had written.
 
