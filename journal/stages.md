@@ -109,6 +109,10 @@ Worst rank in bytes a term, with one process unless it says otherwise.
   and an index probed by cache line together left `ising-10m`'s build at 3.2 to 3.5 s on 8 cores.
 - **That two points in a pass would gain.** They took 3.0 s each where one alone took 2.5, and raised the peak at P = 512
   to 20.9 MiB. Passes now have one point, four or eight.
+- **That a hash's lowest bit never picks a rank.** A class's tag carries a flag there, and one round routed by the whole tag.
+  Unless P is a power of two, an owner's range can start at an odd hash, and that one class was then parted from its asker.
+  No test saw it: it takes about 2^32 / P classes. `ising-91m` at P = 500 on 32 machines counted 450,101,991 pairs for
+  450,102,011, three times, and the benchmark's check of answers refused the runs.
 - **That a wide pass always gains.** Between 32 machines an evaluation of `ising-91m` is bound by bytes, not rounds. Eight
   points took 45 to 55 s, or 6 s each against 4 s alone, at 42 MiB a rank. The pass was cut in the middle, the cut held
   the ranks for 17 s, and the bound on lost work was waived. The independent check found it. A wide pass must now be

@@ -70,13 +70,16 @@ pub fn keep_asking_classes(
         acted.keep(&flags);
         return Ok(());
     }
-    let (mut sent, mut tags) = (Buffer::new(&budget), Buffer::<u32>::new(&budget));
+    let [mut sent, mut classes, mut tags] = [(); 3].map(|()| Buffer::<u32>::new(&budget));
     let (mut replies, mut answers) = (Buffer::new(&budget), Buffer::new(&budget));
     for slice in (0..slices).map(|number| Slice { number, count: slices }) {
         sent.clear();
         tags.clear();
         acted.tags.iter().filter(|&&tag| slice.has(tag)).try_for_each(|&tag| sent.push(tag))?;
-        let records = Records::fixed(&sent, &sent, 1);
+        // Unless P is a power of two, a hash's lowest bit can decide its owner.
+        classes.set_len(sent.len())?;
+        classes.iter_mut().zip(sent.iter()).for_each(|(class, tag)| *class = tag & !ASKS);
+        let records = Records::fixed(&classes, &sent, 1);
         let route = world.open_round(records, Combine::No, |arrived| tags.extend_from_slice(arrived.elements()))?;
         replies.set_len(tags.len())?;
         let askers = tags.iter().filter(|&&tag| tag & ASKS != 0).count();
@@ -108,5 +111,27 @@ impl Slice {
     #[inline(always)]
     pub fn has(self, tag: u32) -> bool {
         (u64::from((tag & !ASKS).wrapping_mul(0x9E37_79B9)) * self.count) >> 32 == self.number
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{first_hash, local};
+
+    #[test]
+    fn a_class_stays_whole_where_its_lowest_bit_parts_two_owners() {
+        let asker = first_hash(2, 3) as u32;
+        assert_eq!(asker & ASKS, ASKS);
+        let tags = [asker, asker & !ASKS, 0x1234_5678];
+        let kept = local::run(3, |world| {
+            let mut acted = Acted::new(world.budget());
+            acted.tags.push(tags[world.rank() as usize])?;
+            acted.places.push(0)?;
+            // So many askers that each tag goes to its class's rank.
+            keep_asking_classes(world, &mut acted, [3, 3], 1)?;
+            Ok(acted.tags.len())
+        });
+        assert_eq!(kept.unwrap(), [1, 1, 0]);
     }
 }
