@@ -122,3 +122,6 @@ authors kept and from the diff. It planted no faults this time. Changes that onl
 | stops in every pass; kills in a backward pass; memory over evaluations; a small agent | A count, a larger job, 8 points for 2, one process for two. | Upheld. Each restores the test's own precondition, and no assertion changed. |
 | a bad host file; a job that grows in Python; the advised P | `beta:many`; `--accept-changes`; P is derived. | Upheld. The old inputs are now valid, or refused, by design. |
 | second copies in the simulation | A machine whose disk has failed takes no more. | Upheld. The real connection ends there too. |
+| a resized job keeps its evaluations; two examples keep their bits through a kill | One serves a point, and the others use a finer threshold. | Upheld. The old jobs no longer built, or could end before the kill. No assertion changed. |
+| a machine's memory falls up to 1,000 processes | The test is the same, but private memory is now read and not inferred from the peak. | Upheld. The inference counted shed code as private. |
+| far buddies in the simulation | It opens the links that the real mesh opens. | Upheld. No limit changed. |

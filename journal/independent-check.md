@@ -133,3 +133,36 @@ launch is now bound by what was reported before its own start or restart, and by
 | With one disk hung, SIGTERM took 20 to 39 s. The ranks ran on, and each further cut counted as a sign of life. | `stops-11001-0` |
 | A resize that kept evaluations was refused at `plan`'s budget, by 8 KiB. | `regrown-11002-2` |
 | Such a resize could also pass its count, commit, and then run out while it built again under `--commit-every`. | `regrown-11002-1` |
+
+All four were mended, and their trials now pass unchanged. SIGTERM with a hung disk takes 11.5 to 11.8 s, close to the limit of 12.
+
+**One failure stands.** In `builds-11004-0`, on one core of a host with a load average near 100, a staged build had 11.4 s between
+two commits, with no wait and no waiver in its log. Its safe points are far apart, so that is within the manual's "9.5 s and up to
+four steps", but it breaks statement 24, which was not loosened. Nothing was mended for it. Three later runs stayed under 9.2 s.
+
+**What it missed.** At a P that is no power of two, the staged build could lose a few pairs. That takes about 2^32 / P classes,
+which is far more than any job here has, and a [benchmark found it](stages.md). Its `pauli` answers are checked up to about a million terms.
+
+| commit | run | trials | failed | faults | forgeries caught |
+| --- | --- | --: | --- | --: | --: |
+| 40b17e7 | the old trials, seed 11001 | 46 | the three outdated ones | | |
+| soon after the staged engine | seed 11002 | 66 | `batches`, `stops`, and the wrong `rollback` | 700 | 184 of 184 |
+| after the first mend | seed 11004 | 68 | `stops` (18 s), and the `builds` above | 665 | 219 of 219 |
+| after all four | seed 11005 | 69 | none | 661 | 224 of 224 |
+| 679e815 | seed 11006 | 71 | none | 877 | 224 of 224 |
+| 51c1930 | eleven kinds with `pauli` jobs, seed 11007 | 11 | none | 335 | |
+
+**On separate machines.** `ising-91m` ran at P = 512 on 32 one-core virtual machines, with a saved count. A power cut there drops
+all writes that were not synced. Every run counted the known terms and pairs, gave the two known answers within the tolerance, and
+had the bits of an undisturbed run. The last two rows are of 679e815.
+
+| fault | reported before it | resumed from |
+| --- | --- | --- |
+| power cut of machines 0 and 1, which hold each other's copies, in the build | round 95 | 95 |
+| the same within a pass of eight points; three points were then sent again, and ran one at a time | round 634 | 634 |
+| power cut of all 32 in the build; then five points | round 139 | 139 |
+| power cut of all 32 just after a stream's last answer, before the job had ended. One machine then lost its folder and stayed away, and the five points were sent again | round 1,578 | 1,578, on 31 machines |
+
+No virtual machine was really destroyed, and the cut of all 32 did not land within an evaluation.
+
+The passes of eight points took 45 to 55 s there, and their cuts brought the waiver. That led to [a limit on wide passes](stages.md).
