@@ -29,7 +29,7 @@ Python, `PairTape` and MPI were not tried. One mistake was the porter's own: a f
 
 | finding | change |
 | --- | --- |
-| A sign rule that is the same on both terms of a pair gave 0.636 in place of -0.420, with no error. It is the likeliest mistake in a new algebra | The C++ header tries one pair of each block. Trying all would double the calls of the rule. The cost was not timed |
+| A sign rule that is the same on both terms of a pair gave 0.636 in place of -0.420, with no error. It is the likeliest mistake in a new algebra | The build tries one pair of each block. Trying all would double the calls of the rule. The cost was not timed |
 | `HF_NO_PARAMETER` was a `long` in C++, so `{fixed ? HF_NO_PARAMETER : index, scale}` narrowed | It and `HF_ABSENT` are unsigned |
 | The formatter had run the three rules in `propagator.hpp` into one paragraph | They are a list again |
 | The tutorial showed neither the propagator nor a tape, and the only whole C++ propagator was mostly a parser | The tutorial opens with the choice, and a whole program of 35 lines |
@@ -40,7 +40,6 @@ Python, `PairTape` and MPI were not tried. One mistake was the porter's own: a f
 
 ## Left as it was
 
-- The sign is tried only in C++. The check belongs in the build, where it would cover all four languages.
 - Under `run`, a propagator that outgrows its budget says how far it came, but names neither the budget nor a remedy. `solve` adds both.
 - `test-resume` notes that the propagator's own region differs, "unless it holds a time". It does hold one.
 - A solver with its own index copies its keys into an `hf::Array` by hand, and the tape's refusal to resize names that array.

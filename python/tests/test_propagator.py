@@ -114,6 +114,11 @@ def test_a_rule_that_fails_ends_the_job_even_if_that_is_caught(rule: Callable[..
         one_qubit(world, keep=rule)([0.3])
 
 
+def test_a_sign_that_is_the_same_on_both_terms_of_a_pair_is_refused() -> None:
+    with pytest.raises(hashferry.UsageError, match="opposite answers"), hashferry.join("one sign") as world:
+        one_qubit(world, is_negative=lambda _, keys: np.zeros(len(keys), bool))([0.3])
+
+
 def test_a_second_propagator_is_refused_since_it_would_share_the_saved_state() -> None:
     with pytest.raises(hashferry.UsageError, match="one propagator"), hashferry.join("two") as world:
         one_qubit(world)

@@ -77,7 +77,7 @@ public:
     Propagator(World& world, Circuit circuit, A algebra, Point point, std::optional<double> min_coefficient = {})
         : world_(&world),
           parameters_(circuit.parameters()),
-          rules_(new Rules{std::move(algebra), circuit.words(), {}, {}}) {
+          rules_(new Rules{std::move(algebra), circuit.words(), {}}) {
         hf_algebra callbacks{signs, nullptr, worth, rules_.get(), 0};
         // Asking only for the name makes a `keep` of the wrong shape fail to compile.
         if constexpr (requires { &A::keep; } || requires(Words key) { algebra.keep(key); }) callbacks.keep = keep;
@@ -134,7 +134,6 @@ private:
     struct Rules {
         A algebra;
         size_t words;
-        std::vector<uint64_t> partner;
         detail::Relay relay;
     };
 
@@ -163,15 +162,7 @@ private:
 
     static int signs(void* context, const uint64_t* shift, const uint64_t* keys, size_t count, bool* results) noexcept {
         const auto rule = [=](A& algebra, Words key) { return algebra.is_negative(Words(shift, key.size()), key); };
-        if (const int failed = for_each(context, keys, count, results, rule); failed || count == 0) return failed;
-        // A rule that is not opposite on a pair would give a wrong value in silence, so each block tries one pair.
-        auto& rules = *static_cast<Rules*>(context);
-        return rules.relay.run([&] {
-            rules.partner.resize(rules.words);
-            for (size_t at = 0; at < rules.words; at++) rules.partner[at] = keys[at] ^ shift[at];
-            detail::require(bool(rule(rules.algebra, rules.partner)) != results[0],
-                            "is_negative must give opposite answers for a key and for key ^ shift");
-        });
+        return for_each(context, keys, count, results, rule);
     }
 
     static int keep(void* context, const uint64_t* keys, size_t count, bool* results) noexcept {

@@ -6,6 +6,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::classes::mix;
 use super::messages::Term;
 use super::rotations::{Rotations, Threshold};
+use crate::error::require;
 use crate::propagator::Algebra;
 use crate::propagator::data::bits::set_bits;
 use crate::propagator::data::forest::Pair;
@@ -184,7 +185,17 @@ impl Block {
             (0..words).for_each(|word| (own[word], partner[word]) = (key[word], key[word] ^ shift[word]));
         }
         algebra.keep(&self.partner_keys, &mut self.is_kept)?;
-        algebra.signs(shift, &self.asker_keys, &mut self.is_negative)
+        algebra.signs(shift, &self.asker_keys, &mut self.is_negative)?;
+        // A rule that is not opposite on a pair would give a wrong value in silence, so each block tries its first.
+        if self.pairs.is_empty() {
+            let mut partner = [false];
+            algebra.signs(shift, &self.partner_keys[..words], &mut partner)?;
+            require!(
+                partner[0] != self.is_negative[0],
+                "the sign rule must give opposite answers for key and key ^ shift"
+            );
+        }
+        Ok(())
     }
 
     /// Pairs the askers that were last consulted about.
