@@ -2,7 +2,7 @@
 
 [The manual](../docs/scale.md) has today's figures and describes the machines. This has the comparison with 0.1.0, the targets,
 and what the runs exposed. Most runs are in [`separate-machines.jsonl`](separate-machines.jsonl), which
-`benchmarks/hosts.py --report` reads. There `rel` is 0.1.0, and `new` is one of four builds of the same afternoon's engine.
+`benchmarks/hosts.py --report` reads. There `rel` is 0.1.0, and `new` is one of four builds of the same day's engine.
 
 ## Against 0.1.0
 
@@ -43,7 +43,7 @@ Single runs, as build / evaluation / worst rank in MiB. None was wrong where 0.1
 | `wide-large` | 464 | 47.1 / 11.7 / 6.08 | no answer in 240 s |
 | `one-coset-large` | 464 | 5.66 / 0.16 / 3.13 | 7.29 / 1.34 / 3.52 |
 
-These predate the change that frees the pruning's scratch, which took a third off the worst rank of a job of this size.
+These predate the change that frees the pruning's scratch, which took a third off the worst rank's account on a job of this size.
 
 ## Why the build misses
 
@@ -76,12 +76,12 @@ What to try next, in order:
 - **A peak in the pruning.** A rehearsal at P = 4,096 gave 3.75 MiB with a median of 3.0. Smaller blocks were the first guess, and
   changed nothing. A trace of each rank's account showed a rank that held the scratch of every step of one large stage.
 - **Cuts within long evaluations.** Past 8 s an evaluation is cut, and writes all of its inputs. The billion terms wrote 200 to
-  320 GB for a plan of about 45, and ranks waited a quarter of each evaluation. Inputs that a cut has already saved could be kept
+  320 GB where the plan should take about 45, and ranks waited a quarter of each evaluation. Inputs that a cut has already saved could be kept
   apart from those that change. Not done.
 - **The disk that a job asks for** is 16 GiB for `ising-91m` at P = 4,096 on one machine, several times what it writes, and the
   refusal comes only after the trial. Not changed.
 - **A result's peak** is that of the last attempt, so after a restart it can leave out the build's. Not changed.
-- **The agent** is 4.3 MiB a rank on 1,000 machines, since each is counted with the leader's 17.5 MiB.
+- **The agent** is 4.3 MiB a rank on 1,000 machines, since each is counted with the largest one's 17.5 MiB.
 
 The billion terms, the C++ runs and the growth table ran side by side on 744 machines, which slowed them. The runs of `synthetic`
 and of faults on 256 machines were taken while those were starting.
