@@ -39,7 +39,7 @@ Build / evaluation in seconds, 16 processes on an otherwise idle 32-core virtual
 | `xor-90m` | rings | 2.79 / 2.54 | 3.49 / 2.88 | 4.44 / 2.56 (one run) |
 
 At P = 512, with commits on and on a busy machine, the whole of `uniform-90m` fell from 295 s to 26 s. The comparison at
-P = 4,096 is in [the manual](../docs/speed.md#4096-processes-against-the-baseline-commit).
+P = 4,096 is in [the figures of one machine](one-machine-figures.md#waves-at-4096-processes).
 
 `experiments/schedules` runs any job at any wave length, 1 included.
 
