@@ -53,7 +53,7 @@ the second. The third pair of runs for the cost of commits was dropped for lack 
 | evaluations 4x monoprop's | 28 and 16 on Ising; 3.7 on chemistry; 2.7 on the lattice | **missed** on both shapes |
 | builds 2x monoprop's | 2.5 and 2.0 on Ising; 2.5 on chemistry; 0.91 on the lattice | **missed** on the lattice |
 | eight points in four times the time of one | about 6 times, with the one point from the other machine | **missed** |
-| shared memory no slower than 0.1.0 | builds 0.85 to 0.94; evaluations 0.96 to 1.09 | builds **missed** |
+| shared memory no slower than 0.1.0 | builds 0.87 to 0.94; evaluations 0.96 to 1.09 | builds **missed** |
 | TCP no slower than 0.1.0 | builds 0.66 to 0.77; evaluations 0.49 to 0.70 | **missed** |
 | no slower than MPI | all but two TCP evaluations: 0.99 on `xor-9m`, 0.76 on `hot-keys-large` | **missed** there |
 | commits cost at most 1.15 | 0.99 and 1.03 | met |
