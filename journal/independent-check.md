@@ -166,3 +166,21 @@ had the bits of an undisturbed run. The last two rows are of 679e815.
 No virtual machine was really destroyed, and the cut of all 32 did not land within an evaluation.
 
 The passes of eight points took 45 to 55 s there, and their cuts brought the waiver. That led to [a limit on wide passes](stages.md).
+
+## A second reading
+
+A model that wrote none of the code ran the whole check once, on the code of 413c1b6, with seed 1 and `--lanes 9` on 12 cores.
+All 73 trials passed in 429 s, with 812 faults, and 224 of 224 forgeries were caught. It also read these changed tests.
+
+| test | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `firewall` | Outdated: ranks have no ports. | Yes for the one port. The closed wall has only two hosts, where it had up to four, so no bystander can be blamed. |
+| `frames` | Outdated: sparing the agents' port spared everything. | Yes, with the same limit and judge. |
+| `points` | Yes: a cut is named only if a machine waits for the other. | Looser, as far as that needs: one answer after the limit excuses the name. The witness must still name every cut. |
+| `builds` | **No.** It held a promise of 0.1.0, which was narrowed. | **No.** The limit is the same, but a `pauli` build with no count is no longer held to it, and a crash loses all of that build. |
+| `sizes` | **No.** A job with no count was refused before it made a folder. | With a count, yes. Without one, `tight` demands status 3 and no commit, but not the reason. |
+| statement 2 across hosts | Yes: it took the order of two pipes for the order of events. | Yes. Five forged steps back were caught, and only a late line from another host passed. |
+| the transport's cuts, dropped frames, listeners and commit sizes | Outdated by the routers. | Yes, but only `firewall` now has a wall that must be named. |
+| the hot key, 8 to 14 MiB | Outdated: a frame of about 3 MiB is now charged three times. | Yes. The 37 MiB or more that arrive still cannot be held at once. |
+| a machine's memory up to 1,000 processes | The test is unchanged. The figure that it reads was wrong. | Yes. At 250, 500 and 1,000 processes, `RssAnon` read from outside peaked at a median of 996, 608 and 436 KiB. The reported means were 991, 602 and 432. |
+| the kills of the C++ and Python propagators | Yes: the job could end before the kill. | Yes. Both still demand a restart and the same bits. |
