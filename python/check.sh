@@ -6,7 +6,8 @@ cd "$(dirname "$0")/.."
 
 python3 -m venv target/python/venv
 PATH=$PWD/target/python/venv/bin:$PATH
-pip install --quiet --disable-pip-version-check '.[test]'
+# Linking as one unit would take minutes on a single core.
+CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 pip install --quiet --disable-pip-version-check '.[test]'
 
 pytest --quiet "$@"
 ruff check
