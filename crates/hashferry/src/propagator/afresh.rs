@@ -246,7 +246,7 @@ impl<A: Algebra> Propagator<A> {
 
 /// With no threshold, every term that is not 0 asks.
 fn setting<'a>(circuit: &'a Circuit, point: &'a [f64], threshold: Threshold, end: usize) -> Setting<'a> {
-    Setting { circuit, point, threshold: Threshold(Some(threshold.least())), is_recorded: false, end }
+    Setting { circuit, point, threshold: Threshold::new(Some(threshold.least())), is_recorded: false, end }
 }
 
 fn value(algebra: &mut impl Algebra, terms: OwnTerms<'_>) -> Result<f64> {

@@ -31,6 +31,9 @@ impl Job {
     /// Names the job by its meaning, so that files which differ only in formatting share a state folder.
     pub fn fingerprint(&self) -> [u8; 32] {
         let bytes = match self {
+            Self::Pauli(job) if job.additions.slope_floor.is_some() => {
+                postcard::to_stdvec(&(self, &job.additions, job.additions.slope_floor))
+            }
             Self::Pauli(job) if job.additions != Additions::default() => postcard::to_stdvec(&(self, &job.additions)),
             _ => postcard::to_stdvec(self),
         };

@@ -44,6 +44,9 @@ pub struct Additions {
     pub pool: Vec<Vec<Term>>,
     /// Where to write the propagated terms.
     pub operator: Option<Operator>,
+    /// A gate with a parameter whose sine is smaller than this also gets the pairs that its slope needs.
+    #[serde(skip)]
+    pub slope_floor: Option<f64>,
 }
 
 /// How a point is evaluated.

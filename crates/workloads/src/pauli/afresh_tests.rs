@@ -73,7 +73,8 @@ fn a_lattice_has_the_value_of_its_build_in_less_memory_and_grows_without_startin
     let circuit = |job| Layout::new(job).circuit().0.finish();
     let ranks = local::run(2, |world| {
         let algebra = Layout::new(&job).algebra();
-        let mut propagator = Propagator::new(world, circuit(&shorter), algebra, &job.parameters, job.min_coefficient)?;
+        let mut propagator =
+            hashferry::Propagator::new(world, circuit(&shorter), algebra, &job.parameters, job.min_coefficient)?;
         let mut rounds = [0; 2];
         let mut value = 0.0;
         for rounds in &mut rounds {

@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
-use hashferry::{Circuit, Error, Result};
+use hashferry::{Circuit, Error, Propagator, Result, World};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +97,11 @@ impl Payload {
 
     pub fn readout(&self) -> Result<Readout> {
         decode(&self.file, self.readout_start(), self.header.readout_bytes as usize)
+    }
+
+    /// It takes up what the last commit holds.
+    pub fn propagator(&self, world: &mut World) -> Result<Propagator<Strings>> {
+        Propagator::new(world, self.circuit()?, self.algebra()?, &self.point(0)?, self.header.min_coefficient)
     }
 
     pub fn circuit(&self) -> Result<Circuit> {

@@ -10,6 +10,9 @@ mod layout;
 mod majoranas;
 mod operator;
 mod pool;
+mod replayed;
+mod requests;
+mod results;
 mod session;
 #[cfg(test)]
 mod size_tests;
@@ -18,13 +21,14 @@ mod strings;
 #[cfg(test)]
 mod tests;
 
-use hashferry::{Propagator, Result, Summary, World};
+use hashferry::{Result, Summary, World};
 
 use self::afresh::Reader;
 use self::circuit::Payload;
 pub use self::circuit::payload;
 pub use self::session::Requests;
 pub use self::sizing::{COUNT_FORMAT, Count, Sizer};
+use crate::job::Method;
 use crate::{Answer, PAYLOAD_HEADER_BYTES};
 
 /// A rank's program, in a world that was given a [`payload`].
@@ -37,9 +41,7 @@ pub fn run(world: &mut World) -> Result<()> {
 /// Returns `None` if the launch only counts.
 fn answer(world: &mut World) -> Result<Option<Answer>> {
     let payload = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
-    let (header, circuit) = (payload.header, payload.circuit()?);
-    let algebra = payload.algebra()?;
-    let mut propagator = Propagator::new(world, circuit, algebra, &payload.point(0)?, header.min_coefficient)?;
+    let (header, mut propagator) = (payload.header, payload.propagator(world)?);
     if let Some(summary) = released_summary(world)? {
         propagator.assume(summary);
     }
@@ -48,10 +50,11 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
     if world.is_on_trial() && !sizing::try_out(world, &payload, &reader, &mut propagator)? {
         return Ok(None);
     }
-    if header.mode.serve {
-        session::serve(world, &payload, &reader, propagator)
-    } else {
-        session::solve(world, &payload, &reader, propagator)
+    match (header.method, header.mode.serve) {
+        (Method::Replayed, false) => replayed::solve(world, &payload, propagator),
+        (Method::Replayed, true) => replayed::serve(world, propagator),
+        (_, false) => session::solve(world, &payload, &reader, propagator),
+        (_, true) => session::serve(world, &payload, &reader, propagator),
     }
     .map(Some)
 }

@@ -4,7 +4,7 @@ use hashferry::{Error, Prediction, Propagator, Result, World};
 
 use super::afresh::Reader;
 use super::circuit::Payload;
-use super::session::ANSWER_COPIES;
+use super::results::ANSWER_COPIES;
 use super::strings::Strings;
 use crate::job::{Method, PauliJob};
 

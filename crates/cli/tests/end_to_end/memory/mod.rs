@@ -4,7 +4,9 @@ mod accepted;
 mod falling;
 mod jobs;
 mod machine;
+mod parameters;
 mod routing;
+mod shapes;
 mod trial;
 
 use serde_json::Value;

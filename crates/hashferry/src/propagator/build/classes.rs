@@ -115,7 +115,7 @@ impl Classes {
 
     /// A class's hash, from its terms' images and free coordinates.
     #[inline(always)]
-    pub fn hash(coset: u64, coordinates: u64, free: u64) -> u32 {
+    pub fn hash(&self, coset: u64, coordinates: u64, free: u64) -> u32 {
         (mix(coset ^ mix(coordinates & !free)) >> 32) as u32
     }
 }

@@ -213,7 +213,7 @@ fn sweep<'a>(home: &mut Home, by: &Sweep<'a>, acted: &mut Acted) -> Result<()> {
         let (tags, places) = (&mut acted.tags[..], &mut acted.places[..]);
         for lane in 0..batch {
             let (value, sine) = (by.threshold.rounded(values[first + lane]), f64::from_bits(largest_sines[lane]));
-            let class = Classes::hash(images[COSET][lane], images[COORDINATES][lane], free[lane]);
+            let class = by.classes.hash(images[COSET][lane], images[COORDINATES][lane], free[lane]);
             (tags[count], places[count]) = (class_tag(class, value.abs() * sine > by.threshold.least()), live as u32);
             (terms[live], values[live]) = (to_five(from_five(terms[first + lane]) & !SETTLED), value);
             count += usize::from((value != 0.0) & (sine != 0.0));

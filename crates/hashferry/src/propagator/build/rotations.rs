@@ -7,9 +7,18 @@ use crate::propagator::window::Window;
 
 /// When a term asks for its partner.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Threshold(pub Option<f64>);
+pub struct Threshold(Option<f64>);
 
 impl Threshold {
+    pub fn new(min_coefficient: Option<f64>) -> Self {
+        Self(min_coefficient)
+    }
+
+    /// Differs between thresholds that make different builds.
+    pub fn digest(self) -> u64 {
+        self.0.map_or(u64::MAX, f64::to_bits)
+    }
+
     /// What a sine times a coefficient must exceed.
     #[inline(always)]
     pub fn least(self) -> f64 {

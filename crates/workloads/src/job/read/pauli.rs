@@ -9,7 +9,7 @@ use crate::job::{
     Additions, Angle, Axis, CLIFFORDS, Clifford, Factor, Gate, Job, PauliJob, PauliString, Term, limits, scaled,
 };
 
-const FIELDS: [&str; 15] = [
+const FIELDS: [&str; 16] = [
     "kind",
     "qubits",
     "observable",
@@ -25,6 +25,7 @@ const FIELDS: [&str; 15] = [
     "values_of_last",
     "pool",
     "operator",
+    "slope_floor",
 ];
 
 pub fn job(object: Object<'_>) -> Result<Job, JobError> {
@@ -60,6 +61,7 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     if job.additions != Additions::default() {
         check_size(object.required("gates")?, &job)?;
     }
+    job.additions.slope_floor = object.optional("slope_floor").map(threshold).transpose()?;
     super::readout::read(&object, &mut strings, &mut job)?;
     Ok(Job::Pauli(job))
 }

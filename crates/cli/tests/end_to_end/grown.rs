@@ -1,0 +1,1 @@
+//! Gates that were grown survive any restart.

@@ -1,0 +1,1 @@
+//! Launches that go wrong name their cause.

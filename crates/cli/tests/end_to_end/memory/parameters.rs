@@ -1,0 +1,1 @@
+//! Memory with many parameters, and with many waiting points.

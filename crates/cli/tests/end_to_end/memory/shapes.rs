@@ -1,0 +1,1 @@
+//! Memory on unusual shapes of circuit.

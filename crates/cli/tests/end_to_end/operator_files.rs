@@ -1,0 +1,1 @@
+//! The operator's files belong to one answer.

@@ -1,0 +1,1 @@
+//! Clifford gates that make the state.

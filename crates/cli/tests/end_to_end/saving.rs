@@ -1,0 +1,1 @@
+//! Every phase saves its progress.

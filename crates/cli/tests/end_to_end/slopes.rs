@@ -1,0 +1,1 @@
+//! Slopes at small angles.
