@@ -16,4 +16,4 @@ mypy
 mypy benchmarks/*.py benchmarks/cluster
 (cd target/python && python -m mypy.stubtest hashferry._native)
 cargo fmt --manifest-path python/Cargo.toml --check
-cargo clippy --quiet --manifest-path python/Cargo.toml -- -D warnings
+cargo clippy --quiet --manifest-path python/Cargo.toml --all-targets -- -D warnings

@@ -240,7 +240,7 @@ mod tests {
     #[test]
     fn a_child_does_not_get_a_copy_of_a_large_descriptor_table() {
         if !*HAS_CLOSE_RANGE {
-            return eprintln!("skipped: this kernel has no close_range");
+            return hashferry_testing::skip("what needs close_range, from Linux 5.9");
         }
         let high = rustix::io::fcntl_dupfd_cloexec(io::stderr(), 900).unwrap();
         let table = output_of(&["grep", "FDSize", "/proc/self/status"], &[]).unwrap();

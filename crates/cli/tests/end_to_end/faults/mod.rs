@@ -8,7 +8,7 @@ mod dropped_frames;
 mod log;
 mod machines;
 mod names;
-mod namespace;
+pub mod namespace;
 mod pauses;
 mod schedules;
 mod solvers;

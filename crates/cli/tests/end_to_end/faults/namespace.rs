@@ -1,6 +1,6 @@
 //! A network and a mount table of a test's own, in which it may cut links and fill disks without being root.
 
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
@@ -16,7 +16,7 @@ pub struct Namespace<'a> {
 const PATH: &str = "PATH=$PATH:/usr/sbin:/sbin";
 
 impl<'a> Namespace<'a> {
-    /// Returns `None`, and says so past the capture of the test's output, where namespaces cannot be had.
+    /// Returns `None`, and says so, where namespaces cannot be had.
     pub fn new(scratch: &'a Scratch) -> Option<Self> {
         let script = format!("{PATH}; ip link set lo up && nft add table ip cuts && echo ready && exec cat");
         let mut command = scratch.program("sh");
@@ -26,9 +26,7 @@ impl<'a> Namespace<'a> {
         BufReader::new(holder.stdout.take().unwrap()).read_line(&mut reply).unwrap();
         let namespace = Self { scratch, holder };
         if reply != "ready\n" {
-            let thread = std::thread::current();
-            let (test, why) = (thread.name().unwrap_or("a test"), reply.trim());
-            let _ = writeln!(io::stderr(), "SKIPPED in {test}: what needs user namespaces, ip and nft ({why})");
+            hashferry_testing::skip(&format!("what needs user namespaces, ip and nft ({})", reply.trim()));
         }
         (reply == "ready\n").then_some(namespace)
     }

@@ -1,7 +1,5 @@
 //! SIGTERM ends a job whatever it waits for.
 
-use std::io::Write;
-
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::Signal;
 
@@ -49,7 +47,7 @@ fn a_disk_that_hangs_is_named_and_does_not_hold_up_a_stop() {
     let trace =
         "strace -D -f --seccomp-bpf -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=600s:when=20+";
     if !scratch.program("sh").args(["-c", &format!("{trace} true")]).output().unwrap().status.success() {
-        return drop(writeln!(std::io::stderr(), "SKIPPED: a disk that hangs, which needs strace"));
+        return hashferry_testing::skip("a disk that hangs, which needs strace");
     }
     let shell = format!("set -- {trace} \"$@\"");
     let mut run = Running::start(&mut scratch.command_after(&shell, &format!("{LOAD} --timeout 2s")));

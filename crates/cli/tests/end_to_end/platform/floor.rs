@@ -13,7 +13,9 @@ pub fn code_is_mapped_by_page() -> bool {
         let is_so = Scratch::new().json("plan three-qubits.json -n 1")["peak_rss_bytes"].as_u64().unwrap() < 4 << 20;
         let release = rustix::system::uname().release().to_string_lossy().into_owned();
         if !is_so {
-            eprintln!("skipped in part: Linux {release} maps code in blocks here, so a rank's floor is higher");
+            hashferry_testing::skip(&format!(
+                "the tightest limits on a rank's size: Linux {release} maps code in blocks"
+            ));
         }
         is_so
     });

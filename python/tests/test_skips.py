@@ -1,0 +1,32 @@
+"""A test that is skipped is listed, and in CI it fails."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+SKIPS = {
+    "a module": "pytest.importorskip('no_such_module')\ndef test_it(): pass",
+    "a mark": "@pytest.mark.skip(reason='no moon')\ndef test_it(): pass",
+    "a call": "def test_it(): pytest.skip('no moon')",
+    "an expected failure": "@pytest.mark.xfail\ndef test_it(): assert False",
+}
+
+
+@pytest.mark.parametrize("kind", SKIPS)
+def test_a_skip_is_listed_and_in_ci_it_fails(kind: str, tmp_path: Path) -> None:
+    shutil.copy(Path(__file__).with_name("conftest.py"), tmp_path)
+    (tmp_path / "test_skipping.py").write_text(f"import pytest\n{SKIPS[kind]}\n")
+    (tmp_path / "test_passing.py").write_text("def test_it(): pass\n")
+
+    def passes(ci: str) -> bool:
+        variables = {**os.environ, "CI": ci, "HASHFERRY_LEFT_OUT": "left-out", "PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"}
+        ended = subprocess.run([sys.executable, "-m", "pytest"], cwd=tmp_path, env=variables, capture_output=True)
+        return ended.returncode == 0
+
+    assert passes("") and not passes("true")
+    [listed] = (tmp_path / "left-out").read_text().splitlines()
+    assert listed.startswith("SKIPPED in test_skipping.py")
