@@ -47,6 +47,11 @@ impl Build {
         Ok(OwnTerms(&self.home))
     }
 
+    /// Makes the terms, once settled, those that another circuit's first gate meets.
+    pub fn count_gates_anew(&mut self) {
+        self.record.stages.truncate(1);
+    }
+
     /// Over all ranks.
     pub fn pairs(&self) -> u64 {
         self.position.pairs
