@@ -44,7 +44,8 @@ pub fn propagate(
         });
         generator.coefficient * CarefulSum::of(gains)
     };
-    let slopes = job.additions.pool.iter().map(|candidate| CarefulSum::of(candidate.iter().map(slope))).collect();
+    let pool = without_cliffords(job).additions.pool;
+    let slopes = pool.iter().map(|candidate| CarefulSum::of(candidate.iter().map(slope))).collect();
     let count = terms.iter().filter(|term| term.1.abs() > job.min_coefficient.unwrap_or(0.0)).count();
     let fresh = Fresh { value: value(&terms), dropped: lost.max(0.0).sqrt() * unit, values, slopes, replayed: None };
     Ok((fresh, [count as u64, pairs]))
