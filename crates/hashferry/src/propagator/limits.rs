@@ -34,6 +34,19 @@ pub const LEAST_SLICE_RECORDS: u64 = 2048;
 /// Two slots of a block are read as one number.
 pub const MOST_CLASS_LIMIT: u64 = 1 << 24;
 
+/// The counts of terms and visits above are for keys of up to so many words. Of wider keys, as many bytes are taken.
+const NARROW_WORDS: usize = 8;
+
+/// The keys of so many words that stand in for `count` narrow ones.
+pub fn fewer_if_wide(count: usize, words: usize) -> usize {
+    (count * NARROW_WORDS / words.max(NARROW_WORDS)).max(1)
+}
+
+/// The terms that a class may hold, in a build that has so many. One gate makes classes of two.
+pub fn class_limit(terms: u64, words: usize) -> u64 {
+    (terms / CLASS_SHARE).clamp(fewer_if_wide(LEAST_CLASS_LIMIT as usize, words).max(16) as u64, MOST_CLASS_LIMIT)
+}
+
 /// Keys that are handled together outside of blocks: enough to hide the latency of memory, and few enough for the stack.
 pub const BATCH: usize = 256;
 

@@ -88,6 +88,11 @@ impl Record {
             .append("recorded seeds", &self.seeds);
     }
 
+    /// The latest stage.
+    pub fn last(&self) -> Stage {
+        self.stages[self.stages.len() - 1]
+    }
+
     /// The number of the next visit.
     pub fn visits(&self) -> u64 {
         self.stages.last().map_or(0, |stage| stage.first_visit + stage.visits)

@@ -22,6 +22,10 @@ pub const MASK: usize = 1;
 pub const COSET: usize = 2;
 pub const COORDINATES: usize = 3;
 
+/// 2^32 over the golden ratio. Its multiples lie more evenly than random numbers do, so a class that every stage has
+/// comes to each rank about as often, at any P.
+const GOLDEN_TURN: u32 = 0x9E37_79B9;
+
 /// Spreads a word's bits, one to one.
 #[inline(always)]
 pub fn mix(word: u64) -> u64 {
@@ -89,18 +93,20 @@ pub struct Classes {
     /// From a mask to the coordinates that may change.
     pub free: Tables<Or>,
     pub largest_set: usize,
+    /// What all hashes are moved on by. Without it, the class of the key 0 would be rank 0's in every stage.
+    turn: u32,
 }
 
 impl Classes {
-    /// Adds the maps for cosets and coordinates to those for masks. `salt` differs from stage to stage.
-    pub fn new(rotations: &Rotations, words: usize, salt: u64, maps: &mut KeyMap<4>) -> Self {
+    /// Adds the maps for cosets and coordinates to those for masks. `stage` is the stage's number.
+    pub fn new(rotations: &Rotations, words: usize, stage: u64, maps: &mut KeyMap<4>) -> Self {
         let pairing = rotations.window.shifts().enumerate().filter(|&(gate, _)| rotations.can_pair(gate));
         let basis = reduced_basis(pairing.map(|(gate, shift)| {
             let mut key = vec![0; words];
             flip(&mut key, shift);
             (key, 1 << gate)
         }));
-        let mut columns: Vec<u64> = (0..64 * words as u64).map(|bit| mix(mix(salt) ^ (bit + 1))).collect();
+        let mut columns: Vec<u64> = (0..64 * words as u64).map(|bit| mix(mix(stage) ^ (bit + 1))).collect();
         make_blind(&mut columns, &basis);
         maps.add(COSET, (0..).zip(columns));
         maps.add(COORDINATES, basis.iter().map(|row| (row.pivot as u32, row.label)));
@@ -110,12 +116,13 @@ impl Classes {
         let moves =
             |gate| if rotations.can_pair(gate) { maps.of_bits(rotations.window.shift(gate))[COORDINATES] } else { 0 };
         let moves: Vec<u64> = (0..rotations.window.len()).map(moves).collect();
-        Self { free: Tables::new(&sets.map(|set| set_bits(set).fold(0, |free, gate| free | moves[gate]))), largest_set }
+        let free = Tables::new(&sets.map(|set| set_bits(set).fold(0, |free, gate| free | moves[gate])));
+        Self { free, largest_set, turn: (stage as u32).wrapping_mul(GOLDEN_TURN) }
     }
 
     /// A class's hash, from its terms' images and free coordinates.
     #[inline(always)]
     pub fn hash(&self, coset: u64, coordinates: u64, free: u64) -> u32 {
-        (mix(coset ^ mix(coordinates & !free)) >> 32) as u32
+        ((mix(coset ^ mix(coordinates & !free)) >> 32) as u32).wrapping_add(self.turn)
     }
 }

@@ -7,7 +7,7 @@ use multiversion::multiversion;
 use super::arrange::Arranger;
 use super::count::Counter;
 use super::piece::{Piece, Pieces, Requests, User};
-use crate::propagator::limits::BLOCK_VISITS;
+use crate::propagator::limits::{BLOCK_VISITS, fewer_if_wide};
 use crate::propagator::plan::counts::DistinctAngles;
 use crate::propagator::plan::masks::{Groups, Lookups, Planes};
 use crate::propagator::plan::turns::{Course, Points, TurnCache, Turns};
@@ -128,12 +128,12 @@ fn find_worths(
 }
 
 /// The pieces of each block.
-fn batches(pieces: &Pieces) -> impl Iterator<Item = Vec<Piece<'_>>> {
-    let mut pieces = pieces.iter().peekable();
+fn batches(pieces: &Pieces, words: usize) -> impl Iterator<Item = Vec<Piece<'_>>> {
+    let (mut pieces, most_visits) = (pieces.iter().peekable(), fewer_if_wide(BLOCK_VISITS, words));
     std::iter::from_fn(move || {
         let mut batch = vec![pieces.next()?];
         let mut visits = batch[0].visits.len();
-        while let Some(piece) = pieces.next_if(|piece| visits + piece.visits.len() <= BLOCK_VISITS) {
+        while let Some(piece) = pieces.next_if(|piece| visits + piece.visits.len() <= most_visits) {
             visits += piece.visits.len();
             batch.push(piece);
         }
@@ -163,7 +163,7 @@ fn write_blocks<'a>(
         lookups = Some(Lookups::new(course, cache, &compiler.shifts, (stage, own), counts));
     }
     let (mut next_places, first_sent) = (starts(segments), outputs_past(segments, last - 1));
-    for batch in batches(pieces) {
+    for batch in batches(pieces, *words) {
         arranger.arrange(&batch, segment_of, segments.len(), stage)?;
         let block = &mut arranger.block;
         for part in block.parts() {
@@ -190,7 +190,7 @@ fn write_blocks<'a>(
         }
         for visit in 0..valued {
             groups.copy_key(visit, window, valued_keys.extend_by(*words)?);
-            if valued_keys.len() >= target.algebra.block_terms() * *words {
+            if valued_keys.len() >= fewer_if_wide(target.algebra.block_terms(), *words) * *words {
                 find_worths(valued_keys, *words, target.algebra, &mut plan.worths)?;
             }
         }
