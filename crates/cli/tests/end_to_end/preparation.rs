@@ -1,1 +1,145 @@
 //! Clifford gates that make the state.
+
+use std::f64::consts::{FRAC_PI_2, PI};
+
+use serde_json::{Value, json};
+
+use crate::support::Scratch;
+
+fn named(name: &str, qubits: &[u32]) -> Value {
+    json!({"gate": name, "qubits": qubits})
+}
+
+fn turn(pauli: &str, angle: f64) -> Value {
+    json!({"pauli": pauli, "angle": angle})
+}
+
+fn single(pauli: &str) -> Value {
+    json!([{"pauli": pauli, "coefficient": 1}])
+}
+
+/// Writes `job.json`, on two qubits and with no gradient unless `fields` say otherwise.
+fn job(observable: &str, fields: Value) -> Scratch {
+    let scratch = Scratch::new();
+    let job = json!({"kind": "pauli", "qubits": 2, "gradient": false, "observable": single(observable), "gates": []});
+    scratch.write("job.json", job.to_string());
+    scratch.vary("job.json", "job.json", fields);
+    scratch
+}
+
+/// The reply to each step, after that to the job's own point.
+fn grow(scratch: &Scratch, steps: &[Value]) -> Vec<Value> {
+    scratch
+        .write("lines", steps.iter().fold("[]\n".to_owned(), |all, step| format!("{all}{}\n", json!({"grow": step}))));
+    let finished = scratch.run("solve job.json -n 2 --no-commit --points lines");
+    finished.expect(0, &[]).stdout.lines().skip(2).map(|line| line.parse().unwrap()).collect()
+}
+
+#[track_caller]
+fn assert_near(found: &Value, expected: f64) {
+    assert!(found.as_f64().is_some_and(|found| (found - expected).abs() < 1e-12), "{found} is not {expected}");
+}
+
+#[test]
+fn steps_values_and_a_pool_come_after_the_preparation() {
+    let (bell, step) = (json!([named("h", &[0]), named("cx", &[0, 1])]), turn("Z1", 0.4));
+    let replies = grow(&job("X0 X1", json!({"preparation": bell})), &[json!([step]), json!([step])]);
+    assert_near(&replies[0]["value"], 0.4f64.cos());
+    assert_near(&replies[1]["value"], 0.8f64.cos());
+
+    let fields = json!({"preparation": bell, "gates": [step, step], "values_of_last": [0, 1], "pool": [single("Z0")]});
+    let scratch = job("X0 X1", fields);
+    for command in ["solve job.json -n 2", "reference job.json"] {
+        let found = &scratch.json(command)["evaluations"][0];
+        assert_near(&found["values"][0], 1.0);
+        assert_near(&found["values"][1], 0.4f64.cos());
+        assert_near(&found["slopes"][0], -0.8f64.sin());
+    }
+}
+
+#[test]
+fn a_preparation_among_the_gates_is_not_put_out_of_its_place() {
+    let (step, h) = (turn("Y0", 0.3), named("h", &[0]));
+    for (start, place) in [
+        (vec![named("x", &[0])], 0),
+        (vec![turn("X0", PI)], 0),
+        (vec![turn("X0 X1", "3.1416".parse().unwrap())], 0),
+        (vec![turn("Y0", FRAC_PI_2)], 0),
+        (vec![json!({"majorana": [0], "angle": PI})], 0),
+        (vec![turn("Z0", FRAC_PI_2), named("sx", &[0]), named("s", &[0])], 1),
+        (vec![turn("X1", 0.2), named("x", &[0])], 1),
+        (vec![h.clone(), h.clone(), turn("Z0", 0.2), h.clone()], 0),
+        (vec![h.clone(), turn("Z0", PI), h.clone()], 0),
+        (vec![h.clone(), turn("Z0", 0.2), step.clone(), h.clone()], 0),
+        (vec![h.clone(), turn("Z0", 0.2), h.clone(), named("x", &[1])], 3),
+    ] {
+        let gates = [start, vec![step.clone()]].concat();
+        let causes = [&format!("gates[{place}] seems to prepare the state"), "\"preparation\""];
+        for field in [json!({"pool": [single("Y0")]}), json!({"values_of_last": [1]})] {
+            let scratch = job("Z0", json!({"gates": gates}));
+            scratch.vary("job.json", "job.json", field);
+            scratch.run("solve job.json -n 1").expect(2, &causes);
+        }
+        let replies = grow(&job("Z0", json!({"gates": gates})), &[json!([]), json!([step])]);
+        assert!(causes.iter().all(|cause| replies[1]["error"].as_str().unwrap().contains(cause)), "{replies:?}");
+    }
+}
+
+#[test]
+fn a_job_that_says_it_has_no_preparation_grows_before_all_gates() {
+    let scratch = job("X0", json!({"gates": [named("h", &[0])], "preparation": []}));
+    assert_near(&grow(&scratch, &[json!([turn("X0", 1.0)])])[0]["value"], 1f64.cos());
+}
+
+#[test]
+fn steps_that_start_with_clifford_gates_are_no_preparation() {
+    let (h, cx) = (named("h", &[0]), named("cx", &[0, 1]));
+    let steps = [
+        (true, vec![cx.clone(), turn("Z1", 0.3), cx.clone(), turn("X0", 0.5)]),
+        (true, vec![h.clone(), cx.clone(), turn("Z1", 0.3), cx.clone(), h.clone(), turn("Y0", 0.5)]),
+        (true, vec![turn("Z0 Z1", -FRAC_PI_2), named("swap", &[0, 1]), turn("X0", 0.5)]),
+        (false, vec![turn("X0", FRAC_PI_2), turn("Z0 Z1", 0.3), turn("Y0", 0.5)]),
+        (false, vec![h.clone(), cx.clone(), turn("Y0", 0.5)]),
+    ];
+    for ((takes_pool, step), ones) in steps.into_iter().zip([&[0][..], &[1], &[0, 1], &[], &[]]) {
+        let with = |gates: Vec<Value>| job("Z0", json!({"gates": gates, "initial_state": ones}));
+        let whole = with([&step[..], &step, &step].concat()).json("reference job.json");
+        let scratch = with(step.clone());
+        let replies = grow(&scratch, &[json!(step), json!(step)]);
+        assert_near(&replies[1]["value"], whole["evaluations"][0]["value"].as_f64().unwrap());
+        scratch.vary("job.json", "job.json", json!({"pool": [single("Y0")]}));
+        scratch.run("reference job.json").expect(if takes_pool { 0 } else { 2 }, &[]);
+    }
+
+    let pulses = [turn("X0", PI), turn("Z0 Z1", 0.3), turn("X0", PI), turn("Z0 Z1", 0.4)];
+    let scratch = job("Z0", json!({"gates": pulses, "values_of_last": [0, 2]}));
+    assert_near(&scratch.json("solve job.json -n 1")["evaluations"][0]["values"][1], -1.0);
+}
+
+#[test]
+fn quarter_turns_are_absorbed_only_where_that_is_asked_for_and_costs_nothing() {
+    let gates = [turn("X0", 0.3), turn("Z0 Z1", -FRAC_PI_2), turn("X0", 0.5)];
+    let pairs = |fields: Value| {
+        let scratch = job("Z0", json!({"gates": gates, "gradient": true, "min_coefficient": 1e-3}));
+        scratch.vary("job.json", "job.json", fields);
+        scratch.json("solve job.json -n 1")["pairs"].as_u64().unwrap()
+    };
+    assert_eq!(pairs(json!({"absorb": true})) + 1, pairs(json!({})));
+    for fields in [json!({"max_weight": 2}), json!({"max_length": 4}), json!({"gradient": false})] {
+        let mut asked = fields.clone();
+        asked["absorb"] = json!(true);
+        assert_eq!(pairs(asked), pairs(fields));
+    }
+}
+
+/// If that took the square of a string's length, this would pass for a hung test.
+#[test]
+fn strings_on_the_most_qubits_go_back_through_a_gate_on_each() {
+    const QUBITS: u32 = 1 << 16;
+    let hops = vec![json!({"majorana": [0, 2 * QUBITS - 1], "angle": 0.1}); 10];
+    let gates: Vec<_> = (0..QUBITS).map(|qubit| named("x", &[qubit])).chain(hops).collect();
+    let scratch = job("Z0", json!({"qubits": QUBITS, "gates": gates, "gradient": true}));
+    for command in ["solve job.json -n 1 --no-commit", "reference job.json"] {
+        assert_near(&scratch.json(command)["evaluations"][0]["value"], -1f64.cos());
+    }
+}

@@ -2,13 +2,14 @@
 //!
 //! With `C` for the product of the Clifford gates so far, a rotation about `G` becomes one about `C† G C`, and the
 //! observable `O` at last becomes `C† O C`. What is left acts on the same initial state, and has only rotations.
+//! The preparation comes first in `C`, and is all of `C` for a pool.
 
 use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::string::{Phased, majoranas};
-use super::{Angle, Axis, Cut, Factor, Gate, PauliJob, PauliString, Term, limits};
+use super::{Angle, Axis, Cut, Factor, Gate, PauliJob, PauliString, Step, Term, limits};
 
 /// A Clifford gate in its place.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,31 +39,43 @@ pub const CLIFFORDS: [(&str, &[&str]); 13] = [
     ("swap", &["IX", "IZ", "XI", "ZI"]),
 ];
 
+/// A gate's entry in [`CLIFFORDS`].
+pub(super) fn rules(gate: &Clifford) -> &'static [&'static str] {
+    CLIFFORDS.iter().find(|known| known.0 == gate.name).expect("a job's gates were checked").1
+}
+
 /// What `C† P C` is, for those X and Z factors that `C` changes.
 #[derive(Default)]
-struct Frame(HashMap<Factor, Phased>);
+pub(super) struct Frame(HashMap<Factor, Phased>);
 
 impl Frame {
+    pub fn is_identity(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Multiplies by halves, since one factor after another would take the square of the string's length.
     fn image(&self, string: &[Factor]) -> Phased {
-        let (mut image, mut unchanged) = (Phased::default(), Phased::default());
-        for &Factor { qubit, axis } in string {
-            let parts = [Axis::X, Axis::Z].map(|axis| Factor { qubit, axis });
-            if !parts.iter().any(|part| self.0.contains_key(part)) {
-                unchanged.string.push(Factor { qubit, axis });
-                continue;
+        let unchanged = || Phased { string: string.to_vec(), power: 0 };
+        let parts = |qubit| [Axis::X, Axis::Z].map(|axis| Factor { qubit, axis });
+        match *string {
+            _ if !string.iter().flat_map(|factor| parts(factor.qubit)).any(|part| self.0.contains_key(&part)) => {
+                unchanged()
             }
-            // Y is iXZ.
-            image = image.times_i((axis == Axis::Y).into());
-            for part in parts.into_iter().filter(|part| axis == part.axis || axis == Axis::Y) {
-                image = image.times(self.0.get(&part).unwrap_or(&Phased { string: vec![part], power: 0 }));
+            [Factor { qubit, axis: Axis::Y }] => {
+                // Y is iXZ.
+                let [x, z] = parts(qubit).map(|part| self.image(&[part]));
+                x.times(&z).times_i(1)
+            }
+            [factor] => self.0.get(&factor).cloned().unwrap_or_else(unchanged),
+            _ => {
+                let (left, right) = string.split_at(string.len() / 2);
+                self.image(left).times(&self.image(right))
             }
         }
-        image.times(&unchanged)
     }
 
     /// Adds a gate after the others, and returns how many factors that wrote.
-    fn push(&mut self, gate: &Clifford) -> usize {
-        let (_, rules) = CLIFFORDS.iter().find(|known| known.0 == gate.name).expect("a job's gates were checked");
+    pub fn push(&mut self, gate: &Clifford) -> usize {
         let image = |rule: &&str| {
             let letters = rule.trim_start_matches('-').chars().zip(&gate.qubits);
             let factor = |(letter, &qubit)| Some(Factor { qubit, axis: Axis::of_letter(letter)? });
@@ -70,7 +83,7 @@ impl Frame {
             string.sort_by_key(|factor| factor.qubit);
             self.image(&string).times_i(2 * u8::from(rule.starts_with('-')))
         };
-        let images: Vec<Phased> = rules.iter().map(image).collect();
+        let images: Vec<Phased> = rules(gate).iter().map(image).collect();
         let written = images.iter().map(|image| image.string.len()).sum();
         let factors = gate.qubits.iter().flat_map(|&qubit| [Axis::X, Axis::Z].map(|axis| Factor { qubit, axis }));
         for (factor, image) in factors.zip(images) {
@@ -83,33 +96,58 @@ impl Frame {
     }
 }
 
-/// A job's observable and rotations, with its Clifford gates absorbed.
+/// A job's strings, with its Clifford gates absorbed.
 pub struct Absorbed {
     pub observable: Vec<Term>,
     pub gates: Vec<Gate>,
+    pub pool: Vec<Vec<Term>>,
+}
+
+/// Takes strings back through the Clifford gates so far. Its methods give `None` once it is out of room.
+struct Absorber<'a> {
+    job: &'a PauliJob,
+    frame: Frame,
+    /// The factors that may still be written.
+    room: usize,
+}
+
+impl Absorber<'_> {
+    fn push(&mut self, gate: &Clifford) -> Option<()> {
+        self.room = self.room.checked_sub(self.frame.push(gate))?;
+        Some(())
+    }
+
+    fn image(&mut self, string: &[Factor]) -> Option<Phased> {
+        let image = self.frame.image(string);
+        self.room = self.room.checked_sub(self.job.size_in_solver(&image.string))?;
+        Some(image)
+    }
+
+    fn terms(&mut self, terms: &[Term]) -> Option<Vec<Term>> {
+        let term = |term: &Term| {
+            let image = self.image(&term.pauli)?;
+            Some(Term { coefficient: image.sign() * term.coefficient, pauli: image.string })
+        };
+        terms.iter().map(term).collect()
+    }
 }
 
 impl PauliJob {
     /// `None` if that takes more than [`limits::FACTORS`].
     pub(crate) fn absorbed(&self) -> Option<Absorbed> {
-        let (mut frame, mut room) = (Frame::default(), limits::FACTORS as usize);
-        let mut cliffords = self.additions.cliffords.iter().peekable();
-        let mut image = |after: usize, string: &[Factor]| {
-            while let Some(gate) = cliffords.next_if(|gate| gate.after <= after) {
-                room = room.checked_sub(frame.push(gate))?;
+        let mut absorber = Absorber { job: self, frame: Frame::default(), room: limits::FACTORS as usize };
+        self.additions.preparation.iter().try_for_each(|gate| absorber.push(gate))?;
+        let pool = self.additions.pool.iter().map(|candidate| absorber.terms(candidate)).collect::<Option<_>>()?;
+        let (mut cliffords, mut gates) = (self.additions.cliffords.iter().peekable(), Vec::new());
+        for (number, gate) in self.gates.iter().enumerate() {
+            while let Some(gate) = cliffords.next_if(|gate| gate.after <= number) {
+                absorber.push(gate)?;
             }
-            let image = frame.image(string);
-            room = room.checked_sub(self.size_in_solver(&image.string))?;
-            Some((image.sign(), image.string))
-        };
-        let gates = self.gates.iter().enumerate().map(|(after, gate)| {
-            image(after, &gate.pauli).map(|(sign, pauli)| Gate { pauli, angle: scaled(gate.angle, sign) })
-        });
-        let gates = gates.collect::<Option<_>>()?;
-        let observable = self.observable.iter().map(|term| {
-            image(usize::MAX, &term.pauli).map(|(sign, pauli)| Term { pauli, coefficient: sign * term.coefficient })
-        });
-        Some(Absorbed { observable: observable.collect::<Option<_>>()?, gates })
+            let image = absorber.image(&gate.pauli)?;
+            gates.push(Gate { angle: scaled(gate.angle, image.sign()), pauli: image.string });
+        }
+        cliffords.try_for_each(|gate| absorber.push(gate))?;
+        Some(Absorbed { observable: absorber.terms(&self.observable)?, gates, pool })
     }
 
     /// A cut before which the Clifford gates do not cancel, so that the terms there are in another frame than its own.
@@ -119,7 +157,7 @@ impl PauliJob {
             for gate in &self.additions.cliffords[std::mem::replace(&mut done, cut.cliffords)..cut.cliffords] {
                 frame.push(gate);
             }
-            !frame.0.is_empty()
+            !frame.is_identity()
         })
     }
 
@@ -129,6 +167,14 @@ impl PauliJob {
             Some(length) if length % 2 == 1 => 2 * self.qubits as usize,
             length => string.len().max(length.unwrap_or(0)),
         }
+    }
+}
+
+impl Step {
+    pub(crate) fn cliffords_cancel(&self) -> bool {
+        let mut frame = Frame::default();
+        let mut written = self.cliffords.iter().map(|gate| frame.push(gate) as u64);
+        written.try_fold(limits::FACTORS, u64::checked_sub).is_some() && frame.is_identity()
     }
 }
 

@@ -4,6 +4,8 @@ mod clifford;
 pub mod limits;
 pub mod named;
 mod pauli;
+mod preparation;
+mod quarter_turns;
 mod read;
 mod string;
 mod synthetic;
@@ -12,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use clifford::{Absorbed, scaled};
 pub use clifford::{CLIFFORDS, Clifford};
-pub use pauli::{Additions, Angle, Axis, Cut, Factor, Gate, Method, Operator, PauliJob, PauliString, Term};
+pub use pauli::{Additions, Angle, Axis, Cut, Factor, Gate, Method, Operator, PauliJob, PauliString, Step, Term};
 pub use read::JobError;
 pub(crate) use string::majoranas;
 pub use synthetic::{Pattern, SyntheticJob, Values};
@@ -30,13 +32,26 @@ pub enum Job {
 impl Job {
     /// Names the job by its meaning, so that files which differ only in formatting share a state folder.
     pub fn fingerprint(&self) -> [u8; 32] {
-        let bytes = match self {
-            Self::Pauli(job) if job.additions.slope_floor.is_some() => {
-                postcard::to_stdvec(&(self, &job.additions, job.additions.slope_floor))
-            }
-            Self::Pauli(job) if job.additions != Additions::default() => postcard::to_stdvec(&(self, &job.additions)),
-            _ => postcard::to_stdvec(self),
-        };
-        blake3::derive_key("hashferry job", &bytes.expect("jobs always serialise"))
+        let mut bytes = encoded(self);
+        if let Self::Pauli(job) = self {
+            bytes.extend(job.additions.identity());
+        }
+        blake3::derive_key("hashferry job", &bytes)
     }
+}
+
+impl Additions {
+    /// A field that a job does not use adds nothing, so no job's name changes when the format gains a field.
+    fn identity(&self) -> Vec<u8> {
+        let named = [
+            (!self.preparation.is_empty()).then(|| encoded(&("preparation", &self.preparation))),
+            self.slope_floor.map(|floor| encoded(&("slope_floor", floor))),
+        ];
+        let bytes = named.into_iter().flatten().fold(encoded(self), |all, field| [all, field].concat());
+        if bytes == encoded(&Self::default()) { Vec::new() } else { bytes }
+    }
+}
+
+fn encoded(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("jobs always serialise")
 }

@@ -27,7 +27,8 @@ pub struct PauliJob {
     pub additions: Additions,
 }
 
-/// The fields that release 0.1.0 did not have.
+/// The fields that release 0.1.0 did not have. Those that are serialised are fixed, since they name state folders. A new
+/// one is skipped, and joins the fingerprint under its own name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Additions {
     /// In the order in which they act on the state.
@@ -40,13 +41,28 @@ pub struct Additions {
     pub method: Method,
     /// Ever longer ends of the circuit, whose values are wanted too.
     pub cuts: Vec<Cut>,
-    /// Generators, each of a gate that might act before all others, whose slopes at θ = 0 are wanted.
+    /// Generators, each of a gate that might act first after the preparation, whose slopes at θ = 0 are wanted.
     pub pool: Vec<Vec<Term>>,
     /// Where to write the propagated terms.
     pub operator: Option<Operator>,
     /// A gate with a parameter whose sine is smaller than this also gets the pairs that its slope needs.
     #[serde(skip)]
     pub slope_floor: Option<f64>,
+    /// They make the state from `initial_state`, before all other gates.
+    #[serde(skip)]
+    pub preparation: Vec<Clifford>,
+    /// The place in the file's `gates` of one that seems to prepare the state, so that none may be put before it.
+    #[serde(skip)]
+    pub seeming_preparation: Option<usize>,
+}
+
+/// The gates of one `grow` line. They act after the preparation, and before all others. State folders store it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    /// The rotations.
+    pub gates: Vec<Gate>,
+    /// Each one's `after` counts within the step.
+    pub cliffords: Vec<Clifford>,
 }
 
 /// How a point is evaluated.
@@ -68,6 +84,13 @@ pub struct Cut {
     pub rotations: usize,
     /// The Clifford gates before it.
     pub cliffords: usize,
+}
+
+impl Cut {
+    /// The entries of the file's `gates` before it.
+    pub(crate) fn place(self) -> usize {
+        self.rotations + self.cliffords
+    }
 }
 
 /// The terms that are written out.

@@ -7,11 +7,12 @@ use super::majoranas;
 use super::operator::OperatorFiles;
 use super::pool::{Pool, PoolString};
 use super::strings::{Basis, Strings, WORD_QUBITS, conjugate};
-use crate::job::{self, Absorbed, Additions, Factor, PauliJob, scaled};
+use crate::job::{self, Absorbed, Factor, PauliJob, scaled};
 
 pub struct Layout<'a> {
     job: &'a PauliJob,
     observable: Vec<job::Term>,
+    pool: Vec<Vec<job::Term>>,
     /// In the order of the build: those that touch a qubit that some term may have by then, each with its number.
     gates: Vec<(usize, job::Gate)>,
     /// The qubits that keys have room for, rising.
@@ -20,9 +21,9 @@ pub struct Layout<'a> {
 
 impl<'a> Layout<'a> {
     pub fn new(job: &'a PauliJob) -> Self {
-        let Absorbed { observable, gates } = job.absorbed().expect("a job's size was checked");
+        let Absorbed { observable, gates, pool } = job.absorbed().expect("a job's size was checked");
         let mut reached = vec![job.additions.max_length.is_some() || job.can_grow(); job.qubits as usize];
-        let terms = observable.iter().chain(job.additions.pool.iter().flatten());
+        let terms = observable.iter().chain(pool.iter().flatten());
         terms.flat_map(|term| &term.pauli).for_each(|factor| reached[factor.qubit as usize] = true);
         let mut gates: Vec<_> = gates.into_iter().enumerate().rev().collect();
         gates.retain(|(_, gate)| {
@@ -30,10 +31,16 @@ impl<'a> Layout<'a> {
             gate.pauli.iter().for_each(|factor| reached[factor.qubit as usize] |= is_inside);
             is_inside
         });
-        Self { job, observable, gates, qubits: (0..job.qubits).filter(|&qubit| reached[qubit as usize]).collect() }
+        Self {
+            job,
+            observable,
+            pool,
+            gates,
+            qubits: (0..job.qubits).filter(|&qubit| reached[qubit as usize]).collect(),
+        }
     }
 
-    fn words(&self) -> usize {
+    pub fn words(&self) -> usize {
         self.qubits.len().div_ceil(WORD_QUBITS as usize).max(1)
     }
 
@@ -76,18 +83,29 @@ impl<'a> Layout<'a> {
         }
     }
 
-    /// The observable and the gates, last first, and how many of those come before each of the job's cuts.
-    pub fn circuit(&self) -> (CircuitWriter, Vec<usize>) {
+    /// A circuit with no gate yet.
+    pub fn observable(&self) -> CircuitWriter {
         let mut writer = CircuitWriter::new(self.words(), self.job.parameters.len());
         for term in &self.observable {
             let (bits, sign) = self.bits(&term.pauli);
             writer.term(&bits, sign * term.coefficient).expect("a job's terms were checked");
         }
-        let (cuts, mut stops) = (&self.job.additions.cuts, Vec::new());
-        for (number, gate) in &self.gates {
-            stops.resize(cuts.partition_point(|cut| cut.rotations > *number), writer.gate_count());
+        writer
+    }
+
+    /// Last first, each with its number among the job's rotations.
+    pub fn rotations(&self) -> impl Iterator<Item = (usize, Gate)> {
+        self.gates.iter().map(|(number, gate)| {
             let (shift, sign) = self.bits(&gate.pauli);
-            let gate = Gate { test: self.test(&shift), shift, angle: scaled(gate.angle, sign) };
+            (*number, Gate { test: self.test(&shift), shift, angle: scaled(gate.angle, sign) })
+        })
+    }
+
+    /// The observable and the gates, last first, and how many of those come before each of the job's cuts.
+    pub fn circuit(&self) -> (CircuitWriter, Vec<usize>) {
+        let (mut writer, cuts, mut stops) = (self.observable(), &self.job.additions.cuts, Vec::new());
+        for (number, gate) in self.rotations() {
+            stops.resize(cuts.partition_point(|cut| cut.rotations > number), writer.gate_count());
             writer.gate(&gate).expect("a job's gates were checked");
         }
         stops.resize(cuts.len(), writer.gate_count());
@@ -109,7 +127,7 @@ impl<'a> Layout<'a> {
                 test: key(&self.test(&shift)),
             }
         };
-        let Additions { pool, operator, .. } = &self.job.additions;
+        let (pool, operator) = (&self.pool, &self.job.additions.operator);
         let strings =
             (0..).zip(pool).flat_map(|(candidate, terms)| terms.iter().map(move |term| string(candidate, term)));
         let files = |wanted| OperatorFiles { wanted, qubits: self.job.qubits, places: self.qubits.clone() };

@@ -1,4 +1,4 @@
-//! The slopes of gates that might be put first in the circuit, read from the propagated operator.
+//! The slopes of gates that might be put first after the preparation, read from the propagated operator.
 
 use std::collections::HashMap;
 

@@ -1,5 +1,7 @@
 //! Takes the Clifford gates out of a job, by writing each as quarter turns and pushing every string back through those.
 
+use std::collections::BTreeMap;
+
 use super::pauli::{anticommute, product};
 use crate::job::{Angle, Axis, Clifford, Factor, PauliJob, PauliString};
 
@@ -30,27 +32,44 @@ fn quarter_turns(gate: &Clifford) -> Vec<PauliString> {
     turns.split_whitespace().map(string).collect()
 }
 
+/// Replaces a string `P` by `C† P C`, where `C` is these turns, and returns the sign of that.
+fn push_back(string: &mut PauliString, turns: &[PauliString]) -> f64 {
+    let mut axes: BTreeMap<u32, Axis> = string.iter().map(|factor| (factor.qubit, factor.axis)).collect();
+    let mut sign = 1.0;
+    for turn in turns.iter().rev() {
+        let own = |&Factor { qubit, .. }: &Factor| Some(Factor { qubit, axis: *axes.get(&qubit)? });
+        let touched: PauliString = turn.iter().filter_map(own).collect();
+        if anticommute(turn, &touched) {
+            let (turned, own_sign) = product(turn, &touched);
+            for factor in touched {
+                axes.remove(&factor.qubit);
+            }
+            axes.extend(turned.iter().map(|factor| (factor.qubit, factor.axis)));
+            sign *= own_sign;
+        }
+    }
+    *string = axes.into_iter().map(|(qubit, axis)| Factor { qubit, axis }).collect();
+    sign
+}
+
 /// The same job with only rotations.
 pub fn without_cliffords(job: &PauliJob) -> PauliJob {
     let mut plain = job.clone();
-    let cliffords = std::mem::take(&mut plain.additions.cliffords);
-    let turns: Vec<_> = cliffords.iter().map(|gate| (gate.after, quarter_turns(gate))).collect();
-    let push_back = |string: &mut PauliString, rotations: usize| {
-        let (earlier, mut sign) = (&turns[..turns.partition_point(|turns| turns.0 <= rotations)], 1.0);
-        for turn in earlier.iter().flat_map(|turns| &turns.1).rev() {
-            if anticommute(turn, string) {
-                let turned = product(turn, string);
-                (*string, sign) = (turned.0, sign * turned.1);
-            }
-        }
-        sign
-    };
-    for (rotations, gate) in plain.gates.iter_mut().enumerate() {
-        let (Angle::Fixed(number) | Angle::Parameter { scale: number, .. }) = &mut gate.angle;
-        *number *= push_back(&mut gate.pauli, rotations);
+    let mut turns: Vec<_> = std::mem::take(&mut plain.additions.preparation).iter().flat_map(quarter_turns).collect();
+    for term in plain.additions.pool.iter_mut().flatten() {
+        term.coefficient *= push_back(&mut term.pauli, &turns);
     }
+    let mut cliffords = std::mem::take(&mut plain.additions.cliffords).into_iter().peekable();
+    for (rotations, gate) in plain.gates.iter_mut().enumerate() {
+        while let Some(earlier) = cliffords.next_if(|clifford| clifford.after <= rotations) {
+            turns.extend(quarter_turns(&earlier));
+        }
+        let (Angle::Fixed(number) | Angle::Parameter { scale: number, .. }) = &mut gate.angle;
+        *number *= push_back(&mut gate.pauli, &turns);
+    }
+    turns.extend(cliffords.flat_map(|gate| quarter_turns(&gate)));
     for term in &mut plain.observable {
-        term.coefficient *= push_back(&mut term.pauli, job.gates.len());
+        term.coefficient *= push_back(&mut term.pauli, &turns);
     }
     plain
 }

@@ -11,7 +11,7 @@ use std::fmt;
 
 use node::Node;
 
-use super::{Job, PauliJob, limits};
+use super::{Job, PauliJob, Step, limits};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
 const LINE_ENDS: [char; 2] = ['\n', '\r'];
@@ -105,6 +105,11 @@ impl PauliJob {
     /// Reads `{"grow": [...]}`, and returns the job with those gates before its own.
     pub fn grown(&self, bytes: &[u8]) -> Result<Self, JobError> {
         readout::grown(self, Node::root(text(bytes)?)?)
+    }
+
+    /// Reads `{"grow": [...]}`, and checks that those gates may go before the job's own.
+    pub fn parse_step(&self, bytes: &[u8]) -> Result<Step, JobError> {
+        readout::step(self, Node::root(text(bytes)?)?)
     }
 
     /// Reads a JSON list of parameters, and checks it as if it were in `evaluate_at`.

@@ -6,10 +6,10 @@ use super::JobError;
 use super::node::{Node, Object, shorten};
 use crate::job::string::Phased;
 use crate::job::{
-    Additions, Angle, Axis, CLIFFORDS, Clifford, Factor, Gate, Job, PauliJob, PauliString, Term, limits, scaled,
+    Additions, Angle, Axis, CLIFFORDS, Clifford, Factor, Gate, Job, Method, PauliJob, PauliString, Term, limits, scaled,
 };
 
-const FIELDS: [&str; 16] = [
+const FIELDS: [&str; 18] = [
     "kind",
     "qubits",
     "observable",
@@ -26,6 +26,8 @@ const FIELDS: [&str; 16] = [
     "pool",
     "operator",
     "slope_floor",
+    "preparation",
+    "absorb",
 ];
 
 pub fn job(object: Object<'_>) -> Result<Job, JobError> {
@@ -46,6 +48,7 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     let ones = object.optional("initial_state");
     let mut initial_state = ones.map_or(Ok(Vec::new()), |list| distinct_qubits(list, qubits))?;
     initial_state.sort_unstable();
+    let preparation = object.optional("preparation").map_or(Ok(Vec::new()), |list| preparation(list, qubits))?;
     let mut job = PauliJob {
         qubits,
         observable,
@@ -56,22 +59,61 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
         evaluate_at: object
             .optional("evaluate_at")
             .map_or(Ok(Vec::new()), |list| list.list(further_points, |node| point(node, &scales)))?,
-        additions: Additions { cliffords, initial_state, max_length, ..Additions::default() },
+        additions: Additions { cliffords, initial_state, max_length, preparation, ..Additions::default() },
     };
+    super::readout::read(&object, &mut strings, &mut job)?;
+    object.optional("absorb").map_or(Ok(()), |node| absorb(node, &mut job))?;
     if job.additions != Additions::default() {
         check_size(object.required("gates")?, &job)?;
     }
-    job.additions.slope_floor = object.optional("slope_floor").map(threshold).transpose()?;
-    super::readout::read(&object, &mut strings, &mut job)?;
+    super::readout::check_start(&object, &mut job)?;
+    if let Some(node) = object.optional("slope_floor") {
+        job.additions.slope_floor = slope_floor(node, job.additions.method)?;
+    }
     Ok(Job::Pauli(job))
+}
+
+/// A floor of 0 asks for nothing, so every job takes it.
+fn slope_floor(node: Node<'_>, method: Method) -> Result<Option<f64>, JobError> {
+    match (node.number()?, method) {
+        (floor, _) if floor < 0.0 => Err(node.error("cannot be negative; with 0, no pair is added for a slope")),
+        (0.0, Method::Afresh) => Ok(None),
+        (_, Method::Afresh) => {
+            Err(node.error("a job with \"gradient\": false makes no pairs for slopes; leave it out"))
+        }
+        (floor, _) => Ok(Some(floor.abs())),
+    }
+}
+
+/// Absorbed rotations would change what a limit on strings counts. A propagation afresh gains nothing from them, since
+/// it keeps no emptied terms, and it could no longer go on from step to step.
+fn absorb(node: Node<'_>, job: &mut PauliJob) -> Result<(), JobError> {
+    let has_limit = job.max_weight.is_some() || job.additions.max_length.is_some();
+    if !node.flag()? || has_limit || job.additions.method == Method::Afresh {
+        return Ok(());
+    }
+    job.write_quarter_turns_as_cliffords()
+        .ok_or_else(|| node.error(format!("that makes more than the limit of {} Clifford gates", limits::LAYERS)))
+}
+
+fn preparation(list: Node<'_>, qubits: u32) -> Result<Vec<Clifford>, JobError> {
+    list.list(limits::LAYERS, |node| match is_rotation(&node.object()?) {
+        true => Err(node.error("a preparation takes only Clifford gates, such as {\"gate\": \"h\", \"qubits\": [0]}")),
+        false => clifford(node, qubits, 0),
+    })
+}
+
+fn is_rotation(entry: &Object<'_>) -> bool {
+    let has = |name| entry.optional(name).is_some();
+    !has("gate") && (has("pauli") || has("majorana") || !has("qubits"))
 }
 
 pub fn gates(list: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<(Vec<Gate>, Vec<Clifford>), JobError> {
     let (mut gates, mut cliffords) = (Vec::new(), Vec::new());
     list.list(limits::LAYERS, |node| {
-        match node.object()?.optional("gate") {
-            Some(_) => cliffords.push(clifford(node, strings.qubits, gates.len())?),
-            None => gates.push(gate(node, strings, parameters)?),
+        match is_rotation(&node.object()?) {
+            true => gates.push(gate(node, strings, parameters)?),
+            false => cliffords.push(clifford(node, strings.qubits, gates.len())?),
         }
         Ok(())
     })?;
@@ -95,8 +137,15 @@ fn distinct_qubits(list: Node<'_>, qubits: u32) -> Result<Vec<u32>, JobError> {
 }
 
 fn clifford(node: Node<'_>, qubits: u32, after: usize) -> Result<Clifford, JobError> {
-    let gate = node.object()?.only(&["gate", "qubits"])?;
-    let (name, rules) = gate.required("gate")?.choice(&CLIFFORDS.map(|known| (known.0, known)))?;
+    let gate = node.object()?;
+    let Some(name) = gate.optional("gate") else {
+        return Err(node.error("the field \"gate\" is missing: it names the Clifford gate on these \"qubits\""));
+    };
+    let (name, rules) = name.choice(&CLIFFORDS.map(|known| (known.0, known))).map_err(|error| {
+        let hint = "a rotation is written like {\"pauli\": \"Z0 Z1\", \"angle\": 0.3}";
+        JobError { cause: format!("{}; {hint}", error.cause), ..error }
+    })?;
+    let gate = gate.only(&["gate", "qubits"])?;
     let list = gate.required("qubits")?;
     let (qubits, wanted) = (distinct_qubits(list, qubits)?, rules.len() / 2);
     if qubits.len() != wanted {

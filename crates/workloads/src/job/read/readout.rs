@@ -2,8 +2,8 @@
 
 use super::JobError;
 use super::node::{Node, Object};
-use super::pauli::{Strings, check_size, gates, largest_scales, observable, threshold};
-use crate::job::{Cut, Method, Operator, PauliJob, limits};
+use super::pauli::{Strings, check_size, gates, observable, threshold};
+use crate::job::{Cut, Method, Operator, PauliJob, Step, limits};
 
 /// Adds them to a job that has all others.
 pub fn read(object: &Object<'_>, strings: &mut Strings, job: &mut PauliJob) -> Result<(), JobError> {
@@ -28,7 +28,6 @@ pub fn read(object: &Object<'_>, strings: &mut Strings, job: &mut PauliJob) -> R
             return Err(list.error("the numbers of gates must rise"));
         }
         job.additions.cuts = cuts_before_last(job, &counts);
-        check_cuts(list, job)?;
     }
     if let Some(list) = pool {
         job.additions.pool = list.list(room, |candidate| observable(candidate, strings))?;
@@ -63,17 +62,46 @@ fn cuts_before_last(job: &PauliJob, counts: &[u64]) -> Vec<Cut> {
     counts.iter().map(cut).collect()
 }
 
+/// Refuses a pool or `values_of_last` that the start of the circuit would make wrong, and notes whether growth would be.
+pub fn check_start(object: &Object<'_>, job: &mut PauliJob) -> Result<(), JobError> {
+    // A job that names its preparation, even an empty one, leaves no doubt.
+    if job.additions.method == Method::Afresh && object.optional("preparation").is_none() {
+        job.additions.seeming_preparation = job.seeming_preparation();
+    }
+    if let Some(node) = object.optional("values_of_last") {
+        if let Some(place) = job.additions.seeming_preparation
+            && let Some(cut) = job.additions.cuts.iter().rfind(|cut| cut.place() > place)
+        {
+            if !job.repeats(place, cut.place()) {
+                return Err(misplaced_preparation(node, place, "these values would leave it out"));
+            }
+            job.additions.seeming_preparation = None;
+        }
+        check_cuts(node, job)?;
+    }
+    match job.additions.seeming_preparation.filter(|_| !job.additions.pool.is_empty()) {
+        Some(place) => Err(misplaced_preparation(object.required("pool")?, place, "the pool would go before it")),
+        None => Ok(()),
+    }
+}
+
+fn misplaced_preparation(node: Node<'_>, place: usize, trouble: &str) -> JobError {
+    node.error(format!(
+        "gates[{place}] seems to prepare the state, and {trouble}. Move the gates that make the state to \
+         \"preparation\", as Clifford gates, or give \"preparation\": [] if there are none"
+    ))
+}
+
 fn check_cuts(node: Node<'_>, job: &PauliJob) -> Result<(), JobError> {
-    check_size(node, job)?;
     let Some(cut) = job.cut_within_cliffords() else { return Ok(()) };
-    let count = job.gates.len() - cut.rotations + job.additions.cliffords.len() - cut.cliffords;
+    let count = job.gates.len() + job.additions.cliffords.len() - cut.place();
     Err(node.error(format!(
         "the last {count} gates have no value of their own: the Clifford gates before them do not cancel"
     )))
 }
 
-/// The job with the gates of `{"grow": [...]}` before its own.
-pub fn grown(job: &PauliJob, root: Node<'_>) -> Result<PauliJob, JobError> {
+/// The gates of `{"grow": [...]}`.
+pub fn step(job: &PauliJob, root: Node<'_>) -> Result<Step, JobError> {
     let object = root.object()?.only(&["grow"])?;
     let list = object.required("grow")?;
     if !job.can_grow() {
@@ -81,18 +109,32 @@ pub fn grown(job: &PauliJob, root: Node<'_>) -> Result<PauliJob, JobError> {
         return Err(list.error(format!("only a job with \"gradient\": false and at most {most} qubits can grow")));
     }
     let (gates, cliffords) = gates(list, &mut Strings::new(job.qubits), job.parameters.len())?;
-    if job.gates.len() + gates.len() > limits::LAYERS as usize - 2 {
-        return Err(list.error(format!("the job would pass the limit of {} gates", limits::LAYERS)));
-    }
-    if largest_scales(&gates, job.parameters.len()).iter().zip(&job.parameters).any(|(a, b)| !(a * b).is_finite()) {
+    if gates.iter().any(|gate| !gate.angle.at(&job.parameters).is_finite()) {
         return Err(list.error("a parameter times its gate's scale overflows a 64-bit float"));
     }
+    let step = Step { gates, cliffords };
+    if let Some(place) = job.preparation_after(&step) {
+        return Err(misplaced_preparation(list, place, "these gates would go before it"));
+    }
+    if !job.additions.cuts.is_empty() && !step.cliffords_cancel() {
+        return Err(list.error("these Clifford gates do not cancel, which would leave no \"values_of_last\""));
+    }
+    Ok(step)
+}
+
+/// The job with the gates of `{"grow": [...]}` before its own, and after its preparation.
+pub fn grown(job: &PauliJob, root: Node<'_>) -> Result<PauliJob, JobError> {
+    let Step { gates, cliffords } = step(job, root)?;
+    if job.gates.len() + gates.len() > limits::LAYERS as usize - 2 {
+        return Err(root.error(format!("the job would pass the limit of {} gates", limits::LAYERS)));
+    }
     let mut job = job.clone();
+    job.additions.seeming_preparation.take_if(|_| gates.len() + cliffords.len() > 0);
     for cut in &mut job.additions.cuts {
         *cut = Cut { rotations: cut.rotations + gates.len(), cliffords: cut.cliffords + cliffords.len() };
     }
     job.additions.cliffords.iter_mut().for_each(|gate| gate.after += gates.len());
     job.additions.cliffords.splice(..0, cliffords);
     job.gates.splice(..0, gates);
-    check_cuts(list, &job).map(|()| job)
+    check_size(root, &job).map(|()| job)
 }

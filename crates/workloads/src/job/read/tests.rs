@@ -1,3 +1,5 @@
+use std::collections::HashSet;
+
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -56,6 +58,8 @@ fn formatting_changes_neither_the_job_nor_its_fingerprint() {
         (PAULI, edit(PAULI, r#""qubits": 3"#, r#""qubits": 3, "initial_state": []"#)),
         (CIRCUIT, edit(CIRCUIT, "[1, 0]", "[0, 1]")),
         (CIRCUIT, edit(CIRCUIT, r#""majorana": [2, 3], "coefficient": 1"#, r#""pauli": "Z1", "coefficient": -1"#)),
+        (CIRCUIT, edit(CIRCUIT, "4,", r#"4, "preparation": [], "absorb": true,"#)),
+        (AFRESH, edit(AFRESH, "false", r#"false, "preparation": [], "absorb": true, "slope_floor": 0"#)),
         (SYNTHETIC, edit(SYNTHETIC, "9000", "9e3")),
         (SYNTHETIC, edit(SYNTHETIC, "xor", "XOR ")),
         (SYNTHETIC, edit(SYNTHETIC, "}", r#", "seed": 1, "shifts": 271, "values": "f64"}"#)),
@@ -68,6 +72,29 @@ fn formatting_changes_neither_the_job_nor_its_fingerprint() {
         assert_ne!(parse(CIRCUIT).fingerprint(), parse(&edit(CIRCUIT, from, to)).fingerprint());
     }
     assert_eq!(parse(&edit(PAULI, "Y2", "I")), parse(&edit(PAULI, "Y2", "")));
+}
+
+/// State folders are known by them. These are what the code of commit 752b25e gives.
+#[test]
+fn fingerprints_outlast_new_fields() {
+    for (job, stored) in [
+        (PAULI, "3ccd60375f68a51e2900b3d693fc78e596b99645182da5052b741209799b7a22"),
+        (CIRCUIT, "56806d3dc3341dce90d9adc9554abef808b4917a8438450c4b6431181f588e1f"),
+        (AFRESH, "3f5bdee4b815a680a17dff8f17e655feea0a6ee46ea4f239d0dec323e2b779e1"),
+        (SYNTHETIC, "785167b7442e378aeb71b956543733f1121cb1506708d520284df1f2dca9e023"),
+    ] {
+        assert_eq!(blake3::Hash::from(parse(job).fingerprint()).to_hex().as_str(), stored, "{job}");
+    }
+    let fields = [
+        r#""slope_floor": 0"#,
+        r#""slope_floor": 0.1"#,
+        r#""preparation": [{"gate": "h", "qubits": [0]}]"#,
+        r#""preparation": [{"gate": "h", "qubits": [1]}]"#,
+        r#""preparation": [{"gate": "h", "qubits": [1]}], "slope_floor": 0"#,
+        r#""check": false"#,
+    ];
+    let with = |field| parse(&edit(PAULI, "{", &format!("{{{field}, "))).fingerprint();
+    assert_eq!(HashSet::from(fields.map(with)).len(), fields.len());
 }
 
 #[test]
@@ -97,6 +124,19 @@ fn an_error_gives_the_place_and_the_cause() {
         (CIRCUIT, "[2, 0]", "[2]", "at gates[0].qubits: the list has length 1, but \"cx\" takes 2"),
         (CIRCUIT, "[2, 0]", "[2, 2]", "at gates[0].qubits[1]: qubit 2 is named twice"),
         (CIRCUIT, "[2, 0]", r#"[2, 0], "angle": 1"#, "unknown field \"angle\""),
+        (CIRCUIT, r#""gate": "cx", "#, "", "at gates[0]: the field \"gate\" is missing"),
+        (CIRCUIT, r#""gate": "cx""#, r#""name": "cx""#, "at gates[0]: the field \"gate\" is missing"),
+        (CIRCUIT, r#""cx""#, r#""rzz", "angle": 1"#, "a rotation is written like"),
+        (
+            CIRCUIT,
+            "4,",
+            r#"4, "preparation": [{"pauli": "X0", "angle": 1}],"#,
+            "at preparation[0]: a preparation takes",
+        ),
+        (CIRCUIT, "4,", r#"4, "preparation": [{"gate": "x", "qubits": [3]}],"#, "at preparation[0].qubits[0]"),
+        (CIRCUIT, "4,", r#"4, "slope_floor": -1,"#, "at slope_floor: cannot be negative; with 0"),
+        (CIRCUIT, "4,", r#"4, "absorb": 1,"#, "at absorb: expected true or false"),
+        (AFRESH, "false", r#"false, "slope_floor": 0.1"#, "at slope_floor: a job with \"gradient\": false"),
         (CIRCUIT, "[1, 0]", "[1, 3]", "at initial_state[1]: expected a whole number from 0 to 2"),
         (CIRCUIT, "[1, 4]", "[4, 1]", "at gates[1].majorana: the indices must rise"),
         (CIRCUIT, "[1, 4]", "[1, 6]", "from 0 to 5"),
