@@ -26,7 +26,7 @@ pub use self::rotations::Threshold;
 use self::work::{Outcome, Sink, Work};
 use super::data::forest::Forest;
 use super::data::key::{self, KeyMap};
-use super::limits::{BATCH, CLASS_SHARE, LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT, STAGE_GATES};
+use super::limits::{BATCH, STAGE_GATES, class_limit, fewer_if_wide};
 use super::record::{Ids, Record, Stage};
 use super::window::Window;
 use super::{Algebra, Circuit};
@@ -175,7 +175,7 @@ impl Build {
     }
 
     fn last_stage(&self) -> Stage {
-        self.record.stages[self.record.stages.len() - 1]
+        self.record.last()
     }
 
     pub fn stages(&self) -> usize {
@@ -239,7 +239,7 @@ impl Build {
         maps.clear();
         last.window.tests.add_to(maps, LAST_MASK);
         next.window.tests.add_to(maps, MASK);
-        let classes = Classes::new(&next, circuit.words(), first as u64, maps);
+        let classes = Classes::new(&next, circuit.words(), self.record.stages.len() as u64, maps);
         let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold };
         self.home.sweep(&sweep, &mut self.scratch.acted)?;
         if !setting.is_recorded {
@@ -262,7 +262,7 @@ impl Build {
         let own_terms = if setting.is_recorded { self.home.directory.terms } else { self.home.live_terms.len() };
         let own = [own_terms, acted.tags.len(), acted.askers()].map(|count| count as u64);
         let ([terms, mut all_acted, askers], [excess, ..]) = agree(world, own, [excess(world, acted), 0, 0])?;
-        let limit = (terms / CLASS_SHARE).clamp(LEAST_CLASS_LIMIT, MOST_CLASS_LIMIT);
+        let limit = class_limit(terms, words);
         let slice = slice_records(terms, progress, world.size());
         // What a round of far more than this rank's share has left would count toward the peak.
         if 2 * *most_records > 3 * slice / size {
@@ -339,7 +339,7 @@ impl Build {
         drop(scratch);
         directory.drop_index();
         world.release_scratch();
-        let batch = algebra.block_terms().max(1);
+        let batch = fewer_if_wide(algebra.block_terms(), words);
         let (mut keys, mut worths) = (Buffer::zeroed(world.budget(), batch * words)?, vec![0.0; batch]);
         each_batch(&directory, &mut keys, |keys, batch| {
             algebra.worth(keys, &mut worths[..batch.len()])?;

@@ -11,6 +11,7 @@ use super::rotations::Threshold;
 use crate::propagator::Algebra;
 use crate::propagator::data::bits::width_of;
 use crate::propagator::data::forest::Forest;
+use crate::propagator::limits::fewer_if_wide;
 use crate::propagator::record::{Ids, Record};
 use crate::{Budget, Buffer, Combine, Result, World};
 
@@ -84,7 +85,7 @@ impl Work {
     pub fn run(&mut self, gates: &Gates<'_>, algebra: &mut dyn Algebra, limit: u64, sink: &mut Sink<'_>) -> Result<()> {
         let count = self.offsets.len();
         sort(self, count)?;
-        let aim = algebra.block_terms().max(1) as u64;
+        let aim = fewer_if_wide(algebra.block_terms(), self.words) as u64;
         let (mut bucket, mut start) = (0, 0);
         let (mut taken, mut grown, mut halves) = (1, 4, Vec::new());
         while sink.outcome.largest_class <= limit {
