@@ -1,4 +1,6 @@
-//! State folders that earlier releases made with `programs/stored.c`. See `tests/folders/README.md`.
+//! State folders that earlier releases made with `programs/stored*`. See `tests/folders/README.md`.
+
+use serde_json::Value;
 
 use crate::support::*;
 
@@ -19,5 +21,55 @@ fn the_layers_and_regions_in_stored_folders_replay() {
         // The solver builds no layer before its first step again.
         assert_eq!(result["first_step"], stored["first_step"]);
         assert_eq!([&result["sum"], &undisturbed["sum"]], [&stored["sum"]; 2]);
+    }
+}
+
+fn numbers(list: &Value) -> Vec<f64> {
+    list.as_array().unwrap().iter().map(|number| number.as_f64().unwrap()).collect()
+}
+
+/// Whole numbers must be equal.
+fn are_close(left: &Value, right: &Value) -> bool {
+    let (left, right) = (numbers(left), numbers(right));
+    left.len() == right.len() && left.iter().zip(right).all(|(left, right)| (left - right).abs() < 1e-12)
+}
+
+#[test]
+fn declared_state_tapes_and_a_propagator_go_on_from_stored_folders() {
+    let program = compile_file("c++", "tests/programs/stored_parts.cpp");
+    let scratch = tempfile::tempdir().unwrap();
+    succeed(command("cp").args(["-R", &format!("{CRATE}/../../tests/folders/752b25e/.")]).arg(scratch.path()));
+    let list = json(&std::fs::read_to_string(scratch.path().join("cpp-folders.json")).unwrap());
+    for (name, stored) in list.as_object().unwrap() {
+        eprintln!("resuming {name}");
+        let (part, options) = (stored["part"].as_str().unwrap(), stored["options"].as_str().unwrap());
+        let job = |words: &str| {
+            let mut job = launch(&format!("run {options} {words}"), scratch.path(), &program);
+            job.arg(part);
+            job
+        };
+        // The folder still knows the program that made it, which was linked with another library.
+        let (status, log) = fail(&mut job(&format!("--dir {name}")));
+        assert!(status == 2 && log.contains("stored_parts has changed"), "{log}");
+
+        let report = json(&succeed(&mut job(&format!("--dir {name} --accept-changes --json"))));
+        assert_eq!(report["resumed_from_round"], stored["round"]);
+        let result = json(report["result"].as_str().unwrap());
+        assert_eq!(result["steps"], stored["steps"], "a step that was done is not run again");
+        let undisturbed = json(&succeed(job("--json").env("SEED", "7")));
+        for right in [&json(undisturbed["result"].as_str().unwrap()), stored] {
+            assert!(are_close(&result["results"], &right["results"]), "{result} should be {right}");
+        }
+
+        // A point or a pass has three results. A point that was evaluated again would report another time.
+        let seconds = numbers(&stored["seconds"]);
+        let finished =
+            if part == "pairs" { 2 - stored["steps"].as_u64().unwrap().min(2) as usize } else { seconds.len() };
+        assert_eq!(numbers(&result["seconds"])[..seconds.len()], seconds);
+        assert_eq!(numbers(&result["results"])[..3 * finished], numbers(&stored["results"])[..3 * finished]);
+
+        let again = json(&succeed(&mut job(&format!("--dir {name}"))));
+        assert_eq!((&again["results"], &again["seconds"]), (&result["results"], &result["seconds"]));
+        assert_eq!(again["steps"], 0);
     }
 }

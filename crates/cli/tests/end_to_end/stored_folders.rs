@@ -1,54 +1,199 @@
 //! State folders that earlier releases made with the bundled solvers. See `tests/folders/README.md`.
 
-use serde_json::Value;
+use std::collections::BTreeMap;
+use std::fs;
+
+use serde_json::{Value, json};
 
 use crate::support::{Scratch, assert_close};
 
-const STORE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/folders/0.1.0");
+const COUNTS: [&str; 3] = ["terms", "pairs", "contributions"];
 
-/// Resumes a copy of each folder whose name ends so, and then opens that copy once more.
-fn resume_each(ending: &str) {
-    let scratch = Scratch::new();
-    assert!(scratch.program("cp").args(["-R", &format!("{STORE}/."), "."]).status().unwrap().success());
+/// A scratch folder with a copy of all that a release has stored.
+fn copy_of(release: &str) -> Scratch {
+    let (scratch, store) = (Scratch::new(), format!("{}/../../tests/folders/{release}/.", env!("CARGO_MANIFEST_DIR")));
+    assert!(scratch.program("cp").args(["-R", &store, "."]).status().unwrap().success());
+    scratch
+}
+
+fn job_file(stored: &Value) -> String {
+    format!("{}.json", stored["job"].as_str().unwrap())
+}
+
+fn solve(name: &str, stored: &Value) -> String {
+    format!("solve {} {} --dir {name}", job_file(stored), stored["options"].as_str().unwrap())
+}
+
+/// Resumes each folder whose name is wanted, has `judge` look at the result, and then opens the folder once more.
+fn resume_each(
+    release: &str,
+    count: usize,
+    is_wanted: impl Fn(&str) -> bool,
+    judge: impl Fn(&Scratch, &Value, &Value),
+) {
+    let scratch = copy_of(release);
     let list = scratch.read_json("bundled-folders.json");
-    let folders: Vec<_> = list.as_object().unwrap().iter().filter(|(name, _)| name.ends_with(ending)).collect();
-    assert!(folders.len() >= 7);
+    let folders: Vec<_> = list.as_object().unwrap().iter().filter(|(name, _)| is_wanted(name)).collect();
+    assert_eq!(folders.len(), count);
     for (name, stored) in folders {
         eprintln!("resuming {name}");
-        let job = format!("{}.json", stored["job"].as_str().unwrap());
-        let command = format!("solve {job} {} --dir {name}", stored["options"].as_str().unwrap());
-        let result = scratch.json(&command);
+        let result = scratch.json(&solve(name, stored));
         assert_eq!(result["resumed_from_round"], stored["round"]);
 
         // An evaluation that was made again would report another time.
-        let kept = stored["seconds"].as_array().unwrap().len();
-        let first = |list: &Value| list.as_array().unwrap()[..kept].to_vec();
+        let first = |list: &Value| list.as_array().unwrap()[..kept(stored)].to_vec();
         assert_eq!(first(&result["seconds"]["evaluations"]), first(&stored["seconds"]));
         assert_eq!(first(&result["evaluations"]), first(&stored["answer"]["evaluations"]));
-        if kept < result["evaluations"].as_array().unwrap().len() {
-            assert_close(&scratch.read_json(&job), &scratch.json(&format!("reference {job}")), &result);
+        if name.ends_with("-finished") {
+            assert_eq!(result["evaluations"], stored["answer"]["evaluations"]);
+            assert_counts(&result, &stored["answer"]);
         }
-        for count in ["terms", "pairs", "contributions"] {
-            assert_eq!(result[count], stored["answer"][count], "{count}");
-        }
+        judge(&scratch, stored, &result);
 
-        let again = scratch.json(&command);
+        let again = scratch.json(&solve(name, stored));
         assert_eq!(again["evaluations"], result["evaluations"]);
-        assert_eq!(again["seconds"]["evaluations"], result["seconds"]["evaluations"]);
+        // An operator is read from the terms at each launch, which takes time.
+        if stored["job"] != "operator" {
+            assert_eq!(again["seconds"]["evaluations"], result["seconds"]["evaluations"]);
+        }
     }
+}
+
+/// How many evaluations the folder holds.
+fn kept(stored: &Value) -> usize {
+    stored["seconds"].as_array().unwrap().len()
+}
+
+#[track_caller]
+fn assert_counts(result: &Value, right: &Value) {
+    COUNTS.iter().for_each(|count| assert_eq!(result[count], right[count], "{count}"));
+}
+
+fn reference(scratch: &Scratch, stored: &Value) -> Value {
+    scratch.json(&format!("reference {}", job_file(stored)))
+}
+
+/// Whether all numbers agree, in the same fields.
+fn is_near(got: &Value, right: &Value) -> bool {
+    match (got, right) {
+        (Value::Array(got), Value::Array(right)) => {
+            got.len() == right.len() && got.iter().zip(right).all(|(got, right)| is_near(got, right))
+        }
+        (Value::Object(got), Value::Object(right)) => {
+            got.keys().eq(right.keys()) && got.values().zip(right.values()).all(|(got, right)| is_near(got, right))
+        }
+        (Value::Number(got), Value::Number(right)) => (got.as_f64().unwrap() - right.as_f64().unwrap()).abs() < 1e-12,
+        _ => got == right,
+    }
+}
+
+fn matches_the_reference(scratch: &Scratch, stored: &Value, result: &Value) {
+    if kept(stored) < result["evaluations"].as_array().unwrap().len() {
+        assert_close(&scratch.read_json(&job_file(stored)), &reference(scratch, stored), result);
+    }
+    assert_counts(result, &stored["answer"]);
+}
+
+fn matches_the_reference_and_the_release(scratch: &Scratch, stored: &Value, result: &Value) {
+    matches_the_reference(scratch, stored, result);
+    assert!(is_near(&result["evaluations"], &stored["answer"]["evaluations"]), "{result} should be {stored}");
 }
 
 #[test]
 fn a_folder_from_mid_build_gives_the_right_answer() {
-    resume_each("-building");
+    resume_each("0.1.0", 7, |name| name.ends_with("-building"), matches_the_reference);
 }
 
 #[test]
 fn a_folder_from_mid_replay_keeps_its_evaluations_and_makes_the_rest() {
-    resume_each("-replaying");
+    resume_each("0.1.0", 7, |name| name.ends_with("-replaying"), matches_the_reference);
 }
 
 #[test]
 fn a_finished_folder_gives_its_own_answer_without_working_again() {
-    resume_each("-finished");
+    resume_each("0.1.0", 8, |name| name.ends_with("-finished"), matches_the_reference);
+}
+
+fn is_of(jobs: &[&str]) -> impl Fn(&str) -> bool {
+    |name| jobs.contains(&name.split('-').next().unwrap())
+}
+
+#[test]
+fn folders_from_every_pass_of_the_stages_resume() {
+    let jobs = ["gathered", "spread", "angles", "clifford", "majorana"];
+    resume_each("752b25e", 16, is_of(&jobs), matches_the_reference_and_the_release);
+}
+
+#[test]
+fn folders_of_jobs_that_propagate_afresh_resume() {
+    resume_each("752b25e", 7, is_of(&["afresh", "checked"]), matches_the_reference_and_the_release);
+}
+
+#[test]
+fn folders_of_synthetic_jobs_on_a_tape_resume() {
+    resume_each("752b25e", 3, is_of(&["xor", "zipf"]), matches_the_reference_and_the_release);
+}
+
+/// Which pairs a parameter at 0 gets is the release's choice or today's, and never some of each.
+#[test]
+fn folders_with_a_parameter_at_zero_end_under_one_rule() {
+    resume_each("752b25e", 3, is_of(&["zero"]), |scratch, stored, result| {
+        let rest = |result: &Value| json!(result["evaluations"].as_array().unwrap()[kept(stored)..]);
+        let rules = [stored["answer"].clone(), reference(scratch, stored)];
+        let rule = rules.iter().find(|rule| is_near(&rest(result), &rest(rule)));
+        let rule = rule.unwrap_or_else(|| panic!("{result} should be one of {rules:?}"));
+        // Finished evaluations may keep the counts of their own build.
+        if kept(stored) == 0 || result["pairs"] != stored["answer"]["pairs"] {
+            assert_counts(result, rule);
+        }
+    });
+}
+
+/// The coefficient of each string in the `.npy` files below a folder. A string of 7 qubits has 2 bytes.
+fn operator(scratch: &Scratch, folder: &str) -> BTreeMap<Vec<u8>, f64> {
+    let mut terms = BTreeMap::new();
+    for path in scratch.tree(folder).iter().filter(|path| path.extension().is_some_and(|ending| ending == "npy")) {
+        let bytes = fs::read(path).unwrap();
+        for row in bytes[10 + usize::from(u16::from_le_bytes([bytes[8], bytes[9]]))..].chunks(10) {
+            let (coefficient, string) = row.split_first_chunk().unwrap();
+            assert_eq!(terms.insert(string.to_vec(), f64::from_le_bytes(*coefficient)), None);
+        }
+    }
+    terms
+}
+
+#[test]
+fn folders_of_a_job_with_an_operator_write_all_of_it() {
+    for name in ["operator-propagating", "operator-finished"] {
+        resume_each(
+            "752b25e",
+            1,
+            |folder| folder == name,
+            |scratch, stored, result| {
+                matches_the_reference_and_the_release(scratch, stored, result);
+                let (got, right) = (operator(scratch, "operator"), operator(scratch, "operator-written"));
+                assert!(right.len() > 100 && got.keys().eq(right.keys()));
+                assert!(got.values().zip(right.values()).all(|(got, right)| (got - right).abs() < 1e-12));
+            },
+        );
+    }
+}
+
+#[test]
+fn folders_that_have_served_points_or_grown_answer_the_same_lines_again() {
+    for name in ["served", "grown"] {
+        let scratch = copy_of("752b25e");
+        let stored = &scratch.read_json("served-folders.json")[name];
+        let lines: Vec<_> = stored["lines"].as_array().unwrap().iter().map(Value::to_string).collect();
+        scratch.write("points", lines.join("\n"));
+        let stdout = scratch.run(&format!("{} --points points --json", solve(name, stored))).expect(0, &[]).stdout;
+        let replies: Vec<Value> = stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        let [ready, answers @ .., report] = &replies[..] else { panic!("too few lines: {stdout}") };
+        assert_eq!((&ready["ready"], &report["resumed_from_round"]), (&json!(true), &stored["round"]));
+        assert_eq!(answers.len(), lines.len());
+        for (answer, right) in answers.iter().zip(stored["replies"].as_array().unwrap()) {
+            let is_right = right.as_object().unwrap().iter().all(|(field, right)| is_near(&answer[field], right));
+            assert!(is_right, "{answer} should be {right}");
+        }
+    }
 }

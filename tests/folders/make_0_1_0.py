@@ -1,4 +1,4 @@
-"""Makes the stored state folders of a release: make.py RELEASE_CHECKOUT NEW_FOLDER, after `cargo build --release`."""
+"""Makes the stored folders of 0.1.0: make_0_1_0.py RELEASE_CHECKOUT NEW_FOLDER, after `cargo build --release`."""
 
 import json
 import random
