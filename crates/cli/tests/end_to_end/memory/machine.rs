@@ -26,7 +26,7 @@ impl Cgroup {
             [(":memory:/", "/sys/fs/cgroup/memory", "memory.limit_in_bytes"), ("0::/", "/sys/fs/cgroup", "memory.max")];
         let group = versions.into_iter().find_map(make);
         if group.is_none() {
-            eprintln!("skipped: no memory cgroup can be made here");
+            hashferry_testing::skip("what needs a memory cgroup of its own, which takes root");
         }
         group
     }
@@ -49,7 +49,7 @@ fn run_after(scratch: &Scratch, shell: &str, arguments: &str) -> Finished {
 fn folder_in_memory() -> Option<TempDir> {
     let folder = TempDir::new_in("/dev/shm").ok();
     if folder.is_none() {
-        eprintln!("skipped: there is no /dev/shm");
+        hashferry_testing::skip("what needs /dev/shm");
     }
     folder
 }
