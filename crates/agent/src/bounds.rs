@@ -68,11 +68,30 @@ pub const FAREWELL: Duration = Duration::from_secs(1);
 /// a second late.
 pub const LOSS_TARGET: Duration = Duration::from_secs(9);
 
-/// Ranks run for this many times as long as they were held up by a commit before the next, which caps its cost.
+/// Ranks run for this many times as long as their cuts hold them up, which caps the cost of saving.
 pub const RUN_PER_STALL: u32 = 10;
 
-/// What commits may cost an attempt beyond that share, since nothing says how long its first will take.
+/// What waits may cost an attempt beyond that share, since nothing says how long its first commit will take. It is
+/// also the most of that share that can be saved up for later cuts.
 pub const FIRST_WAIT: Duration = Duration::from_secs(3);
+
+/// A cut that the bound does not call for waits until it costs half of that share.
+pub const RUN_PER_EARLY_STALL: u32 = 2 * RUN_PER_STALL;
+
+/// Finished work is committed at a cheap safe point no more often than this.
+pub const LEAST_CHEAP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A smaller cut's price is that of the syncs and the messages, and says nothing of what a byte takes.
+pub const LARGE_CUT_BYTES: u64 = 1 << 20;
+
+/// A measured price is scaled up to so many times the bytes. A build's state grows by less between two cuts.
+pub const MOST_EXTRAPOLATION: u64 = 4;
+
+/// The next step may take so many times as long as the longest of the last ones, as stages of a growing build do.
+pub const STEP_GROWTH: u32 = 3;
+
+/// A waiver is given this long after the last cut, so that it reaches the ranks before they wait.
+pub const WAIVER_DUE: Duration = Duration::from_millis(8500);
 
 /// So many prompt commits in a row bind the ranks again. One may only have been at a cheap safe point.
 pub const PROMPT_COMMITS: u32 = 2;

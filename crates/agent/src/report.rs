@@ -21,6 +21,8 @@ pub enum Event {
     Committed {
         /// The rounds that the commit covers.
         round: u64,
+        /// The job was still being counted, and is not known to fit.
+        is_count: bool,
     },
     /// Ranks have waited so long for the commit that follows, or a crash would have lost over 10 s of work.
     HeldBack(Duration),
@@ -166,17 +168,19 @@ pub struct Error {
     pub dir: Option<PathBuf>,
 }
 
-/// The kinds of [`Error`], one for each exit status.
+/// The kinds of [`Error`]. Each has an exit status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ErrorKind {
     /// A bad job or bad usage, such as a folder that holds another job.
     Usage,
-    /// Too little memory, or too few file descriptors.
+    /// Too little memory.
     Budget,
     /// The job stopped, and the same command will resume it.
     Resumable,
     /// Anything else.
     Failed,
+    /// A limit of the system's that is not one of memory, as on open files or processes.
+    Limit,
 }
 
 impl Error {
@@ -188,7 +192,7 @@ impl Error {
     pub fn exit_status(&self) -> u8 {
         match self.kind {
             ErrorKind::Usage => 2,
-            ErrorKind::Budget => 3,
+            ErrorKind::Budget | ErrorKind::Limit => 3,
             ErrorKind::Resumable => 75,
             ErrorKind::Failed => 1,
         }

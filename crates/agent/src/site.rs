@@ -110,6 +110,13 @@ impl Site {
         }
     }
 
+    /// The share of their running time that the ranks lose to the threads that make second copies. Those are two, and
+    /// a rank that loses its core holds up all.
+    pub fn loss_to_copying(&self, layout: &Layout) -> f64 {
+        let is_full = layout.ranks_of(self.machine).len() >= self.own_cores();
+        if is_full { 1.0 / self.own_cores().min(2) as f64 } else { 0.0 }
+    }
+
     /// The most threads that may drain this machine's ranks.
     pub fn most_io_threads(&self) -> usize {
         self.own_cores().min(if self.launch.pace == Pace::Timed { MAX_IO_THREADS } else { MAX_JOURNAL_IO_THREADS })
@@ -148,7 +155,7 @@ impl Site {
     }
 
     /// The welcome of an attempt, but for what differs between ranks.
-    pub fn welcome(&self, layout: &Layout, local_ranks: usize) -> Welcome {
+    pub fn welcome(&self, layout: &Layout, local_ranks: usize, is_resume_of_this_launch: bool) -> Welcome {
         let launch = &self.launch;
         let share_bytes = self.memory_bytes / local_ranks.max(1) as u64;
         // A budget that the user chose was meant for the machine's own ranks, not for those that it takes over.
@@ -165,6 +172,7 @@ impl Site {
             folder_is_kept: launch.dir.is_some(),
             commit_every: if let Pace::EveryRounds(rounds) = launch.pace { Some(rounds) } else { None },
             resume: None,
+            is_resume_of_this_launch,
             inherited: None,
         }
     }

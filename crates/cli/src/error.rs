@@ -31,7 +31,10 @@ pub fn report(error: &Error) {
         (Some(dir), ErrorKind::Resumable) => {
             say(format_args!("to resume, run the same command with --dir {}", dir.display()));
         }
-        (Some(dir), ErrorKind::Budget | ErrorKind::Failed) => {
+        (Some(dir), ErrorKind::Budget | ErrorKind::Limit) => {
+            say(format_args!("the job's state is kept in {0}; given more, it goes on with --dir {0}", dir.display()));
+        }
+        (Some(dir), ErrorKind::Failed) => {
             say(format_args!("the job's state is kept in {}", dir.display()));
         }
         _ => {}

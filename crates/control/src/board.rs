@@ -35,6 +35,9 @@ const TERMS: usize = 32;
 const WORK_DONE: usize = 40;
 const WORK_TOTAL: usize = 48;
 const THREAD: usize = 56;
+const ANY_CUT_BYTES: usize = 64;
+const CHEAP_CUT_BYTES: usize = 72;
+const NEAR_BUDGET: usize = 80;
 
 /// Where to cut: once, at the first safe point that meets either bound.
 ///
@@ -92,6 +95,29 @@ impl Wait {
     }
 }
 
+/// What the pace of commits should know before it orders a cut.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Forecast {
+    /// What a cut would have written at the last ordinary safe point that was looked at.
+    pub any_cut_bytes: Option<u64>,
+    /// The same for a cheap one.
+    pub cheap_cut_bytes: Option<u64>,
+    /// The job is not known to fit, and may soon run out of memory.
+    pub is_near_budget: bool,
+}
+
+impl Forecast {
+    /// That of two groups of ranks, whose bytes are joined by `join`.
+    pub fn merge(self, other: Self, join: fn(u64, u64) -> u64) -> Self {
+        let both = |one: Option<u64>, other| one.into_iter().chain(other).reduce(join);
+        Self {
+            any_cut_bytes: both(self.any_cut_bytes, other.any_cut_bytes),
+            cheap_cut_bytes: both(self.cheap_cut_bytes, other.cheap_cut_bytes),
+            is_near_budget: self.is_near_budget || other.is_near_budget,
+        }
+    }
+}
+
 /// One look at a rank's post. The fields are read one by one, so they may be from different moments.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reading {
@@ -111,6 +137,8 @@ pub struct Reading {
     pub work_done: u64,
     /// 0 if the solver has not said.
     pub work_total: u64,
+    /// Of its next cut.
+    pub forecast: Forecast,
 }
 
 /// The agent's side. Each attempt has a new one.
@@ -190,6 +218,11 @@ impl Board {
             terms: field(TERMS),
             work_done: field(WORK_DONE),
             work_total: field(WORK_TOTAL),
+            forecast: Forecast {
+                any_cut_bytes: field(ANY_CUT_BYTES).checked_sub(1),
+                cheap_cut_bytes: field(CHEAP_CUT_BYTES).checked_sub(1),
+                is_near_budget: field(NEAR_BUDGET) != 0,
+            },
         }
     }
 }
@@ -272,6 +305,16 @@ impl Post {
         self.show(TERMS, terms);
         self.show(WORK_DONE, work_done);
         self.show(WORK_TOTAL, work_total);
+    }
+
+    /// Shows what a cut would write here.
+    pub fn show_cut_bytes(&self, is_cheap: bool, bytes: u64) {
+        self.show(if is_cheap { CHEAP_CUT_BYTES } else { ANY_CUT_BYTES }, bytes + 1);
+    }
+
+    /// See [`Forecast::is_near_budget`].
+    pub fn show_near_budget(&self, is_near: bool) {
+        self.show(NEAR_BUDGET, is_near.into());
     }
 
     fn show(&self, field: usize, value: u64) {

@@ -14,14 +14,14 @@ pub mod wire;
 
 pub use address_space::address_space_bytes;
 pub use adopt::{Adoption, AgentAddress, Settings};
-pub use board::{Board, Order, Post, Reading, Wait};
+pub use board::{Board, Forecast, Order, Post, Reading, Wait};
 pub use exposure::{Exposure, MAX_EXPOSURE};
 pub use message::{Cut, Edit, Failure, Requests, Resume, Sizing, Stats, ToAgent, ToRank, Welcome};
 pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
-pub const PROTOCOL_VERSION: u32 = 5;
+pub const PROTOCOL_VERSION: u32 = 6;
 
 /// The most processes in one job.
 pub const MAX_PROCESSES: u32 = 1 << 20;

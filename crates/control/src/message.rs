@@ -70,7 +70,7 @@ pub enum ToAgent {
 pub enum Sizing {
     /// The solver has begun its rounds without saying.
     Undeclared,
-    /// The ranks build in order to find out, and make no cut meanwhile.
+    /// The ranks build in order to find out. Their cuts save that count, and say nothing of whether the job fits.
     OnTrial,
     /// What they found, in the solver's own form.
     Counted(Vec<u8>),
@@ -78,6 +78,8 @@ pub enum Sizing {
     Admitted {
         /// What the worst process needs.
         need_bytes: u64,
+        /// The last one of the trial.
+        safe_point: u64,
     },
 }
 
@@ -123,6 +125,8 @@ pub struct Welcome {
     pub commit_every: Option<u64>,
     /// The commit to carry on from.
     pub resume: Option<Resume>,
+    /// Whether that commit was made in this launch.
+    pub is_resume_of_this_launch: bool,
     /// When the job has changed its P and has no commit at the new one yet: the old P, and the state of each old
     /// rank `r` for which `r % size` is this rank.
     pub inherited: Option<(u32, Vec<(u32, Resume)>)>,
@@ -183,6 +187,8 @@ pub enum Failure {
     Input(String),
     /// An error that a restart would only repeat: exit status 1.
     Fatal(String),
+    /// A file of the solver's own cannot be written: exit status 75.
+    Storage(String),
 }
 
 /// What a rank measured about itself.

@@ -6,8 +6,7 @@ use bytesize::ByteSize;
 use hashferry_control::{MAX_PROCESSES, Sizing, ToAgent};
 use hashferry_router::shared_bytes;
 
-use crate::layer::Arena;
-use crate::limits::PROCESS_SPREAD_BYTES;
+use crate::limits::{BUDGET_PER_NEAR_PEAK, PROCESS_SPREAD_BYTES};
 use crate::memory::{Prediction, Sizes, address_bytes, library_bytes, process_bytes};
 use crate::{Error, Result, World};
 
@@ -16,8 +15,12 @@ use crate::{Error, Result, World};
 pub(crate) struct Admission {
     /// The solver has spoken of its size, or the user has been told that it has not.
     is_addressed: AtomicBool,
-    /// The solver is finding out, and nothing may be committed.
-    pub is_on_trial: bool,
+    /// It has been accepted on a need that covers the whole job.
+    is_known_to_fit: AtomicBool,
+    /// The solver is finding out.
+    is_on_trial: bool,
+    /// The most that a safe point of the trial has named, with the layers.
+    pub largest_image_bytes: u64,
     /// What the machine has for each of its ranks, if an agent has said.
     pub share_bytes: Option<u64>,
     /// The need at which a trial ended in an earlier attempt.
@@ -78,10 +81,11 @@ impl World {
                 ByteSize(share_bytes)
             )));
         }
+        self.admission.is_known_to_fit.store(true, Relaxed);
         Ok(prediction)
     }
 
-    fn has_room_for(&self, need_bytes: u64) -> bool {
+    pub(crate) fn has_room_for(&self, need_bytes: u64) -> bool {
         self.with_measured_floor(need_bytes) <= self.room_bytes()
     }
 
@@ -89,13 +93,26 @@ impl World {
     /// [with its libraries](Prediction::with_libraries). It also ends a [trial](Self::begin_trial).
     pub fn admit(&mut self, need_bytes: u64) -> Result<()> {
         if self.has_room_for(need_bytes) {
-            self.admission.is_addressed.store(true, Relaxed);
+            (self.admission.is_addressed, self.admission.is_known_to_fit) = (true.into(), true.into());
             self.admission.journal_bytes = Some((self.room_bytes() - self.with_measured_floor(need_bytes)) / 5);
-            let was_on_trial = std::mem::take(&mut self.admission.is_on_trial);
-            return if was_on_trial { self.tell_sizing(Sizing::Admitted { need_bytes }) } else { Ok(()) };
+            let admitted = Sizing::Admitted { need_bytes, safe_point: self.commits.safe_point };
+            return if std::mem::take(&mut self.admission.is_on_trial) { self.tell_sizing(admitted) } else { Ok(()) };
         }
         let (need, room) = (ByteSize(self.with_measured_floor(need_bytes)), ByteSize(self.room_bytes()));
         Err(Error::Budget(format!("the job does not fit in memory: a process needs {need}, and may have {room}")))
+    }
+
+    /// Like [`admit`](Self::admit), for a solver that learns its size as it goes, and may need more later.
+    ///
+    /// Commits come more often as it nears its budget. If it runs out, the job stops with status 3 and can be resumed.
+    pub fn admit_for_now(&mut self, need_bytes: u64) -> Result<()> {
+        self.admit(need_bytes).inspect(|()| self.admission.is_known_to_fit = false.into())
+    }
+
+    /// Whether one of the next steps may well run out of memory.
+    pub(crate) fn is_near_budget(&self) -> bool {
+        !self.admission.is_known_to_fit.load(Relaxed)
+            && self.budget.peak_bytes() > self.room_bytes() / BUDGET_PER_NEAR_PEAK
     }
 
     pub(crate) fn has_addressed_size(&self) -> bool {
@@ -115,8 +132,8 @@ impl World {
 
     /// Lets a solver build in order to learn its size. All ranks must call it, before their first safe point.
     ///
-    /// Until it calls [`admit`](Self::admit), safe points commit nothing and
-    /// [`commit`](Self::commit) is an error. So a job that outgrows its budget is still refused before it commits.
+    /// Its work is saved like any other. But until it calls [`admit`](Self::admit), the log says that the count was saved,
+    /// and not that a round was committed. A job that outgrows its budget goes on from there when it is given more.
     pub fn begin_trial(&mut self) -> Result<()> {
         (self.admission.is_addressed, self.admission.is_on_trial) = (true.into(), true);
         self.tell_sizing(Sizing::OnTrial)
@@ -137,21 +154,6 @@ impl World {
     /// The part of this process's measured size that [`admit`](Self::admit) takes to be in a need already.
     pub(crate) fn loaded_library_bytes(&self) -> u64 {
         self.extra_floor_bytes() - self.with_measured_floor(0)
-    }
-
-    /// Says whether the build of a trial that has just ended must be made again, and if so forgets its rounds and
-    /// layers. All ranks must call it.
-    ///
-    /// That is so under `--commit-every`, which asks for commits of the build's own rounds.
-    pub fn start_over_if_due(&mut self) -> Result<bool> {
-        if self.commits.every_rounds.is_none() || self.is_resumed() {
-            return Ok(false);
-        }
-        self.barrier()?;
-        self.release_scratch();
-        (self.round, self.arena, self.direct_shifts) = (0, Arena::new(&self.budget), Default::default());
-        self.commits.start_over();
-        Ok(true)
     }
 
     /// Whether the job is between [`begin_trial`](Self::begin_trial) and its verdict.

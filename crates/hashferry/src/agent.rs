@@ -29,11 +29,11 @@ pub(crate) struct Agent {
 impl Agent {
     /// Says hello. Returns the terms of the attempt, the job's payload and the rank's port.
     pub fn connect(name: &str, token: &str, rank: u32, fingerprint: [u8; 32]) -> Result<(Self, Welcome, File, Port)> {
-        let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name)?).map_err(gone)?;
+        let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name)?).map_err(out_of_reach)?;
         signals::pass_cpu_warnings_to(&socket);
         let hello = ToAgent::Hello { version: PROTOCOL_VERSION, token: token.to_owned(), rank, fingerprint };
-        write_all(&socket, &[&wire::encode(&hello)]).map_err(gone)?;
-        let files = wire::receive_files(&socket).map_err(gone)?;
+        write_all(&socket, &[&wire::encode(&hello)]).map_err(out_of_reach)?;
+        let files = wire::receive_files(&socket).map_err(out_of_reach)?;
         match (wire::receive(&socket).map_err(gone)?, <[File; 4]>::try_from(files)) {
             (ToRank::Welcome(welcome), Ok([board, payload, rings, doorbell])) => {
                 let (post, port) =
@@ -156,6 +156,14 @@ pub(crate) fn write_all(socket: &UnixStream, pieces: &[&[u8]]) -> io::Result<()>
         IoSlice::advance_slices(&mut rest, sent);
     }
     Ok(())
+}
+
+/// No agent has heard of this rank, so the rank itself must tell the user.
+fn out_of_reach(error: io::Error) -> Error {
+    Error::Usage(format!(
+        "cannot reach this machine's agent: {error}. A rank must run in its launcher's network namespace, and as the \
+         same user"
+    ))
 }
 
 fn gone(error: io::Error) -> Error {

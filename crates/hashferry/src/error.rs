@@ -41,6 +41,9 @@ pub enum Error {
     /// The solver's own error.
     #[error("{0}")]
     Solver(String),
+    /// A file of the solver's own cannot be written, as on a full disk. The job stops, and can be resumed.
+    #[error("{0}")]
+    Storage(String),
     /// A system call failed.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -58,6 +61,7 @@ impl From<&Error> for Failure {
             Error::PartnerLost { partner, detail, .. } => Self::LinkLost { partner: *partner, detail: detail.clone() },
             Error::Budget(message) => Self::Budget(message.clone()),
             Error::Input(message) => Self::Input(message.clone()),
+            Error::Storage(message) => Self::Storage(message.clone()),
             other => Self::Fatal(other.to_string()),
         }
     }

@@ -101,6 +101,13 @@ pub const JOURNAL_CHUNK_BYTES: usize = 64 << 10;
 /// While a rank hands over an image of this size, it and the agent's threads wake each other and trade cores.
 pub const UNSETTLING_IMAGE_BYTES: u64 = 4 << 20;
 
+/// A safe point forecasts its cut about as often as the agent looks, and spends at most one part in so many on that.
+pub const FORECAST_INTERVAL: Duration = Duration::from_millis(250);
+pub const RUN_PER_FORECAST: u32 = 200;
+
+/// One step can triple a solver's memory, so a peak of a third of the budget is near it.
+pub const BUDGET_PER_NEAR_PEAK: u64 = 3;
+
 /// Taking the checksums of so many bytes costs about as much as storing one.
 pub const CHECKED_PER_WRITTEN: usize = 16;
 

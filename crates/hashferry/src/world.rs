@@ -161,10 +161,10 @@ impl World {
     /// What this rank has sent and what it holds. It reads every retained layer.
     pub fn stats(&self) -> Result<Stats> {
         let (crossing_entries, routing_bytes, local_bytes) = self.measure_layers()?;
-        let resident = self.budget.resident()?;
+        let (resident, peak) = (self.budget.resident()?, self.peak()?);
         Ok(Stats {
-            peak_rss_bytes: resident.peak_bytes,
-            private_bytes: resident.private_bytes,
+            peak_rss_bytes: peak.resident_bytes,
+            private_bytes: peak.private_bytes,
             shared_bytes: resident.shared_bytes,
             routing_bytes,
             local_bytes,

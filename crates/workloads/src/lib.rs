@@ -33,8 +33,6 @@ pub struct Mode {
     pub serve: bool,
     /// The need at which the launcher has accepted the job. Without one, a `pauli` job goes on trial.
     pub need_bytes: Option<u64>,
-    /// A trial refuses a job whose commits are larger than this.
-    pub disk_room_bytes: Option<u64>,
     /// End once a trial has reported its count.
     pub only_counts: bool,
 }
@@ -56,7 +54,7 @@ pub fn run(world: &mut World) -> hashferry::Result<()> {
     let need_bytes = u64::from_le_bytes(need_bytes);
     match kind {
         SYNTHETIC => world.admit(need_bytes).and_then(|()| synthetic::run(world)),
-        PAULI => world.admit_or_begin_trial(Some(need_bytes)).and_then(|_| pauli::run(world)),
+        PAULI => pauli::run(world),
         _ => Err(Error::Malformed("the payload is of no known workload".into())),
     }
 }

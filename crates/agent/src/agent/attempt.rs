@@ -93,10 +93,10 @@ impl Attempt {
     pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, view: &mut CrewView) {
         let (site, crew) = (&fixtures.site, &self.crew);
         match order {
-            CrewOrder::Welcome => {
+            CrewOrder::Welcome { has_committed } => {
                 self.inventory = Arc::default();
                 crew.welcome(Terms {
-                    welcome: site.welcome(&self.layout, crew.ranks().len()),
+                    welcome: site.welcome(&self.layout, crew.ranks().len(), has_committed),
                     store: self.store.clone().expect("the store opens before the welcome"),
                     shipper: self
                         .layout
@@ -155,6 +155,12 @@ impl Attempt {
         };
         let _ = fixtures.outbox.send(up);
         None
+    }
+
+    /// Brings the view up to date with what the cuts have cost, once some are whole.
+    pub fn note_cuts(&self, site: &Site, view: &mut CrewView) {
+        view.stall = self.crew.stall() + self.copier.cpu_time().mul_f64(site.loss_to_copying(&self.layout));
+        view.cut_bytes = self.crew.cut_bytes();
     }
 
     /// Brings the view up to date with what no thread reports.

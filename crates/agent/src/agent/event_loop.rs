@@ -319,7 +319,9 @@ impl<'a> Agent<'a> {
                 }
             }
             Input::CutsAreReady(epoch) => {
-                self.current().into_iter().for_each(|(attempt, view, _)| view.stall = attempt.crew.stall());
+                self.current()
+                    .into_iter()
+                    .for_each(|(attempt, view, fixtures)| attempt.note_cuts(&fixtures.site, view));
                 self.node.cuts_are_ready(epoch);
             }
             Input::Fetched(epoch, from) => self.node.fetched(epoch, from),

@@ -8,16 +8,18 @@ use crate::protocol::CrewView;
 
 const UNDECLARED: &str = "the solver has not declared its sizes, so it may run out of memory after it has committed; \
                           call `declare` before the first round to have a job that cannot fit refused at its start";
-const ON_TRIAL: &str = "counting the job as it builds; commits begin once it is known to fit";
+const ON_TRIAL: &str = "counting the job as it builds; the count is saved like any other work";
 
 pub fn note(sizing: Sizing, view: &mut CrewView, site: &mut Site) -> Option<Event> {
-    view.is_on_trial = matches!(sizing, Sizing::OnTrial | Sizing::Counted(_));
     match sizing {
         Sizing::Undeclared => Some(Event::Notice(UNDECLARED.into())),
-        Sizing::OnTrial => Some(Event::Notice(ON_TRIAL.into())),
+        Sizing::OnTrial => {
+            view.trial_until = u64::MAX;
+            Some(Event::Notice(ON_TRIAL.into()))
+        }
         Sizing::Counted(count) => Some(Event::Counted(count)),
-        Sizing::Admitted { need_bytes } => {
-            site.admitted_bytes = Some(need_bytes);
+        Sizing::Admitted { need_bytes, safe_point } => {
+            (site.admitted_bytes, view.trial_until) = (Some(need_bytes), safe_point);
             None
         }
     }

@@ -32,12 +32,13 @@ pub fn run_site(
 
     let mut has_committed = false;
     let mut events = |event: Event| {
-        has_committed |= matches!(event, Event::Committed { .. });
+        has_committed |= matches!(event, Event::Committed { .. } | Event::Started { round: 1.. });
         events(event);
     };
     let verdict = Supervisor::run(site, listeners, requests, &mut events);
     verdict.map(|outcome| *outcome).map_err(|error| {
-        let is_refusal = matches!(error.kind, ErrorKind::Usage | ErrorKind::Budget) && !has_committed;
+        let is_refusal =
+            matches!(error.kind, ErrorKind::Usage | ErrorKind::Budget | ErrorKind::Limit) && !has_committed;
         let _ = temporary.filter(|_| !is_refusal).map(tempfile::TempDir::keep);
         Error { dir: dir.filter(|_| !is_refusal), ..error }
     })

@@ -224,7 +224,7 @@ impl<'a> Supervisor<'a> {
             Event::Restarting { restarts, .. } if restarts <= self.restarts => return,
             Event::Restarting { restarts, .. } => self.restarts = restarts,
             Event::Progress(progress) => self.round = progress.round,
-            Event::Committed { round } | Event::Started { round: round @ 1.. } => {
+            Event::Committed { round, .. } | Event::Started { round: round @ 1.. } => {
                 (self.site.has_committed, self.round) = (true, round)
             }
             _ => {}
@@ -275,7 +275,7 @@ mod tests {
     fn a_late_leader_is_announced_once_whatever_the_ranks_say_meanwhile() {
         let late = Event::Waiting(config(4, 4, Pace::Timed).culprit(0, 0, 7, Fault::CutOff, ""));
         let output = Event::Output { rank: 1, is_stderr: false, line: Vec::new() };
-        let (published, committed) = (Event::Published(Vec::new()), Event::Committed { round: 8 });
+        let (published, committed) = (Event::Published(Vec::new()), Event::Committed { round: 8, is_count: false });
         let mut awaited = Awaited::default();
         let repeats =
             [&late, &output, &late, &published, &late, &committed, &late].map(|event| awaited.is_repeat(event));

@@ -3,11 +3,13 @@
 use std::io::{self, BufReader, BufWriter, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hashferry_control::wire;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::flow::{Heartbeat, Inflow, Outflow, Timed};
 use super::handshake::{Endpoint, Purpose};
@@ -33,6 +35,7 @@ pub struct Copier {
     /// To be shut when the attempt ends, which wakes the threads. `None` from then on.
     open: Mutex<Option<Vec<TcpStream>>>,
     heartbeats: Mutex<Vec<Heartbeat>>,
+    cpu_nanos: AtomicU64,
 }
 
 impl Copier {
@@ -42,8 +45,20 @@ impl Copier {
         beat: Duration,
         tell: impl Fn(CopyNews) + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let tell = Box::new(tell);
-        Arc::new(Self { endpoint, epoch, tell, beat, open: Mutex::new(Some(Vec::new())), heartbeats: Mutex::default() })
+        let (tell, open) = (Box::new(tell), Mutex::new(Some(Vec::new())));
+        Arc::new(Self { endpoint, epoch, tell, beat, open, heartbeats: Mutex::default(), cpu_nanos: 0.into() })
+    }
+
+    /// What sending and storing second copies has taken.
+    pub fn cpu_time(&self) -> Duration {
+        Duration::from_nanos(self.cpu_nanos.load(Relaxed))
+    }
+
+    fn counting_cpu<T>(&self, work: impl FnOnce() -> T) -> T {
+        let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let (before, result) = (now(), work());
+        self.cpu_nanos.fetch_add(now().saturating_sub(before).as_nanos() as u64, Relaxed);
+        result
     }
 
     pub fn cancel(&self) {
@@ -91,7 +106,7 @@ impl Copier {
                 [first]
                     .into_iter()
                     .chain(parcels.try_iter())
-                    .try_for_each(|parcel| parcel.send(&mut to, &mut buffer))?;
+                    .try_for_each(|parcel| copier.counting_cpu(|| parcel.send(&mut to, &mut buffer)))?;
                 to.flush()?;
             }
             Ok(())
@@ -105,7 +120,8 @@ impl Copier {
             let stream = copier.timed(copier.keep_track(stream)?, from, "second copies");
             let (mut stream, mut buffer) = (Inflow::new(stream), Vec::new());
             loop {
-                if store.add_cut(epoch, Parcel::receive(&mut stream, &store, &mut buffer)?)? {
+                let parcel = copier.counting_cpu(|| Parcel::receive(&mut stream, &store, &mut buffer))?;
+                if store.add_cut(epoch, parcel)? {
                     (copier.tell)(CopyNews::CutsAreReady(epoch));
                 }
             }

@@ -11,7 +11,16 @@ use super::layout::Layout;
 use super::membership::Membership;
 use super::message::{Ident, Report, Stuck, Work};
 use crate::bounds::SYMPTOM_GRACE;
-use crate::{Culprit, Fault};
+use crate::{Culprit, Error, ErrorKind, Fault};
+
+/// A program that finds no invitation runs as a job of one rank, so nothing but this tells the user.
+pub const JOINING_ADVICE: &str = "a solver joins through the HASHFERRY_* variables in its environment, so a wrapper \
+    such as env -i, sudo or a container must pass them on";
+
+/// Every rank has exited with 0.
+pub fn nobody_joined() -> Error {
+    Error::new(ErrorKind::Usage, format!("the program ended, and no rank had joined the job; {JOINING_ADVICE}"))
+}
 
 pub enum Finding {
     /// It may yet pass.
@@ -230,7 +239,7 @@ impl Scene<'_> {
         }
         self.works.iter().find(|(_, work)| work.crew.joined > 0)?;
         let (report, work) = self.works.iter().find(|(_, work)| work.crew.bystanders > 0)?;
-        let detail = "it exited without joining the job, which other ranks have";
+        let detail = format!("it exited without joining the job, which other ranks have; {JOINING_ADVICE}");
         let culprit = self.config.culprit(work.crew.missing?, report.from.machine, self.round, Fault::Absent, detail);
         Some(Finding::Guilty(culprit, true))
     }

@@ -257,7 +257,9 @@ impl Attempt {
             }
             _ => {
                 let (stage, order) = match (phase, work.stage) {
-                    (Phase::Welcome, Stage::Prepared) => (Stage::Welcomed, CrewOrder::Welcome),
+                    (&Phase::Welcome { has_committed }, Stage::Prepared) => {
+                        (Stage::Welcomed, CrewOrder::Welcome { has_committed })
+                    }
                     (Phase::Start(router_places), Stage::Welcomed) => {
                         (Stage::Started, CrewOrder::Start(router_places.clone()))
                     }

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_control::{Order, Stats};
+use hashferry_control::{Forecast, Order, Stats};
 use serde::{Deserialize, Serialize};
 
 use super::Config;
+use super::price::Prices;
 use crate::store::{Commit, Epoch, Lineage, Point, Record, Standing};
 use crate::{Culprit, Error, Outcome, Progress};
 
@@ -57,8 +58,10 @@ pub struct Experience {
     pub forgiven: u32,
     /// How long a machine may be silent if the others can do without it. `None` stands for the timeout.
     pub patience: Option<Duration>,
-    /// For how long after a failure a cut would not be worth its cost.
+    /// How soon after a failure the first cut should come. Zero if nothing is known.
     pub respite: Duration,
+    pub prices: Prices,
+    pub has_committed: bool,
 }
 
 /// Everything that the leader wants and knows.
@@ -115,7 +118,10 @@ pub enum Phase {
     Adopt(Record, Lineage),
     /// Fetch what is missing. This gives a machine that has it for each rank of the commit.
     Prepare(Arc<Vec<u16>>),
-    Welcome,
+    Welcome {
+        /// This launch has made a commit, so the ranks resume from one of its own.
+        has_committed: bool,
+    },
     /// Every rank's port.
     Start(Arc<Vec<u16>>),
     Run,
@@ -133,6 +139,8 @@ pub struct Commits {
     pub proposed: Option<Point>,
     /// Every member has written its record.
     pub committed: Option<Point>,
+    /// That commit was cut in a trial.
+    pub is_count: bool,
     /// How long ranks have been held back in this attempt, as of that commit.
     pub held_time: Duration,
     /// Holding them back has become too dear.
@@ -237,16 +245,19 @@ pub struct CrewView {
     pub held: (u64, u64),
     /// The furthest safe point at which a rank has begun to cut, as of the last sample.
     pub last_cut: u64,
-    /// How long the mean rank has spent handing over cuts, as of the last sample.
+    /// How long the mean rank has spent handing over cuts, or without a core because they were being copied.
     pub stall: Duration,
+    /// What those cuts came to. Here and in the forecast, bytes are for each thread that drains the ranks.
+    pub cut_bytes: u64,
+    pub forecast: Forecast,
     /// The memory of all its ranks, going by the last sample.
     pub private_bytes: u64,
     /// Rank 0 waits for a request, and there is none.
     pub is_idle: bool,
     /// None can come, since rank 0 runs away from the host that reads them.
     pub lacks_requests: bool,
-    /// The ranks make no cut until they know that the job fits.
-    pub is_on_trial: bool,
+    /// Up to this safe point, the ranks are finding out whether the job fits.
+    pub trial_until: u64,
     pub progress: Option<Progress>,
     pub stuck: Arc<Vec<Stuck>>,
     pub held_back: Arc<Vec<HeldBack>>,
@@ -261,6 +272,8 @@ pub struct CrewView {
     /// A broken link or copy, which is the culprit only if nothing else explains it.
     pub symptom: Option<Culprit>,
     pub failure: Option<Error>,
+    /// The last safe point of a rank that has run out of memory.
+    pub failed_after: Option<u64>,
     /// Once all are done.
     pub stats: Arc<Vec<Stats>>,
     pub result: Option<Arc<Vec<u8>>>,

@@ -17,7 +17,9 @@ mod news;
 mod node;
 mod pace;
 mod patience;
+mod price;
 mod recovery;
+mod steps;
 #[cfg(test)]
 mod tests;
 mod waiver;
@@ -123,7 +125,9 @@ pub enum Action {
 pub enum CrewOrder {
     Spawn(Epoch, Arc<Layout>),
     /// The store is ready.
-    Welcome,
+    Welcome {
+        has_committed: bool,
+    },
     /// Every rank is ready, and has its router at this place on its machine.
     Start(Arc<Vec<u16>>),
     /// Hold the board, for this numbered turn.

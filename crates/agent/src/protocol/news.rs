@@ -67,7 +67,7 @@ impl News {
             if hold >= NOTABLE_HOLD {
                 tell(Event::HeldBack(hold));
             }
-            tell(Event::Committed { round: point.round });
+            tell(Event::Committed { round: point.round, is_count: directive.commits.is_count });
         }
         if directive.phase == Phase::Run && directive.progress != self.progress {
             self.progress = directive.progress;

@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
-use hashferry_control::MAX_EXPOSURE;
+use hashferry_control::{Forecast, MAX_EXPOSURE};
 
 use super::message::{Commits, CrewView};
+use super::price::{Price, Prices};
+use super::steps::Steps;
 use super::waiver::Waiver;
-use crate::bounds::{ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, FIRST_CUT_AFTER_FAILURE, LOSS_TARGET, RUN_PER_STALL};
+use crate::bounds::{
+    ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT, LEAST_CHEAP_INTERVAL, LOSS_TARGET,
+    RUN_PER_EARLY_STALL, RUN_PER_STALL, STEP_GROWTH, WAIVER_DUE, beat,
+};
 use crate::{Pace, Progress};
 
 pub struct Pacer {
@@ -21,6 +26,15 @@ pub struct Pacer {
     latency: Duration,
     stall: Duration,
     stall_so_far: Duration,
+    /// What the fullest machine's cuts had come to by then.
+    cut_bytes_so_far: u64,
+    pub prices: Prices,
+    /// Of a cut at an ordinary safe point, as things stand.
+    price: Price,
+    /// What cuts may still cost. It grows by a tenth of the running time.
+    credit: Duration,
+    steps: Steps,
+    last_look: Duration,
     /// The memory of the fullest machine's ranks at the last commit.
     saved_bytes: u64,
     committed: u64,
@@ -34,11 +48,16 @@ pub struct Pacer {
     urgent_from: Option<u64>,
     held: Stopwatch,
     idle: Stopwatch,
+    /// The holds of the boards since the last commit.
+    ordering: Stopwatch,
+    /// A rank or a machine has been at fault since then, so the next one says nothing of prices.
+    was_at_fault: bool,
     /// The part of the ranks' waiting that was for a rank or a machine, and says nothing of what commits cost.
     excused: Stopwatch,
     began: Duration,
     /// After a failure, how soon the first cut is due.
     first_interval: Option<Duration>,
+    has_failed: bool,
     waiver: Waiver,
 }
 
@@ -68,6 +87,12 @@ impl Pacer {
             latency,
             stall,
             stall_so_far: stall,
+            cut_bytes_so_far: 0,
+            prices: Prices::default(),
+            price: Price::default(),
+            credit: Duration::ZERO,
+            steps: Steps::default(),
+            last_look: now,
             saved_bytes: 0,
             committed: 0,
             was_forced: false,
@@ -76,23 +101,35 @@ impl Pacer {
             urgent_from: None,
             held: Stopwatch::default(),
             idle: Stopwatch::default(),
+            ordering: Stopwatch::default(),
+            was_at_fault: false,
             excused: Stopwatch::default(),
             began: now,
             first_interval: None,
+            has_failed: false,
             waiver: Waiver::default(),
         }
     }
 
-    /// A job that has been hit may be hit again, so it commits soon, and then at intervals that double.
-    pub fn hurry(&mut self, failures_in_a_row: u32, respite: Duration) {
-        let halvings = failures_in_a_row.saturating_sub(1);
-        self.first_interval = Some(FIRST_CUT_AFTER_FAILURE.max(respite) / 2_u32.saturating_pow(halvings));
+    /// A job that has been hit may be hit again, so it commits soon, whatever that costs, and then at intervals that
+    /// double. `fruitless` attempts in a row have made no progress, the last one included.
+    pub fn hurry(&mut self, fruitless: u32, respite: Duration) {
+        let respite = if respite.is_zero() { FIRST_CUT_AFTER_FAILURE } else { respite };
+        let interval = respite / 2_u32.saturating_pow(fruitless.saturating_sub(1));
+        // The leader may not look again for a beat.
+        self.first_interval = Some(if 2 * interval < beat(Duration::MAX) { Duration::ZERO } else { interval });
+        self.has_failed = fruitless > 0;
     }
 
     /// The respite of the next attempt, if this one failed now. Dear cuts are worth hurrying only if faults come often.
     pub fn respite(&self, now: Duration) -> Duration {
-        let respite = (RUN_PER_STALL * self.forced_latency).min((now - self.began) / CUTS_PER_FAILURE).min(LOSS_TARGET);
-        Duration::from_secs(respite.as_secs())
+        let worthwhile = (RUN_PER_STALL * self.forced_latency).clamp(FIRST_CUT_AFTER_FAILURE, LOSS_TARGET);
+        let respite = worthwhile.min((now - self.began) / CUTS_PER_FAILURE);
+        // Each change floods every link.
+        match respite.as_secs() {
+            0 => Duration::from_millis((respite.as_millis() as u64 + 1).next_multiple_of(100)),
+            seconds => Duration::from_secs(seconds),
+        }
     }
 
     /// How long the job has waited for requests.
@@ -102,13 +139,15 @@ impl Pacer {
 
     /// Tells it whether the job waits for a rank or a machine that is at fault.
     pub fn note_fault(&mut self, is_at_fault: bool, now: Duration) {
+        self.was_at_fault |= is_at_fault;
         self.excused.look(is_at_fault && self.held.since.is_some(), now);
     }
 
     /// What a crash may lose without the bound, going by the last commit and by the one that is under way.
     pub fn unbounded_loss(&self, now: Duration) -> Duration {
-        let latency = self.latency.max(now - self.cutting_since.unwrap_or(now));
-        (latency + latency.max(RUN_PER_STALL * self.stall)).max(now - self.running_since).max(MAX_EXPOSURE)
+        let latency = self.latency.max(self.price.latency).max(now - self.cutting_since.unwrap_or(now));
+        let interval = latency.max(RUN_PER_STALL * self.price.cost) + STEP_GROWTH * self.steps.longest();
+        (latency + interval).max(now - self.running_since).max(MAX_EXPOSURE)
     }
 
     /// Whether a cut is on its way to a commit.
@@ -127,28 +166,67 @@ impl Pacer {
         let Some([(first, since), (last, until)]) = self.progress.filter(|_| is_fresh) else { return false };
         let (done, left) = (last.work_done - first.work_done, last.work_total.saturating_sub(last.work_done));
         let left = Duration::try_from_secs_f64((until - since).as_secs_f64() * left as f64 / done as f64);
-        left.is_ok_and(|left| until.saturating_add(left).max(now) - self.safe_since < LOSS_TARGET)
+        left.is_ok_and(|left| until.saturating_add(left).max(now) - self.safe_since < LOSS_TARGET - self.lead())
     }
 
-    /// Holds and releases the boards. Cheap safe points get the second half of each interval to come along, and three
-    /// quarters if none came in the last.
-    pub fn step(&mut self, commits: &mut Commits, crews: &[&CrewView], is_urgent: bool, now: Duration) {
-        self.measure(commits, crews, now);
-        self.urgent_from = self.urgent_from.filter(|_| is_urgent);
+    /// How long an order may wait for a safe point.
+    fn lead(&self) -> Duration {
+        (STEP_GROWTH * self.steps.longest()).min(LOSS_TARGET)
+    }
+
+    /// How soon after the last cut the next must be ordered, to be committed within the bound.
+    fn interval(&self, crews: &[&CrewView]) -> Duration {
         // What the ranks have gained since the last cut will be in the next, which takes that much longer.
         let grown_bytes = fullest_bytes(crews).saturating_sub(self.saved_bytes);
         let guess = Duration::from_secs_f64(grown_bytes as f64 / ASSUMED_BYTES_PER_SECOND);
-        let interval =
-            LOSS_TARGET.saturating_sub(self.latency.max(self.forced_latency).max(guess)).max(LOSS_TARGET / 4);
-        let interval =
-            self.first_interval.map_or(interval, |first| interval.min(first.max(self.safe_since - self.began)));
-        let (least, least_if_cheap) = self.least_runs();
-        let is_timed = self.pace == Pace::Timed && !self.is_cutting() && !self.is_short_job(now);
-        let is_due = |after, least| is_timed && now - self.safe_since >= after && now - self.running_since >= least;
+        let latency = self.latency.max(self.forced_latency).max(self.price.latency).max(guess);
+        LOSS_TARGET.saturating_sub(latency).max(LOSS_TARGET / 4).saturating_sub(self.lead())
+    }
+
+    /// Whether it is time for a cut at any safe point, and whether for one at a cheap safe point.
+    ///
+    /// The first cheap one gets the second half of the interval to come along, or three quarters if none came in the
+    /// last. Once the solver has shown that it has them, they are taken as often as that costs little.
+    fn due_cuts(&self, commits: &Commits, crews: &[&CrewView], now: Duration) -> (bool, bool) {
+        let (forecast, age, interval) = (forecast(crews), now - self.safe_since, self.interval(crews));
+        let is_short_job = self.is_short_job(now) && !forecast.is_near_budget;
+        if self.pace != Pace::Timed || self.is_cutting() || is_short_job {
+            return (false, false);
+        }
+        let hurried = self.first_interval.map(|first| first.max(self.safe_since - self.began));
+        let is_hurried = hurried.is_some_and(|hurried| age >= hurried);
+        let is_worth_any_cost = is_hurried && (self.has_failed || self.committed == 0);
+        // If the ranks will wait anyway, they first run all that they may.
+        let has_run = commits.is_waived || self.latency < LOSS_TARGET || now - self.running_since >= LOSS_TARGET;
+        let is_affordable = |price: Price| has_run && self.credit >= price.cost;
+        let is_slight = |price: Price| has_run && age >= RUN_PER_EARLY_STALL * price.cost;
+
+        let is_due = (age >= interval || is_hurried) && is_affordable(self.price);
+        let any = is_due || is_worth_any_cost || (forecast.is_near_budget && is_slight(self.price));
+        let cheap_bytes = forecast.cheap_cut_bytes.map(|bytes| bytes.min(forecast.any_cut_bytes.unwrap_or(bytes)));
+        let cheap_price = cheap_bytes.map_or(self.price, |bytes| self.prices.of(bytes));
+        let is_near = age >= interval / if self.was_forced { 4 } else { 2 } && is_affordable(cheap_price);
+        let is_early = cheap_bytes.is_some() && age >= LEAST_CHEAP_INTERVAL && is_slight(cheap_price);
+        (any, any || is_near || is_early)
+    }
+
+    /// Whether the bound is about to be passed, and is known to cost over a tenth of the run.
+    fn foresees_waiver(&self, now: Duration) -> bool {
+        // One cut is under way at a time, so two commits must fit in the bound.
+        let is_slow = 2 * self.price.latency > MAX_EXPOSURE;
+        let is_dear = self.credit < self.price.cost;
+        self.pace == Pace::Timed && now - self.running_since >= WAIVER_DUE && (is_slow || is_dear)
+    }
+
+    /// Holds and releases the boards.
+    pub fn step(&mut self, commits: &mut Commits, crews: &[&CrewView], is_urgent: bool, now: Duration) {
+        self.measure(commits, crews, now);
+        self.urgent_from = self.urgent_from.filter(|_| is_urgent);
+        let (is_any_due, is_cheap_due) = self.due_cuts(commits, crews, now);
         // When some ranks have cut without being forced to, the others cannot know that the cut is near.
         let is_awaited = self.is_cutting() && crews.iter().any(|crew| !crew.held_back.is_empty());
-        let wants_any = (is_urgent && !self.has_caught_up()) || is_awaited || is_due(interval, least);
-        let wants_cheap = wants_any || is_due(interval / if self.was_forced { 4 } else { 2 }, least_if_cheap);
+        let wants_any = (is_urgent && !self.has_caught_up()) || is_awaited || is_any_due;
+        let wants_cheap = wants_any || is_cheap_due;
 
         let order = &mut commits.order;
         let is_obeyed = commits.committed.map_or(0, |point| point.obeyed) == order.number;
@@ -167,41 +245,62 @@ impl Pacer {
             self.urgent_from = self.urgent_from.or(is_urgent.then_some(next));
             commits.turn += 1;
         }
+        self.ordering.look(!commits.turn.is_multiple_of(2), now);
     }
 
-    /// How long the ranks run before any cut, and before a cheap one. Only a cost that was measured may put one off.
-    fn least_runs(&self) -> (Duration, Duration) {
-        let thrifty = RUN_PER_STALL * self.stall;
-        if self.waiver.is_given {
-            return (thrifty, thrifty);
+    /// Accounts for the time since the last look.
+    fn keep_time(&mut self, crews: &[&CrewView], now: Duration) {
+        let (held_before, idle_before) = (self.held.total, self.idle.total);
+        self.held.look(crews.iter().any(|crew| !crew.held_back.is_empty()), now);
+        self.idle.look(crews.iter().any(|crew| crew.is_idle), now);
+        let (held, idle) = (self.held.total - held_before, self.idle.total - idle_before);
+        let running = (now - std::mem::replace(&mut self.last_look, now)).saturating_sub(held + idle);
+        // A crash loses nothing of a wait for requests.
+        self.safe_since = now.min(self.safe_since + idle);
+        self.running_since = now.min(self.running_since + idle);
+        self.credit = (self.credit + running / RUN_PER_STALL).min(FIRST_WAIT.max(self.price.cost));
+        let rearmost = crews.iter().filter_map(|crew| crew.rearmost).min().map(|(safe_point, _)| safe_point);
+        self.steps.look(rearmost, if self.was_at_fault { Duration::ZERO } else { running });
+    }
+
+    fn note_commit(&mut self, commits: &mut Commits, crews: &[&CrewView], now: Duration) {
+        commits.held_time = self.held.total;
+        self.safe_since = self.cutting_since.take().unwrap_or(now);
+        let ran_until = (self.running_since + MAX_EXPOSURE).clamp(self.safe_since, now);
+        self.running_since = self.safe_since + if commits.is_waived { Duration::ZERO } else { now - ran_until };
+        (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));
+        self.was_forced = self.committed >= commits.order.any_from;
+        if self.was_forced {
+            self.forced_latency = self.latency;
         }
-        // If the ranks will wait anyway, they first run all that they may.
-        let least = if self.latency >= LOSS_TARGET { LOSS_TARGET } else { thrifty.min(LOSS_TARGET) };
-        (least, if self.was_forced { least.min(LOSS_TARGET / 2) } else { least })
+        let stall_so_far = crews.iter().map(|crew| crew.stall).max().unwrap_or_default();
+        self.stall = stall_so_far.saturating_sub(std::mem::replace(&mut self.stall_so_far, stall_so_far));
+        let bytes_so_far = crews.iter().map(|crew| crew.cut_bytes).max().unwrap_or(0);
+        let bytes = bytes_so_far.saturating_sub(std::mem::replace(&mut self.cut_bytes_so_far, bytes_so_far));
+        // A small cut holds the ranks up for less than its order does.
+        let price = Price { cost: self.stall.max(std::mem::take(&mut self.ordering.total)), latency: self.latency };
+        if !std::mem::take(&mut self.was_at_fault) {
+            self.prices.note(bytes, price);
+            self.credit = self.credit.saturating_sub(price.cost);
+        }
+        self.steps.note_commit();
+        self.waiver.note_commit(self.latency, self.stall);
     }
 
     fn measure(&mut self, commits: &mut Commits, crews: &[&CrewView], now: Duration) {
-        let are_ranks_waiting = crews.iter().any(|crew| !crew.held_back.is_empty());
-        self.held.look(are_ranks_waiting, now);
-        self.idle.look(crews.iter().any(|crew| crew.is_idle), now);
+        self.keep_time(crews, now);
         let committed = commits.committed.map_or(0, |point| point.safe_point);
         if committed > std::mem::replace(&mut self.committed, committed) {
-            commits.held_time = self.held.total;
-            self.safe_since = self.cutting_since.take().unwrap_or(now);
-            let ran_until = (self.running_since + MAX_EXPOSURE).clamp(self.safe_since, now);
-            self.running_since = self.safe_since + if self.waiver.is_given { Duration::ZERO } else { now - ran_until };
-            (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));
-            self.was_forced = committed >= commits.order.any_from;
-            if self.was_forced {
-                self.forced_latency = self.latency;
-            }
-            let stall_so_far = crews.iter().map(|crew| crew.stall).max().unwrap_or_default();
-            self.stall = stall_so_far.saturating_sub(std::mem::replace(&mut self.stall_so_far, stall_so_far));
-            self.waiver.note_commit(self.latency, self.stall);
+            self.note_commit(commits, crews, now);
+        }
+        // A cut that has been ordered is paid for, however the state grows meanwhile.
+        let is_ordered = commits.order.any_from != u64::MAX && commits.order.any_from > committed;
+        if !is_ordered && !self.is_cutting() {
+            self.price = self.prices.of(forecast(crews).any_cut_bytes.unwrap_or(0));
         }
         let cost = self.stall_so_far + self.held.total.saturating_sub(self.excused.total);
-        self.waiver.weigh(cost, now - self.began, self.stall, are_ranks_waiting && self.excused.since.is_none());
-        commits.is_waived = self.waiver.is_given;
+        self.waiver.weigh(cost, now - self.began, self.held.since.is_some() && self.excused.since.is_none());
+        commits.is_waived = self.waiver.is_given || self.foresees_waiver(now);
         if let Some(new) = crews.iter().filter_map(|crew| crew.progress).reduce(Progress::merge) {
             self.progress = match self.progress.filter(|[first, _]| first.0.work_total == new.work_total) {
                 Some([first, last]) => Some([first, if new.work_done > last.0.work_done { (new, now) } else { last }]),
@@ -212,6 +311,10 @@ impl Pacer {
             self.cutting_since.get_or_insert(now);
         }
     }
+}
+
+fn forecast(crews: &[&CrewView]) -> Forecast {
+    crews.iter().fold(Forecast::default(), |all, crew| all.merge(crew.forecast, u64::max))
 }
 
 pub fn fullest_bytes(crews: &[&CrewView]) -> u64 {

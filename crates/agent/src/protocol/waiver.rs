@@ -1,4 +1,4 @@
-//! Decides whether the bound on what a crash can lose is worth its cost.
+//! Ends the ranks' waiting for commits that have proved slower than their price said.
 
 use std::time::Duration;
 
@@ -25,9 +25,9 @@ impl Waiver {
         self.is_given &= self.prompt_commits < PROMPT_COMMITS;
     }
 
-    /// `cost` is all that commits have held the ranks up in an attempt of this age, and `stall` the last cut's part.
-    pub fn weigh(&mut self, cost: Duration, age: Duration, stall: Duration, are_ranks_waiting: bool) {
-        if !self.is_given && cost > FIRST_WAIT + age / RUN_PER_STALL && (are_ranks_waiting || is_dear(stall)) {
+    /// `cost` is all that commits have held the ranks up in an attempt of this age.
+    pub fn weigh(&mut self, cost: Duration, age: Duration, are_ranks_waiting: bool) {
+        if !self.is_given && cost > FIRST_WAIT + age / RUN_PER_STALL && are_ranks_waiting {
             (self.is_given, self.prompt_commits) = (true, 0);
         }
     }

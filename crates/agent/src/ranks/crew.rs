@@ -63,10 +63,12 @@ impl Crew {
             payload,
             last_cut: 0.into(),
             stall_nanos: 0.into(),
+            cut_bytes: 0.into(),
+            io_threads: ranks.len().min(most_io_threads).max(1) as u64,
             ranks,
             _presence,
         });
-        let rank_io = rank_io::start(shared.ranks.len().min(most_io_threads))?;
+        let rank_io = rank_io::start(shared.io_threads as usize)?;
         Ok(Self { shared, rank_listener, rank_io, spawner: None, teardown: Teardown(teardown) })
     }
 
@@ -176,6 +178,11 @@ impl Crew {
     /// How long the mean rank has spent handing over cuts.
     pub fn stall(&self) -> Duration {
         Duration::from_nanos(self.shared.stall_nanos.load(Relaxed) / self.shared.ranks.len().max(1) as u64)
+    }
+
+    /// What the cuts so far have come to, for each thread that drains them.
+    pub fn cut_bytes(&self) -> u64 {
+        self.shared.cut_bytes.load(Relaxed) / self.shared.io_threads
     }
 
     pub fn dismiss(self, reason: String) -> Teardown {

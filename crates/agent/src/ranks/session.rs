@@ -220,6 +220,7 @@ impl Session {
                 let Cut { safe_point, awaited, .. } = cut;
                 self.uncommitted.push_back((safe_point, awaited));
                 self.shared.last_cut.fetch_max(safe_point, Relaxed);
+                self.shared.cut_bytes.fetch_add(cut.edits.iter().map(|edit| edit.append_bytes).sum(), Relaxed);
                 self.cut = Some((CutWriter::new(terms.store.clone(), rank, cut), Instant::now()));
                 return Ok(());
             }
@@ -279,7 +280,11 @@ impl Session {
                 shared.tell(post, News::Fatal(Error::new(ErrorKind::Usage, &why)));
                 why
             }
-            Some(post) if shared.has_joined[post].swap(true, Relaxed) => format!("rank {rank} has joined already"),
+            Some(post) if shared.has_joined[post].swap(true, Relaxed) => {
+                let why = format!("a second process has tried to join as rank {rank}; a rank runs one solver, once");
+                shared.tell(post, News::Notice(why.clone()));
+                why
+            }
             Some(post) => {
                 self.post = Some(post);
                 shared.pids[post].store(self.pid, Relaxed);

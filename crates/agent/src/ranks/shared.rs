@@ -48,6 +48,9 @@ pub struct Shared {
     pub payload: Arc<File>,
     pub last_cut: AtomicU64,
     pub stall_nanos: AtomicU64,
+    pub cut_bytes: AtomicU64,
+    /// The most that drain cuts at once, and at least 1.
+    pub io_threads: u64,
     /// Closes with the last reference, which is when all the threads have ended and all the ranks are reaped.
     pub _presence: Sender<()>,
 }

@@ -102,9 +102,14 @@ impl Tally {
                 self.stats[post] = Stats { socket_bytes, ..stats };
                 self.reach(post, CrewStage::Done, view);
             }
-            News::Failed(Failure::Budget(message)) => fail(ErrorKind::Budget, message),
+            News::Failed(Failure::Budget(message)) => {
+                fail(ErrorKind::Budget, message);
+                let safe_point = crew.shared.board.read(post as u32).safe_point;
+                view.failed_after = view.failed_after.into_iter().chain([safe_point]).min();
+            }
             News::Failed(Failure::Input(message)) => fail(ErrorKind::Usage, message),
             News::Failed(Failure::Fatal(message)) => fail(ErrorKind::Failed, message),
+            News::Failed(Failure::Storage(message)) => fail(ErrorKind::Resumable, message),
             News::Fatal(error) => fail(error.kind, error.message),
             // Machines leave one by one at the end.
             News::Failed(Failure::LinkLost { .. }) if view.stage >= CrewStage::Done => {}
@@ -169,7 +174,7 @@ impl Tally {
     /// Samples what changes too often to be reported each time.
     pub fn look(&mut self, crew: &Crew, view: &mut CrewView, now: Duration) {
         let sighting = self.watch.look(&crew.shared, now);
-        view.private_bytes = sighting.private_bytes;
+        (view.private_bytes, view.forecast) = (sighting.private_bytes, sighting.forecast);
         (view.progress, view.stuck) = (sighting.progress, Arc::new(sighting.stuck));
         (view.held_back, view.rearmost) = (Arc::new(sighting.held_back), sighting.rearmost);
         view.stopped = sighting

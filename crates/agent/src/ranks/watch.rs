@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hashferry_control::{Reading, Wait};
+use hashferry_control::{Forecast, Reading, Wait};
 
 use super::shared::Shared;
 use crate::Progress;
@@ -31,6 +31,8 @@ pub struct Sighting {
     pub progress: Option<Progress>,
     /// Of all the ranks, going by a sample.
     pub private_bytes: u64,
+    /// Its bytes are for each thread that drains the ranks.
+    pub forecast: Forecast,
     /// Ranks that have made no step since the last look.
     pub stuck: Vec<Stuck>,
     pub held_back: Vec<HeldBack>,
@@ -89,10 +91,13 @@ impl Watch {
                 sighting.held_back.push(HeldBack { rank, safe_point, age });
             }
             sighting.rearmost = sighting.rearmost.into_iter().chain([(safe_point, rank)]).min();
+            sighting.forecast = sighting.forecast.merge(reading.forecast, u64::saturating_add);
             let Reading { round, terms, work_done, work_total, .. } = reading;
             let own = Progress { round, committed_round: 0, terms, work_done, work_total, rss_bytes: self.rss_bytes };
             sighting.progress = Some(sighting.progress.map_or(own, |progress| progress.merge(own)));
         }
+        let Forecast { any_cut_bytes, cheap_cut_bytes, .. } = &mut sighting.forecast;
+        any_cut_bytes.iter_mut().chain(cheap_cut_bytes).for_each(|bytes| *bytes /= shared.io_threads);
         sighting
     }
 }

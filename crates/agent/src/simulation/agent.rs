@@ -164,7 +164,7 @@ impl World {
             Action::Tell(event) => {
                 let epoch = agent.node.directive().epoch.or(agent.crew.as_ref().map(|crew| crew.epoch));
                 match (&event, epoch) {
-                    (Event::Committed { round }, Some(epoch)) => self.oracle.report(Some((epoch, *round)))?,
+                    (Event::Committed { round, .. }, Some(epoch)) => self.oracle.report(Some((epoch, *round)))?,
                     (Event::Notice(notice), _) if notice.contains("is undone") => self.oracle.warn(notice, epoch)?,
                     _ => {}
                 }
@@ -206,7 +206,7 @@ impl World {
         let Some((crew, view)) = epoch.and_then(|epoch| self.crew(machine, epoch)) else { return Ok(()) };
         let (epoch, posts) = (crew.epoch, crew.ranks.len());
         match order {
-            CrewOrder::Welcome => self.welcome(machine, epoch)?,
+            CrewOrder::Welcome { .. } => self.welcome(machine, epoch)?,
             CrewOrder::Start(_) => {
                 crew.ranks.iter_mut().for_each(|rank| rank.exposure.rest_until(now));
                 (0..posts).for_each(|post| self.soon(machine, Due::Rank(epoch, post)));

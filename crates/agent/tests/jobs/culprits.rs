@@ -18,7 +18,7 @@ crate::tests![
     a_rank_that_never_joins_is_named,
     a_solver_that_always_crashes_ends_the_job_with_its_own_words,
     a_cut_that_only_one_rank_makes_is_an_error,
-    a_program_that_never_joins_succeeds_and_leaves_no_child,
+    a_program_that_never_joins_is_bad_usage_and_leaves_no_child,
     a_missing_program_is_bad_usage,
     a_signal_to_one_machine_commits_and_stops_all,
     a_signal_to_a_rank_changes_nothing,
@@ -108,10 +108,10 @@ fn a_cut_that_only_one_rank_makes_is_an_error() {
     }
 }
 
-fn a_program_that_never_joins_succeeds_and_leaves_no_child() {
+fn a_program_that_never_joins_is_bad_usage_and_leaves_no_child() {
     let mut job = Job::new(2, 3);
     job.launch.command = ["sh", "-c", "sleep 1000 & printf %s $!"].map(Into::into).into();
-    assert_eq!(job.run().unwrap().result, None);
+    job.fails(ErrorKind::Usage, &["no rank had joined"]);
     assert_eq!(job.output().len(), 2);
     for (_, pid) in job.output() {
         // It may be a zombie that nobody reaps.

@@ -71,6 +71,8 @@ fn table(fit: &Fit, processes: u32, job: &Job) -> Table {
     table.row("disk", format_args!("{bound}{} a host", ByteSize(fit.disk_bytes)));
     table.row("links", format_args!("at most {} a process", fit.prediction.links));
     table.row("open files", format_args!("at most {} an agent", fit.agent_files));
-    table.row("fits", fit.fits().map_or("not known", |fits| if fits { "yes" } else { "no" }));
+    let is_likely = fit.certainty == Certainty::Estimate && fit.verdict().is_ok();
+    let unsure = if is_likely { "probably, by an estimate from a count at another P" } else { "not known" };
+    table.row("fits", fit.fits().map_or(unsure, |fits| if fits { "yes" } else { "no" }));
     table
 }

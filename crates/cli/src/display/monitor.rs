@@ -72,7 +72,8 @@ impl Monitor {
             }
             Event::Progress(progress) => self.progress(*progress),
             Event::HeldBack(time) => self.log(format!("the ranks waited {:.1} s for a commit", time.as_secs_f64())),
-            Event::Committed { round } => self.log(format!("committed round {round}")),
+            Event::Committed { round, is_count: true } => self.log(format!("count saved at round {round}")),
+            Event::Committed { round, .. } => self.log(format!("committed round {round}")),
             Event::Notice(notice) => self.line(notice.clone()),
             _ => {}
         }

@@ -24,8 +24,8 @@ pub enum Certainty {
     Formula,
     /// It was measured in a build at this P.
     Count,
-    /// It follows from a build at another P.
-    UpperBound,
+    /// It was scaled from a build at another P, and neither accepts a job nor refuses one.
+    Estimate,
     /// The job has not been counted.
     LowerBound,
 }
@@ -35,7 +35,7 @@ pub struct Fit {
     pub prediction: Prediction,
     pub certainty: Certainty,
     pub budget_bytes: u64,
-    /// The fewest processes at which the job is known to be within `budget_bytes`.
+    /// The fewest processes at which the job is expected to be within `budget_bytes`.
     pub smallest_processes: Option<u32>,
     /// The most files that an agent has open.
     pub agent_files: u64,
@@ -43,8 +43,6 @@ pub struct Fit {
     pub disk_bytes: u64,
     /// A paragraph for each thing of which there is too little.
     shortages: Vec<String>,
-    /// An upper bound does not fit, which refuses nothing.
-    is_bound_too_large: bool,
     /// Why a count has left it open whether the job fits.
     doubt: Option<String>,
 }
@@ -54,13 +52,14 @@ impl Fit {
         let certainty = match count {
             _ if !sizer.wants_count() => Certainty::Formula,
             Some(count) if count.is_exact_at(setting.processes) => Certainty::Count,
-            Some(_) => Certainty::UpperBound,
+            Some(_) => Certainty::Estimate,
             None => Certainty::LowerBound,
         };
         let need = |processes| setting.as_launched(sizer.need(count, processes)).with_libraries();
         let (prediction, budget_bytes) = (need(setting.processes), setting.budget_bytes());
         let smallest_within = |budget_bytes: &dyn Fn(u32) -> u64| {
-            let search = || smallest(|processes| need(processes).peak_bytes() <= budget_bytes(processes));
+            let search =
+                || smallest(setting.processes, |processes| need(processes).peak_bytes() <= budget_bytes(processes));
             (certainty != Certainty::LowerBound).then(search).flatten()
         };
         let mut fit = Self {
@@ -71,10 +70,9 @@ impl Fit {
             agent_files: hashferry_agent::open_files_needed(setting.processes.div_ceil(setting.machines)),
             prediction,
             shortages: Vec::new(),
-            is_bound_too_large: false,
             doubt: None,
         };
-        if fit.prediction.peak_bytes() > budget_bytes {
+        if fit.prediction.peak_bytes() > budget_bytes && certainty != Certainty::Estimate {
             let here = || smallest_within(&|processes| setting.budget_bytes_at(processes));
             let processes = match setting.is_machine_bound().then(here) {
                 None => fit.smallest_processes_text(""),
@@ -84,10 +82,12 @@ impl Fit {
             let need = format!("{}{}", fit.bound(), fit.prediction);
             fit.shortages.push(fit.memory_shortage(setting, &need, &processes));
         }
-        fit.shortages.extend(setting.disk_shortage(&fit.prediction));
-        if certainty == Certainty::UpperBound {
-            fit.is_bound_too_large = !std::mem::take(&mut fit.shortages).is_empty();
+        if certainty == Certainty::Estimate {
+            // Some things are too little for any job.
+            fit.shortages = Self::new(sizer, None, setting).shortages;
+            return fit;
         }
+        fit.shortages.extend(setting.disk_shortage(&fit.prediction));
         fit.shortages.extend(file_shortage(fit.agent_files));
         fit
     }
@@ -97,7 +97,7 @@ impl Fit {
         self.doubt = Some(format!(
             "it is not known whether the job fits, since {why}\n  \
              the worst process needs: {need}\n  \
-             `solve` counts it on all hosts, and refuses it before any commit if it does not fit"
+             `solve` counts it on all hosts, and keeps that work if it does not fit"
         ));
     }
 
@@ -116,7 +116,7 @@ impl Fit {
 
     /// `None` if only a trial on the job's own ranks can tell.
     pub fn fits(&self) -> Option<bool> {
-        let is_open = self.certainty == Certainty::LowerBound || self.is_bound_too_large;
+        let is_open = matches!(self.certainty, Certainty::LowerBound | Certainty::Estimate);
         (!self.shortages.is_empty() || !is_open).then_some(self.shortages.is_empty())
     }
 
@@ -130,7 +130,7 @@ impl Fit {
     pub fn bound(&self) -> &'static str {
         match self.certainty {
             Certainty::Formula | Certainty::Count => "",
-            Certainty::UpperBound => "at most ",
+            Certainty::Estimate => "about ",
             Certainty::LowerBound => "at least ",
         }
     }
@@ -138,7 +138,7 @@ impl Fit {
     pub fn smallest_processes_text(&self, condition: &str) -> String {
         match self.smallest_processes {
             Some(processes) if self.certainty == Certainty::Formula => format!("{processes}{condition}"),
-            Some(processes) => format!("{processes} or fewer{condition}"),
+            Some(processes) => format!("about {processes}{condition}"),
             None if self.certainty == Certainty::Formula => "none at this budget".into(),
             None => "not known".into(),
         }
@@ -164,8 +164,9 @@ impl Fit {
 }
 
 /// The need rises again at a very large P, so this doubles before it bisects. The result fits, and one less does not.
-fn smallest(fits: impl Fn(u32) -> bool) -> Option<u32> {
-    let mut enough = (0..=MAX_PROCESSES.ilog2()).map(|power| 1 << power).find(|&processes| fits(processes))?;
+fn smallest(launched: u32, fits: impl Fn(u32) -> bool) -> Option<u32> {
+    let powers = (0..=MAX_PROCESSES.ilog2()).map(|power| 1 << power);
+    let mut enough = powers.chain([launched]).filter(|&processes| fits(processes)).min()?;
     let mut too_few = enough / 2;
     while too_few + 1 < enough {
         let middle = too_few.midpoint(enough);

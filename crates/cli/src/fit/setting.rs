@@ -104,7 +104,7 @@ impl Setting {
     }
 
     /// The largest commit that the disks have room for.
-    pub(super) fn disk_room_bytes(&self) -> Option<u64> {
+    fn disk_room_bytes(&self) -> Option<u64> {
         let all_bytes = self.disk.as_ref()?.1.saturating_mul(self.disks.into());
         Some(all_bytes / (limits::COMMITS_ON_DISK * self.copies))
     }

@@ -35,7 +35,7 @@ impl Admission {
             fit.verdict()?;
         }
         let need_bytes = (fit.fits() == Some(true)).then(|| fit.prediction.peak_bytes());
-        let mode = Mode { need_bytes, disk_room_bytes: setting.disk_room_bytes(), ..mode };
+        let mode = Mode { need_bytes, ..mode };
         (launch.memory_bytes, launch.payload) =
             (Some(setting.budget_bytes()), hashferry_workloads::payload(&job, mode));
         count.iter().for_each(|count| saved.save_in_named_file(count));
@@ -49,7 +49,7 @@ impl Admission {
                 self.count.iter().for_each(|count| self.saved.save_in_named_file(count));
             }
             Event::Started { .. } => {}
-            Event::Committed { .. } => return self.is_on_trial = false,
+            Event::Committed { is_count: false, .. } => return self.is_on_trial = false,
             _ => return,
         }
         self.count.iter().for_each(|count| self.saved.save_in_folder(count));
@@ -71,19 +71,13 @@ impl Admission {
 /// The verdict of `plan`. Unless a saved count settles it, the job is built on ranks of this host and nothing is stored.
 pub fn count_and_judge(job: &Job, setting: &Setting, saved: &SavedCount, options: &Options) -> Result<Fit> {
     let (sizer, mut count) = (Sizer::new(job), saved.load()?);
-    // Ranks that far outnumber the cores are slow, so a count on fewer may get the first word.
+    // Ranks that far outnumber this host's cores are slow, so a job for many hosts is counted on fewer.
+    let is_own_count = setting.hosts == 1 || options.processes <= limits::EXACT_COUNT_PROCESSES;
     let few = 1 << std::thread::available_parallelism().map_or(1, NonZero::get).ilog2();
-    let is_own_count_cheap = options.processes <= limits::EXACT_COUNT_PROCESSES;
-    let tries = [
-        (count.is_none() && !is_own_count_cheap).then_some(few),
-        (is_own_count_cheap || setting.hosts == 1).then_some(options.processes),
-    ];
-    for ranks in tries.into_iter().flatten() {
-        // Without a count, even a job that is sure not to fit has no figure.
-        if !sizer.wants_count() || (count.is_some() && Fit::new(&sizer, count.as_ref(), setting).fits().is_some()) {
-            break;
-        }
-        match count_on(ranks, job, setting, options)? {
+    // Without a count, even a job that is sure not to fit has no figure.
+    let is_settled = count.is_some() && (!is_own_count || Fit::new(&sizer, count.as_ref(), setting).fits().is_some());
+    if sizer.wants_count() && !is_settled {
+        match count_on(if is_own_count { options.processes } else { few }, job, setting, options)? {
             Trial::Counted(found) => count = Some(found),
             Trial::Outgrown { .. } if count.is_some() && setting.hosts > 1 => {}
             Trial::Outgrown { process_bytes, how } => {
@@ -95,8 +89,8 @@ pub fn count_and_judge(job: &Job, setting: &Setting, saved: &SavedCount, options
     }
     count.iter().for_each(|count| saved.save_in_named_file(count));
     let mut fit = Fit::new(&sizer, count.as_ref(), setting);
-    if fit.fits().is_none() {
-        let need = format!("at most {}, and its budget is {}", fit.prediction, ByteSize(fit.budget_bytes));
+    if fit.fits().is_none() && fit.prediction.peak_bytes() > fit.budget_bytes {
+        let need = format!("about {}, and its budget is {}", fit.prediction, ByteSize(fit.budget_bytes));
         fit.note_doubt("it was counted at another P", &need);
     }
     Ok(fit)

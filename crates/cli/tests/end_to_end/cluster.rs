@@ -130,6 +130,6 @@ fn shared_storage_that_is_not_shared_is_pointed_out() {
 fn ranks_do_not_inherit_the_secret() {
     let scratch = Scratch::new();
     let run = Running::start(scratch.command("run -n 1 -- env").env("HASHFERRY_SECRET", SECRET));
-    let stdout = run.finish().expect(0, &[]).stdout;
+    let stdout = run.finish().expect(2, &["no rank had joined"]).stdout;
     assert!(stdout.contains("HASHFERRY_RANK=0") && !stdout.contains(SECRET), "{stdout}");
 }

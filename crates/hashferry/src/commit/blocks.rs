@@ -8,6 +8,9 @@ use xxhash_rust::xxh3::xxh3_64;
 /// checksums, so this is part of their format.
 pub(super) const BLOCK_BYTES: usize = 64 << 10;
 
+/// They take about 40 µs, and find a region's changed share to about an eighth.
+const SAMPLED_BLOCKS: usize = 8;
+
 /// A stretch of a region's new contents: a range of the old bytes, followed by new ones.
 pub(super) type Piece<'a> = (Range<u64>, &'a [u8]);
 
@@ -42,6 +45,17 @@ pub(super) fn compare<'a>(old_checksums: &[u64], old_len: usize, bytes: &'a [u8]
     (checksums, pieces)
 }
 
+/// About what [`compare`] would write, going by a few evenly spaced blocks.
+pub(super) fn guess_changed_bytes(old_checksums: &[u64], old_len: usize, bytes: &[u8]) -> usize {
+    let whole_blocks = (old_len.min(bytes.len()) / BLOCK_BYTES).min(old_checksums.len());
+    let samples = whole_blocks.min(SAMPLED_BLOCKS);
+    let is_same = |sample: &usize| {
+        let block = (2 * sample + 1) * whole_blocks / (2 * samples);
+        old_checksums[block] == xxh3_64(&bytes[block * BLOCK_BYTES..][..BLOCK_BYTES])
+    };
+    bytes.len() - whole_blocks * BLOCK_BYTES * (0..samples).filter(is_same).count() / samples.max(1)
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -51,6 +65,17 @@ mod tests {
 
     fn lengths() -> impl Strategy<Value = usize> {
         (0..6usize, prop_oneof![Just(0), 0..BLOCK_BYTES]).prop_map(|(blocks, rest)| blocks * BLOCK_BYTES + rest)
+    }
+
+    #[test]
+    fn a_guess_counts_growth_and_the_share_that_has_changed() {
+        let mut bytes = vec![1; 64 * BLOCK_BYTES];
+        let (checksums, old_len) = (compare(&[], 0, &bytes).0, bytes.len());
+        assert_eq!(guess_changed_bytes(&[], 0, &bytes), old_len);
+        assert_eq!(guess_changed_bytes(&checksums, old_len, &bytes[..40 * BLOCK_BYTES]), 0);
+        bytes[..old_len / 4].fill(2);
+        bytes.extend([3; 1000]);
+        assert_eq!(guess_changed_bytes(&checksums, old_len, &bytes), old_len / 4 + 1000);
     }
 
     proptest! {

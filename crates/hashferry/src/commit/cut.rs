@@ -3,12 +3,13 @@
 use std::time::{Duration, Instant};
 
 use hashferry_control::{Cut, Edit, Order, Post, ToAgent, ToRank};
+use zerocopy::IntoBytes;
 
 use super::blocks::{self, Piece};
 use super::by_stream::ByStream;
 use super::image::{Counters, Stored, WorldImage};
 use super::save::Region;
-use super::{Commits, LAYERS_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
+use super::{Commits, LAYERS_STREAM, PEAK_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
 use crate::agent::Agent;
 use crate::error::require;
 use crate::limits::{
@@ -32,9 +33,9 @@ impl World {
     /// Marks a place from which the solver can resume, in a solver that keeps its place itself and has no
     /// [`steps`](Self::steps). All ranks must pass the same safe points.
     ///
-    /// `save` names all that the solver needs to go on. It runs if a commit cuts here, and otherwise only to learn
-    /// what is [kept](Save::keep): after a [`commit`](Self::commit), and from then on while it keeps something. Without
-    /// it, this costs a few nanoseconds. The rank waits for a commit only if it has run for 9.5 s past the last one.
+    /// `save` names all that the solver needs to go on. It runs if a commit cuts here, a few times a second to learn
+    /// what a cut would cost, and after a [`commit`](Self::commit) for as long as it [keeps](Save::keep) something.
+    /// Otherwise this costs a few nanoseconds. The rank waits for a commit only if it has run for 9.5 s past the last one.
     pub fn safe_point<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
         self.pass_own(Occasion::Ordinary, save)
     }
@@ -65,26 +66,17 @@ impl World {
     }
 
     pub(crate) fn pass<'a>(&mut self, occasion: Occasion, save: impl FnOnce(&Self, &mut Save<'a>)) -> Result<()> {
-        match self.need_for_regions(occasion)? {
-            Some(is_due) => self.take_regions(Save::of(|regions| save(self, regions)), occasion, is_due),
-            None => Ok(()),
-        }
-    }
-
-    /// Passes a safe point. If its regions must be looked at, returns whether they must be stored too.
-    fn need_for_regions(&mut self, occasion: Occasion) -> Result<Option<bool>> {
-        if occasion == Occasion::Awaited {
-            require!(!self.is_on_trial(), "a job on trial cannot commit; call `admit` first");
-            // A wait for a partner can be named if it never ends, and a wait for the agent cannot.
-            return self.reach_safe_point(occasion)?.map(|_| self.barrier().map(|()| true)).transpose();
-        }
-        let (is_due, commits) = (self.image_is_due(occasion)?, &self.commits);
-        let is_watched = commits.rehearsal.is_some() || commits.regions.0.iter().any(|(_, stored)| stored.is_settled);
-        Ok((is_due || is_watched).then_some(is_due))
-    }
-
-    fn take_regions(&mut self, save: Save<'_>, occasion: Occasion, is_due: bool) -> Result<()> {
+        let now = Instant::now();
+        let Some(is_due) = self.need_for_regions(occasion, now)? else { return Ok(()) };
+        let (began, save) = (Instant::now(), Save::of(|regions| save(self, regions)));
         self.commits.note_kept(&save)?;
+        if self.is_on_trial() {
+            let image_bytes = (save.given_bytes() + self.arena.image_bytes()) as u64;
+            self.admission.largest_image_bytes = self.admission.largest_image_bytes.max(image_bytes);
+        }
+        if self.wants_forecast(occasion, now) {
+            self.forecast(&save, occasion, began);
+        }
         let stops = self.rehearse(&save)?;
         if is_due || stops {
             self.cut_image(save, occasion, stops || occasion == Occasion::Awaited)?;
@@ -92,16 +84,33 @@ impl World {
         if stops { self.stop_rehearsal() } else { Ok(()) }
     }
 
+    /// Passes a safe point. If its regions must be looked at, returns whether they must be stored too.
+    fn need_for_regions(&mut self, occasion: Occasion, now: Instant) -> Result<Option<bool>> {
+        if occasion == Occasion::Awaited {
+            // A wait for a partner can be named if it never ends, and a wait for the agent cannot.
+            return self.reach_safe_point(occasion, now)?.map(|_| self.barrier().map(|()| true)).transpose();
+        }
+        let (is_due, commits) = (self.image_is_due(occasion, now)?, &self.commits);
+        let is_watched = commits.rehearsal.is_some() || commits.regions.0.iter().any(|(_, stored)| stored.is_settled);
+        Ok((is_due || is_watched || self.is_on_trial() || self.wants_forecast(occasion, now)).then_some(is_due))
+    }
+
+    /// Only the default pace goes by cost.
+    fn wants_forecast(&self, occasion: Occasion, now: Instant) -> bool {
+        self.commits.enabled && self.commits.every_rounds.is_none() && self.commits.forecasts.is_due(occasion, now)
+    }
+
     /// Returns whether the agents order a cut here, or `None` if none can be made.
-    fn reach_safe_point(&mut self, occasion: Occasion) -> Result<Option<bool>> {
+    fn reach_safe_point(&mut self, occasion: Occasion, now: Instant) -> Result<Option<bool>> {
         self.links.check_no_round_is_unfinished()?;
         let is_first = !std::mem::replace(&mut self.commits.is_under_way, true);
         if is_first {
             self.commits.check_values_were_found()?;
             self.report_what_was_read()?;
         }
-        let Some(agent) = &mut self.links.agent else { return Ok(None) };
-        let (commits, now) = (&mut self.commits, Instant::now());
+        let is_near_budget = self.is_near_budget();
+        let (Some(agent), commits) = (&mut self.links.agent, &mut self.commits) else { return Ok(None) };
+        agent.post.show_near_budget(is_near_budget);
         // What a resumed rank does before its first safe point is mostly reading its state back.
         if is_first && commits.resumed_round.is_some() {
             commits.rest(agent);
@@ -116,7 +125,7 @@ impl World {
             }
         }
         // Rounds that a journal repeats are committed already.
-        if !commits.enabled || self.admission.is_on_trial || self.round < commits.last_cut_round {
+        if !commits.enabled || self.round < commits.last_cut_round {
             return Ok(None);
         }
         let order = commits.reach(agent, occasion, now)?;
@@ -129,8 +138,8 @@ impl World {
     }
 
     /// Passes a safe point. If a cut is due and the journal is the cheaper way, makes that cut.
-    fn image_is_due(&mut self, occasion: Occasion) -> Result<bool> {
-        let Some(is_ordered) = self.reach_safe_point(occasion)? else { return Ok(false) };
+    fn image_is_due(&mut self, occasion: Occasion, now: Instant) -> Result<bool> {
+        let Some(is_ordered) = self.reach_safe_point(occasion, now)? else { return Ok(false) };
         let commits = &self.commits;
         if is_ordered || commits.every_rounds.is_none_or(|every| self.round - commits.last_cut_round < every) {
             return Ok(is_ordered);
@@ -152,7 +161,7 @@ impl World {
     }
 
     fn cut_image(&mut self, save: Save<'_>, occasion: Occasion, is_awaited: bool) -> Result<()> {
-        let result = self.commits.take_unsaved_result();
+        let (result, peak) = (self.commits.take_unsaved_result(), self.peak()?);
         let (regions, mut changes) = self.commits.compare(&save, occasion);
         let (handles, kept_layers, new_layers) = self.arena.image(save.omits_layers);
         let counters =
@@ -162,6 +171,7 @@ impl World {
         self.commits.regions = image.regions;
         changes.extend([(WORLD_STREAM, vec![(0..0, &world[..])]), (LAYERS_STREAM, vec![(kept_layers, new_layers)])]);
         changes.push((RESULT_STREAM, vec![self.commits.result_piece(result.as_deref())]));
+        changes.push((PEAK_STREAM, vec![(0..0, peak.as_bytes())]));
         // The journal is among these.
         let is_unnamed = |stream: &&String| changes.iter().all(|change| change.0 != *stream);
         let dropped: Vec<String> =
@@ -177,8 +187,8 @@ impl World {
             self.links.return_to_own_core();
         }
         self.arena.mark_saved(save.omits_layers);
-        // A journal may replay layers, so it cannot follow an image that lacks them.
-        if save.omits_layers {
+        // A journal may replay layers, so it cannot follow an image that lacks them. In a trial it would be counted.
+        if save.omits_layers || self.is_on_trial() {
             self.links.journal.abandon()
         } else {
             self.restart_journal()

@@ -8,9 +8,11 @@ mod blocks;
 mod by_stream;
 mod contents;
 mod cut;
+mod forecast;
 mod image;
 mod inherit;
 mod kept;
+mod peak;
 mod rehearsal;
 mod restore;
 mod result;
@@ -24,7 +26,9 @@ use hashferry_control::{Exposure, Resume, Welcome};
 use self::by_stream::ByStream;
 pub use self::contents::Untyped;
 pub(crate) use self::cut::Occasion;
+use self::forecast::Forecasts;
 use self::image::Stored;
+use self::peak::Peak;
 use self::rehearsal::Rehearsal;
 use self::result::Publication;
 pub use self::save::Save;
@@ -33,6 +37,7 @@ pub use self::saved::Saved;
 const WORLD_STREAM: &str = "world";
 const LAYERS_STREAM: &str = "layers";
 const RESULT_STREAM: &str = "result";
+const PEAK_STREAM: &str = "peak";
 const REGION_PREFIX: &str = "region ";
 
 /// Where this rank stands with its commits.
@@ -42,6 +47,8 @@ pub(crate) struct Commits {
     pub every_rounds: Option<u64>,
     /// The round of the commit that this attempt started from.
     resumed_round: Option<u64>,
+    is_resume_of_this_launch: bool,
+    earlier_peak: Peak,
     /// The old P and this rank's share of the old ranks, until the first cut after a resize.
     inherited: Option<(u32, Vec<(u32, Resume)>)>,
     /// The regions of old ranks that the solver has read.
@@ -49,10 +56,11 @@ pub(crate) struct Commits {
     pub has_moved_layers: bool,
     has_reported_kept: bool,
     rehearsal: Option<Rehearsal>,
-    safe_point: u64,
+    pub safe_point: u64,
     last_cut_round: u64,
     obeyed_order: u64,
     exposure: Exposure,
+    forecasts: Forecasts,
     join_time: Instant,
     /// The length of each stream as of the last cut.
     streams: ByStream<u64>,
@@ -72,11 +80,6 @@ pub(crate) struct Commits {
 }
 
 impl Commits {
-    /// The safe points so far were a trial's, and the solver begins again.
-    pub fn start_over(&mut self) {
-        self.is_under_way = false;
-    }
-
     /// Without a welcome there is no agent, and nothing is stored.
     pub fn new(welcome: Option<&Welcome>) -> Self {
         let resume = welcome.and_then(|welcome| welcome.resume.as_ref());
@@ -85,6 +88,8 @@ impl Commits {
             folder_is_kept: welcome.is_some_and(|welcome| welcome.commits && welcome.folder_is_kept),
             every_rounds: welcome.and_then(|welcome| welcome.commit_every),
             resumed_round: resume.map(|resume| resume.round),
+            is_resume_of_this_launch: welcome.is_some_and(|welcome| welcome.is_resume_of_this_launch),
+            earlier_peak: Peak::default(),
             safe_point: resume.map_or(0, |resume| resume.safe_point),
             last_cut_round: resume.map_or(0, |resume| resume.round),
             inherited: welcome.and_then(|welcome| welcome.inherited.clone()),
@@ -94,6 +99,7 @@ impl Commits {
             rehearsal: None,
             obeyed_order: 0,
             exposure: Exposure::default(),
+            forecasts: Forecasts::new(),
             join_time: Instant::now(),
             streams: ByStream(resume.map_or_else(Vec::new, |resume| resume.streams.clone())),
             regions: ByStream(Vec::new()),

@@ -35,9 +35,7 @@ impl World {
 
     /// Writes a line for this safe point, with its place and the digest of each region. Returns whether to stop here.
     pub(super) fn rehearse(&mut self, save: &Save<'_>) -> Result<bool> {
-        // A trial commits nothing, so it cannot be resumed.
-        let is_on_trial = self.is_on_trial();
-        let Some(rehearsal) = self.commits.rehearsal.as_mut().filter(|_| !is_on_trial) else { return Ok(false) };
+        let Some(rehearsal) = self.commits.rehearsal.as_mut() else { return Ok(false) };
         let (round, place) = (self.round, self.state.describe_place());
         let mut line = place.clone().unwrap_or_else(|| format!("after round {round}"));
         line.extend(save.digests().map(|(stream, digest)| format!("\t{:?} {digest:x}", region_name(stream))));

@@ -60,6 +60,11 @@ impl World {
         self.discard_journal();
     }
 
+    /// From now on the commit seems to have no regions, at this P or at the old one.
+    pub(crate) fn forget_saved_regions(&mut self) {
+        (self.commits.regions.0, self.commits.inherited) = (Vec::new(), None);
+    }
+
     /// For a part of the library that a solver may make many times. Only the first of its `kind`, made before the
     /// first safe point, carries on from the commit.
     pub(crate) fn saved_for_first(&mut self, kind: &'static str) -> Saved<'_> {
@@ -88,6 +93,7 @@ impl World {
         }
         let layers = self.saved().whole_stream(LAYERS_STREAM, "the retained layers")?;
         self.arena = Arena::restore(counters.handles, layers)?;
+        self.restore_peak()?;
         self.mark_between_steps();
         self.links.journal.replay(self.commits.streams.length(JOURNAL_STREAM));
         Ok(())

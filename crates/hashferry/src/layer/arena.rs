@@ -87,6 +87,14 @@ impl Arena {
         (self.handles.clone(), self.saved.clone(), &self.bytes[(self.saved.end - self.saved.start) as usize..])
     }
 
+    pub fn image_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn unsaved_bytes(&self) -> usize {
+        self.bytes.len() - (self.saved.end - self.saved.start) as usize
+    }
+
     pub fn mark_saved(&mut self, omitted_layers: bool) {
         self.saved = 0..if omitted_layers { 0 } else { self.bytes.len() as u64 };
     }

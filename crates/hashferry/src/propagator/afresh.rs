@@ -91,12 +91,6 @@ impl Afresh {
         }
     }
 
-    pub fn forget(&mut self, world: &mut World) {
-        self.drop_terms(world);
-        self.index.clear();
-        self.results.clear();
-    }
-
     fn recall(&self, digest: u64) -> Option<Propagation> {
         let [_, start] = self.index.iter().find(|entry| entry[0] == digest)?;
         postcard::from_bytes(self.results.get(*start as usize..)?).ok()

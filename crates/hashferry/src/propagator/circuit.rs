@@ -97,6 +97,11 @@ impl CircuitWriter {
         Ok(())
     }
 
+    /// An empty writer for the gates that follow these, which leaves out those that this one would.
+    pub fn sequel(&self) -> Self {
+        Self { reached: self.reached.clone(), has_gates: true, ..Self::new(self.header.words, self.header.parameters) }
+    }
+
     /// The gates that were added and not left out.
     pub fn gate_count(&self) -> usize {
         self.header.gates

@@ -25,6 +25,7 @@ mod prune;
 mod record;
 mod replay;
 mod size;
+mod state;
 mod window;
 mod words;
 
@@ -32,7 +33,6 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
-use self::afresh::Afresh;
 pub use self::afresh::Propagation;
 pub use self::algebra::Algebra;
 pub use self::angle::Angle;
@@ -42,14 +42,13 @@ pub use self::circuit::{Circuit, CircuitWriter, Gate};
 pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
 use self::limits::{BUILD_WORK, PRUNE_WORK};
 pub use self::log::Evaluation;
-use self::log::Log;
 use self::pace::Pace;
-use self::plan::Plan;
 use self::prune::Prune;
 use self::replay::Replay;
 pub use self::size::Size;
+use self::state::{Origin, Phase, Progress, State};
 use crate::error::require;
-use crate::{Error, Layer, Reservation, Result, Save, World};
+use crate::{Error, Layer, Reservation, Result, World};
 
 /// The sizes of a build, over all ranks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -60,59 +59,6 @@ pub struct Summary {
     pub pairs: u64,
     /// The time that it took.
     pub seconds: f64,
-}
-
-enum Phase {
-    Unbuilt,
-    Building(Box<Build>),
-    Pruning(Box<Prune>),
-    Ready(Box<Plan>, Box<Replay>),
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Progress {
-    /// A digest of what the phase and the summary were built from.
-    build: u64,
-    summary: Option<Summary>,
-    /// What the build or the evaluation under way has taken so far.
-    seconds: f64,
-    own_terms: u64,
-    /// The most that this rank has charged, up to its first evaluation.
-    peak_bytes: u64,
-    /// What its rounds take in an evaluation of one point.
-    round_bytes: u64,
-    /// The visits and pairs of its largest block.
-    largest_block: u64,
-    first_layer: u64,
-}
-
-/// All that a commit holds.
-struct State {
-    progress: Progress,
-    phase: Phase,
-    log: Log,
-    afresh: Afresh,
-}
-
-impl State {
-    fn save_results<'a>(&'a self, save: &mut Save<'a>) {
-        self.log.save(save.value("propagator", &self.progress));
-        self.afresh.save_results(save);
-    }
-
-    fn save<'a>(&'a self, save: &mut Save<'a>) {
-        self.save_results(save);
-        self.afresh.save_terms(save);
-        match &self.phase {
-            Phase::Unbuilt => {}
-            Phase::Building(build) => build.save(save),
-            Phase::Pruning(prune) => prune.save(save),
-            Phase::Ready(plan, replay) => {
-                plan.save(save);
-                replay.save(save);
-            }
-        }
-    }
 }
 
 /// Propagates an observable through a circuit, and gives its value and gradient at any point.
@@ -126,7 +72,6 @@ pub struct Propagator<A> {
     threshold: Threshold,
     state: State,
     pace: Pace,
-    has_new_build: bool,
     /// Since when the progress's seconds have not been brought up to date.
     clock: Instant,
     /// The evaluations that this run has made, and those that it says are to come.
@@ -147,8 +92,8 @@ impl<A: Algebra> Propagator<A> {
         require!(min_coefficient.is_none_or(|least| least >= 0.0), "min_coefficient must not be negative");
         require!(world.claim_regions("propagator"), "a job has one propagator, made before any safe point");
         let tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
-        let state = restore(world, &circuit)?;
         let (threshold, clock) = (Threshold::new(min_coefficient), Instant::now());
+        let state = State::restore(world, &circuit, build_digest(&circuit, threshold, point))?;
         let mut propagator = Self {
             circuit,
             algebra,
@@ -156,7 +101,6 @@ impl<A: Algebra> Propagator<A> {
             threshold,
             state,
             pace: Pace::default(),
-            has_new_build: false,
             clock,
             evaluations: [0; 2],
             tables,
@@ -201,33 +145,15 @@ impl<A: Algebra> Propagator<A> {
     /// Builds and prunes, unless that is done, and reserves what an evaluation takes.
     ///
     /// Unless the solver has [declared](World::declare) its size or begun a trial of its own, this is a
-    /// [trial](World::begin_trial): a job that does not fit is refused before it has committed anything.
+    /// [trial](World::begin_trial): a job that does not fit is refused before any evaluation, and keeps its work.
     pub fn build(&mut self, world: &mut World) -> Result<Summary> {
         if !world.has_addressed_size() && !world.admit_or_begin_trial(None)? {
             let need = self.measure(world)?.need(world.size());
             self.accept(world, world.as_launched(need).peak_bytes() + world.loaded_library_bytes())?;
         }
         self.finish_build(world)?;
-        if self.has_new_build || !self.pace.is_known() {
-            self.commit_long_build(world)?;
-        }
-        Ok(self.state.progress.summary.unwrap_or_default())
-    }
-
-    /// The commit counts toward the build's time, unless an earlier attempt made the build.
-    fn commit_long_build(&mut self, world: &mut World) -> Result<()> {
-        let seconds = self.state.progress.summary.unwrap_or_default().seconds;
-        if self.pace.start(world, seconds)? && self.has_new_build {
-            let started = Instant::now();
-            self.commit(world)?;
-            self.state
-                .progress
-                .summary
-                .iter_mut()
-                .for_each(|summary| summary.seconds += started.elapsed().as_secs_f64());
-        }
-        self.has_new_build = false;
-        Ok(())
+        let summary = self.state.progress.summary.unwrap_or_default();
+        self.pace.start(world, summary.seconds).map(|()| summary)
     }
 
     fn finish_build(&mut self, world: &mut World) -> Result<()> {
@@ -236,14 +162,25 @@ impl<A: Algebra> Propagator<A> {
         }
         self.clock = Instant::now();
         let mut done = 0.0;
-        while !matches!(self.state.phase, Phase::Ready(..)) {
-            self.has_new_build = true;
+        while !self.is_built() {
             self.state.afresh.drop_terms(world);
-            done = match self.step(world).and_then(|work| self.pass(world, work).map(|()| work)) {
+            done = match self.step(world).and_then(|work| self.pass_in_build(world, work).map(|()| work)) {
                 Err(Error::Budget(_)) if world.is_on_trial() => return Err(outgrown(done)),
                 work => work?,
             };
         }
+        Ok(())
+    }
+
+    /// The plan alone is less than any later cut within an evaluation. Saving it counts toward the build's time.
+    fn pass_in_build(&mut self, world: &mut World, work: f64) -> Result<()> {
+        if !self.is_built() {
+            return self.pass(world, work);
+        }
+        self.show(world, work);
+        world.cheap_safe_point(|save| self.state.save(save))?;
+        let seconds = self.clock.elapsed().as_secs_f64();
+        self.state.progress.summary.iter_mut().for_each(|summary| summary.seconds += seconds);
         Ok(())
     }
 
@@ -270,7 +207,11 @@ impl<A: Algebra> Propagator<A> {
 
     /// What a build is known by.
     fn digest(&self) -> u64 {
-        log::digest(self.threshold.digest() ^ self.circuit.digest(), &self.point)
+        build_digest(&self.circuit, self.threshold, &self.point)
+    }
+
+    fn is_built(&self) -> bool {
+        matches!(self.state.phase, Phase::Ready(..))
     }
 
     fn forget_build(&mut self, world: &mut World) {
@@ -280,6 +221,7 @@ impl<A: Algebra> Propagator<A> {
         }
         (self.state.phase, self.state.progress) =
             (Phase::Unbuilt, Progress { build: self.digest(), ..Progress::default() });
+        self.state.origin = Origin::of(&self.circuit);
     }
 
     /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
@@ -316,6 +258,7 @@ impl<A: Algebra> Propagator<A> {
                 let seconds = std::mem::take(&mut progress.seconds) + self.clock.elapsed().as_secs_f64();
                 progress.summary = progress.summary.map(|summary| Summary { seconds, ..summary });
                 (progress.peak_bytes, self.clock) = (world.budget().peak_bytes(), Instant::now());
+                self.pace = Pace::default();
                 Phase::Ready(Box::new(plan), Box::new(replay))
             }
             ready => ready,
@@ -343,48 +286,12 @@ impl<A: Algebra> Propagator<A> {
     }
 }
 
+fn build_digest(circuit: &Circuit, threshold: Threshold, point: &[f64]) -> u64 {
+    log::digest(threshold.digest() ^ circuit.digest(), point)
+}
+
 /// Says how far a trial had come, given its work.
 fn outgrown(work: f64) -> Error {
     let percent = (100.0 * work / BUILD_WORK).min(100.0) as u32;
-    Error::Budget(format!("a trial ran out of memory with {percent}% of the gates built, and committed nothing"))
-}
-
-/// After a resize, the sizes of the old build still hold, though its stages are gone.
-fn inherited_progress(world: &mut World, log: &Log) -> Result<Progress> {
-    if world.inherited_size().is_none() {
-        return Ok(Progress::default());
-    }
-    let old: Option<Progress> =
-        if world.rank() == 0 { world.inherited(0)?.optional_value("propagator")? } else { None };
-    let Progress { build, summary, .. } = world.broadcast_value(&old)?.unwrap_or_default();
-    world
-        .report_kept(&format!("{} finished evaluations; the stages are built again if more are needed", log.ahead()))?;
-    Ok(Progress { build, summary, ..Progress::default() })
-}
-
-fn restore(world: &mut World, circuit: &Circuit) -> Result<State> {
-    let (log, words) = (Log::restore(world, circuit.parameters())?, circuit.words());
-    let afresh = Afresh::restore(world, words)?;
-    if !world.saved().has("propagator")? {
-        if world.is_resumed() {
-            // The layers and the journal are those of the engine of release 0.1.0.
-            world.discard_saved_work();
-        }
-        return Ok(State { progress: inherited_progress(world, &log)?, phase: Phase::Unbuilt, log, afresh });
-    }
-    let mut progress: Progress = world.restore_value("propagator")?.unwrap_or_default();
-    let phase = if !afresh.has_terms()
-        && let Some(build) = Build::restore(world, words)?
-    {
-        Phase::Building(Box::new(build))
-    } else if let Some(prune) = Prune::restore(world, words)? {
-        Phase::Pruning(Box::new(prune))
-    } else if world.saved().has("planned stages")? {
-        let plan = Plan::restore(world)?;
-        let replay = evaluation::restore(world, circuit, &plan, &mut progress)?;
-        Phase::Ready(Box::new(plan), Box::new(replay))
-    } else {
-        Phase::Unbuilt
-    };
-    Ok(State { progress, phase, log, afresh })
+    Error::Budget(format!("the count ran out of memory with {percent}% of the gates built"))
 }

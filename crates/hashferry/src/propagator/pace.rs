@@ -1,51 +1,35 @@
-//! Where an evaluation's commits fall.
-//!
-//! A cut within an evaluation writes all of its inputs, and a commit after it writes next to nothing. So one that takes
-//! seconds, but less than a crash may lose, passes no safe point and is committed at its end.
-
-use std::ops::Range;
+//! Keeps a pass of several points so short that commits can fall between passes, where they are small.
 
 use super::limits::{BUILD_WORK, PRUNE_WORK};
 use crate::{Result, World};
 
-/// Shorter evaluations end often enough for the agents to cut between them.
-const WHOLE_SECONDS: Range<f64> = 1.0..8.0;
+/// A point that is expected to take less is never the reason for a cut within a pass.
+const QUICK_SECONDS: f64 = 1.0;
+
+/// A longer pass would be cut, and the cut of several points is as many times as large.
+const PASS_SECONDS: f64 = 8.0;
 
 /// What one point is expected to take. All ranks have the same figure.
 #[derive(Clone, Copy, Default)]
 pub struct Pace(Option<f64>);
 
 impl Pace {
-    pub fn is_known(self) -> bool {
-        self.0.is_some()
-    }
-
-    /// The first guess. Returns whether the build was long enough to deserve a commit of its own.
-    pub fn start(&mut self, world: &mut World, build_seconds: f64) -> Result<bool> {
-        self.0 = Some(0.0);
-        if world.commits() && world.commits.every_rounds.is_none() {
+    /// The first guess, unless it has been made.
+    pub fn start(&mut self, world: &mut World, build_seconds: f64) -> Result<()> {
+        if self.0.is_none() && world.commits() && world.commits.every_rounds.is_none() {
             self.0 = Some(world.broadcast_value(&(build_seconds / (BUILD_WORK + PRUNE_WORK)))?);
         }
-        Ok(self.is_slow())
+        Ok(())
     }
 
-    pub fn is_slow(self) -> bool {
-        self.0.is_some_and(|seconds| seconds >= WHOLE_SECONDS.start)
-    }
-
-    /// Whether a pass of so many points goes without safe points.
-    pub fn is_whole(self, lanes: usize) -> bool {
-        self.is_slow() && self.0.is_some_and(|seconds| seconds * (lanes as f64) < WHOLE_SECONDS.end)
-    }
-
-    /// Whether so many points may share a pass. A long one would be cut, and the cut is as many times as large.
+    /// Whether so many points may share a pass.
     pub fn allows(self, lanes: usize) -> bool {
-        !self.is_slow() || self.is_whole(lanes)
+        self.0.is_none_or(|seconds| seconds < QUICK_SECONDS || seconds * (lanes as f64) < PASS_SECONDS)
     }
 
-    /// Notes what a point took. Quick jobs are spared the message, and keep their safe points.
+    /// Notes what a point took. Quick jobs are spared the message.
     pub fn note(&mut self, world: &mut World, seconds: f64) -> Result<()> {
-        if self.is_slow() {
+        if self.0.is_some_and(|expected| expected >= QUICK_SECONDS) {
             self.0 = Some(world.broadcast_value(&seconds)?);
         }
         Ok(())

@@ -26,7 +26,7 @@ use hashferry::{Result, Summary, World};
 use self::afresh::Reader;
 use self::circuit::Payload;
 pub use self::circuit::payload;
-pub use self::session::Requests;
+pub use self::session::*;
 pub use self::sizing::{COUNT_FORMAT, Count, Sizer};
 use crate::job::Method;
 use crate::{Answer, PAYLOAD_HEADER_BYTES};
@@ -41,6 +41,7 @@ pub fn run(world: &mut World) -> Result<()> {
 /// Returns `None` if the launch only counts.
 fn answer(world: &mut World) -> Result<Option<Answer>> {
     let payload = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
+    sizing::begin(world, &payload.header)?;
     let (header, mut propagator) = (payload.header, payload.propagator(world)?);
     if let Some(summary) = released_summary(world)? {
         propagator.assume(summary);

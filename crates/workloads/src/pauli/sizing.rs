@@ -1,9 +1,9 @@
 //! A job's need, which is the propagator's and that of the results, and the trial that finds it.
 
-use hashferry::{Error, Prediction, Propagator, Result, World};
+use hashferry::{Prediction, Propagator, Result, World};
 
 use super::afresh::Reader;
-use super::circuit::Payload;
+use super::circuit::{Header, Payload};
 use super::results::ANSWER_COPIES;
 use super::strings::Strings;
 use crate::job::{Method, PauliJob};
@@ -12,7 +12,7 @@ use crate::job::{Method, PauliJob};
 pub type Count = hashferry::Size;
 
 /// Names the layout and the meaning of a [`Count`]. A count is believed only by the program that made it.
-pub const COUNT_FORMAT: &str = "hashferry pauli count 2";
+pub const COUNT_FORMAT: &str = "hashferry pauli count 3";
 
 /// What it takes to predict a job's need, without the job.
 pub struct Sizer {
@@ -37,7 +37,15 @@ impl Sizer {
     }
 }
 
-/// Builds with no commit, and judges the count as `plan` would. Returns whether the job goes on.
+/// Admits the job, or begins its trial. One with no gradient learns its size as it goes.
+pub fn begin(world: &mut World, header: &Header) -> Result<()> {
+    if header.method == Method::Afresh && !header.mode.only_counts {
+        return world.admit_for_now(header.mode.need_bytes.unwrap_or(0));
+    }
+    world.admit_or_begin_trial(header.mode.need_bytes).map(drop)
+}
+
+/// Builds, and judges the count as `plan` would. Returns whether the job goes on.
 pub fn try_out(
     world: &mut World,
     payload: &Payload,
@@ -56,6 +64,7 @@ pub fn try_out(
         reader.propagate_all(world, payload, propagator)?;
     }
     let count = propagator.measure_so_far(world)?;
+    // A resumed job was measured only from its last commit on, which is no count for another launch.
     if world.rank() == 0 && !world.is_resumed() {
         world.report_count(postcard::to_stdvec(&count).expect("plain numbers serialise"))?;
     }
@@ -64,9 +73,6 @@ pub fn try_out(
     }
     let need =
         Sizer { points: header.points, numbers: header.parameters + header.fresh_numbers }.need(&count, world.size());
-    if world.rank() == 0 && header.mode.disk_room_bytes.is_some_and(|room_bytes| need.disk_bytes > room_bytes) {
-        return Err(Error::Budget("too little disk for the job's commits".into()));
-    }
     let need_bytes = world.as_launched(need).with_libraries().peak_bytes();
     propagator.accept(world, need_bytes).map(|()| true)
 }

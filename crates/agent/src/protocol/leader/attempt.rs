@@ -50,6 +50,8 @@ pub struct Attempt {
     resumed_from_safe_point: u64,
     /// An earlier attempt or launch has been cut short, or at least has run.
     is_restart: bool,
+    /// The attempts since the one that made the newest commit, in any launch.
+    fruitless: u32,
     /// How long it took to get the ranks running, and what its state would add to that.
     start_time: Option<Duration>,
     restore_time: Duration,
@@ -74,6 +76,7 @@ impl Attempt {
             resumed_from_round: 0,
             resumed_from_safe_point: 0,
             is_restart: false,
+            fruitless: 0,
             start_time: None,
             restore_time: Duration::ZERO,
             lineage: Lineage::default(),
@@ -115,6 +118,9 @@ impl Attempt {
         let works: Vec<_> = membership.works(&members, self.epoch).collect();
         if is_beat {
             summary::update_progress(directive, &works);
+        }
+        if self.is_saving_last_cut(&works, directive, now) {
+            return Turn::Stay;
         }
         if let Some(turn) = self.look_for_trouble(membership, &works, directive, now, is_beat) {
             return turn;
@@ -161,11 +167,22 @@ impl Attempt {
     /// A rank may never reach a safe point or its exit, and a disk may hang. A commit that moves is waited for.
     fn is_stop_overdue(&mut self, works: &Works<'_>, directive: &Directive, now: Duration) -> bool {
         let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
-        let standstill =
-            self.stop.standstill(&crews, directive.commits.proposed.map_or(0, |point| point.safe_point), now);
-        // A trial that is nearly over is worth its commit.
-        let is_on_trial = works.iter().any(|(_, work)| work.crew.is_on_trial);
-        standstill >= if is_on_trial { crate::bounds::LOSS_TARGET } else { stop_patience(self.config.timeout) }
+        let proposed = directive.commits.proposed.map_or(0, |point| point.safe_point);
+        self.stop.standstill(&crews, proposed, now) >= stop_patience(self.config.timeout)
+    }
+
+    /// When a rank has run out of memory, a cut that all ranks made before that is still worth its commit.
+    fn is_saving_last_cut(&mut self, works: &Works<'_>, directive: &mut Directive, now: Duration) -> bool {
+        let failures = || works.iter().filter_map(|(_, work)| work.crew.failure.as_ref());
+        let is_refused = failures().next().is_some() && failures().all(|error| error.kind == ErrorKind::Budget);
+        let is_whole = works.len() == self.members.len();
+        if !is_refused || !is_whole || directive.phase != Phase::Run || self.count_votes(works, directive).is_err() {
+            return false;
+        }
+        let last_cut = works.iter().map(|(_, work)| work.crew.last_cut).max().unwrap_or(0);
+        let is_made_by_all = works.iter().all(|(_, work)| work.crew.failed_after.is_none_or(|safe| safe >= last_cut));
+        let is_open = last_cut > directive.commits.committed.map_or(0, |point| point.safe_point);
+        is_open && is_made_by_all && !self.is_stop_overdue(works, directive, now)
     }
 
     fn look_for_trouble(
@@ -181,6 +198,9 @@ impl Attempt {
             return Some(match error.kind {
                 ErrorKind::Budget if self.is_takeover() => {
                     Turn::TooFew(self.layout.members.clone(), "the others have too little memory to take over".into())
+                }
+                ErrorKind::Limit if self.is_takeover() => {
+                    Turn::TooFew(self.layout.members.clone(), format!("the others cannot take over: {error}"))
                 }
                 _ => Turn::End(Err(error)),
             });
@@ -231,7 +251,7 @@ impl Attempt {
             Phase::Muster(_)
                 if works.iter().map(|(_, work)| work.crew.bystanders).sum::<u32>() == self.config.processes =>
             {
-                return Err(Turn::End(Ok(summary::outcome(works, restarts, 0))));
+                return Err(Turn::End(Err(blame::nobody_joined())));
             }
             Phase::Muster(_) if crews_are(CrewStage::Joined) => {
                 self.fingerprint = summary::fingerprint(&self.config, works).map_err(|error| Turn::End(Err(error)))?;
@@ -262,6 +282,8 @@ impl Attempt {
                 let continued = record.commit.filter(|commit| commit.processes == self.config.processes);
                 self.resumed_from_safe_point = continued.map_or(0, |commit| commit.safe_point);
                 self.resumed_from_round = record.commit.map_or(0, |commit| commit.round);
+                let fruitful = record.commit.map_or(0, |commit| commit.epoch.counter);
+                self.fruitless = self.epoch.counter.saturating_sub(fruitful + 1).try_into().unwrap_or(u32::MAX);
                 let mut round = self.resumed_from_round;
                 // Rounds count from 0 at a new P, and only the solver knows how much of its work it keeps.
                 if let Some(old) = record.commit.filter(|commit| commit.processes != self.config.processes) {
@@ -271,14 +293,17 @@ impl Attempt {
                 (directive.progress.round, directive.progress.committed_round) = (round, round);
                 Phase::Prepare(self.sources.clone())
             }
-            Phase::Prepare(_) if have(Stage::Prepared) => Phase::Welcome,
-            Phase::Welcome if have(Stage::Welcomed) && crews_are(CrewStage::Ready) => {
+            Phase::Prepare(_) if have(Stage::Prepared) => {
+                Phase::Welcome { has_committed: directive.experience.has_committed }
+            }
+            Phase::Welcome { .. } if have(Stage::Welcomed) && crews_are(CrewStage::Ready) => {
                 Phase::Start(summary::router_places(&self.layout, works))
             }
             Phase::Start(_) if have(Stage::Started) => {
                 (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
+                self.pacer.prices = directive.experience.prices;
                 if self.is_restart {
-                    self.pacer.hurry(directive.failures_in_a_row(), directive.experience.respite);
+                    self.pacer.hurry(directive.failures_in_a_row().max(self.fruitless), directive.experience.respite);
                 }
                 Phase::Run
             }
@@ -381,7 +406,7 @@ impl Attempt {
         self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
         if is_beat {
             directive.commits.idle_time = self.pacer.idle_time();
-            directive.experience.respite = self.pacer.respite(now);
+            (directive.experience.respite, directive.experience.prices) = (self.pacer.respite(now), self.pacer.prices);
             let bytes = RESTART_PASSES * fullest_bytes(&crews) as f64;
             self.restore_time = Duration::from_secs_f64(bytes / ASSUMED_BYTES_PER_SECOND);
         }
@@ -414,6 +439,8 @@ impl Attempt {
         }
         commits.committed = commits.proposed;
         if let Some(point) = commits.committed {
+            commits.is_count = works.iter().any(|(_, work)| point.safe_point <= work.crew.trial_until);
+            directive.experience.has_committed = true;
             // A solver may commit the state that it has resumed from.
             if point.round > self.resumed_from_round || self.is_surely_new(point) {
                 directive.experience.forgiven = directive.setback.as_ref().map_or(0, |setback| setback.count);

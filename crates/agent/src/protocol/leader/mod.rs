@@ -117,6 +117,9 @@ impl Leader {
             for earlier in self.membership.entries.values().map(|entry| entry.report.experience) {
                 experience.forgiven = experience.forgiven.max(earlier.forgiven);
                 experience.respite = experience.respite.max(earlier.respite);
+                if earlier.has_committed {
+                    (experience.has_committed, experience.prices) = (true, earlier.prices);
+                }
                 earlier.patience.inspect(|limit| self.patience.inherit(*limit, now));
             }
         }
@@ -159,6 +162,9 @@ impl Leader {
     fn stopped(&self) -> Error {
         let mut message = match self.directive.progress.committed_round {
             0 => "stopped on a signal".to_owned(),
+            round if self.directive.commits.is_count => {
+                format!("stopped on a signal, with the count saved at round {round}")
+            }
             round => format!("stopped on a signal, with round {round} committed"),
         };
         message.extend(self.directive.waiting.iter().map(|culprit| format!("; {culprit}")));

@@ -12,9 +12,9 @@ use tempfile::TempDir;
 use super::eventually;
 use super::processes::{MARK_VARIABLE, Process};
 
-/// The round in a line of the log that reports a commit.
+/// The round in a line of the log that reports a commit, of a count or of a job that is known to fit.
 pub fn committed_round(line: &str) -> Option<u64> {
-    line.split_once("] committed round ")?.1.parse().ok()
+    line.split_once("] committed round ").or(line.split_once("] count saved at round "))?.1.parse().ok()
 }
 
 /// Dropping it kills whatever is left of the run.

@@ -1,0 +1,62 @@
+//! What a cut will take, going by its size and by the cuts before it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::bounds::{ASSUMED_BYTES_PER_SECOND, LARGE_CUT_BYTES, MOST_EXTRAPOLATION};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Price {
+    /// The running time that the ranks lose.
+    pub cost: Duration,
+    /// From the cut to its commit.
+    pub latency: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Prices {
+    /// The cost of the last small cut. Its latency is left out, since one late commit says nothing of the next.
+    small_cost: Duration,
+    /// The last large cut, with its bytes.
+    large: Option<(u64, Price)>,
+}
+
+impl Prices {
+    pub fn note(&mut self, bytes: u64, price: Price) {
+        if bytes < LARGE_CUT_BYTES { self.small_cost = price.cost } else { self.large = Some((bytes, price)) }
+    }
+
+    /// Bytes that no measurement speaks for are taken to be stored at the best speed. A price that is too low is
+    /// corrected by the cut itself, and one that is too high would put off the cut that could correct it.
+    pub fn of(&self, bytes: u64) -> Price {
+        let (known_bytes, known) = self.large.unwrap_or_default();
+        let scaled_bytes = bytes.min(known_bytes.saturating_mul(MOST_EXTRAPOLATION));
+        let scale = scaled_bytes as f64 / known_bytes.max(1) as f64;
+        let rest = Duration::from_secs_f64((bytes - scaled_bytes) as f64 / ASSUMED_BYTES_PER_SECOND);
+        Price {
+            cost: self.small_cost + known.cost.saturating_sub(self.small_cost).mul_f64(scale) + rest,
+            latency: known.latency.mul_f64(scale) + rest,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn price(cost_ms: u64, latency_ms: u64) -> Price {
+        Price { cost: Duration::from_millis(cost_ms), latency: Duration::from_millis(latency_ms) }
+    }
+
+    #[test]
+    fn a_price_follows_the_bytes_but_not_far_beyond_what_was_measured() {
+        let mut prices = Prices::default();
+        assert_eq!(prices.of(4_000_000_000), price(2000, 2000));
+        prices.note(1000, price(10, 5000));
+        prices.note(100_000_000, price(510, 1000));
+        assert_eq!(prices.of(0), price(10, 0));
+        assert_eq!(prices.of(200_000_000), price(1010, 2000));
+        assert_eq!(prices.of(2_400_000_000), price(3010, 5000));
+    }
+}

@@ -1,0 +1,40 @@
+//! Tells the agents what a cut would write, so that they can judge its cost before they order it.
+
+use std::time::Instant;
+
+use super::cut::Occasion;
+use super::save::Region;
+use super::{Save, blocks};
+use crate::World;
+use crate::limits::{CHECKED_PER_WRITTEN, FORECAST_INTERVAL, RUN_PER_FORECAST};
+
+/// When the next forecast is due, for ordinary safe points and for cheap ones.
+pub(super) struct Forecasts([Instant; 2]);
+
+impl Forecasts {
+    /// A job that ends at once is spared them.
+    pub fn new() -> Self {
+        Self([Instant::now() + FORECAST_INTERVAL; 2])
+    }
+
+    pub fn is_due(&self, occasion: Occasion, now: Instant) -> bool {
+        self.0.get(occasion as usize).is_some_and(|due| now >= *due)
+    }
+}
+
+impl World {
+    /// `began` is when the solver was asked for its regions, which may take it long.
+    pub(super) fn forecast(&mut self, save: &Save<'_>, occasion: Occasion, began: Instant) {
+        let changed_bytes = |(stream, region): &(String, Region<'_>)| {
+            let Region::Given(_, bytes) = region else { return 0 };
+            let old_checksums = self.commits.regions.get(stream).map_or(&[][..], |stored| &stored.checksums);
+            blocks::guess_changed_bytes(old_checksums, self.commits.streams.length(stream) as usize, bytes)
+        };
+        let new_layer_bytes = if save.omits_layers { 0 } else { self.arena.unsaved_bytes() };
+        let written_bytes = new_layer_bytes + save.regions.iter().map(changed_bytes).sum::<usize>();
+        let bytes = written_bytes + save.given_bytes() / CHECKED_PER_WRITTEN;
+        self.links.agent.iter().for_each(|agent| agent.post.show_cut_bytes(occasion == Occasion::Cheap, bytes as u64));
+        let now = Instant::now();
+        self.commits.forecasts.0[occasion as usize] = now + FORECAST_INTERVAL.max(RUN_PER_FORECAST * (now - began));
+    }
+}

@@ -1,0 +1,33 @@
+//! A rank's peak of memory, which its commits carry to the later attempts of the same launch.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::PEAK_STREAM;
+use crate::{Result, World};
+
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Peak {
+    pub resident_bytes: u64,
+    pub private_bytes: u64,
+}
+
+impl World {
+    /// Over this attempt, and over earlier ones of this launch up to their last commit.
+    pub(crate) fn peak(&self) -> Result<Peak> {
+        let (earlier, now) = (self.commits.earlier_peak, self.budget.resident()?);
+        Ok(Peak {
+            resident_bytes: earlier.resident_bytes.max(now.peak_bytes),
+            private_bytes: earlier.private_bytes.max(now.private_bytes),
+        })
+    }
+
+    pub(super) fn restore_peak(&mut self) -> Result<()> {
+        let mut peak = Peak::default();
+        if self.commits.is_resume_of_this_launch && self.commits.streams.length(PEAK_STREAM) > 0 {
+            self.saved().read_stream(PEAK_STREAM, 0, peak.as_mut_bytes())?;
+        }
+        self.commits.earlier_peak = peak;
+        Ok(())
+    }
+}

@@ -1,0 +1,148 @@
+//! What a commit holds of a propagator, and how much of that a resumed program can use.
+
+use serde::{Deserialize, Serialize};
+
+use super::afresh::Afresh;
+use super::build::Build;
+use super::log::Log;
+use super::plan::Plan;
+use super::prune::Prune;
+use super::replay::Replay;
+use super::{Circuit, Summary, evaluation};
+use crate::{Result, Save, World};
+
+pub enum Phase {
+    Unbuilt,
+    Building(Box<Build>),
+    Pruning(Box<Prune>),
+    Ready(Box<Plan>, Box<Replay>),
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Progress {
+    /// A digest of what the phase and the summary were built from.
+    pub build: u64,
+    pub summary: Option<Summary>,
+    /// What the build or the evaluation under way has taken so far.
+    pub seconds: f64,
+    pub own_terms: u64,
+    /// The most that this rank has charged, up to its first evaluation.
+    pub peak_bytes: u64,
+    /// What its rounds take in an evaluation of one point.
+    pub round_bytes: u64,
+    /// The visits and pairs of its largest block.
+    pub largest_block: u64,
+    pub first_layer: u64,
+}
+
+/// What it takes to decode the rest of a commit.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    words: usize,
+    parameters: usize,
+    /// Of the circuit that the phase was built from.
+    digest: u64,
+}
+
+impl Origin {
+    pub fn of(circuit: &Circuit) -> Self {
+        Self { words: circuit.words(), parameters: circuit.parameters(), digest: circuit.digest() }
+    }
+}
+
+/// All that a commit holds.
+pub struct State {
+    pub progress: Progress,
+    pub origin: Origin,
+    pub phase: Phase,
+    pub log: Log,
+    pub afresh: Afresh,
+}
+
+impl State {
+    pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
+        self.log.save(save.value("propagator", &self.progress).value("propagator's circuit", &self.origin));
+        self.afresh.save_results(save);
+    }
+
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        self.save_results(save);
+        self.afresh.save_terms(save);
+        match &self.phase {
+            Phase::Unbuilt => {}
+            Phase::Building(build) => build.save(save),
+            Phase::Pruning(prune) => prune.save(save),
+            Phase::Ready(plan, replay) => {
+                plan.save(save);
+                replay.save(save);
+            }
+        }
+    }
+
+    /// `build` is the digest of the build that the program would make first.
+    pub fn restore(world: &mut World, circuit: &Circuit, build: u64) -> Result<Self> {
+        let (origin, saved) = (Origin::of(circuit), saved_origin(world)?);
+        if saved.is_some_and(|saved| (saved.words, saved.parameters) != (origin.words, origin.parameters)) {
+            world.forget_saved_regions();
+        }
+        let (log, afresh) = (Log::restore(world, origin.parameters)?, Afresh::restore(world, origin.words)?);
+        let mut state = Self { progress: Progress::default(), origin, phase: Phase::Unbuilt, log, afresh };
+        if !world.saved().has("propagator")? {
+            if world.is_resumed() {
+                // The layers and the journal are those of another circuit, or of the engine of release 0.1.0.
+                world.discard_saved_work();
+            }
+            return Ok(Self { progress: inherited_progress(world, &state.log)?, ..state });
+        }
+        state.progress = world.restore_value("propagator")?.unwrap_or_default();
+        // A commit that does not name its circuit is known to be of this one only if its build is.
+        if saved.map_or(state.progress.build == build, |saved| saved == origin) {
+            state.phase = restore_phase(world, circuit, &mut state.progress, state.afresh.has_terms())?;
+        } else {
+            world.discard_saved_work();
+        }
+        // Release 752b25e named no circuit, and its ranks sent each other different things.
+        if saved.is_none() {
+            world.discard_journal();
+        }
+        Ok(state)
+    }
+}
+
+/// From the last commit, at this P or at another.
+fn saved_origin(world: &mut World) -> Result<Option<Origin>> {
+    const REGION: &str = "propagator's circuit";
+    if world.inherited_size().is_none() {
+        return world.saved().optional_value(REGION);
+    }
+    let old = if world.rank() == 0 { world.inherited(0)?.optional_value(REGION)? } else { None };
+    world.broadcast_value(&old)
+}
+
+fn restore_phase(world: &mut World, circuit: &Circuit, progress: &mut Progress, is_afresh: bool) -> Result<Phase> {
+    let words = circuit.words();
+    Ok(if !is_afresh && let Some(build) = Build::restore(world, words)? {
+        Phase::Building(Box::new(build))
+    } else if let Some(prune) = Prune::restore(world, words)? {
+        Phase::Pruning(Box::new(prune))
+    } else if world.saved().has("planned stages")? {
+        let plan = Plan::restore(world)?;
+        let replay = evaluation::restore(world, circuit, &plan, progress)?;
+        Phase::Ready(Box::new(plan), Box::new(replay))
+    } else {
+        Phase::Unbuilt
+    })
+}
+
+/// After a resize, the sizes of the old build still hold, though its stages are gone.
+fn inherited_progress(world: &mut World, log: &Log) -> Result<Progress> {
+    if world.inherited_size().is_none() {
+        return Ok(Progress::default());
+    }
+    let old: Option<Progress> =
+        if world.rank() == 0 { world.inherited(0)?.optional_value("propagator")? } else { None };
+    let Progress { build, summary, .. } = world.broadcast_value(&old)?.unwrap_or_default();
+    world
+        .report_kept(&format!("{} finished evaluations; the stages are built again if more are needed", log.ahead()))?;
+    Ok(Progress { build, summary, ..Progress::default() })
+}
