@@ -42,7 +42,7 @@ fn assert_near(found: &Value, expected: f64) {
 
 #[test]
 fn steps_values_and_a_pool_come_after_the_preparation() {
-    let (bell, step) = (json!([named("h", &[0]), named("cx", &[0, 1])]), turn("Z1", 0.4));
+    let (bell, step) = (json!([turn("Y0", FRAC_PI_2), named("cx", &[0, 1])]), turn("Z1", 0.4));
     let replies = grow(&job("X0 X1", json!({"preparation": bell})), &[json!([step]), json!([step])]);
     assert_near(&replies[0]["value"], 0.4f64.cos());
     assert_near(&replies[1]["value"], 0.8f64.cos());

@@ -12,7 +12,7 @@ impl PauliJob {
             while let Some(gate) = given.next_if(|gate| gate.after <= number) {
                 cliffords.push(Clifford { after, ..gate });
             }
-            match as_cliffords(&gate, after) {
+            match gate.as_cliffords(after) {
                 Some(own) => cliffords.extend(own),
                 None => self.gates.push(gate),
             }
@@ -25,21 +25,30 @@ impl PauliJob {
     }
 }
 
-/// Takes the string to Z on its last qubit, turns about that, and goes back.
-fn as_cliffords(gate: &Gate, after: usize) -> Option<Vec<Clifford>> {
-    let (sin, cos) = gate.angle.quarter_turns()?;
-    let turn = match (sin as i8, cos as i8) {
-        (1, _) => "s",
-        (-1, _) => "sdg",
-        (_, -1) => "z",
-        _ => "id",
-    };
-    let (last, others) = gate.pauli.split_last()?;
-    let named = |name: &str, qubits: &[u32]| Clifford { after, name: name.into(), qubits: qubits.into() };
-    let axes = |for_y: &'static str| {
-        let turned = gate.pauli.iter().filter(|factor| factor.axis != Axis::Z);
-        turned.map(move |factor| named(if factor.axis == Axis::X { "h" } else { for_y }, &[factor.qubit]))
-    };
-    let parity = || others.iter().map(|factor| named("cx", &[factor.qubit, last.qubit]));
-    Some(axes("sx").chain(parity()).chain([named(turn, &[last.qubit])]).chain(parity()).chain(axes("sxdg")).collect())
+impl Gate {
+    /// Takes the string to Z on its last qubit, turns about that, and goes back. `None` for any other angle.
+    pub(super) fn as_cliffords(&self, after: usize) -> Option<Vec<Clifford>> {
+        let (sin, cos) = self.angle.quarter_turns()?;
+        let turn = match (sin as i8, cos as i8) {
+            (1, _) => "s",
+            (-1, _) => "sdg",
+            (_, -1) => "z",
+            _ => "id",
+        };
+        let Some((last, others)) = self.pauli.split_last() else { return Some(Vec::new()) };
+        let named = |name: &str, qubits: &[u32]| Clifford { after, name: name.into(), qubits: qubits.into() };
+        let axes = |for_y: &'static str| {
+            let turned = self.pauli.iter().filter(|factor| factor.axis != Axis::Z);
+            turned.map(move |factor| named(if factor.axis == Axis::X { "h" } else { for_y }, &[factor.qubit]))
+        };
+        let parity = || others.iter().map(|factor| named("cx", &[factor.qubit, last.qubit]));
+        Some(
+            axes("sx")
+                .chain(parity())
+                .chain([named(turn, &[last.qubit])])
+                .chain(parity())
+                .chain(axes("sxdg"))
+                .collect(),
+        )
+    }
 }

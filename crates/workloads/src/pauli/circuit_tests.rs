@@ -108,7 +108,7 @@ proptest! {
         }
         let mut absorbed = job.clone();
         absorbed.write_quarter_turns_as_cliffords().unwrap();
-        assert!(absorbed.gates.iter().all(|gate| gate.pauli.is_empty() || gate.angle.quarter_turns().is_none()));
+        assert!(absorbed.gates.iter().all(|gate| gate.angle.quarter_turns().is_none()));
         let [expected, found] = [&job, &absorbed].map(|job| {
             let Results::Pauli { evaluations, .. } = solve(job, 1).results else { panic!("no gradient") };
             Vec::from_iter(evaluations.into_iter().flat_map(|own| own.gradient.into_iter().chain([own.value])))

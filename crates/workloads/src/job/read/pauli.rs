@@ -48,7 +48,8 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     let ones = object.optional("initial_state");
     let mut initial_state = ones.map_or(Ok(Vec::new()), |list| distinct_qubits(list, qubits))?;
     initial_state.sort_unstable();
-    let preparation = object.optional("preparation").map_or(Ok(Vec::new()), |list| preparation(list, qubits))?;
+    let preparation =
+        object.optional("preparation").map_or(Ok(Vec::new()), |list| preparation(list, &mut strings, count))?;
     let mut job = PauliJob {
         qubits,
         observable,
@@ -92,15 +93,28 @@ fn absorb(node: Node<'_>, job: &mut PauliJob) -> Result<(), JobError> {
     if !node.flag()? || has_limit || job.additions.method == Method::Afresh {
         return Ok(());
     }
-    job.write_quarter_turns_as_cliffords()
-        .ok_or_else(|| node.error(format!("that makes more than the limit of {} Clifford gates", limits::LAYERS)))
+    job.write_quarter_turns_as_cliffords().ok_or_else(|| too_many_cliffords(node))
 }
 
-fn preparation(list: Node<'_>, qubits: u32) -> Result<Vec<Clifford>, JobError> {
-    list.list(limits::LAYERS, |node| match is_rotation(&node.object()?) {
-        true => Err(node.error("a preparation takes only Clifford gates, such as {\"gate\": \"h\", \"qubits\": [0]}")),
-        false => clifford(node, qubits, 0),
-    })
+fn preparation(list: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<Vec<Clifford>, JobError> {
+    let mut cliffords = Vec::new();
+    list.list(limits::LAYERS, |node| {
+        match is_rotation(&node.object()?) {
+            true => cliffords.extend(gate(node, strings, parameters)?.as_cliffords(0).ok_or_else(|| {
+                node.error("a preparation takes only Clifford gates, and this angle is no exact multiple of π/2")
+            })?),
+            false => cliffords.push(clifford(node, strings.qubits, 0)?),
+        }
+        match cliffords.len() as u64 > limits::LAYERS {
+            true => Err(too_many_cliffords(node)),
+            false => Ok(()),
+        }
+    })?;
+    Ok(cliffords)
+}
+
+fn too_many_cliffords(node: Node<'_>) -> JobError {
+    node.error(format!("that makes more than the limit of {} Clifford gates", limits::LAYERS))
 }
 
 fn is_rotation(entry: &Object<'_>) -> bool {

@@ -88,7 +88,7 @@ pub fn check_start(object: &Object<'_>, job: &mut PauliJob) -> Result<(), JobErr
 fn misplaced_preparation(node: Node<'_>, place: usize, trouble: &str) -> JobError {
     node.error(format!(
         "gates[{place}] seems to prepare the state, and {trouble}. Move the gates that make the state to \
-         \"preparation\", as Clifford gates, or give \"preparation\": [] if there are none"
+         \"preparation\", or give \"preparation\": [] if there are none"
     ))
 }
 
