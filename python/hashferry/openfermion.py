@@ -3,42 +3,89 @@
 import itertools
 from typing import Any, TypeAlias
 
-from openfermion import FermionOperator, InteractionOperator, MajoranaOperator, get_majorana_operator
+from openfermion import (
+    DiagonalCoulombHamiltonian,
+    FermionOperator,
+    MajoranaOperator,
+    PolynomialTensor,
+    QubitOperator,
+    get_majorana_operator,
+)
 
-from hashferry._driver import real
 from hashferry._native import InputError
+from hashferry._strings import first_clash, real_parts, string
 
-__all__ = ["rotations", "terms"]
+__all__ = ["preparation", "rotations", "terms"]
 
-Operator: TypeAlias = FermionOperator | InteractionOperator | MajoranaOperator
+Entry = dict[str, Any]
+Operator: TypeAlias = FermionOperator | PolynomialTensor | DiagonalCoulombHamiltonian | MajoranaOperator | QubitOperator
 
 # Where the parts of a sum cancel, they leave about this share of its largest coefficient.
 ROUNDING = 1e-14
 
 
-def terms(operator: Operator) -> list[dict[str, Any]]:
+def terms(operator: Operator) -> list[Entry]:
     """A Hermitian operator as a job's list of terms."""
-    products = (operator if isinstance(operator, MajoranaOperator) else get_majorana_operator(operator)).terms
+    is_pauli = isinstance(operator, QubitOperator)
+    if not is_pauli and not isinstance(operator, MajoranaOperator):
+        operator = get_majorana_operator(fermion_operator(operator))
+    try:
+        products = {factors: complex(number) for factors, number in sorted(operator.terms.items())}
+    except TypeError:
+        raise InputError("an operator's coefficients must be numbers; substitute its symbols first") from None
+    if not is_pauli:
+        products = {own: number / 1j ** (len(own) * (len(own) - 1) // 2 % 4) for own, number in products.items()}
     largest = max(map(abs, products.values()), default=0)
     found = []
-    for indices, number in sorted(products.items()):
+    for factors, number in zip(products, real_parts(list(products.values()), largest), strict=True):
         if abs(number) > ROUNDING * largest:
-            phase = 1j ** (len(indices) * (len(indices) - 1) // 2 % 4)
-            found.append({"majorana": [int(index) for index in indices], "coefficient": real(number / phase, largest)})
+            spelt = {"pauli": pauli(factors)} if is_pauli else {"majorana": [int(index) for index in factors]}
+            found.append({**spelt, "coefficient": number})
     return found
 
 
-def rotations(generator: Operator, *, angle: float | None = None, parameter: int | None = None) -> list[dict[str, Any]]:
+def rotations(generator: Operator, *, angle: float | None = None, parameter: int | None = None) -> list[Entry]:
     """The gates of `exp(-iθG/2)`, where θ is an `angle` or the job's `parameter` of that number.
 
-    G is Hermitian, and its Majorana strings commute, as those of a hop or of an excitation `i(T - T†)` do.
+    G is Hermitian, and its strings commute, as those of a hop or of an excitation `i(T - T†)` do.
     """
     if (angle is None) == (parameter is None):
         raise TypeError("give either an angle or a parameter")
-    strings = [(term["majorana"], term["coefficient"]) for term in terms(generator) if term["majorana"]]
-    for (first, _), (second, _) in itertools.combinations(strings, 2):
-        if (len(first) * len(second) - len(set(first) & set(second))) % 2:
-            raise InputError(f"the generator's strings {first} and {second} do not commute; split it into steps")
-    if angle is not None:
-        return [{"majorana": indices, "angle": angle * scale} for indices, scale in strings]
-    return [{"majorana": indices, "parameter": parameter, "scale": scale} for indices, scale in strings]
+    gates = [term for term in terms(generator) if term.get("majorana") or term.get("pauli")]
+    if clash := first_clash(gates):
+        raise InputError(f"the generator's strings {clash} do not commute; split it into steps")
+    for gate in gates:
+        scale = gate.pop("coefficient")
+        gate.update({"parameter": parameter, "scale": scale} if angle is None else {"angle": angle * scale})
+    return gates
+
+
+def preparation(state: FermionOperator) -> list[Entry]:
+    """A job's `preparation` of the state that a product such as `FermionOperator("1^ 0^")` makes of the vacuum."""
+    products = list(state.terms) if isinstance(state, FermionOperator) else []
+    modes = [mode for product in products for mode, is_raised in product if is_raised]
+    if len(products) != 1 or len(set(modes)) != len(products[0]):
+        raise InputError('a state is one product of creation operators, each on its own mode, such as "1^ 0^"')
+    return [{"gate": "x", "qubits": [mode]} for mode in sorted(modes)]
+
+
+def pauli(factors: tuple[tuple[int, str], ...]) -> str:
+    return string((letter for _, letter in factors), (qubit for qubit, _ in factors))
+
+
+def fermion_operator(operator: Operator) -> FermionOperator:
+    """OpenFermion's own conversion drops every entry under 1e-8, whatever the units."""
+    if isinstance(operator, FermionOperator):
+        return operator
+    found = FermionOperator()
+    if isinstance(operator, PolynomialTensor):
+        found.terms = {product: operator[product] for product in operator}
+    elif isinstance(operator, DiagonalCoulombHamiltonian):
+        found.terms[()] = operator.constant
+        for p, q in itertools.product(range(len(operator.one_body)), repeat=2):
+            found.terms[(p, 1), (q, 0)] = operator.one_body[p, q]
+            found.terms[(p, 1), (p, 0), (q, 1), (q, 0)] = operator.two_body[p, q]
+    else:
+        raise InputError(f"an operator must be one of OpenFermion's, and not of type {type(operator).__name__}")
+    found.terms = {product: complex(number) for product, number in found.terms.items()}
+    return found

@@ -1,111 +1,222 @@
 """Qiskit's circuits and operators as `pauli` jobs. It needs `pip install 'hashferry[qiskit]'`."""
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+import os
+import re
+import warnings
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+from qiskit import qasm2
 from qiskit.circuit import Parameter, ParameterExpression, QuantumCircuit
-from qiskit.quantum_info import PauliList, SparsePauliOp
+from qiskit.quantum_info import Clifford, PauliList, SparsePauliOp
 
 from hashferry._driver import real
 from hashferry._native import InputError
+from hashferry._qiskit_steps import CLIFFORDS as CLIFFORDS
+from hashferry._qiskit_steps import Named, Rotation, Step, steps
+from hashferry._qiskit_terms import Observable, paulis, terms
+from hashferry._strings import string
 
-__all__ = ["job", "operator", "terms"]
+__all__ = ["gates", "job", "load", "operator", "terms"]
 
 Entry = dict[str, Any]
-
-CLIFFORDS = {"id", "x", "y", "z", "h", "s", "sdg", "sx", "sxdg", "cx", "cy", "cz", "swap"}
-IDLE = {"barrier", "delay", "global_phase"}
-
-# The rotations that make up a gate but for its phase, in order: each one's string, and the place of its angle.
-ROTATIONS = {name: [(name[1:].upper(), 0)] for name in ("rx", "ry", "rz", "rxx", "ryy", "rzz", "rzx")}
-ROTATIONS |= {"p": [("Z", 0)], "u": [("Z", 2), ("Y", 0), ("Z", 1)]}
 
 # Transpilers write Clifford gates as rotations of one qubit by π/2.
 QUARTER_TURNS = {"X": ["sx"], "Y": ["z", "h"], "Z": ["s"]}
 ROUNDING = 1e-14
 
+# Stands for 1 in a product.
+UNIT = Parameter("hashferry's unit")
 
-def job(circuit: QuantumCircuit, observable: SparsePauliOp, parameters: ArrayLike = (), **fields: Any) -> Entry:
+
+def job(
+    circuit: QuantumCircuit,
+    observable: Observable,
+    parameters: ArrayLike | Mapping[Parameter, float] = (),
+    *,
+    preparation: QuantumCircuit | Clifford | Sequence[Entry] | None = None,
+    laid_out: bool = False,
+    **fields: Any,
+) -> Entry:
     """The job that takes an observable's expectation after a circuit, for `PauliJob` or to save as JSON.
 
-    `parameters` and every later point are in the order of `circuit.parameters`. `fields` are any others of a job file,
-    such as `min_coefficient`. An `InputError` names a gate that cannot be expressed.
+    `parameters` and every later point are in the order of `circuit.parameters`. A `preparation` is a Clifford circuit
+    that makes the state, before the circuit and before all that it gains. `laid_out` says that the observable is on a
+    transpiled circuit's own qubits. `fields` are any others of a job file, such as `min_coefficient`. An `InputError`
+    names a gate that cannot be expressed.
     """
-    point = np.asarray(parameters).astype(np.float64, casting="same_kind")
-    if point.shape != (circuit.num_parameters,):
-        raise InputError(f"the circuit has {circuit.num_parameters} parameters, but the point has shape {point.shape}")
-    if observable.num_qubits != circuit.num_qubits:
-        raise InputError(f"the circuit has {circuit.num_qubits} qubits, but the observable has {observable.num_qubits}")
-    indices = {parameter: index for index, parameter in enumerate(circuit.parameters)}
+    point, observable = point_of(circuit, parameters), paulis(observable)
+    check_qubits(circuit, observable, laid_out)
+    used = set(() if fields.get("initial_state") is None else fields["initial_state"])
+    if preparation is not None:
+        fields["preparation"] = prepared(preparation, circuit.num_qubits, used)
+        used.update(range(circuit.num_qubits))
+    own = entries(unitary(steps(circuit, range(circuit.num_qubits)), used, is_last=True), circuit.parameters)
+    if any(map(is_quarter_turn, own)):
+        fields.setdefault("absorb", True)
     return {
         "kind": "pauli",
         "qubits": circuit.num_qubits,
         "observable": terms(observable),
-        "gates": list(gates(circuit, range(circuit.num_qubits), indices, "")),
-        "parameters": point.tolist(),
+        "gates": own,
+        "parameters": point,
         **fields,
     }
 
 
-def terms(observable: SparsePauliOp) -> list[Entry]:
-    """A Hermitian operator as a job's list of terms."""
-    if observable.parameters:
-        raise InputError("an operator's coefficients must be numbers; assign its parameters first")
-    entries = observable.simplify(atol=0, rtol=0).to_sparse_list()
-    return [{"pauli": string(letters, qubits), "coefficient": real(number)} for letters, qubits, number in entries]
+def gates(circuit: QuantumCircuit, parameters: Iterable[Parameter] = ()) -> list[Entry]:
+    """A circuit as a step for `PauliJob.grow`. `parameters` are those of the job's circuit, in their order."""
+    qubits = range(circuit.num_qubits)
+    return entries(unitary(steps(circuit, qubits), set(qubits), is_last=False), parameters)
+
+
+def load(path: str | os.PathLike[str]) -> QuantumCircuit:
+    """An OpenQASM 2 file. It may use the gates that Qiskit once added to `qelib1.inc`, or define them its own way."""
+    text = without_comments(Path(path))
+    included = [Path(path).parent / name for name in re.findall(r'include\s*"(.*?)"', text) if name != "qelib1.inc"]
+    texts = [text, *(without_comments(file) for file in included if file.is_file())]
+    defined = set(re.findall(r"\bgate\s+(\w+)", "\n".join(texts)))
+    added = [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined]
+    try:
+        return qasm2.loads(
+            text,
+            include_path=[Path(path).parent],
+            custom_instructions=added,
+            custom_classical=qasm2.LEGACY_CUSTOM_CLASSICAL,
+        )
+    except qasm2.QASM2ParseError as error:
+        raise InputError(error.message.replace("<input>", os.fspath(path))) from None
 
 
 def operator(part: NDArray[np.void], qubits: int) -> SparsePauliOp:
-    """Some rows of `hashferry.operator_parts`, from a job of so many qubits."""
-    bits = np.unpackbits(part["pauli"], axis=1, count=2 * qubits, bitorder="little").astype(bool)
-    return SparsePauliOp(PauliList.from_symplectic(bits[:, 1::2], bits[:, ::2]), part["coefficient"])
+    """Some rows of `hashferry.operator_parts`, from a job of so many qubits. With no rows it is 0."""
+    if "pauli" not in (part.dtype.names or ()):
+        raise InputError("these rows hold no Pauli strings; a job with max_length writes Majorana strings")
+    bits = np.unpackbits(part["pauli"], axis=1, bitorder="little").astype(bool)
+    if part["pauli"].shape[1] != math.ceil(qubits / 4) or bits[:, 2 * qubits :].any():
+        raise InputError(f"these rows are not from a job of {qubits} qubits")
+    if len(part) == 0:
+        return SparsePauliOp("I" * qubits, 0)
+    strings = PauliList.from_symplectic(bits[:, 1 : 2 * qubits : 2], bits[:, : 2 * qubits : 2])
+    return SparsePauliOp(strings, part["coefficient"])
 
 
-def string(letters: str, qubits: Sequence[int]) -> str:
-    return " ".join(f"{letter}{qubit}" for letter, qubit in zip(letters, qubits, strict=True))
+def without_comments(path: Path) -> str:
+    return re.sub("//.*", "", path.read_text(encoding="utf-8-sig", errors="replace"))
 
 
-def gates(
-    circuit: QuantumCircuit, outer_qubits: Sequence[int], indices: Mapping[Parameter, int], within: str
-) -> Iterator[Entry]:
-    """A circuit's gates. Those that a job has no word for are replaced by Qiskit's definitions of them."""
-    for instruction in circuit.data:
-        name, qubits = instruction.name, [outer_qubits[circuit.find_bit(qubit).index] for qubit in instruction.qubits]
-        place = f"{name!r} on qubits {qubits}{within}"
-        # A user's own gate may have any name.
-        is_standard = instruction.is_standard_gate()
-        if is_standard and name in CLIFFORDS:
-            yield {"gate": name, "qubits": qubits}
-        elif is_standard and name in ROTATIONS:
-            for letters, number in ROTATIONS[name]:
-                yield from rotations(letters, qubits, instruction.params[number], indices, place)
-        elif (definition := getattr(instruction.operation, "definition", None)) is not None:
-            yield from gates(definition, qubits, indices, f", within {place}")
-        elif name not in IDLE:
-            raise InputError(f"{place} cannot be expressed by rotations and Clifford gates")
+def point_of(circuit: QuantumCircuit, parameters: ArrayLike | Mapping[Parameter, float]) -> list[float]:
+    if isinstance(parameters, Mapping):
+        if missing := [parameter for parameter in circuit.parameters if parameter not in parameters]:
+            raise InputError(f"the point has no value for the parameter {missing[0]}")
+        parameters = [parameters[parameter] for parameter in circuit.parameters]
+    point = np.asarray(parameters).astype(np.float64, casting="same_kind")
+    if point.shape != (circuit.num_parameters,):
+        raise InputError(f"the circuit has {circuit.num_parameters} parameters, but the point has shape {point.shape}")
+    return list(point.tolist())
 
 
-def rotations(
-    letters: str, qubits: list[int], angle: ParameterExpression | float, indices: Mapping[Parameter, int], place: str
-) -> Iterator[Entry]:
+def check_qubits(circuit: QuantumCircuit, observable: SparsePauliOp, laid_out: bool) -> None:
+    remedy = "The circuit was transpiled, so it takes observable.apply_layout(circuit.layout)"
+    if observable.num_qubits != circuit.num_qubits:
+        counts = f"the circuit has {circuit.num_qubits} qubits, but the observable has {observable.num_qubits}"
+        raise InputError(counts if circuit.layout is None else f"{counts}. {remedy}")
+    # On a wider device the observable's own width shows that it was laid out. Here nothing can.
+    if circuit.layout is not None and not laid_out:
+        places = circuit.layout.final_index_layout()
+        moved = observable.apply_layout(places) if len(places) == circuit.num_qubits else observable
+        if (observable - moved).simplify(atol=0, rtol=0).coeffs.any():
+            warnings.warn(f"{remedy}. If that is done, say laid_out=True", stacklevel=3)
+
+
+def prepared(preparation: QuantumCircuit | Clifford | Sequence[Entry], qubits: int, used: set[int]) -> list[Entry]:
+    if isinstance(preparation, Clifford):
+        preparation = preparation.to_circuit()
+    if not isinstance(preparation, QuantumCircuit):
+        return list(preparation)
+    if preparation.num_qubits != qubits:
+        raise InputError(f"the circuit has {qubits} qubits, but the preparation has {preparation.num_qubits}")
+    found: list[Entry] = []
+    for step in unitary(steps(preparation, range(qubits)), used, is_last=False):
+        own = entries([step], preparation.parameters)
+        if not all("gate" in entry or is_quarter_turn(entry) for entry in own):
+            raise InputError(f"a preparation takes only Clifford gates, and {step.place} is not made of those")
+        found += own
+    return found
+
+
+def unitary(all_steps: Iterable[Step], used: set[int], is_last: bool) -> Iterator[Step]:
+    """Leaves out phases, resets of qubits that are not yet `used`, and measurements that end the last circuit."""
+    measured: dict[int, str] = {}
+    for step in all_steps:
+        name = step.name if isinstance(step, Named) else None
+        if name == "measure":
+            if not is_last:
+                raise InputError(f"{step.place} cannot be expressed, since other gates may follow it")
+            measured.update(dict.fromkeys(step.qubits, step.place))
+        elif earlier := [measured[qubit] for qubit in step.qubits if qubit in measured]:
+            raise InputError(f"{earlier[0]} cannot be expressed, since {step.place} follows it")
+        elif name == "reset":
+            if not used.isdisjoint(step.qubits):
+                raise InputError(f"{step.place} cannot be expressed, since the qubit may not be 0 there")
+        elif step.qubits:
+            used.update(step.qubits)
+            yield step
+
+
+def entries(all_steps: Iterable[Step], parameters: Iterable[Parameter]) -> list[Entry]:
+    indices = {parameter: index for index, parameter in enumerate(parameters)}
+    found: list[Entry] = []
+    for step in all_steps:
+        found += (
+            rotations(step, indices) if isinstance(step, Rotation) else [{"gate": step.name, "qubits": step.qubits}]
+        )
+    return found
+
+
+def rotations(step: Rotation, indices: Mapping[Parameter, int]) -> Iterator[Entry]:
     """One rotation for each parameter in the angle, and one for the rest of it."""
+    letters, qubits, angle, place = step
     pauli = string(letters, qubits)
     if isinstance(angle, ParameterExpression):
+        if unknown := [parameter for parameter in angle.parameters if parameter not in indices]:
+            raise InputError(f"{place} has the parameter {unknown[0]}, which is not among the job's")
         for parameter in sorted(angle.parameters, key=indices.__getitem__):
-            try:
-                scale = real(complex(angle.gradient(parameter)))
-            except (TypeError, RuntimeError):
-                raise InputError(f"{place} has the angle {angle}, which is not linear in its parameters") from None
-            yield {"pauli": pauli, "parameter": indices[parameter], "scale": scale}
+            yield {"pauli": pauli, "parameter": indices[parameter], "scale": slope(angle, parameter, place)}
         angle = angle.bind(dict.fromkeys(angle.parameters, 0))
     rest = real(complex(angle))
     if not math.isfinite(rest):
         raise InputError(f"{place} has the angle {rest}")
-    turns = round(rest / (math.pi / 2))
-    if letters in QUARTER_TURNS and abs(rest - turns * math.pi / 2) <= ROUNDING:
-        yield from ({"gate": name, "qubits": qubits} for name in QUARTER_TURNS[letters] * (turns % 4))
-    elif rest != 0:
+    turns = quarter_turns(rest)
+    if turns is None:
         yield {"pauli": pauli, "angle": rest}
+    elif letters in QUARTER_TURNS:
+        yield from ({"gate": name, "qubits": qubits} for name in QUARTER_TURNS[letters] * (turns % 4))
+    elif turns != 0:
+        yield {"pauli": pauli, "angle": turns * math.pi / 2}
+
+
+def slope(angle: ParameterExpression, parameter: Parameter, place: str) -> float:
+    if isinstance(angle, Parameter):
+        return 1.0
+    try:
+        # Qiskit 2.0 fails on a gradient that is a number of complex type, but not on an expression.
+        found = (angle * UNIT).gradient(parameter)
+        if isinstance(found, ParameterExpression):
+            found = found.bind({UNIT: 1}, allow_unknown_parameters=True)
+        return real(complex(found))
+    except (TypeError, RuntimeError):
+        raise InputError(f"{place} has the angle {angle}, which is not linear in its parameters") from None
+
+
+def quarter_turns(angle: float) -> int | None:
+    turns = round(angle / (math.pi / 2))
+    return turns if abs(angle - turns * math.pi / 2) <= ROUNDING else None
+
+
+def is_quarter_turn(entry: Entry) -> bool:
+    return "angle" in entry and quarter_turns(entry["angle"]) is not None

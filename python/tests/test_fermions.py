@@ -1,6 +1,7 @@
 """Fermionic problems on native ranks, held against OpenFermion's matrices and against monoprop."""
 
 import itertools
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,7 @@ openfermion = pytest.importorskip("openfermion")
 
 from openfermion import FermionOperator, hermitian_conjugated  # noqa: E402
 
-from hashferry.openfermion import rotations, terms  # noqa: E402
+from hashferry.openfermion import preparation, rotations, terms  # noqa: E402
 
 
 def hubbard_quench(side: int, steps: int, **fields: Any) -> dict[str, Any]:
@@ -94,3 +95,43 @@ def test_a_generator_that_is_not_one_gate_is_refused() -> None:
         rotations(FermionOperator("1^ 0") - FermionOperator("0^ 1"), parameter=0)
     with pytest.raises(hashferry.InputError, match="do not commute"):
         rotations(openfermion.fermi_hubbard(2, 1, 1.0, 4.0), angle=0.1)
+    with pytest.raises(hashferry.InputError, match="X0 Z1 and Z0 do not commute"):
+        rotations(openfermion.QubitOperator("X0 Z1") + openfermion.QubitOperator("Z0"), angle=0.1)
+    with pytest.raises(hashferry.InputError, match=r"\[0\] and \[1, 2, 3\] do not commute"):
+        rotations(openfermion.MajoranaOperator((0,)) + openfermion.MajoranaOperator((1, 2, 3), 1j), angle=0.1)
+
+
+@pytest.mark.parametrize("spelling", [lambda operator: operator, openfermion.jordan_wigner])
+def test_a_pool_and_a_step_follow_the_reference_state(spelling: Callable) -> None:
+    hamiltonian = openfermion.get_fermion_operator(openfermion.random_interaction_operator(4, seed=2))
+    raised = FermionOperator("3^ 2^ 1 0", 1j)
+    excitation = raised + hermitian_conjugated(raised)
+
+    def exact(angle: float) -> float:
+        state = openfermion.jw_configuration_state([0, 1], 4)
+        state = expm_multiply(-0.5j * angle * openfermion.get_sparse_operator(excitation, 4), state)
+        return openfermion.expectation(openfermion.get_sparse_operator(hamiltonian), state).real
+
+    fields = {"kind": "pauli", "qubits": 4, "observable": terms(spelling(hamiltonian)), "gates": [], "gradient": False}
+    fields |= {"preparation": preparation(FermionOperator("1^ 0^")), "pool": [terms(spelling(excitation))]}
+    with hashferry.PauliJob(fields, 2) as job:
+        result = job.grow(rotations(spelling(excitation), angle=0.7))
+    assert result.value == pytest.approx(exact(0.7), abs=1e-12)
+    assert result.slopes == pytest.approx([(exact(0.7 + 1e-5) - exact(0.7 - 1e-5)) / 2e-5], abs=1e-8)
+    for state in (FermionOperator("1^ 0"), FermionOperator("1^ 1^"), excitation, [0, 1]):
+        with pytest.raises(hashferry.InputError, match="one product of creation operators"):
+            preparation(state)
+
+
+@pytest.mark.parametrize(
+    "random",
+    [
+        openfermion.random_interaction_operator,
+        openfermion.random_quadratic_hamiltonian,
+        openfermion.random_diagonal_coulomb_hamiltonian,
+    ],
+)
+def test_a_hamiltonian_has_the_same_terms_in_any_units(random: Callable) -> None:
+    hamiltonian, unit = random(3, seed=1), 2.0**-60
+    expected = terms(openfermion.get_fermion_operator(hamiltonian))
+    assert terms(hamiltonian * unit) == [{**term, "coefficient": term["coefficient"] * unit} for term in expected]

@@ -106,6 +106,8 @@ def test_what_cannot_be_expressed_is_named() -> None:
 
     measured, prepared, opaque, curved = (QuantumCircuit(2, 1) for _ in range(4))
     measured.measure(1, 0)
+    measured.cx(1, 0)
+    prepared.h(1)
     prepared.initialize([0, 1], 1)
     opaque.append(Gate("oracle", 2, []), [1, 0])
     curved.rx(Parameter("a") * Parameter("b"), 0)

@@ -1,0 +1,199 @@
+"""Qiskit's circuits as named gates and Pauli rotations. Phases are kept, since a control makes them count."""
+
+import itertools
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+from qiskit.circuit import (
+    AnnotatedOperation,
+    BoxOp,
+    CircuitInstruction,
+    ControlledGate,
+    ControlModifier,
+    InverseModifier,
+    Operation,
+    ParameterExpression,
+    QuantumCircuit,
+)
+from qiskit.circuit.library import PauliEvolutionGate, PermutationGate, UnitaryGate, get_standard_gate_name_mapping
+from qiskit.exceptions import QiskitError
+from qiskit.quantum_info import Clifford, Operator, SparsePauliOp
+from qiskit.synthesis import LieTrotter, synth_permutation_basic
+
+from hashferry._native import InputError
+from hashferry._qiskit_terms import paulis
+from hashferry._strings import first_clash, string
+
+CLIFFORDS = {"id", "x", "y", "z", "h", "s", "sdg", "sx", "sxdg", "cx", "cy", "cz", "swap"}
+INVERSES = {"s": "sdg", "sdg": "s", "sx": "sxdg", "sxdg": "sx"}
+IDLE = {"barrier", "delay"}
+
+# The rotations that make up a gate, in order: each one's string, the place of its angle, and a factor for that.
+ROTATIONS = {name: [(name[1:].upper(), 0, 1)] for name in ("rx", "ry", "rz", "rxx", "ryy", "rzz", "rzx")}
+ROTATIONS |= {
+    "p": [("Z", 0, 1), ("", 0, -1)],
+    "u": [("Z", 2, 1), ("Y", 0, 1), ("Z", 1, 1), ("", 1, -1), ("", 2, -1)],
+    "global_phase": [("", 0, -2)],
+}
+
+# Each control of an annotated rotation doubles the rotations that it takes.
+MOST_CONTROLS = 16
+
+# Qiskit's circuit for a matrix may be off by about 1e-4. One that is off by more than this is wrong.
+MATRIX_ERROR = 1e-2
+MATRIX_ROUNDING = 1e-13
+
+
+class Named(NamedTuple):
+    """One of `CLIFFORDS`, a measurement or a reset."""
+
+    name: str
+    qubits: list[int]
+    place: str
+    """Where it is in the user's circuit, for messages."""
+
+
+class Rotation(NamedTuple):
+    """`exp(-i angle G / 2)`. With no letters it is a phase."""
+
+    letters: str
+    qubits: list[int]
+    angle: ParameterExpression | float
+    place: str
+
+
+Step: TypeAlias = Named | Rotation
+
+
+def steps(circuit: QuantumCircuit, outer_qubits: Sequence[int], within: str = "") -> Iterator[Step]:
+    """A circuit on these qubits, in order."""
+    yield Rotation("", [], -2 * circuit.global_phase, within or "the circuit's phase")
+    for instruction in circuit.data:
+        qubits = [outer_qubits[circuit.find_bit(qubit).index] for qubit in instruction.qubits]
+        place = f"{instruction.name!r} on qubits {qubits}" + (f", within {within}" if within else "")
+        yield from instruction_steps(instruction, qubits, place)
+
+
+def instruction_steps(instruction: CircuitInstruction, qubits: list[int], place: str) -> Iterator[Step]:
+    # A user's own gate may have any name.
+    name = instruction.name if instruction.is_standard_gate() else None
+    if name in CLIFFORDS:
+        yield Named(name, qubits, place)
+    elif name in ROTATIONS:
+        for letters, number, factor in ROTATIONS[name]:
+            angle = instruction.params[number]
+            yield Rotation(letters, qubits[: len(letters)], angle if factor == 1 else factor * angle, place)
+    else:
+        yield from operation_steps(instruction.operation, qubits, place)
+
+
+def operation_steps(operation: Operation, qubits: list[int], place: str) -> Iterator[Step]:
+    if isinstance(operation, AnnotatedOperation):
+        yield from annotated_steps(operation, qubits, place)
+    elif isinstance(getattr(operation, "base_gate", operation), UnitaryGate):
+        yield from matrix_steps(operation, qubits, place)
+    elif (circuit := definition(operation, place)) is not None:
+        check_formula(operation, place)
+        yield from steps(circuit, qubits, place)
+    elif operation.name in ("measure", "reset"):
+        yield Named(operation.name, qubits, place)
+    elif hasattr(operation, "__array__") and not operation.is_parameterized():
+        yield from matrix_steps(UnitaryGate(operation), qubits, place)
+    elif operation.name not in IDLE:
+        raise InputError(f"{place} cannot be expressed by rotations and Clifford gates")
+
+
+def definition(operation: Operation, place: str) -> QuantumCircuit | None:
+    if isinstance(operation, Clifford):
+        return operation.to_circuit()
+    if isinstance(operation, PermutationGate):
+        return synth_permutation_basic(operation.pattern)
+    if isinstance(operation, BoxOp):
+        return operation.body
+    try:
+        return getattr(operation, "definition", None)
+    except (QiskitError, TypeError, ValueError) as error:
+        raise InputError(f"Qiskit has no circuit for {place}: {error}") from None
+
+
+def check_formula(gate: Operation, place: str) -> None:
+    """An evolution gate means the exact exponential, but its definition is one Trotter step unless a user chose."""
+    if isinstance(gate, ControlledGate):
+        # Its definition no longer shows the evolution gates that it was made of.
+        list(instruction_steps(CircuitInstruction(gate.base_gate), list(range(gate.base_gate.num_qubits)), place))
+    if not isinstance(gate, PauliEvolutionGate) or vars(gate.synthesis) != vars(LieTrotter()):
+        return
+    parts = gate.operator if isinstance(gate.operator, list) else [gate.operator]
+    entries = [entry for part in parts for entry in paulis(part).to_sparse_list() if entry[2] != 0]
+    if clash := first_clash([{"pauli": string(*entry[:2])} for entry in entries]):
+        raise InputError(
+            f"{place} has the terms {clash}, which do not commute, so it needs a product formula. Give it one, such as "
+            "synthesis=SuzukiTrotter(reps=10). For one step of LieTrotter, Qiskit's default, use circuit.decompose()"
+        )
+
+
+def matrix_steps(gate: UnitaryGate | ControlledGate, qubits: list[int], place: str) -> Iterator[Step]:
+    """Qiskit rounds a matrix to a simpler one nearby, such as the identity. Small rotations make up for that."""
+    circuit = definition(gate, place)
+    yield from steps(circuit, qubits, place)
+    if isinstance(gate, ControlledGate):
+        gate = AnnotatedOperation(gate.base_gate, ControlModifier(gate.num_ctrl_qubits, gate.ctrl_state))
+    rest, identity = Operator(gate).data @ Operator(circuit).data.conj().T, np.eye(2 ** len(qubits))
+    if np.abs(rest - identity).max() > MATRIX_ERROR:
+        raise InputError(f"Qiskit's circuit for {place} does not have its matrix")
+    # Each pass squares the error.
+    for _ in range(2):
+        generator = SparsePauliOp.from_operator(1j * (rest - rest.conj().T), atol=0, rtol=0)
+        for term in generator[np.abs(generator.coeffs) > MATRIX_ROUNDING]:
+            ((letters, own, angle),) = term.to_sparse_list()
+            yield Rotation(letters, [qubits[qubit] for qubit in own], angle.real, place)
+            rest = rest @ (
+                math.cos(angle.real / 2) * identity + 1j * math.sin(angle.real / 2) * term.paulis[0].to_matrix()
+            )
+
+
+def annotated_steps(operation: AnnotatedOperation, qubits: list[int], place: str) -> Iterator[Step]:
+    """Qiskit's own synthesis of these fails on unbound parameters."""
+    if not operation.modifiers:
+        yield from instruction_steps(CircuitInstruction(operation.base_op), qubits, place)
+        return
+    *others, modifier = operation.modifiers
+    controls = modifier.num_ctrl_qubits if isinstance(modifier, ControlModifier) else 0
+    inner = list(annotated_steps(AnnotatedOperation(operation.base_op, others), qubits[controls:], place))
+    if any(isinstance(step, Named) and step.name not in CLIFFORDS for step in inner):
+        raise InputError(f"{place} modifies a measurement or a reset")
+    if isinstance(modifier, ControlModifier):
+        for step in inner:
+            yield from controlled(step, qubits[:controls], modifier.ctrl_state)
+        return
+    power = -1 if isinstance(modifier, InverseModifier) else modifier.power
+    if not isinstance(power, ParameterExpression) and power == round(power):
+        yield from (inner if power > 0 else [inverse(step) for step in reversed(inner)]) * abs(round(power))
+        return
+    try:
+        matrix = Operator(operation)
+    except (QiskitError, TypeError):
+        raise InputError(f"{place} has the power {power}, which is not linear in its parameters") from None
+    yield from matrix_steps(UnitaryGate(matrix), qubits, place)
+
+
+def inverse(step: Step) -> Step:
+    if isinstance(step, Named):
+        return step._replace(name=INVERSES.get(step.name, step.name))
+    return step._replace(angle=-step.angle)
+
+
+def controlled(step: Step, controls: list[int], state: int) -> Iterator[Step]:
+    if isinstance(step, Named):
+        gate = get_standard_gate_name_mapping()[step.name].control(len(controls), ctrl_state=state, annotated=False)
+        yield from instruction_steps(CircuitInstruction(gate), controls + step.qubits, step.place)
+    elif isinstance(step.angle, ParameterExpression) or step.angle != 0:
+        if len(controls) > MOST_CONTROLS:
+            raise InputError(f"{step.place} has more than the limit of {MOST_CONTROLS} controls; transpile it first")
+        # The projector on a control's 0 is (1 + Z) / 2, and on its 1 it is (1 - Z) / 2.
+        for chosen in range(2 ** len(controls)):
+            qubits = list(itertools.compress(controls, (chosen >> bit & 1 for bit in itertools.count())))
+            angle = step.angle * ((-1) ** (chosen & state).bit_count() / 2 ** len(controls))
+            yield Rotation(step.letters + "Z" * len(qubits), step.qubits + qubits, angle, step.place)

@@ -1,0 +1,45 @@
+"""What the converters share about strings and their coefficients."""
+
+import cmath
+import functools
+import operator
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+from hashferry._native import InputError
+
+# Sums of many products, as in H @ H, leave imaginary parts up to about this share of the largest coefficient.
+ROUNDING = 1e-12
+
+
+def string(letters: Iterable[str], qubits: Iterable[int]) -> str:
+    return " ".join(f"{letter}{qubit}" for letter, qubit in zip(letters, qubits, strict=True))
+
+
+def real_parts(coefficients: Sequence[complex], largest: float) -> list[float]:
+    """The coefficients of Hermitian strings. `largest` is the size of the largest number that went into them."""
+    for number in coefficients:
+        if not cmath.isfinite(number):
+            raise InputError(f"the operator has the coefficient {number}")
+        if abs(number.imag) > ROUNDING * largest:
+            raise InputError(f"the operator is not Hermitian: its coefficients must be real, and one is {number}")
+    return [float(number.real) for number in coefficients]
+
+
+def first_clash(entries: Sequence[Mapping[str, Any]]) -> str | None:
+    """Names two of a job's entries whose strings do not commute. All are of one spelling."""
+    # Strings anticommute if an odd number of one's factors clash with the other. This has a bit for each string so far.
+    clashes: defaultdict[object, int] = defaultdict(int)
+    for number, entry in enumerate(entries):
+        spelling = "pauli" if "pauli" in entry else "majorana"
+        if spelling == "pauli":
+            factors = entry["pauli"].split()
+            clashing = [other + factor[1:] for factor in factors for other in "XYZ" if other != factor[0]]
+        else:
+            factors = clashing = entry["majorana"] + ["odd"] * (len(entry["majorana"]) % 2)
+        if odd := functools.reduce(operator.xor, (clashes[factor] for factor in factors), 0):
+            return f"{entries[odd.bit_length() - 1][spelling]} and {entry[spelling]}"
+        for factor in clashing:
+            clashes[factor] |= 1 << number
+    return None
