@@ -1,8 +1,10 @@
 """A `pauli` job as a function, for optimisers."""
 
+import contextlib
 import dataclasses
 import json
 import os
+import warnings
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
@@ -10,14 +12,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from hashferry._launcher import Launcher
+from hashferry._launcher import LOG, Launcher
 from hashferry._native import InputError, UsageError
 
 # Libraries keep coefficients as complex numbers, and their arithmetic leaves imaginary parts up to about this size.
 ROUNDING = 1e-14
-
-# The launcher reads so many points ahead of its answers, so writing them never waits for a reply to be read.
-POINTS_AT_ONCE = 16
 
 
 @dataclasses.dataclass(frozen=True)
@@ -34,6 +33,10 @@ class PauliResult:
     """One for each of `values_of_last`."""
     slopes: NDArray[np.float64] | None = None
     """One for each candidate of the `pool`."""
+    steps: int = 0
+    """The steps that the circuit had grown by."""
+    operator: str | None = None
+    """The name of the `operator` that was written, for `operator_parts`."""
 
 
 class PauliJob:
@@ -48,7 +51,10 @@ class PauliJob:
     """
 
     terms: int
+    """Those of the build. With no gradient, those at `parameters` after the latest step."""
     pairs: int
+    operator: str | None
+    """The name of the `operator` that was written last, for `operator_parts`."""
     parameters: NDArray[np.float64]
     """The point at which the job was built."""
     summary: dict[str, Any] | None
@@ -80,6 +86,18 @@ class PauliJob:
         ready = self._launcher.ready
         self.terms, self.pairs, self.summary = ready["terms"], ready["pairs"], None
         self.parameters = np.array(ready["parameters"], dtype=np.float64)
+        self.operator = ready.get("operator")
+        self._steps: int = ready.get("grown_steps", 0)
+        # Whether it is yet to be seen where this driver goes on from, and whether it has asked for the steps by then.
+        self._is_open, self._has_asked = self._steps > 0, False
+        if "warning" in ready:
+            warnings.warn(ready["warning"], stacklevel=2)
+
+    @property
+    def steps(self) -> int:
+        """The steps that the job has grown by, with those that its `dir` holds from earlier runs."""
+        self._has_asked = True
+        return self._steps
 
     @property
     def pid(self) -> int:
@@ -102,26 +120,41 @@ class PauliJob:
 
     def evaluate(self, parameters: ArrayLike | None = None) -> PauliResult:
         """All that the job gives at a point, which is its own unless given."""
-        return self._result(self._checked(self.parameters if parameters is None else parameters))
+        (reply,) = self._ask([self._checked(self.parameters if parameters is None else parameters)])
+        return self._result(reply)
 
     def grow(self, gates: Iterable[Mapping[str, Any]]) -> PauliResult:
-        """Puts gates before the circuit's own, so that they act first on the state, and evaluates at `parameters`.
+        """Puts gates before the circuit's own and after its `preparation`, and evaluates at `parameters`.
 
         It is for a job with no gradient. If the last evaluation was at `parameters` too, only the new gates are passed.
+        A script that is run again with the same `dir` gets its finished steps at once.
         """
-        return self._result({"grow": json.loads(json.dumps([dict(gate) for gate in gates], default=plain))})
-
-    def _result(self, request: object) -> PauliResult:
+        request = {"grow": json.loads(json.dumps([dict(gate) for gate in gates], default=plain))}
+        if self._is_open and self._has_asked:
+            # This driver may be going on, so the job must not take equal gates for its first step.
+            self.evaluate()
         (reply,) = self._ask([request])
-        reply.update({name: np.array(part, dtype=np.float64) for name, part in reply.items() if isinstance(part, list)})
-        return PauliResult(**reply)
+        if self._is_open and not self._has_asked and reply["steps"] > 1:
+            LOG.warning("these gates go on from the %d steps that the job's dir holds", self._steps)
+        self.terms, self.pairs = reply["terms"], reply["pairs"]
+        self._steps, self._is_open = max(self._steps, reply["steps"]), False
+        return self._result(reply)
+
+    def continue_from(self, steps: int) -> None:
+        """Makes later calls follow so many of the steps that the job has: 0 to repeat them, `job.steps` to add more."""
+        self._ask([{"steps": int(steps)}])
+        self._is_open = False
+
+    def _result(self, reply: Mapping[str, Any]) -> PauliResult:
+        self.operator = reply.get("operator")
+        fields = {name: part for name, part in reply.items() if name not in ("terms", "pairs")}
+        fields.update({name: np.array(part, np.float64) for name, part in fields.items() if isinstance(part, list)})
+        return PauliResult(**fields)
 
     def _ask(self, requests: Sequence[object]) -> list[dict[str, Any]]:
         if not self._close.alive:
             raise UsageError("the job is closed")
-        replies = []
-        for first in range(0, len(requests), POINTS_AT_ONCE):
-            replies += self._launcher.ask(requests[first : first + POINTS_AT_ONCE])
+        replies = self._launcher.ask(requests)
         for reply in replies:
             if "error" in reply:
                 raise ValueError(reply["error"])
@@ -142,8 +175,10 @@ class PauliJob:
     def __enter__(self) -> "PauliJob":
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, kind: object, *_: object) -> None:
+        # An input that an exception has cut short may well leave the job in doubt.
+        with contextlib.suppress(InputError) if kind else contextlib.nullcontext():
+            self.close()
 
 
 def launch(job: str | os.PathLike[str] | Mapping[str, Any], arguments: Sequence[str]) -> Launcher:

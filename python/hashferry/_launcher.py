@@ -117,10 +117,22 @@ class Launcher:
         self.process.wait()
 
     def _exchange(self, lines: Sequence[str]) -> list[dict[str, Any]]:
+        if len(lines) == 1:
+            self._write(lines)
+            return [self._reply()]
+        # The launcher takes no more lines while its replies are not read.
+        writer = threading.Thread(target=self._write, args=[lines], name="hashferry requests", daemon=True)
+        writer.start()
+        try:
+            return [self._reply() for _ in lines]
+        finally:
+            writer.join()
+
+    def _write(self, lines: Sequence[str]) -> None:
         # A launcher that has gone explains itself when its reply is missed.
         with contextlib.suppress(BrokenPipeError):
-            print(*lines, sep="\n", file=self._requests, flush=True)
-        return [self._reply() for _ in lines]
+            self._requests.writelines(line + "\n" for line in lines)
+            self._requests.flush()
 
     def _reply(self) -> dict[str, Any]:
         line = self._replies.readline()

@@ -1,20 +1,24 @@
 //! `hashferry solve --points`: a line of parameters in, a line of value and gradient out, in order.
 
+mod afresh;
+mod lines;
+
 use std::collections::VecDeque;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{self, BufReader};
 use std::path::Path;
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
 use hashferry_agent::Event;
 use hashferry_workloads::answer::{self, Outcome};
-use hashferry_workloads::job::{self, PauliJob};
-use hashferry_workloads::pauli::Requests;
+use hashferry_workloads::job::{JobError, Method, PauliJob};
+use hashferry_workloads::pauli::point_request;
 use hashferry_workloads::{Answer, Job};
 use rustix::process::{Signal, getpid, kill_process};
 use serde::Serialize;
 
+use self::lines::{Line, Lines};
 use super::solve::decode;
 use crate::args::Solve;
 use crate::display::{Evaluation, is_unread, json, print, say};
@@ -26,8 +30,11 @@ use crate::{input, limits};
 enum Reply {
     Ready { ready: bool, terms: u64, pairs: u64, parameters: Vec<f64> },
     Answer(Evaluation),
+    Afresh(afresh::Reply),
     Refusal { error: String },
 }
+
+const OVERFLOW: &str = "the answer overflowed: it does not fit in a 64-bit float";
 
 /// The replies that are due. The thread that reads points adds to them, and the job's events settle them.
 #[derive(Default)]
@@ -36,6 +43,8 @@ struct Replies {
     unannounced: Option<Vec<f64>>,
     /// `None` holds the place of a point that the ranks have yet to answer.
     queue: VecDeque<Option<Reply>>,
+    /// Takes the ranks' answers in a job with no gradient, which waits for each.
+    dialogue: Option<Sender<Vec<u8>>>,
     /// Why no more points are taken, if that is not the end of the input.
     broken: Option<Error>,
     /// The input may hold more points.
@@ -58,14 +67,19 @@ impl Replies {
         }
     }
 
-    fn refuse(&mut self, error: String) {
+    fn settle(&mut self, reply: Reply) {
+        self.queue.push_back(Some(reply));
+        self.print_settled();
+    }
+
+    fn refuse(&mut self, line: &Line, error: JobError) {
+        let error = JobError { line: line.number, ..error }.to_string();
         // Its reply waits for the build, which may be long.
         if self.first_mistake.is_none() {
             say(format_args!("a point is refused: {}", self.first_mistake.insert(error.clone())));
         }
         self.bad_lines += 1;
-        self.queue.push_back(Some(Reply::Refusal { error }));
-        self.print_settled();
+        self.settle(Reply::Refusal { error });
     }
 
     /// Whether a job whose ranks have finished has done what was asked.
@@ -99,19 +113,30 @@ impl Server {
         if path == Path::new("-") && arguments.job == path {
             return Err(usage("the job and the points cannot both come from standard input"));
         }
-        let (sender, receiver) = mpsc::sync_channel(limits::POINTS_AHEAD);
+        let (sender, receiver) = mpsc::sync_channel(0);
         if machine > 0 {
             return Ok(Some((Self(Arc::default()), receiver)));
         }
-        let points = BufReader::new(input::open(&path)?);
-        let replies = Replies { unannounced: Some(job.parameters.clone()), is_reading: true, ..Replies::default() };
+        let lines = Lines::new(BufReader::new(input::open(&path)?));
+        let (mut replies, (answer_sender, answers)) =
+            (Replies { is_reading: true, ..Replies::default() }, mpsc::channel());
+        match job.additions.method {
+            Method::Afresh => replies.dialogue = Some(answer_sender),
+            _ => replies.unannounced = Some(job.parameters.clone()),
+        }
         let server = Self(Arc::new(Mutex::new(replies)));
         let (reader, job) = (server.clone(), job.clone());
         if path == Path::new("-") {
             thread::spawn(stop_when_driver_dies);
         }
         thread::spawn(move || {
-            if let Err(error) = reader.read_points(points, job, &sender) {
+            let read = match job.additions.method {
+                Method::Afresh => reader.converse(lines.read_ahead(&path), job, &mut |request| {
+                    sender.send(request).ok().and_then(|()| answers.recv().ok())
+                }),
+                _ => reader.read_points(lines, &job, &sender),
+            };
+            if let Err(error) = read {
                 reader.replies().broken.get_or_insert(input::unreadable(&path, &error));
             }
             reader.replies().is_reading = false;
@@ -123,43 +148,24 @@ impl Server {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn read_points(
-        &self,
-        mut points: impl BufRead,
-        mut job: PauliJob,
-        ranks: &SyncSender<Vec<u8>>,
-    ) -> std::io::Result<()> {
-        let mut requests = Requests::default();
-        for number in 1u64.. {
-            let mut line = Vec::new();
-            let length = points.by_ref().take(job::limits::FILE_BYTES + 1).read_until(b'\n', &mut line)?;
-            if length == 0 || self.replies().broken.is_some() {
-                break;
-            }
-            if length as u64 > job::limits::FILE_BYTES {
-                return Err(std::io::Error::other(format!("line {number} is longer than a job file may be")));
-            }
-            if line.trim_ascii().is_empty() {
-                continue;
-            }
-            self.replies().lines += 1;
-            let point = if job.additions.method == job::Method::Afresh && line.trim_ascii_start().starts_with(b"{") {
-                job.grown(line.trim_ascii_end()).map(|grown| {
-                    job = grown;
-                    requests.grow(&job);
-                    job.parameters.clone()
-                })
-            } else {
-                job.parse_point(line.trim_ascii_end())
-            };
-            match point {
+    /// Counts a line, unless no more are taken.
+    fn takes_line(&self) -> bool {
+        let mut replies = self.replies();
+        replies.lines += 1;
+        replies.broken.is_none()
+    }
+
+    fn read_points(&self, lines: Lines, job: &PauliJob, ranks: &SyncSender<Vec<u8>>) -> io::Result<()> {
+        for line in lines.take_while(|_| self.takes_line()) {
+            let line = line?;
+            match job.parse_point(&line.text) {
                 Ok(point) => {
                     self.replies().queue.push_back(None);
-                    if ranks.send(requests.at(&point)).is_err() {
+                    if ranks.send(point_request(point)).is_err() {
                         break;
                     }
                 }
-                Err(error) => self.replies().refuse(job::JobError { line: number as usize, ..error }.to_string()),
+                Err(error) => self.replies().refuse(&line, error),
             }
         }
         Ok(())
@@ -176,7 +182,9 @@ impl Server {
                 (_, None) => {}
             },
             Event::Answer(bytes) => {
-                if let Some(place) = replies.queue.iter_mut().find(|place| place.is_none()) {
+                if let Some(dialogue) = &replies.dialogue {
+                    let _ = dialogue.send(bytes.clone());
+                } else if let Some(place) = replies.queue.iter_mut().find(|place| place.is_none()) {
                     *place = Some(reply(bytes));
                 }
             }
@@ -205,6 +213,6 @@ fn reply(answer: &[u8]) -> Reply {
     match postcard::from_bytes::<Outcome>(answer).map(Evaluation::from) {
         Ok(evaluation) if evaluation.is_finite() => Reply::Answer(evaluation),
         Err(error) => Reply::Refusal { error: format!("rank 0 gave no readable answer: {error}") },
-        _ => Reply::Refusal { error: "the answer overflowed: it does not fit in a 64-bit float".into() },
+        _ => Reply::Refusal { error: OVERFLOW.into() },
     }
 }

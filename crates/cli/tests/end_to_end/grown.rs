@@ -1,1 +1,170 @@
-//! Gates that were grown survive any restart.
+//! Jobs that grow, and are launched again.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Finished, Running, Scratch};
+
+const SERVE: &str = "solve job.json -n 3 --dir state --points";
+const OWN_POINT: &str = "[0.6, 0.9]";
+const OTHER_POINT: &str = "[0.2, 1.3]";
+
+/// A job with no gate, and the lines that grow it into the ring. No two have the same strings.
+fn ring() -> (Scratch, Vec<String>) {
+    let scratch = Scratch::new();
+    let gates = scratch.read_json("ising-ring.json")["gates"].as_array().unwrap().clone();
+    scratch.vary("ising-ring.json", "whole.json", json!({"gradient": false, "evaluate_at": []}));
+    scratch.vary("whole.json", "job.json", json!({"gates": []}));
+    let steps = gates.rchunks(gates.len() / 5 + 1).map(|step| json!({"grow": step}).to_string()).collect();
+    (scratch, steps)
+}
+
+fn lines_of(finished: &Finished) -> Vec<Value> {
+    finished.stdout.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+fn serve(scratch: &Scratch, lines: &[impl AsRef<str>], command: &str) -> Finished {
+    scratch.write("lines", lines.iter().map(|line| format!("{}\n", line.as_ref())).collect::<String>());
+    scratch.run(&format!("{command} lines --json"))
+}
+
+/// The ready line, the replies and the result.
+fn served(scratch: &Scratch, lines: &[impl AsRef<str>], command: &str) -> (Value, Vec<Value>, Value) {
+    let mut replies = lines_of(&serve(scratch, lines, command).expect(0, &[]));
+    let (ready, result) = (replies.remove(0), replies.pop().unwrap());
+    (ready, replies, result)
+}
+
+/// The replies of a job that nothing befalls.
+fn unharmed(scratch: &Scratch, lines: &[impl AsRef<str>]) -> Vec<Value> {
+    served(scratch, lines, "solve job.json -n 3 --no-commit --points").1
+}
+
+fn ask(run: &mut Running, line: &str) -> Value {
+    run.send_line(line);
+    run.next_json()
+}
+
+/// Has the lines answered, and then crashes.
+fn crash_after(scratch: &Scratch, lines: &[impl AsRef<str>]) -> Vec<Value> {
+    let mut run = scratch.start(&format!("{SERVE} -"));
+    run.next_json();
+    let replies = lines.iter().map(|line| ask(&mut run, line.as_ref())).collect();
+    run.kill_all();
+    replies
+}
+
+#[test]
+fn a_relaunch_has_every_answered_step_and_goes_on_with_new_lines() {
+    let (scratch, steps) = ring();
+    let lines = [&steps[..3], &[OTHER_POINT.into(), OWN_POINT.into()], &steps[3..]].concat();
+    let right = unharmed(&scratch, &lines);
+    assert_eq!(crash_after(&scratch, &lines[..3]), right[..3]);
+    let (ready, replies, result) = served(&scratch, &lines[3..], SERVE);
+    assert_eq!((&ready["grown_steps"], &ready["terms"]), (&json!(3), &right[2]["terms"]));
+    assert_eq!(replies, right[3..]);
+
+    let (whole, last) = (scratch.json("reference whole.json"), replies.last().unwrap());
+    assert!((last["value"].as_f64().unwrap() - whole["evaluations"][0]["value"].as_f64().unwrap()).abs() < 1e-12);
+    for count in ["terms", "pairs"] {
+        assert_eq!((&last[count], &result[count]), (&whole[count], &whole[count]));
+    }
+}
+
+#[test]
+fn the_same_input_again_gets_its_finished_steps_at_once() {
+    let (scratch, steps) = ring();
+    let trotter = vec![steps[0].clone(); 5];
+    for (number, lines) in [steps, [&[OWN_POINT.into()], &trotter[..]].concat()].into_iter().enumerate() {
+        let (_, right, whole) = served(&scratch, &lines, &format!("solve job.json -n 3 --dir whole-{number} --points"));
+        crash_after(&scratch, &lines[..4]);
+        for _ in 0..2 {
+            let (_, replies, result) = served(&scratch, &lines, SERVE);
+            assert_eq!((&replies, &result["rounds"]), (&right, &whole["rounds"]));
+        }
+        std::fs::remove_dir_all(scratch.path("state")).unwrap();
+    }
+}
+
+#[test]
+fn points_between_repeated_steps_see_the_circuit_of_their_place() {
+    let (scratch, steps) = ring();
+    let lines: Vec<_> = steps.iter().flat_map(|step| [OTHER_POINT, step, OWN_POINT]).collect();
+    let right = unharmed(&scratch, &lines);
+    crash_after(&scratch, &lines[..9]);
+    assert_eq!(served(&scratch, &lines, SERVE).1, right);
+    assert!(right.iter().skip(1).step_by(3).eq(&unharmed(&scratch, &steps)), "a point between two steps changed one");
+}
+
+#[test]
+fn a_rank_that_is_killed_with_nothing_stored_changes_no_bit() {
+    let (scratch, steps) = ring();
+    let mut run = scratch.start("solve job.json -n 3 --no-commit --points -");
+    run.next_json();
+    for (number, (step, right)) in steps.iter().zip(unharmed(&scratch, &steps)).enumerate() {
+        if number >= 2 {
+            run.rank(number as u32 % 3).signal(Signal::KILL);
+        }
+        assert_eq!(ask(&mut run, step), right);
+    }
+    run.finish().expect(0, &["restart 3"]);
+}
+
+#[test]
+fn a_resize_keeps_the_steps_and_their_bits() {
+    let (scratch, mut steps) = ring();
+    // Their notes are long enough to lie on every rank.
+    let slight = json!({"grow": vec![json!({"pauli": "Z0 Z1", "angle": 1e-4}); 4000]}).to_string();
+    steps.insert(1, slight);
+    let (_, first, _) = served(&scratch, &steps[..4], SERVE);
+    let at_two = served(&scratch, &steps, "solve job.json -n 2 --no-commit --points").1;
+    let (ready, replies, _) = served(&scratch, &steps[..5], "solve job.json -n 2 --dir state --resize --points");
+    assert_eq!((&ready["grown_steps"], &replies[..4], &replies[4]), (&json!(4), &first[..], &at_two[4]));
+    assert_eq!(served(&scratch, &steps[..5], "solve job.json -n 5 --dir state --resize --points").1, replies);
+}
+
+#[test]
+fn a_line_that_may_be_old_or_new_is_refused_until_the_input_says_which() {
+    let (scratch, steps) = ring();
+    let lines = [&steps[0], &steps[1], &steps[1], &steps[0]];
+    let right = unharmed(&scratch, &lines);
+    crash_after(&scratch, &lines[..3]);
+    let other_angles = steps[0].replacen("\"parameter\":1", "\"parameter\":0", 1);
+    let doubtful: [(&[&str], &str); 4] = [
+        (&[&steps[1]], "step 2 again or a new one"),
+        (&[OWN_POINT, &steps[0]], "step 1 again or a new one"),
+        (&[&other_angles], "step 1 with other angles"),
+        (&[&steps[0], &steps[2]], "not the gates of step 2"),
+    ];
+    for (start, cause) in doubtful {
+        let finished = serve(&scratch, &[start, &[&steps[3], OWN_POINT]].concat(), SERVE).expect(2, &[cause]);
+        let replies = lines_of(&finished);
+        assert_eq!((&replies[0]["grown_steps"], replies.len()), (&json!(3), start.len() + 3));
+        for reply in &replies[start.len()..] {
+            assert!(reply["error"].as_str().unwrap().contains("{\"steps\": N}"), "{reply}");
+        }
+    }
+    serve(&scratch, &["{\"steps\": 4}", &steps[0]], SERVE).expect(2, &["cannot go on from 4 steps"]);
+    // A driver that never got the third answer.
+    let (_, replies, _) = served(&scratch, &[lines[2], "{\"steps\": 2}", lines[2], lines[3]], SERVE);
+    assert_eq!(replies[1..], [json!({"steps": 2}), right[2].clone(), right[3].clone()]);
+}
+
+#[test]
+fn equal_steps_that_stop_short_of_the_folders_are_not_passed_off_as_new_ones() {
+    let (scratch, steps) = ring();
+    crash_after(&scratch, &[&steps[0]; 3]);
+    serve(&scratch, &[&steps[0]; 2], SERVE).expect(2, &["those of its first 2", "3 to add more"]);
+    let (_, replies, _) = served(&scratch, &["{\"steps\": 3}", &steps[0]], SERVE);
+    assert_eq!(replies[1], unharmed(&scratch, &[&steps[0]; 4])[3]);
+}
+
+#[test]
+fn a_launch_without_points_answers_for_the_job_file_and_leaves_the_steps() {
+    let (scratch, steps) = ring();
+    let right = unharmed(&scratch, &steps);
+    crash_after(&scratch, &steps[..3]);
+    let own = scratch.json("solve job.json -n 3");
+    assert_eq!(scratch.json("solve job.json -n 3 --dir state")["evaluations"], own["evaluations"]);
+    assert_eq!(served(&scratch, &steps[3..], SERVE).1, right[3..]);
+}

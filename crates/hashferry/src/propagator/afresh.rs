@@ -1,11 +1,15 @@
 //! Propagation at one point that retains nothing: a build with the true angles, and no record, links or pruning.
 
+mod notes;
+mod parts;
+
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
+use self::notes::Notes;
 use super::build::{Build, OwnTerms, Setting, Threshold};
 use super::limits::{self, BUILD_WORK};
 use super::{Algebra, Circuit, Phase, Propagator, log, outgrown};
@@ -31,6 +35,9 @@ pub struct Propagation {
     pub seconds: f64,
 }
 
+/// In place of a request's digest, which is odd. The circuit's digests are then the part's name.
+const PART: u64 = 0;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Position {
     /// Digests: of the point, the threshold and the stops, and of the circuit.
@@ -50,6 +57,7 @@ pub struct Afresh {
     /// On rank 0, each result's digest and where its bytes start.
     index: Buffer<[u64; 2]>,
     results: Buffer<u8>,
+    notes: Notes,
 }
 
 impl Afresh {
@@ -64,7 +72,7 @@ impl Afresh {
             true => world.restore_value("propagation")?.zip(Build::restore(world, words)?.map(Box::new)),
             false => None,
         };
-        Ok(Self { run, index, results })
+        Ok(Self { run, index, results, notes: Notes::restore(world)? })
     }
 
     /// Its terms then have the regions that a build would.
@@ -75,6 +83,10 @@ impl Afresh {
     pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
         if !self.index.is_empty() {
             save.append("index of propagations", &self.index).append("propagations", &self.results);
+        }
+        // Even empty notes tell these terms from those of an earlier version.
+        if self.has_terms() || !self.notes.is_empty() {
+            self.notes.save(save);
         }
     }
 
@@ -114,21 +126,36 @@ impl<A: Algebra> Propagator<A> {
         stops: &[usize],
         read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
     ) -> Result<Propagation> {
-        self.check(point)?;
+        self.pass_circuit(world, point, stops)?;
+        self.read_terms(world, read)
+    }
+
+    /// The first half of [`propagate`](Self::propagate). [Further parts](Self::pass_part) may follow it.
+    pub fn pass_circuit(&mut self, world: &mut World, point: &[f64], stops: &[usize]) -> Result<()> {
         let gates = self.circuit.gate_count();
         require!(stops.is_sorted() && stops.last() <= Some(&gates), "stops must rise, up to the {gates} gates");
-        if matches!(self.state.phase, Phase::Building(_) | Phase::Pruning(_)) {
-            self.forget_build(world);
-        }
-        let mut done = 0;
-        let passed = self.pass_gates(world, point, stops, &mut done);
+        self.ready_to_pass(world, point)?;
+        let passed = self.take_up(world, point, stops).and_then(|()| self.pass_gates(world, None, point, stops));
         if matches!(passed, Err(Error::Budget(_))) && world.is_on_trial() {
+            let done = self.state.afresh.run.as_ref().map_or(0, |(_, build)| build.gates_done());
             return Err(outgrown(BUILD_WORK * done as f64 / gates.max(1) as f64));
         }
         passed?;
+        let (position, _) = self.state.afresh.run.as_mut().expect("it has passed the gates");
+        position.passed = Some(self.circuit.digest_up_to(gates)?);
+        Ok(())
+    }
 
-        let setting = setting(&self.circuit, point, self.threshold, gates);
-        let (position, build) = self.state.afresh.run.as_mut().expect("it has passed the gates");
+    /// The second half of [`propagate`](Self::propagate).
+    pub fn read_terms(
+        &mut self,
+        world: &mut World,
+        read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
+    ) -> Result<Propagation> {
+        let run = self.state.afresh.run.as_mut().filter(|(position, _)| position.passed.is_some());
+        let (position, build) = run.ok_or_else(|| Error::Usage("no terms have passed their gates".into()))?;
+        // They are settled, so this needs no gate.
+        let setting = setting(&self.circuit, &self.point, self.threshold, 0);
         let (pairs, largest_block) = (build.pairs(), build.largest_block() as u64);
         let (terms, least) = (build.settle(setting)?, self.threshold.least());
         let count = terms.coefficients().iter().filter(|coefficient| coefficient.abs() > least).count();
@@ -138,7 +165,6 @@ impl<A: Algebra> Propagator<A> {
         world.all_reduce(&mut sums, |a, b| a + b)?;
         let [value, squares, count] = sums.split_off(own).try_into().expect("three were added");
         self.state.progress.largest_block = self.state.progress.largest_block.max(largest_block);
-        position.passed = Some(self.circuit.digest_up_to(gates)?);
         Ok(Propagation {
             value,
             dropped: (position.squares - squares).max(0.0).sqrt() * self.circuit.unit(),
@@ -164,7 +190,7 @@ impl<A: Algebra> Propagator<A> {
             return Ok(known);
         }
         let found = self.propagate(world, point, stops, read)?;
-        let Afresh { run, index, results } = &mut self.state.afresh;
+        let Afresh { run, index, results, .. } = &mut self.state.afresh;
         *run = None;
         world.release_scratch();
         if world.rank() == 0 {
@@ -178,8 +204,7 @@ impl<A: Algebra> Propagator<A> {
     /// Changes to a circuit with the same words and parameters. If it only adds gates after those of the latest
     /// propagation, the next one at that point passes just those. An evaluation takes a new build.
     pub fn grow(&mut self, world: &mut World, circuit: Circuit) -> Result<()> {
-        let shape = |circuit: &Circuit| (circuit.words(), circuit.parameters());
-        require!(shape(&circuit) == shape(&self.circuit), "a grown circuit keeps its words and its parameters");
+        self.check_shape(&circuit)?;
         self.tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
         self.circuit = circuit;
         Ok(())
@@ -189,11 +214,26 @@ impl<A: Algebra> Propagator<A> {
         log::digest(xxh3_64_with_seed(stops.as_bytes(), self.threshold.least().to_bits()), point)
     }
 
+    fn check_shape(&self, circuit: &Circuit) -> Result<()> {
+        let shape = |circuit: &Circuit| (circuit.words(), circuit.parameters());
+        require!(shape(circuit) == shape(&self.circuit), "a grown circuit keeps its words and its parameters");
+        Ok(())
+    }
+
+    /// An unfinished build has the regions that the terms need.
+    fn ready_to_pass(&mut self, world: &mut World, point: &[f64]) -> Result<()> {
+        self.check(point)?;
+        if matches!(self.state.phase, Phase::Building(_) | Phase::Pruning(_)) {
+            self.forget_build(world);
+        }
+        self.clock = Instant::now();
+        Ok(())
+    }
+
     /// Goes on from the latest terms if they are on the way, and otherwise from the observable.
-    fn pass_gates(&mut self, world: &mut World, point: &[f64], stops: &[usize], done: &mut usize) -> Result<()> {
+    fn take_up(&mut self, world: &mut World, point: &[f64], stops: &[usize]) -> Result<()> {
         let (request, circuit, gates) = (self.request(point, stops), &self.circuit, self.circuit.gate_count());
         let run = &mut self.state.afresh.run;
-        self.clock = Instant::now();
         match run {
             Some((at, _)) if (at.request, at.circuit, at.passed) == (request, circuit.digest(), None) => {}
             Some((at, build))
@@ -204,25 +244,23 @@ impl<A: Algebra> Propagator<A> {
                 world.discard_journal();
             }
             _ => {
-                // Another launch may ask for another point, so no journal may reach back past here.
                 *run = None;
-                world.discard_journal();
-                let setting = setting(circuit, point, self.threshold, gates);
-                let mut build = Box::new(Build::start(world, setting)?);
-                let mut sum = [squares(circuit, build.settle(setting)?)];
-                world.all_reduce(&mut sum, |a, b| a + b)?;
-                *run = Some((
-                    Position { request, circuit: circuit.digest(), squares: sum[0], ..Position::default() },
-                    build,
-                ));
+                let (position, build) = start(world, circuit, point, self.threshold)?;
+                *run = Some((Position { request, circuit: circuit.digest(), ..position }, build));
             }
         }
+        Ok(())
+    }
+
+    /// Takes the terms to the end of a part, or else of the propagator's own circuit, and settles them.
+    fn pass_gates(&mut self, world: &mut World, part: Option<&Circuit>, point: &[f64], stops: &[usize]) -> Result<()> {
+        let circuit = part.unwrap_or(&self.circuit);
+        let gates = circuit.gate_count();
         loop {
             let (position, build) = self.state.afresh.run.as_mut().expect("it was started");
             let stop = stops.get(position.values.len()).copied();
-            let setting = setting(&self.circuit, point, self.threshold, stop.unwrap_or(gates));
-            *done = build.gates_done();
-            if *done < setting.end {
+            let setting = setting(circuit, point, self.threshold, stop.unwrap_or(gates));
+            if build.gates_done() < setting.end {
                 build.step(world, setting, &mut self.algebra)?;
                 position.seconds += std::mem::replace(&mut self.clock, Instant::now()).elapsed().as_secs_f64();
                 world.show_progress(build.own_terms() as u64, build.gates_done() as u64, gates as u64);
@@ -231,11 +269,23 @@ impl<A: Algebra> Propagator<A> {
                 let mut sum = [value(&mut self.algebra, build.settle(setting)?)?];
                 world.all_reduce(&mut sum, |a, b| a + b)?;
                 position.values.push(sum[0]);
+                world.cheap_safe_point(|save| self.state.save(save))?;
             } else {
-                return Ok(());
+                return build.settle(setting).map(drop);
             }
         }
     }
+}
+
+/// A circuit's observable, before its first gate.
+fn start(world: &mut World, circuit: &Circuit, point: &[f64], threshold: Threshold) -> Result<(Position, Box<Build>)> {
+    // Another launch may ask for another point, so no journal may reach back past here.
+    world.discard_journal();
+    let setting = setting(circuit, point, threshold, circuit.gate_count());
+    let mut build = Box::new(Build::start(world, setting)?);
+    let mut sum = [squares(circuit, build.settle(setting)?)];
+    world.all_reduce(&mut sum, |a, b| a + b)?;
+    Ok((Position { squares: sum[0], ..Position::default() }, build))
 }
 
 /// With no threshold, every term that is not 0 asks.

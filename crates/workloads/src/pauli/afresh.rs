@@ -4,7 +4,7 @@ use hashferry::{Propagation, Propagator, Reservation, Result, World};
 use serde::{Deserialize, Serialize};
 
 use super::circuit::Payload;
-use super::operator::OperatorFiles;
+use super::operator::{Draft, OperatorFiles, OperatorName};
 use super::pool::Pool;
 use super::strings::Strings;
 use crate::answer::{Expectation, Fresh};
@@ -34,23 +34,33 @@ impl Reader {
         Ok(Self { _memory: world.budget().reserve(bytes)?, readout })
     }
 
-    /// Leaves the terms in place, so that the same point, or a grown circuit, goes on from them.
-    pub fn propagate(
+    /// Takes the observable through the job's own gates. The same point, or a grown circuit, goes on from its terms.
+    pub fn pass(&self, world: &mut World, propagator: &mut Propagator<Strings>, point: &[f64]) -> Result<()> {
+        propagator.pass_circuit(world, point, &self.readout.stops)
+    }
+
+    /// Reads the terms that have passed their gates, and drafts the operator if the job writes one.
+    pub fn read(
         &self,
         world: &mut World,
         propagator: &mut Propagator<Strings>,
-        point: &[f64],
-    ) -> Result<Propagation> {
-        let (Readout { stops, pool, operator }, own) = (&self.readout, (world.rank(), world.size()));
-        // A job that is refused writes nothing.
-        let operator = operator.as_ref().filter(|_| !world.is_on_trial());
-        propagator.propagate(world, point, stops, |algebra, terms| {
-            operator.iter().try_for_each(|files| files.write(own, algebra, terms))?;
+    ) -> Result<(Propagation, Option<(Draft, OperatorName)>)> {
+        let Readout { pool, operator, .. } = &self.readout;
+        let mut draft = operator.as_ref().map(|files| files.draft(world)).transpose()?;
+        let found = propagator.read_terms(world, |algebra, terms| {
+            operator.iter().zip(&mut draft).try_for_each(|(files, draft)| files.fill(draft, algebra, terms))?;
             pool.slopes(algebra, terms)
-        })
+        })?;
+        Ok((found, draft.map(|draft| draft.seal(world).map(|name| (draft, name))).transpose()?))
+    }
+
+    pub fn operator(&self) -> Option<&OperatorFiles> {
+        self.readout.operator.as_ref()
     }
 
     /// Propagates at each of the job's points, unless that is done. Only rank 0 returns more than the first.
+    ///
+    /// It writes no operator, but leaves the terms for one.
     pub fn propagate_all(
         &self,
         world: &mut World,
@@ -59,7 +69,8 @@ impl Reader {
     ) -> Result<Vec<Propagation>> {
         let Readout { stops, pool, operator } = &self.readout;
         if payload.header.mode.serve || operator.is_some() {
-            return Ok(vec![self.propagate(world, propagator, &payload.point(0)?)?]);
+            let point = payload.point(0)?;
+            return Ok(vec![propagator.propagate(world, &point, stops, |algebra, terms| pool.slopes(algebra, terms))?]);
         }
         let mut all = Vec::new();
         for number in 0..payload.header.points {

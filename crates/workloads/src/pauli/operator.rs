@@ -1,18 +1,32 @@
 //! Writes the propagated operator. Each rank streams its own terms to a `.npy` file of its own.
+//!
+//! Each header ends with a stamp that names the whole operator, so a reader can tell whether files belong together.
 
-use std::fs::{self, File};
-use std::io::{BufWriter, Write};
+mod drafts;
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use hashferry::{Error, OwnTerms, Result};
+use hashferry::{Error, OwnTerms, Result, World};
 use serde::{Deserialize, Serialize};
 
+use self::drafts::{Drafts, unwritable};
 use super::strings::{Basis, Strings};
 use crate::job::Operator;
 
 /// The format wants a multiple of 64.
 const HEADER_BYTES: usize = 192;
+
+/// The stamp has 27 bytes, and the header's line feed follows it.
+const STAMP_START: u64 = HEADER_BYTES as u64 - 28;
+
+/// All that is written in the operator's folder has a name that starts so.
+const PREFIX: &str = "terms-";
+
+/// The same on every rank: the sum of the digests of the files.
+pub type OperatorName = u64;
 
 #[derive(Serialize, Deserialize)]
 pub struct OperatorFiles {
@@ -22,29 +36,83 @@ pub struct OperatorFiles {
     pub places: Vec<u32>,
 }
 
+/// A rank's file, until it is put in place. Dropping it removes it.
+pub struct Draft {
+    drafts: Drafts,
+    path: PathBuf,
+    file: File,
+    digest: u64,
+}
+
+fn file_name(world: &World) -> String {
+    format!("{PREFIX}{}-of-{}.npy", world.rank(), world.size())
+}
+
+/// A comment after the header's dictionary, which may have no other keys.
+fn stamp(name: OperatorName) -> String {
+    format!("# operator {name:016x}")
+}
+
+impl Draft {
+    /// Stamps the filled file, and syncs it. All ranks must call it.
+    pub fn seal(&self, world: &mut World) -> Result<OperatorName> {
+        let mut name = [self.digest];
+        world.all_reduce(&mut name, u64::wrapping_add)?;
+        let sealed = self.file.write_all_at(stamp(name[0]).as_bytes(), STAMP_START).and_then(|()| self.file.sync_all());
+        sealed.map(|()| name[0]).map_err(|error| unwritable(&self.path, &error))
+    }
+
+    /// Replaces the folder's operator, durably. All ranks must call it, after a commit that follows [`seal`](Self::seal).
+    pub fn install(self, world: &mut World) -> Result<()> {
+        self.drafts.install(world, &file_name(world))
+    }
+}
+
 impl OperatorFiles {
+    fn folder(&self) -> &Path {
+        Path::new(&self.wanted.folder)
+    }
+
     /// Fails before the work does, if it can.
     pub fn make_folder(&self) -> Result<()> {
-        fs::create_dir_all(&self.wanted.folder).map_err(|error| self.unwritable(&error))
+        drafts::make_folder(self.folder())
     }
 
-    /// The file appears whole or not at all.
-    pub fn write(&self, (rank, size): (u32, u32), algebra: &Strings, terms: OwnTerms<'_>) -> Result<()> {
-        let path = Path::new(&self.wanted.folder).join(format!("terms-{rank}-of-{size}.npy"));
-        let unfinished = path.with_extension("unfinished");
-        let write = || -> Result<()> {
-            self.fill(&File::create(&unfinished)?, algebra, terms)?;
-            Ok(fs::rename(&unfinished, &path)?)
+    /// Whether every rank has its file of that operator in place. All ranks must call it.
+    pub fn are_of(&self, world: &mut World, name: OperatorName) -> Result<bool> {
+        let (wanted, path) = (stamp(name), self.folder().join(file_name(world)));
+        let is_there = || -> io::Result<bool> {
+            let mut found = vec![0; wanted.len()];
+            File::open(&path)?.read_exact_at(&mut found, STAMP_START)?;
+            // The attempt that put it there may have ended before it synced the folder.
+            File::open(self.folder())?.sync_all().map(|()| found == wanted.as_bytes())
         };
-        write().map_err(|error| self.unwritable(&error))
+        let mut are_all = [u8::from(is_there().unwrap_or(false))];
+        world.all_reduce(&mut are_all, u8::min)?;
+        Ok(are_all == [1])
     }
 
-    fn unwritable(&self, error: &dyn std::error::Error) -> Error {
-        Error::Input(format!("cannot write the operator to {}: {error}", self.wanted.folder))
+    /// An empty one. All ranks must call it.
+    pub fn draft(&self, world: &mut World) -> Result<Draft> {
+        let (drafts, name) = (Drafts::open(world, self.folder())?, file_name(world));
+        let (file, path) = (File::create(drafts.path_of(&name)), self.folder().join(name));
+        Ok(Draft { file: file.map_err(|error| unwritable(&path, &error))?, drafts, path, digest: 0 })
     }
 
-    fn fill(&self, file: &File, algebra: &Strings, terms: OwnTerms<'_>) -> Result<()> {
-        let (mut writer, mut count) = (BufWriter::with_capacity(32 << 10, file), 0u64);
+    pub fn fill(&self, draft: &mut Draft, algebra: &Strings, terms: OwnTerms<'_>) -> Result<()> {
+        // The digest starts from the file's name, so that files cannot stand in for each other.
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(draft.path.file_name().unwrap_or_default().as_encoded_bytes());
+        match self.write(&draft.file, &mut hasher, algebra, terms) {
+            Err(Error::Io(error)) => return Err(unwritable(&draft.path, &error)),
+            written => written?,
+        }
+        draft.digest = u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("it has 32 bytes"));
+        Ok(())
+    }
+
+    fn write(&self, file: &File, hasher: &mut blake3::Hasher, algebra: &Strings, terms: OwnTerms<'_>) -> Result<()> {
+        let (mut writer, mut count) = (BufWriter::with_capacity(32 << 10, Hashed(file, hasher)), 0u64);
         let mut string = vec![0u8; self.qubits.div_ceil(4) as usize];
         writer.write_all(&[0; HEADER_BYTES])?;
         terms.each_batch(|keys, coefficients| {
@@ -70,10 +138,21 @@ impl OperatorFiles {
         let fields = format!("[('coefficient', '<f8'), ('{name}', '|u1', ({},))]", string.len());
         let text = format!("{{'descr': {fields}, 'fortran_order': False, 'shape': ({count},)}}");
         let text = format!("{text:width$}\n", width = HEADER_BYTES - 11);
-        file.write_all_at(
-            &[b"\x93NUMPY\x01\x00", &(text.len() as u16).to_le_bytes()[..], text.as_bytes()].concat(),
-            0,
-        )?;
-        Ok(file.sync_all()?)
+        let header = [b"\x93NUMPY\x01\x00", &(text.len() as u16).to_le_bytes()[..], text.as_bytes()].concat();
+        writer.get_mut().1.update(&header);
+        Ok(file.write_all_at(&header, 0)?)
+    }
+}
+
+/// Hashes what it writes.
+struct Hashed<'a>(&'a File, &'a mut blake3::Hasher);
+
+impl Write for Hashed<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes).inspect(|&count| _ = self.1.update(&bytes[..count]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
     }
 }

@@ -1,37 +1,46 @@
 //! A job whose points are propagated afresh: its own points, or points on request.
+//!
+//! With no gradient, a job that serves is a dialogue. The launcher knows the circuit as it has grown, and gives the
+//! ranks one order at a time. Their terms are only a cache, and their commits hold the steps with their answers.
+//!
+//! | module | side | job |
+//! | --- | --- | --- |
+//! | `dialogue` | launcher | answers a line of the input |
+//! | `place` | launcher | which of the steps a line follows |
+//! | `steps` | launcher | the steps, as they are stored |
+//! | `parts` | launcher | the grown circuit, cut up for the ranks |
+//! | `orders` | both | what they say to each other |
+//! | `servant` | ranks | carries out the orders |
 
-use hashferry::{Circuit, Propagation, Propagator, Result, Summary, World};
+mod dialogue;
+mod orders;
+mod parts;
+mod place;
+mod servant;
+mod steps;
+#[cfg(test)]
+mod tests;
 
+use hashferry::{Propagator, Result, Summary, World};
+
+pub use self::dialogue::{Broken, Dialogue, Reply, Standing};
+pub use self::orders::Found;
 use super::afresh::{Reader, fresh};
 use super::circuit::Payload;
-use super::layout::Layout;
 use super::replayed;
 use super::requests::{self, Request, next_requests};
 use super::results::{expectation, publish};
 use super::strings::Strings;
 use crate::answer::{Answer, Outcome};
-use crate::job::{Method, PauliJob};
+use crate::job::Method;
 
-/// Makes the requests of a job that serves. Each is answered by an [`Outcome`], encoded with postcard.
-#[derive(Default)]
-pub struct Requests {
-    circuit: Vec<u8>,
-}
-
-impl Requests {
-    /// Makes later requests ask about the job as it is after [`PauliJob::grown`].
-    pub fn grow(&mut self, job: &PauliJob) {
-        self.circuit = Layout::new(job).circuit().0.into_bytes();
-    }
-
-    /// The request for a point.
-    pub fn at(&self, point: &[f64]) -> Vec<u8> {
-        Request { point: point.to_vec(), growth: self.circuit.clone() }.encode()
-    }
+/// The request for a point of a job that has a gradient. It is answered by an [`Outcome`], encoded with postcard.
+pub fn point_request(point: Vec<f64>) -> Vec<u8> {
+    Request { point, growth: Vec::new() }.encode()
 }
 
 /// Evaluates the job's points. The answer has its evaluations on rank 0.
-pub fn solve(
+pub(super) fn solve(
     world: &mut World,
     payload: &Payload,
     reader: &Reader,
@@ -42,50 +51,48 @@ pub fn solve(
         // A trial had the same order, and so the same memory.
         propagator.build(world)?;
     }
-    let propagations = reader.propagate_all(world, payload, &mut propagator)?;
+    let (propagations, draft) = if reader.operator().is_some() {
+        reader.pass(world, &mut propagator, &payload.point(0)?)?;
+        reader.read(world, &mut propagator).map(|(found, draft)| (vec![found], draft))?
+    } else {
+        (reader.propagate_all(world, payload, &mut propagator)?, None)
+    };
     let (evaluations, summary) = if is_checked {
         (replayed::evaluate_all(world, payload, &mut propagator)?, propagator.summary(world)?)
     } else {
-        (Vec::new(), unbuilt(&propagations[0]))
+        // A job with no build has the counts of its first point.
+        (Vec::new(), Summary { terms: propagations[0].terms, pairs: propagations[0].pairs, seconds: 0.0 })
     };
-    propagator.finish(world)?;
+    if draft.is_some() {
+        // Until the files are in place, a restart needs the terms.
+        propagator.commit(world)?;
+    } else {
+        propagator.finish(world)?;
+    }
+    draft.map_or(Ok(()), |(draft, _)| draft.install(world))?;
     publish(world, summary, evaluations, propagations)
 }
 
 /// Answers requests until there are no more.
-pub fn serve(
+pub(super) fn serve(
     world: &mut World,
     payload: &Payload,
     reader: &Reader,
     mut propagator: Propagator<Strings>,
 ) -> Result<Answer> {
-    let method = payload.header.method;
-    let summary = match (method, propagator.known_summary()) {
-        // The terms of a job that starts again may be those of a later request.
-        (Method::Afresh, Some(summary)) => summary,
-        (Method::Afresh, None) => {
-            let summary = unbuilt(&reader.propagate(world, &mut propagator, &payload.point(0)?)?);
-            propagator.assume(summary);
-            summary
-        }
-        _ => propagator.build(world)?,
-    };
+    if payload.header.method == Method::Afresh {
+        return servant::serve(world, reader, propagator);
+    }
+    let summary = propagator.build(world)?;
     propagator.commit(world)?;
     let answer = publish(world, summary, Vec::new(), Vec::new())?;
     while let Some((id, mut requests)) = next_requests(world)? {
-        let Request { point, growth } = requests.swap_remove(0);
-        if !growth.is_empty() {
-            propagator.grow(world, Circuit::from_bytes(growth)?)?;
-        }
-        let found = reader.propagate(world, &mut propagator, &point)?;
-        let replayed = if method == Method::Checked { propagator.evaluate_some(world, &[point])?.pop() } else { None };
+        let Request { point, .. } = requests.swap_remove(0);
+        reader.pass(world, &mut propagator, &point)?;
+        let (found, _) = reader.read(world, &mut propagator)?;
+        let replayed = propagator.evaluate_some(world, &[point])?.pop();
         propagator.commit(world)?;
         requests::answer(world, id, &Outcome::Fresh(fresh(found, replayed.map(expectation))))?;
     }
     Ok(answer)
-}
-
-/// A job with no build has the counts of its first point.
-fn unbuilt(first: &Propagation) -> Summary {
-    Summary { terms: first.terms, pairs: first.pairs, seconds: 0.0 }
 }

@@ -102,11 +102,6 @@ impl Job {
 }
 
 impl PauliJob {
-    /// Reads `{"grow": [...]}`, and returns the job with those gates before its own.
-    pub fn grown(&self, bytes: &[u8]) -> Result<Self, JobError> {
-        readout::grown(self, Node::root(text(bytes)?)?)
-    }
-
     /// Reads `{"grow": [...]}`, and checks that those gates may go before the job's own.
     pub fn parse_step(&self, bytes: &[u8]) -> Result<Step, JobError> {
         readout::step(self, Node::root(text(bytes)?)?)

@@ -2,7 +2,7 @@
 
 use super::JobError;
 use super::node::{Node, Object};
-use super::pauli::{Strings, check_size, gates, observable, threshold};
+use super::pauli::{Strings, gates, observable, threshold};
 use crate::job::{Cut, Method, Operator, PauliJob, Step, limits};
 
 /// Adds them to a job that has all others.
@@ -120,21 +120,4 @@ pub fn step(job: &PauliJob, root: Node<'_>) -> Result<Step, JobError> {
         return Err(list.error("these Clifford gates do not cancel, which would leave no \"values_of_last\""));
     }
     Ok(step)
-}
-
-/// The job with the gates of `{"grow": [...]}` before its own, and after its preparation.
-pub fn grown(job: &PauliJob, root: Node<'_>) -> Result<PauliJob, JobError> {
-    let Step { gates, cliffords } = step(job, root)?;
-    if job.gates.len() + gates.len() > limits::LAYERS as usize - 2 {
-        return Err(root.error(format!("the job would pass the limit of {} gates", limits::LAYERS)));
-    }
-    let mut job = job.clone();
-    job.additions.seeming_preparation.take_if(|_| gates.len() + cliffords.len() > 0);
-    for cut in &mut job.additions.cuts {
-        *cut = Cut { rotations: cut.rotations + gates.len(), cliffords: cut.cliffords + cliffords.len() };
-    }
-    job.additions.cliffords.iter_mut().for_each(|gate| gate.after += gates.len());
-    job.additions.cliffords.splice(..0, cliffords);
-    job.gates.splice(..0, gates);
-    check_size(root, &job).map(|()| job)
 }

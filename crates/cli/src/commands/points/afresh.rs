@@ -1,0 +1,117 @@
+//! The points and steps of a job with no gradient, which are answered one at a time.
+
+use std::io;
+
+use hashferry_workloads::job::PauliJob;
+use hashferry_workloads::pauli::{self, Broken, Dialogue, Found, Standing};
+use serde::Serialize;
+
+use super::lines::Ahead;
+use super::{OVERFLOW, Server};
+use crate::display::{Evaluation, say};
+use crate::error::{failed, usage};
+
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum Reply {
+    Ready {
+        ready: bool,
+        terms: u64,
+        pairs: u64,
+        parameters: Vec<f64>,
+        grown_steps: usize,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        operator: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        warning: Option<&'static str>,
+    },
+    Answer {
+        #[serde(flatten)]
+        evaluation: Evaluation,
+        #[serde(flatten)]
+        grown: Option<Grown>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        operator: Option<String>,
+    },
+    Place {
+        steps: usize,
+    },
+}
+
+/// What an answer says of a circuit that has grown.
+#[derive(Serialize)]
+pub struct Grown {
+    steps: usize,
+    terms: u64,
+    pairs: u64,
+}
+
+/// As the files are stamped.
+fn operator(found: &Found) -> Option<String> {
+    found.operator.map(|name| format!("{name:016x}"))
+}
+
+fn answer(steps: usize, found: Found) -> super::Reply {
+    let (operator, Found { value, dropped, values, slopes, terms, pairs, .. }) = (operator(&found), found);
+    let evaluation = Evaluation::Afresh { value, dropped, values, slopes };
+    if !evaluation.is_finite() {
+        return super::Reply::Refusal { error: OVERFLOW.into() };
+    }
+    let grown = (steps > 0).then_some(Grown { steps, terms, pairs });
+    super::Reply::Afresh(Reply::Answer { evaluation, grown, operator })
+}
+
+impl Server {
+    /// `ask` takes a request to rank 0, and brings its answer.
+    pub(super) fn converse(
+        &self,
+        mut lines: Ahead,
+        job: PauliJob,
+        ask: &mut dyn FnMut(Vec<u8>) -> Option<Vec<u8>>,
+    ) -> io::Result<()> {
+        let parameters = job.parameters.clone();
+        let mut dialogue = match Dialogue::begin(job, ask) {
+            Ok((dialogue, standing)) => {
+                self.announce(standing, parameters);
+                dialogue
+            }
+            Err(broken) => return self.give_up(&broken),
+        };
+        if dialogue.is_resumed()
+            && let Some((earlier_lines, line)) = lines.search(Dialogue::moves)
+        {
+            dialogue.foresee(earlier_lines as u64, &line.text);
+        }
+        while let Some(line) = lines.next().filter(|_| self.takes_line()).transpose()? {
+            match dialogue.reply(&line.text, lines.peek().map(|next| &next.text[..])) {
+                Ok(pauli::Reply::Found(steps, found)) => self.replies().settle(answer(steps, found)),
+                Ok(pauli::Reply::Place(steps)) => self.replies().settle(super::Reply::Afresh(Reply::Place { steps })),
+                Ok(pauli::Reply::Refusal(error)) => self.replies().refuse(&line, error),
+                Err(broken) => return self.give_up(&broken),
+            }
+        }
+        if let Some(doubt) = dialogue.doubt() {
+            self.replies().broken.get_or_insert(usage(doubt));
+        }
+        Ok(())
+    }
+
+    fn announce(&self, Standing { steps, found, loss }: Standing, parameters: Vec<f64>) {
+        loss.into_iter().for_each(say);
+        if steps > 0 {
+            say(format_args!("the job has grown by {steps} steps, which are kept with their answers"));
+        }
+        let (terms, pairs, operator) = (found.terms, found.pairs, operator(&found));
+        let ready = Reply::Ready { ready: true, terms, pairs, parameters, grown_steps: steps, operator, warning: loss };
+        self.replies().settle(super::Reply::Afresh(ready));
+    }
+
+    fn give_up(&self, broken: &Broken) -> io::Result<()> {
+        match broken {
+            // The reply that is missing makes the verdict.
+            Broken::Ended => self.replies().queue.push_back(None),
+            Broken::Unreadable => _ = self.replies().broken.get_or_insert(failed(broken.to_string())),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,49 @@
+//! A circuit that comes in parts, of which a rank holds one at a time.
+//!
+//! Each part is cut into stages by itself. So its bits do not depend on whether the parts before it were passed just
+//! now, one after the other, or long ago.
+
+use super::{PART, Position, start};
+use crate::error::require;
+use crate::propagator::{Algebra, Circuit, Propagator};
+use crate::{Result, World};
+
+impl<A: Algebra> Propagator<A> {
+    /// The name of the latest part that the terms have entered, and whether they have passed it. Commits keep it.
+    pub fn latest_part(&self) -> Option<(u64, bool)> {
+        let (position, _) = self.state.afresh.run.as_ref().filter(|(position, _)| position.request == PART)?;
+        Some((position.circuit, position.passed.is_some()))
+    }
+
+    /// Takes the terms through the gates of `part`, which a [sequel](crate::CircuitWriter::sequel) has written.
+    ///
+    /// The terms are those that the last [circuit](Self::pass_circuit) or part has left, unless `part` has terms of its own.
+    /// Those must have the sizes of the propagator's. `name` must tell this part from all others, with the point and
+    /// all that came before it: if it is that of the [latest part](Self::latest_part), that one goes on.
+    pub fn pass_part(&mut self, world: &mut World, point: &[f64], part: &Circuit, name: u64) -> Result<()> {
+        self.check_shape(part)?;
+        self.ready_to_pass(world, point)?;
+        let _held = world.budget().reserve(part.memory_bytes())?;
+        if self.latest_part().is_none_or(|(latest, _)| latest != name) {
+            let (run, mut has_terms) = (&mut self.state.afresh.run, false);
+            part.each_term(|_, _| {
+                has_terms = true;
+                Ok(())
+            })?;
+            if has_terms {
+                *run = None;
+                *run = Some(start(world, part, point, self.threshold)?);
+            } else {
+                require!(run.as_ref().is_some_and(|(at, _)| at.passed.is_some()), "a part follows one that was passed");
+            }
+            let (position, build) = run.as_mut().expect("it was checked");
+            world.discard_journal();
+            build.count_gates_anew();
+            *position =
+                Position { request: PART, circuit: name, passed: None, seconds: 0.0, ..std::mem::take(position) };
+        }
+        self.pass_gates(world, Some(part), point, &[])?;
+        self.state.afresh.run.iter_mut().for_each(|(position, _)| position.passed = Some(name));
+        Ok(())
+    }
+}

@@ -1,0 +1,298 @@
+//! The launcher's side of a job with no gradient that serves: a reply for each line of its input.
+
+use serde::Deserialize;
+
+use super::orders::{Found, NOTES_AT_ONCE, Order, Part, Report};
+use super::parts::Grown;
+use super::place::Place;
+use super::steps::Record;
+use crate::job::{JobError, PauliJob, Step};
+use crate::pauli::requests::Request;
+
+const LOST_STEPS: &str = "an earlier version of hashferry grew this job and did not store the new gates, so it has \
+                          only its own. Send all `grow` lines again, or {\"steps\": 0} to go on without them";
+
+/// Why a dialogue cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Broken {
+    /// The ranks answer no more.
+    #[error("the job has ended")]
+    Ended,
+    /// The notes or a report do not decode.
+    #[error("rank 0 gave no readable answer")]
+    Unreadable,
+}
+
+/// The job as its folder has it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Standing {
+    /// How often it has grown.
+    pub steps: usize,
+    /// Its answer at `parameters`.
+    pub found: Found,
+    /// What to tell the user, if it had grown and its folder lacks the gates. Nothing is found then.
+    pub loss: Option<&'static str>,
+}
+
+/// The reply to a line.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reply {
+    /// To a point or a step: the steps that the circuit had, and what it gave.
+    Found(usize, Found),
+    /// To a line that says how many steps the input goes on from.
+    Place(usize),
+    /// To a bad line.
+    Refusal(JobError),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlaceLine {
+    steps: serde_json::Value,
+}
+
+/// Why a line has no answer.
+enum Stop {
+    Refused(JobError),
+    Broken(Broken),
+}
+
+impl From<Broken> for Stop {
+    fn from(broken: Broken) -> Self {
+        Self::Broken(broken)
+    }
+}
+
+impl From<JobError> for Stop {
+    fn from(error: JobError) -> Self {
+        Self::Refused(error)
+    }
+}
+
+impl From<String> for Stop {
+    fn from(cause: String) -> Self {
+        Self::Refused(JobError { line: 1, column: 1, path: String::new(), cause })
+    }
+}
+
+/// Sends rank 0 a request, and waits for its answer. `None` if the job has ended.
+type Ask<'a> = &'a mut dyn FnMut(Vec<u8>) -> Option<Vec<u8>>;
+
+/// Answers lines one at a time. Every answer is committed before it is given.
+pub struct Dialogue<'a> {
+    ask: Ask<'a>,
+    grown: Grown,
+    /// At `parameters`: of the job's own circuit, and after each step.
+    answers: Vec<Found>,
+    /// What the ranks hold for it. They are sent again if a restart has lost them.
+    notes: Vec<u8>,
+    place: Place,
+    has_lost_steps: bool,
+    /// The points before the first step: in the input that made that step, or so far in this one.
+    leading_points: u64,
+}
+
+impl<'a> Dialogue<'a> {
+    /// Takes up the steps that the job's commit holds. Its operator is then that of their circuit, at `parameters`.
+    pub fn begin(job: PauliJob, ask: Ask<'a>) -> Result<(Self, Standing), Broken> {
+        let (grown, place, answers, notes) = (Grown::new(job), Place::said(0), Vec::new(), Vec::new());
+        let mut dialogue = Self { ask, grown, answers, notes, place, has_lost_steps: false, leading_points: 0 };
+        dialogue.recall()?;
+        if dialogue.has_lost_steps {
+            return Ok((dialogue, Standing { loss: Some(LOST_STEPS), ..Standing::default() }));
+        }
+        let steps = dialogue.grown.count();
+        match dialogue.at_parameters(steps) {
+            Ok(found) => Ok((dialogue, Standing { steps, found, loss: None })),
+            Err(Stop::Broken(broken)) => Err(broken),
+            Err(Stop::Refused(_)) => Err(Broken::Unreadable),
+        }
+    }
+
+    fn recall(&mut self) -> Result<(), Broken> {
+        loop {
+            let order = Order::Recall { start: self.notes.len() as u64 };
+            let Report::Notes { bytes, has_lost_steps } = self.order(&[], &order)? else {
+                return Err(Broken::Unreadable);
+            };
+            self.notes.extend_from_slice(&bytes);
+            self.has_lost_steps = has_lost_steps;
+            if bytes.len() < NOTES_AT_ONCE {
+                break;
+            }
+        }
+        for Record { step, leading_points, found } in Record::all_in(&self.notes).ok_or(Broken::Unreadable)? {
+            if !self.answers.is_empty() {
+                self.grown.push(step).map_err(|_| Broken::Unreadable)?;
+                self.leading_points = leading_points;
+            }
+            self.answers.push(found);
+        }
+        (self.place, self.has_lost_steps) = (Place::new(&self.grown), self.has_lost_steps && self.grown.count() == 0);
+        Ok(())
+    }
+
+    /// Whether a line is no point, and so may move the input to another step.
+    pub fn moves(line: &[u8]) -> bool {
+        line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii_start().starts_with(b"{")
+    }
+
+    /// Whether it would help to [`foresee`](Self::foresee) the input.
+    pub fn is_resumed(&self) -> bool {
+        self.grown.count() > 0 || self.has_lost_steps
+    }
+
+    /// Before the first line, is shown the first that [`moves`](Self::moves), and how many come before it. If the
+    /// earlier input began so too, those points are of the job's own circuit, as they were then.
+    pub fn foresee(&mut self, earlier_lines: u64, line: &[u8]) {
+        let Ok(step) = self.grown.job().parse_step(line) else { return };
+        if self.has_lost_steps || (earlier_lines == self.leading_points && self.grown.steps().next() == Some(&step)) {
+            (self.place, self.has_lost_steps) = (Place::After { steps: 0, is_guess: true }, false);
+        }
+    }
+
+    /// `next` is the line after this one, if that has come already.
+    pub fn reply(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Broken> {
+        let reply = match Self::moves(line).then(|| serde_json::from_slice(line)) {
+            Some(Ok(PlaceLine { steps })) => self.go_to(&steps),
+            Some(Err(_)) => self.grow(line, next),
+            None => self.evaluate(line),
+        };
+        match reply {
+            Ok(reply) => Ok(reply),
+            Err(Stop::Refused(error)) => Ok(Reply::Refusal(error)),
+            Err(Stop::Broken(broken)) => Err(broken),
+        }
+    }
+
+    /// Why the answers may not be what the input meant, if it ends here.
+    pub fn doubt(&self) -> Option<String> {
+        self.place.doubt(&self.grown)
+    }
+
+    fn go_to(&mut self, steps: &serde_json::Value) -> Result<Reply, Stop> {
+        let count = self.grown.count();
+        let Some(steps) = steps.as_u64().filter(|&steps| steps <= count as u64) else {
+            let why = format!("the job cannot go on from {steps} steps, since it has grown by {count}");
+            self.place = Place::Unknown(why.clone());
+            return Err(why.into());
+        };
+        (self.place, self.has_lost_steps) = (Place::said(steps as usize), false);
+        Ok(Reply::Place(steps as usize))
+    }
+
+    fn evaluate(&mut self, line: &[u8]) -> Result<Reply, Stop> {
+        self.leading_points += u64::from(self.grown.count() == 0);
+        let point = self.grown.job().parse_point(line)?;
+        if self.has_lost_steps {
+            return Err(LOST_STEPS.to_owned().into());
+        }
+        let steps = self.place.of_point(&self.grown)?;
+        if point.iter().map(|own| own.to_bits()).eq(self.grown.job().parameters.iter().map(|own| own.to_bits())) {
+            return Ok(Reply::Found(steps, self.at_parameters(steps)?));
+        }
+        if self.grown.steps().take(steps).flat_map(|step| &step.gates).any(|gate| !gate.angle.at(&point).is_finite()) {
+            return Err("a parameter times its gate's scale overflows a 64-bit float".to_owned().into());
+        }
+        Ok(Reply::Found(steps, self.answer(steps, &point, false)?))
+    }
+
+    fn grow(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Stop> {
+        let step = self.grown.job().parse_step(line)?;
+        let (number, place) =
+            self.place.of_step(&self.grown, &step).inspect_err(|why| self.place = Place::Unknown(why.clone()))?;
+        let found = if number > self.grown.count() {
+            if self.answers.is_empty() {
+                self.at_parameters(0)?;
+            }
+            self.grown.push(step)?;
+            self.at_parameters(number).inspect_err(|_| self.grown.pop())?
+        } else if self.answers[number].operator.is_some() && next.is_some_and(|next| self.is_step(next, number + 1)) {
+            // The next answer would replace this one's operator before anyone had read it.
+            self.answers[number].clone()
+        } else {
+            self.at_parameters(number)?
+        };
+        (self.place, self.has_lost_steps) = (place, false);
+        Ok(Reply::Found(number, found))
+    }
+
+    fn is_step(&self, line: &[u8], number: usize) -> bool {
+        number <= self.grown.count() && self.grown.job().parse_step(line).as_ref() == Ok(self.grown.step(number))
+    }
+
+    /// An answer that was given once is given again, whatever P is now. Only its operator may have to be made anew.
+    fn at_parameters(&mut self, steps: usize) -> Result<Found, Stop> {
+        let point = self.grown.job().parameters.clone();
+        let Some(known) = self.answers.get(steps).cloned() else { return self.answer(steps, &point, true) };
+        match known.operator {
+            Some(name) if !matches!(self.order(&[], &Order::FindOperator(name))?, Report::Done) => {
+                Ok(Found { operator: self.answer(steps, &point, false)?.operator, ..known })
+            }
+            _ => Ok(known),
+        }
+    }
+
+    /// Has the ranks find an answer and commit, with a record of it if it is that of a new step.
+    fn answer(&mut self, steps: usize, point: &[f64], is_new: bool) -> Result<Found, Stop> {
+        let kept_bytes = self.notes.len();
+        loop {
+            let (found, notes_bytes) = self.read(steps, point)?;
+            if is_new {
+                let step = if steps > 0 { self.grown.step(steps).clone() } else { Step::default() };
+                Record { step, leading_points: self.leading_points, found: found.clone() }.append_to(&mut self.notes);
+            }
+            if self.keep(kept_bytes.min(notes_bytes as usize))? {
+                self.answers.extend(is_new.then(|| found.clone()));
+                return Ok(found);
+            }
+            self.notes.truncate(kept_bytes);
+        }
+    }
+
+    /// Takes the terms from wherever they are to the end of so many steps.
+    fn read(&mut self, steps: usize, point: &[f64]) -> Result<(Found, u64), Stop> {
+        let mut parts: Vec<Option<Part>> = match (steps > 0).then(|| self.grown.last_parts(steps, point)) {
+            None => vec![None],
+            Some(parts) => {
+                parts.map_or_else(|| self.grown.all_parts(steps, point), Ok)?.into_iter().map(Some).collect()
+            }
+        };
+        // The last part is tried first, since the first would start terms again that are further on.
+        let mut next = parts.len() - 1;
+        loop {
+            let (part, is_last) = (parts[next].clone(), next + 1 == parts.len());
+            next = match self.order(point, &Order::Pass { part, is_last })? {
+                Report::Read { found, notes_bytes } if is_last => return Ok((found, notes_bytes)),
+                Report::Done if !is_last => next + 1,
+                Report::Elsewhere(name) => match parts.iter().flatten().position(|part| Some(part.name) == name) {
+                    Some(place) => place,
+                    None if next > 0 => 0,
+                    None => {
+                        parts = self.grown.all_parts(steps, point)?.into_iter().map(Some).collect();
+                        parts.len() - 1
+                    }
+                },
+                _ => return Err(Broken::Unreadable.into()),
+            };
+        }
+    }
+
+    /// Sends the notes from `start` on. Returns whether they were committed, which a restart may prevent.
+    fn keep(&mut self, mut start: usize) -> Result<bool, Broken> {
+        loop {
+            let end = self.notes.len().min(start + NOTES_AT_ONCE);
+            let (bytes, is_last) = (self.notes[start..end].to_vec(), end == self.notes.len());
+            match self.order(&[], &Order::Keep { start: start as u64, bytes, is_last })? {
+                Report::Done if !is_last => start = end,
+                report => return Ok(matches!(report, Report::Done)),
+            }
+        }
+    }
+
+    fn order(&mut self, point: &[f64], order: &Order) -> Result<Report, Broken> {
+        let growth = postcard::to_stdvec(order).expect("plain data serialises");
+        let report = (self.ask)(Request { point: point.to_vec(), growth }.encode()).ok_or(Broken::Ended)?;
+        postcard::from_bytes(&report).map_err(|_| Broken::Unreadable)
+    }
+}

@@ -1,0 +1,75 @@
+//! What the launcher orders in a dialogue, and what the ranks report. Any order may be carried out twice, or reach
+//! ranks that have gone back to a commit, or to the start.
+
+use serde::{Deserialize, Serialize};
+
+use crate::pauli::operator::OperatorName;
+
+/// The most bytes of notes in one order or report.
+pub const NOTES_AT_ONCE: usize = 32 << 10;
+
+/// All that a job with no gradient gives at one point. Commits hold it, so its layout is fixed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Found {
+    /// The observable's expectation.
+    pub value: f64,
+    /// The root of what truncation took from the sum of the coefficients' squares.
+    pub dropped: f64,
+    /// One for each of the job's cuts.
+    pub values: Vec<f64>,
+    /// One for each candidate of its pool.
+    pub slopes: Vec<f64>,
+    /// Those that end above `min_coefficient`.
+    pub terms: u64,
+    /// Over all gates.
+    pub pairs: u64,
+    /// What the operator's files are stamped with, if the job writes them.
+    pub operator: Option<OperatorName>,
+}
+
+/// Some gates, as the library's circuit.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Part {
+    pub name: u64,
+    pub after: After,
+    pub circuit: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum After {
+    /// The job's own gates.
+    Own,
+    /// The part has an observable of its own.
+    Nothing,
+    Part(u64),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    /// Report some of the notes.
+    Recall { start: u64 },
+    /// Pass a part, or the job's own gates, at the request's point. Then read the terms, if those gates are the last.
+    Pass { part: Option<Part>, is_last: bool },
+    /// Replace the end of the notes. With the last bytes, commit what was read and put its operator in place.
+    Keep { start: u64, bytes: Vec<u8>, is_last: bool },
+    /// Say whether these files are in place.
+    FindOperator(OperatorName),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    Done,
+    Notes {
+        bytes: Vec<u8>,
+        has_lost_steps: bool,
+    },
+    /// Nothing of it is committed yet.
+    Read {
+        found: Found,
+        notes_bytes: u64,
+    },
+    /// The terms have not passed what the part follows. They are in this part, if any.
+    Elsewhere(Option<u64>),
+    /// There is no such operator, or nothing has been read since the last restart.
+    Missing,
+}

@@ -1,0 +1,166 @@
+//! A grown circuit, cut into the parts that the ranks pass.
+//!
+//! The observable meets the job's own gates, and then each step in turn. A part never spans two steps, and where a step
+//! is cut depends only on the circuit, so the ranks' stages are the same however they came by their terms.
+
+use hashferry::CircuitWriter;
+
+use super::orders::{After, Part};
+use crate::job::{Additions, Clifford, PauliJob, Step, limits};
+use crate::pauli::layout::Layout;
+
+/// A part ends once its gates name so many bits, with a few more for each gate. It is then 20 to 40 KiB.
+const PART_BITS: usize = 16 << 10;
+const BITS_PER_GATE: usize = 4;
+
+struct Link {
+    step: Step,
+    /// Of this step and all before it.
+    digest: u64,
+    /// The latest step up to this one whose Clifford gates do not cancel, or 0. Such a step changes all gates after it.
+    frame: usize,
+    /// The gates and the factors of all steps up to this one.
+    sizes: [u64; 2],
+}
+
+pub struct Grown {
+    job: PauliJob,
+    /// The job without what a step does not need.
+    bare: PauliJob,
+    /// The first stands for the job's own gates.
+    links: Vec<Link>,
+    /// How many steps were cut last, and the writer for the next.
+    sequel: Option<(usize, CircuitWriter)>,
+}
+
+fn digest(of: &impl serde::Serialize) -> u64 {
+    let hash = blake3::hash(&postcard::to_stdvec(of).expect("plain data serialises"));
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
+}
+
+fn too_large() -> String {
+    format!("the job would pass the limit of {} gates or of {} factors", limits::LAYERS, limits::FACTORS)
+}
+
+impl Grown {
+    pub fn new(job: PauliJob) -> Self {
+        let additions =
+            Additions { cliffords: Vec::new(), cuts: Vec::new(), pool: Vec::new(), ..job.additions.clone() };
+        let (observable, gates, evaluate_at) = Default::default();
+        let bare = PauliJob { observable, gates, evaluate_at, additions, parameters: job.parameters.clone(), ..job };
+        let step = Step { gates: job.gates.clone(), cliffords: job.additions.cliffords.clone() };
+        let own = Link { sizes: sizes(&step), step, digest: 0, frame: 0 };
+        Self { job, bare, links: vec![own], sequel: None }
+    }
+
+    pub fn job(&self) -> &PauliJob {
+        &self.job
+    }
+
+    pub fn count(&self) -> usize {
+        self.links.len() - 1
+    }
+
+    /// From the first.
+    pub fn steps(&self) -> impl Iterator<Item = &Step> {
+        self.links[1..].iter().map(|link| &link.step)
+    }
+
+    pub fn step(&self, number: usize) -> &Step {
+        &self.links[number].step
+    }
+
+    /// Adds a step, unless the job would be too large.
+    pub fn push(&mut self, step: Step) -> Result<(), String> {
+        let (last, own) = (&self.links[self.count()], sizes(&step));
+        let sizes = [last.sizes[0] + own[0], last.sizes[1] + own[1]];
+        if sizes[0] > limits::LAYERS || sizes[1] > limits::FACTORS {
+            return Err(too_large());
+        }
+        // What was let in before the job's first gates has shown them to be no preparation.
+        self.job.additions.seeming_preparation.take_if(|_| own[0] > 0);
+        let keeps_frame = self.job.observable.is_empty() || step.cliffords_cancel();
+        let frame = if keeps_frame { last.frame } else { self.links.len() };
+        self.links.push(Link { digest: digest(&(last.digest, &step)), step, frame, sizes });
+        Ok(())
+    }
+
+    pub fn pop(&mut self) {
+        self.links.pop();
+        self.sequel = None;
+    }
+
+    /// The parts of the last of so many steps, if they can be had without cutting those before it again.
+    pub fn last_parts(&mut self, steps: usize, point: &[f64]) -> Option<Vec<Part>> {
+        let follows = |&mut (last, _): &mut (usize, _)| last + 1 == steps && self.links[steps].frame < steps;
+        let (_, writer) = self.sequel.take_if(follows)?;
+        let job = self.job_of(steps..=steps)?;
+        Some(self.cut(&Layout::new(&job), steps..=steps, writer, point))
+    }
+
+    /// All parts of the circuit with so many steps, of which there is at least one.
+    pub fn all_parts(&mut self, steps: usize, point: &[f64]) -> Result<Vec<Part>, String> {
+        let job = self.job_of(0..=steps).ok_or_else(too_large)?;
+        let layout = Layout::new(&job);
+        Ok(self.cut(&layout, 0..=steps, layout.observable(), point))
+    }
+
+    /// The job that has only these steps. `None` if it is too large once its Clifford gates are absorbed.
+    fn job_of(&self, steps: std::ops::RangeInclusive<usize>) -> Option<PauliJob> {
+        let mut job = self.bare.clone();
+        if steps.contains(&0) {
+            job.observable.clone_from(&self.job.observable);
+        }
+        for Link { step, .. } in self.links[steps].iter().rev() {
+            let placed = |gate: &Clifford| Clifford { after: job.gates.len() + gate.after, ..gate.clone() };
+            job.additions.cliffords.extend(step.cliffords.iter().map(placed));
+            job.gates.extend_from_slice(&step.gates);
+        }
+        job.absorbed().map(|_| job)
+    }
+
+    fn cut(
+        &mut self,
+        layout: &Layout<'_>,
+        steps: std::ops::RangeInclusive<usize>,
+        mut writer: CircuitWriter,
+        point: &[f64],
+    ) -> Vec<Part> {
+        let (first, last) = (*steps.start(), *steps.end());
+        let frame = self.links[last].frame;
+        // A part is known by its step, and by how many of that step's gates are left after it.
+        let seed = digest(&(point, self.links[frame].digest));
+        let name = |number: usize, left: usize| digest(&(seed, self.links[number].digest, left));
+        let after_step = |number| if (number, frame) == (0, 0) { After::Own } else { After::Part(name(number, 0)) };
+        let mut after = first.checked_sub(1).map_or(After::Nothing, after_step);
+        let mut start: usize = self.links[steps.clone()].iter().map(|link| link.step.gates.len()).sum();
+        let (mut rotations, mut parts) = (layout.rotations().peekable(), Vec::new());
+        for number in steps {
+            start -= self.links[number].step.gates.len();
+            let mut end_part = |writer: &mut CircuitWriter, left| {
+                let (name, sequel) = (name(number, left), writer.sequel());
+                let circuit = std::mem::replace(writer, sequel).into_bytes();
+                // The ranks have the job's own gates, unless a step has changed them.
+                parts.extend(((number, frame) != (0, 0)).then_some(Part { name, after, circuit }));
+                after = if left == 0 { after_step(number) } else { After::Part(name) };
+            };
+            let mut bits = 0;
+            while let Some((place, gate)) = rotations.next_if(|(place, _)| *place >= start) {
+                if bits >= PART_BITS {
+                    end_part(&mut writer, place + 1 - start);
+                    bits = 0;
+                }
+                writer.gate(&gate).expect("a job's gates were checked");
+                bits += BITS_PER_GATE + gate.shift.len() + gate.test.len();
+            }
+            end_part(&mut writer, 0);
+        }
+        self.sequel = Some((last, writer));
+        parts
+    }
+}
+
+fn sizes(step: &Step) -> [u64; 2] {
+    let factors = step.gates.iter().map(|gate| gate.pauli.len() as u64).sum();
+    [(step.gates.len() + step.cliffords.len()) as u64, factors]
+}

@@ -1,0 +1,101 @@
+//! The ranks' side of a dialogue.
+
+use hashferry::{Circuit, Error, Propagation, Propagator, Result, Summary, World};
+
+use super::orders::{After, Found, NOTES_AT_ONCE, Order, Part, Report};
+use super::steps::{COUNTS_BYTES, last_counts};
+use crate::answer::Answer;
+use crate::pauli::afresh::Reader;
+use crate::pauli::operator::Draft;
+use crate::pauli::requests::{Request, next_requests};
+use crate::pauli::results::publish;
+use crate::pauli::strings::Strings;
+
+pub struct Servant<'a> {
+    reader: &'a Reader,
+    propagator: Propagator<Strings>,
+    /// Whether the terms have been read for an answer that is yet to be kept, and the draft of its operator.
+    unkept: Option<Option<Draft>>,
+}
+
+/// Carries out orders until there are no more. The answer has the counts of the circuit as it has grown.
+pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>) -> Result<Answer> {
+    let mut servant = Servant::new(reader, propagator);
+    while let Some((id, mut requests)) = next_requests(world)? {
+        let report = servant.obey(world, requests.swap_remove(0))?;
+        if world.rank() == 0 {
+            world.answer(id, &postcard::to_stdvec(&report).expect("plain data serialises"))?;
+        }
+    }
+    let (mut propagator, mut counts) = (servant.propagator, [0; COUNTS_BYTES]);
+    if let Some(start) = propagator.notes_bytes().checked_sub(COUNTS_BYTES as u64) {
+        propagator.read_notes(world, start, &mut counts)?;
+    }
+    propagator.commit(world)?;
+    let [terms, pairs] = last_counts(counts);
+    publish(world, Summary { terms, pairs, seconds: 0.0 }, Vec::new(), Vec::new())
+}
+
+impl<'a> Servant<'a> {
+    pub fn new(reader: &'a Reader, propagator: Propagator<Strings>) -> Self {
+        Self { reader, propagator, unkept: None }
+    }
+
+    pub fn obey(&mut self, world: &mut World, Request { point, growth }: Request) -> Result<Report> {
+        let order = postcard::from_bytes(&growth);
+        drop(growth);
+        match order.map_err(|error| Error::Malformed(format!("an order does not decode: {error}")))? {
+            Order::Recall { start } => {
+                let count = self.propagator.notes_bytes().saturating_sub(start).min(NOTES_AT_ONCE as u64);
+                let mut bytes = vec![0; count as usize];
+                self.propagator.read_notes(world, start.min(self.propagator.notes_bytes()), &mut bytes)?;
+                Ok(Report::Notes { bytes, has_lost_steps: self.propagator.has_lost_gates() })
+            }
+            Order::Pass { part, is_last } => {
+                self.unkept = None;
+                match self.pass(world, &point, part)? {
+                    Report::Done if is_last => self.read(world),
+                    report => Ok(report),
+                }
+            }
+            Order::Keep { start, .. } if self.unkept.is_none() || start > self.propagator.notes_bytes() => {
+                Ok(Report::Missing)
+            }
+            Order::Keep { start, bytes, is_last } => {
+                self.propagator.write_notes(world, start, &bytes)?;
+                if let Some(draft) = self.unkept.take_if(|_| is_last) {
+                    self.propagator.commit(world)?;
+                    draft.map_or(Ok(()), |draft| draft.install(world))?;
+                }
+                Ok(Report::Done)
+            }
+            Order::FindOperator(name) => {
+                let is_there = self.reader.operator().map_or(Ok(false), |files| files.are_of(world, name))?;
+                Ok(if is_there { Report::Done } else { Report::Missing })
+            }
+        }
+    }
+
+    fn pass(&mut self, world: &mut World, point: &[f64], part: Option<Part>) -> Result<Report> {
+        let (propagator, Some(Part { name, after, circuit })) = (&mut self.propagator, part) else {
+            return self.reader.pass(world, &mut self.propagator, point).map(|()| Report::Done);
+        };
+        match (after, propagator.latest_part()) {
+            (_, Some((latest, _))) if latest == name => {}
+            (After::Own, _) => self.reader.pass(world, propagator, point)?,
+            (After::Nothing, _) => {}
+            (After::Part(earlier), latest) if latest == Some((earlier, true)) => {}
+            (After::Part(_), latest) => return Ok(Report::Elsewhere(latest.map(|(name, _)| name))),
+        }
+        propagator.pass_part(world, point, &Circuit::from_bytes(circuit)?, name).map(|()| Report::Done)
+    }
+
+    fn read(&mut self, world: &mut World) -> Result<Report> {
+        let (propagation, draft) = self.reader.read(world, &mut self.propagator)?;
+        let (Propagation { value, dropped, values, sums, terms, pairs, .. }, (draft, operator)) =
+            (propagation, draft.unzip());
+        self.unkept = Some(draft);
+        let found = Found { value, dropped, values, slopes: sums, terms, pairs, operator };
+        Ok(Report::Read { found, notes_bytes: self.propagator.notes_bytes() })
+    }
+}

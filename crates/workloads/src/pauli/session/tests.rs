@@ -1,0 +1,162 @@
+//! Dialogues with ranks in threads, which forget all that they hold at chosen orders.
+
+use std::sync::Mutex;
+use std::sync::mpsc::channel;
+
+use hashferry::local::{self, Options};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use serde_json::{Value, json};
+
+use super::servant::Servant;
+use super::steps::Record;
+use super::*;
+use crate::answer::Results;
+use crate::job::PauliJob;
+use crate::{Job, Mode, PAYLOAD_HEADER_BYTES, reference};
+
+const QUBITS: u32 = 6;
+
+fn job(fields: &Value, gates: &[Value]) -> PauliJob {
+    let mut text = json!({"kind": "pauli", "qubits": QUBITS, "gradient": false, "parameters": [0.7, 1.1], "gates": gates,
+        "preparation": [{"gate": "h", "qubits": [1]}], "observable": [{"pauli": "Z2", "coefficient": 0.8}]});
+    text.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    let Job::Pauli(job) = Job::parse(text.to_string().as_bytes()).unwrap() else { panic!("not a pauli job") };
+    job
+}
+
+/// The replies, and the size of each request. The ranks start anew before each request whose number is a loss.
+fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize]) -> (Vec<Reply>, Vec<usize>) {
+    let payload = crate::payload(&Job::Pauli(job.clone()), Mode::default());
+    let ((requests, taken), (reports, given)) = (channel::<Option<Vec<u8>>>(), channel());
+    let (taken, mut sizes) = (Mutex::new(taken), Vec::new());
+    // Returns whether to start again.
+    let serve = |world: &mut World| {
+        let payload = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
+        let reader = Reader::new(world, &payload)?;
+        let mut servant = Servant::new(&reader, payload.propagator(world)?);
+        loop {
+            let request = (world.rank() == 0).then(|| taken.lock().unwrap().recv().ok()).flatten();
+            let request = world.broadcast_value(&request)?;
+            let Some(Some(bytes)) = request else { return Ok(request.is_some()) };
+            let report = servant.obey(world, postcard::from_bytes(&bytes).unwrap())?;
+            if world.rank() == 0 {
+                reports.send(Some(postcard::to_stdvec(&report).unwrap())).unwrap();
+            }
+        }
+    };
+    let replies = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let run = || local::run_with(processes, Options { payload: &payload, ..Options::default() }, serve);
+            while run().inspect_err(|_| reports.send(None).unwrap()).unwrap()[0] {}
+        });
+        let requests = requests;
+        let mut ask = |request: Vec<u8>| {
+            if losses.contains(&sizes.len()) {
+                requests.send(None).unwrap();
+            }
+            sizes.push(request.len());
+            requests.send(Some(request)).unwrap();
+            given.recv().unwrap()
+        };
+        let (mut dialogue, _) = Dialogue::begin(job.clone(), &mut ask).unwrap();
+        lines.iter().map(|line| dialogue.reply(line.to_string().as_bytes(), None).unwrap()).collect()
+    });
+    (replies, sizes)
+}
+
+fn assert_matches_reference(reply: &Reply, mut whole: PauliJob, point: &[f64]) {
+    whole.parameters = point.to_vec();
+    let answer = reference::solve(&Job::Pauli(whole), u64::MAX).unwrap().answer;
+    let (Reply::Found(_, found), Results::Fresh { evaluations, .. }) = (reply, answer.results) else {
+        panic!("{reply:?} has no value")
+    };
+    let numbers = |value, dropped: f64, slopes: &[f64]| [&[value, dropped * dropped], slopes].concat();
+    let right = numbers(evaluations[0].value, evaluations[0].dropped, &evaluations[0].slopes);
+    let own = numbers(found.value, found.dropped, &found.slopes);
+    assert!(
+        own.len() == right.len() && own.iter().zip(&right).all(|(a, b)| (a - b).abs() < 1e-11),
+        "{own:?} {right:?}"
+    );
+}
+
+fn rotation(seed: u32) -> Value {
+    let (first, other) = (seed % QUBITS, (seed % QUBITS + 1 + seed / 7 % 2) % QUBITS);
+    let letter = |number: u32| ["X", "Y", "Z"][number as usize % 3];
+    let pauli = format!("{}{first} {}{other}", letter(seed / 16), letter(seed / 64));
+    json!({"pauli": pauli, "parameter": seed / 256 % 2, "scale": f64::from(seed / 512 % 9 + 1) / 8.0})
+}
+
+fn gates() -> impl Strategy<Value = Vec<Value>> {
+    let clifford = |name, qubit: u32| json!({"gate": name, "qubits": [qubit % QUBITS]});
+    let entry = prop_oneof![
+        30 => any::<u32>().prop_map(|seed| vec![rotation(seed)]),
+        4 => any::<u32>().prop_map(move |seed| vec![clifford("s", seed), rotation(seed), clifford("sdg", seed)]),
+        1 => any::<u32>().prop_map(move |seed| vec![clifford("h", seed)]),
+    ];
+    vec(entry, 0..24).prop_map(|entries| entries.concat())
+}
+
+fn rules() -> impl Strategy<Value = Value> {
+    prop::sample::select(vec![
+        json!({"pool": [[{"pauli": "Y2 X3", "coefficient": 1}]]}),
+        json!({"min_coefficient": 1e-3, "max_weight": 4}),
+        json!({"min_coefficient": 1e-4, "max_length": 6}),
+        json!({"observable": []}),
+    ])
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 48, rng_seed: RngSeed::Fixed(6), ..Default::default() })]
+
+    #[test]
+    fn steps_match_the_reference_and_no_loss_or_point_between_them_changes_a_bit(
+        (fields, own, steps) in (rules(), gates(), vec(gates(), 1..6)),
+        (processes, losses, points) in (1..5u32, vec(0..40usize, 0..8), vec(any::<bool>(), 6)),
+    ) {
+        let (grown, point) = (job(&fields, &own), [0.3, -0.9]);
+        let lines: Vec<_> = steps.iter().map(|step| json!({"grow": step})).collect();
+        let (plain, _) = converse(&grown, &lines, processes, &[]);
+        let mixed = lines.iter().zip(&points).flat_map(|(line, &is_followed)| {
+            [line.clone()].into_iter().chain(is_followed.then(|| json!(point)))
+        });
+        let mut replies = converse(&grown, &mixed.collect::<Vec<_>>(), processes, &losses).0.into_iter();
+        let mut all = own;
+        for ((step, plain), is_followed) in steps.into_iter().zip(plain).zip(points) {
+            all.splice(..0, step);
+            assert_matches_reference(&plain, job(&fields, &all), &grown.parameters);
+            prop_assert_eq!(replies.next(), Some(plain));
+            if is_followed {
+                assert_matches_reference(&replies.next().unwrap(), job(&fields, &all), &point);
+            }
+        }
+    }
+
+    #[test]
+    fn damaged_notes_never_panic(bytes in vec(any::<u8>(), 0..200)) {
+        prop_assert!(Record::all_in(&bytes).is_none_or(|records| records.len() * 16 <= bytes.len()));
+    }
+}
+
+#[test]
+fn a_long_step_goes_in_bounded_requests_and_survives_a_loss_at_each() {
+    let fields = json!({"max_weight": 2, "min_coefficient": 1e-9});
+    let slight = |seed: u32| json!({"pauli": rotation(seed.wrapping_mul(2_654_435_761))["pauli"], "angle": 0.01});
+    let (long, flip): (Vec<_>, _) = ((0..5000).map(slight).collect(), vec![json!({"gate": "x", "qubits": [2]})]);
+    let (grown, lines) = (job(&fields, &[rotation(5)]), [json!({"grow": long}), json!({"grow": flip})]);
+    let (plain, sizes) = converse(&grown, &lines, 2, &[]);
+    assert_matches_reference(&plain[1], job(&fields, &[flip, long, vec![rotation(5)]].concat()), &grown.parameters);
+    assert!(sizes.iter().sum::<usize>() > 200 << 10 && sizes.iter().all(|&bytes| bytes < 48 << 10), "{sizes:?}");
+    for loss in 0..sizes.len() {
+        assert_eq!(converse(&grown, &lines, 2, &[loss]).0, plain);
+    }
+}
+
+#[test]
+fn a_step_costs_the_same_however_many_came_before() {
+    let step = json!({"grow": (0..40).map(|seed| rotation(97 * seed)).collect::<Vec<_>>()});
+    let (_, sizes) = converse(&job(&json!({"max_weight": 2}), &[]), &vec![step; 60], 2, &[]);
+    let bytes: Vec<usize> = sizes.rchunks(2).map(|two| two.iter().sum()).collect();
+    assert!(sizes.len() <= 2 * 60 + 3 && bytes[0] <= bytes[55] + 16, "{sizes:?}");
+}
