@@ -26,8 +26,7 @@ seeds until the leading bits are independent on the generators. For the hash tha
 5.8 bytes a key, where the MPI baseline's open-addressed pairs take 20. `hashbrown` with `u32` slots would be about as
 small, but it cannot prefetch a batch, and it holds the old and the new table at once while it grows, which is a peak.
 Ours is freed first and rebuilt from the keys. The price of holding no keys is a second cache miss to confirm a match.
-`find_present` skips it when the caller knows that the key exists and only one fingerprint in a line that is not full
-matches, which is about nine lookups in ten.
+A lookup that skipped it [was withdrawn](lookups-that-are-right.md).
 
 ## A wrong guess
 

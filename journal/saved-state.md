@@ -59,6 +59,3 @@ In C the type went into the existing `change` field. A new field would warn in e
 
 A tape will hide waves, so they got checks and no new types. A layer with a wave's notes refuses `begin` and `open_layer`.
 A builder shares with the world whether it holds sends, so the refusal outlives a builder that is dropped, and a restart.
-
-`Table::find_present` can still return another key's slot for a key that is missing. Checking takes the second cache miss that
-it exists to save.

@@ -14,12 +14,6 @@ const KEYS_PER_LINE: usize = 11;
 /// Lookups whose cache misses overlap.
 const BATCH: usize = 128;
 
-/// How far ahead of its use a line is fetched, in keys.
-const AHEAD: usize = 64;
-
-/// Lookups whose doubts are settled together. A few in a hundred have one.
-const STRETCH: usize = 2048;
-
 type Line = [u32; 16];
 
 /// Keys of a fixed number of 64-bit words. Slots count from 0 in order of insertion, and change only on request.
@@ -159,7 +153,9 @@ impl Table {
 
     /// Appends the slot of each key to `slots`, or [`ABSENT`](Self::ABSENT).
     pub fn find(&mut self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
-        let slots = self.prepare_search(keys, slots)?;
+        self.check_width(keys)?;
+        self.reserve(0)?;
+        let slots = slots.extend_by(keys.len() / self.words)?;
         for (batch, slots) in keys.chunks(BATCH * self.words).zip(slots.chunks_mut(BATCH)) {
             let probes = &self.probes(batch)[..slots.len()];
             self.prefetch_keys(probes);
@@ -168,50 +164,6 @@ impl Table {
             }
         }
         Ok(())
-    }
-
-    /// Like [`find`](Self::find) for keys that are known to be there, with one cache miss in place of two.
-    ///
-    /// A key that is missing after all may get another key's slot.
-    pub fn find_present(&mut self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
-        let slots = self.prepare_search(keys, slots)?;
-        for (keys, slots) in keys.chunks(STRETCH * self.words).zip(slots.chunks_mut(STRETCH)) {
-            match self.words {
-                1 => self.find_stretch(keys, 1, slots),
-                words => self.find_stretch(keys, words, slots),
-            }
-        }
-        Ok(())
-    }
-
-    /// Reads each line a fixed number of keys after asking for it, so that misses overlap with the work. Only where
-    /// the fingerprint leaves a doubt is the key itself compared.
-    #[inline(always)]
-    fn find_stretch(&self, keys: &[u64], words: usize, slots: &mut [u32]) {
-        let (key, lines) = (|index: usize| &keys[index * words..][..words], &self.lines[..]);
-        let (mut ahead, mut doubtful, mut doubts) = ([Probe::default(); AHEAD], [0u16; STRETCH], 0);
-        (0..AHEAD.min(slots.len())).for_each(|index| ahead[index] = self.probe(key(index)));
-        for index in 0..slots.len() {
-            let probe = ahead[index % AHEAD];
-            if index + AHEAD < slots.len() {
-                ahead[index % AHEAD] = self.probe(key(index + AHEAD));
-            }
-            let line = &lines[probe.line as usize];
-            // An empty word may match too, which only raises a doubt.
-            let matches = matching(line, !self.slot_mask, probe.fingerprint);
-            slots[index] = self.slot_at(line, matches);
-            doubtful[doubts % STRETCH] = index as u16;
-            doubts += usize::from((matches & matches.wrapping_sub(1) != 0) | (matches == 0) | (line[15] != 0));
-        }
-        for indices in doubtful[..doubts].chunks(AHEAD) {
-            for (probe, &index) in ahead.iter_mut().zip(indices) {
-                *probe = self.probe(key(index.into()));
-            }
-            ahead[..indices.len()].iter().for_each(|&probe| self.prefetch_candidates(probe));
-            for (&probe, index) in ahead.iter().zip(indices.iter().map(|&index| usize::from(index))) {
-                slots[index] = self.search(key(index), probe);
-            }
-        }
     }
 
     /// Gives slot `s` the key that had slot `old_slots[s]`. Keys that are not named are removed.
@@ -239,13 +191,6 @@ impl Table {
         Ok(())
     }
 
-    /// Returns the room for the keys' slots.
-    fn prepare_search<'s>(&mut self, keys: &[u64], slots: &'s mut Buffer<u32>) -> Result<&'s mut [u32]> {
-        self.check_width(keys)?;
-        self.reserve(0)?;
-        slots.extend_by(keys.len() / self.words)
-    }
-
     /// Hashes a key, and starts to fetch its line. The hash has nothing in common with any owner hash.
     #[inline(always)]
     fn probe(&self, key: &[u64]) -> Probe {
@@ -269,17 +214,6 @@ impl Table {
             probes.iter_mut().zip(batch.chunks_exact(self.words)).for_each(|(probe, key)| *probe = self.probe(key));
         }
         probes
-    }
-
-    /// Starts to fetch all that a search is likely to compare, and the line that a full one leads on to.
-    fn prefetch_candidates(&self, probe: Probe) {
-        let line = &self.lines[probe.line as usize];
-        prefetch(&self.lines, probe.line as usize + usize::from(line[15] != 0));
-        let first = self.matches(line, probe);
-        for matches in [first, first & first.wrapping_sub(1)] {
-            let slot = if matches == 0 { 0 } else { self.slot_at(line, matches) };
-            prefetch(&self.keys, slot as usize * self.words);
-        }
     }
 
     fn prefetch_keys(&self, probes: &[Probe]) {

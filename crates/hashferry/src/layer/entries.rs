@@ -32,9 +32,10 @@ impl<'a> Entries<'a> {
     /// Copies each entry's `width` values out of an array that is indexed by slot.
     ///
     /// # Panics
-    /// If a slot is out of range.
+    /// If a slot is out of range, or the replay has another width.
     #[inline]
     pub fn read<V: Value>(&self, width: usize, values: &[V], sent: &mut [V]) {
+        self.check_width(width, sent.len());
         if width == 1 {
             self.each_fetching(values, sent.iter_mut(), |values, slot, sent| *sent = values[slot]);
         } else {
@@ -48,18 +49,20 @@ impl<'a> Entries<'a> {
     /// Copies each entry's value into an array that is indexed by slot.
     ///
     /// # Panics
-    /// If a slot is out of range.
+    /// If a slot is out of range, or the replay has another width.
     #[inline]
     pub fn write<V: Value>(&self, arrived: &[V], values: &mut [V]) {
+        self.check_width(1, arrived.len());
         self.each_fetching(values, arrived.iter(), |values, slot, &value| values[slot] = value);
     }
 
     /// Adds each entry's `width` values to an array that is indexed by slot.
     ///
     /// # Panics
-    /// If a slot is out of range.
+    /// If a slot is out of range, or the replay has another width.
     #[inline]
     pub fn add<V: Value>(&self, width: usize, arrived: &[V], values: &mut [V]) {
+        self.check_width(width, arrived.len());
         if width == 1 {
             self.each_fetching(values, arrived.iter(), |values, slot, &value| values[slot].combine(value));
         } else {
@@ -83,6 +86,12 @@ impl<'a> Entries<'a> {
             self.catch_up(width, values);
             prefetch_slots(self.next, width, values);
         }
+    }
+
+    #[inline]
+    fn check_width(&self, width: usize, values: usize) {
+        let entries = self.slots.len();
+        assert!(entries * width == values, "{entries} entries of width {width} do not have {values} values");
     }
 
     #[inline]

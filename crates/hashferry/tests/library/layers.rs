@@ -191,3 +191,23 @@ fn a_round_that_failed_halfway_cannot_be_followed_by_a_safe_point() {
     });
     assert!(matches!(outcome, Err(Error::Usage(message)) if message.contains("did not finish round 1")));
 }
+
+#[test]
+fn values_are_not_read_or_added_at_another_width_than_the_replays() {
+    type Use = fn(hashferry::Entries<'_>, &mut [f64]);
+    let uses: [Use; 3] = [
+        |entries, run| entries.read(1, &[1.0; 4], run),
+        |entries, run| entries.write(run, &mut [0.0; 4]),
+        |entries, run| entries.add(1, run, &mut [0.0; 4]),
+    ];
+    let world = &mut local::worlds(1, local::Options::default()).unwrap().remove(0);
+    let (route, _) = send(world, &[5, 6], Combine::No).unwrap();
+    let layer = world.retain(&route, Ends::new(&[0, 1]), Ends::new(&[0, 1])).unwrap();
+    let mut refused = Vec::new();
+    let gather = |entries: hashferry::Entries<'_>, run: &mut [f64]| {
+        let tried = |using: Use| std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| using(entries, run)));
+        refused.extend(uses.map(tried).map(|outcome| outcome.is_err()));
+    };
+    world.begin_wide(layer, Direction::Forward, 2, gather).unwrap().finish(|_, _| {}).unwrap();
+    assert_eq!(refused, [true; 3]);
+}

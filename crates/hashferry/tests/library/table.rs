@@ -30,10 +30,21 @@ proptest! {
             if batch % 7 == 3 {
                 table.drop_index();
             }
-            table.find_present(&keys, &mut slots)?;
+            table.find(&keys, &mut slots)?;
             prop_assert_eq!(&slots[..], expected);
         }
     }
+}
+
+/// With 2^20 keys a fingerprint has 11 bits, so thousands of these match one of another key.
+#[test]
+fn no_missing_key_gets_a_slot() {
+    let budget = Budget::unlimited();
+    let (mut table, mut slots) = (Table::new(&budget, 1), Buffer::new(&budget));
+    table.insert(&Vec::from_iter(0..1 << 20), &mut slots).unwrap();
+    slots.clear();
+    table.find(&Vec::from_iter(1 << 20..2 << 20), &mut slots).unwrap();
+    assert!(slots.len() == 1 << 20 && slots.iter().all(|&slot| slot == Table::ABSENT));
 }
 
 #[test]

@@ -54,13 +54,13 @@ impl<N: Number> Solver<N> {
             let (Sends { slots, destinations: keys, hashes }, exchanges) = (&sends, self.tape.progress());
             let shift = self.rules.linear_hash(self.rules.shift(layer));
             let sends = hashferry::Sends { slots, keys, hashes, tags: &[], shift };
-            self.tape.record(world, sends, |keys, slots| self.table.find_present(keys, slots))?;
+            self.tape.record(world, sends, |keys, slots| self.table.find(keys, slots))?;
             // A wave that is half filled would only add to a commit.
             if self.tape.progress() != exchanges {
                 self.safe_point(world)?;
             }
         }
-        while self.tape.finish_some(world, |keys, slots| self.table.find_present(keys, slots))? {
+        while self.tape.finish_some(world, |keys, slots| self.table.find(keys, slots))? {
             self.safe_point(world)?;
         }
         self.table.drop_index();
