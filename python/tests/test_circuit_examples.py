@@ -25,3 +25,17 @@ def test_the_molecule_comes_within_chemical_accuracy(tmp_path: Path) -> None:
 
 def test_the_magnetisation_decays_at_every_cut_off(tmp_path: Path) -> None:
     assert printed_numbers("magnetisation.py", tmp_path / "lattice.png") == pytest.approx([0.15] * 3, abs=0.05)
+
+
+def test_the_manual_reads_an_operator_of_which_some_ranks_have_nothing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    pytest.importorskip("qiskit")
+    import hashferry.qiskit
+
+    section = (ROOT / "docs/circuits.md").read_text(encoding="utf-8").partition("## The operator")[2]
+    fields = {"kind": "pauli", "qubits": 2, "observable": [{"pauli": "X1", "coefficient": -2}], "gates": []}
+    monkeypatch.chdir(tmp_path)
+    exec(section.split("```")[1].removeprefix("python"), {"hashferry": hashferry, "fields": fields})
+    printed = capsys.readouterr().out
+    assert (printed.count("2.0 SparsePauliOp(['XI']"), printed.count("0.0 SparsePauliOp(['II']")) == (1, 7)
