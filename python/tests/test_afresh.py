@@ -110,6 +110,51 @@ def test_the_command_line_prints_what_the_reference_does_and_plan_writes_no_oper
     (folder / "terms-1-of-2.npy").unlink()
     with pytest.raises(hashferry.InputError, match="lacks terms-1-of-2"):
         hashferry.operator_parts(folder)
-    run("solve", "-n3", **written)
+    left = (folder / "terms-0-of-2.npy").read_bytes()
+    assert run("solve", "-n3", **written)["terms"] == sum(map(len, hashferry.operator_parts(folder)))
+    (folder / "terms-0-of-2.npy").write_bytes(left)
     with pytest.raises(hashferry.InputError, match=r"runs on \[2, 3\] processes"):
         hashferry.operator_parts(folder)
+
+
+def test_a_script_that_is_run_again_gets_its_steps_and_one_that_goes_on_must_say_so(tmp_path: Path) -> None:
+    fields, exact = ring(0, gradient=False), [exact_value(ring(steps), [0.6, 0.9]) for steps in range(1, 7)]
+    with PauliJob(fields, 2, dir=tmp_path) as job:
+        first = [job.grow(STEP) for _ in range(3)]
+    with PauliJob(ring(3, gradient=False), 2) as whole:
+        assert (job.terms, job.pairs) == (job.summary["terms"], job.summary["pairs"]) == (whole.terms, whole.pairs)
+    with PauliJob(fields, 2, dir=tmp_path) as job:
+        assert (job.steps, job.terms, job.evaluate()) == (3, whole.terms, first[2])
+    with PauliJob(fields, 2, dir=tmp_path) as job:
+        again = [job.grow(STEP) for _ in range(4)]
+    assert again[:3] == first
+
+    with PauliJob(fields, 2, dir=tmp_path) as job:
+        missing = 6 - job.steps
+        with pytest.raises(ValueError, match=r"step 1 again or a new one.*continue_from"):
+            job.grow(STEP)
+        job.continue_from(job.steps)
+        again += [job.grow(STEP) for _ in range(missing)]
+    assert [result.steps for result in again] == [1, 2, 3, 4, 5, 6]
+    assert [result.value for result in again] == pytest.approx(exact, abs=1e-12)
+
+
+def test_a_reader_gets_one_whole_operator_or_an_error(tmp_path: Path) -> None:
+    fields = ring(0, gradient=False, operator={"folder": str(tmp_path)})
+    one = tmp_path / "terms-1-of-3.npy"
+    with PauliJob(fields, 3) as job:
+        early_name, early_file = job.operator, one.read_bytes()
+        parts = hashferry.operator_parts(tmp_path, early_name)
+        assert sorted(map(len, parts)) == [0, 0, 1] and np.concatenate(parts)["coefficient"].tolist() == [1.0]
+        job.grow(STEP * 2)
+    parts = hashferry.operator_parts(tmp_path, job.operator)
+    assert sum(map(len, parts)) == job.terms and np.array_equal(np.load(one), parts[1])
+    del parts
+    with pytest.raises(hashferry.InputError, match="a later answer or another job"):
+        hashferry.operator_parts(tmp_path, early_name)
+    one.write_bytes(one.read_bytes()[:-1])
+    with pytest.raises(hashferry.InputError, match=r"terms-1-of-3\.npy is damaged"):
+        hashferry.operator_parts(tmp_path)
+    one.write_bytes(early_file)
+    with pytest.raises(hashferry.InputError, match="mixes the files of different answers"):
+        hashferry.operator_parts(tmp_path)
