@@ -54,7 +54,7 @@ impl Job {
             Traffic::Combined => any >> (draw(layer, key) % (self.key_bits + 1)),
             // Rank 0 owns all of these.
             Traffic::Skewed => any & !0xFF,
-            Traffic::Shifts { .. } => key ^ self.shift(layer),
+            Traffic::Shifts { .. } | Traffic::ShiftWaves { .. } => key ^ self.shift(layer),
         }
     }
 

@@ -40,6 +40,10 @@ const HOP_HEADER_BITS: f64 = 20.0;
 /// The shape and the padding of a block in a packed list.
 const BLOCK_HEADER_BITS: f64 = 28.0;
 
+/// What a block that is stored as runs takes for the end of each, and for itself.
+const RUN_END_BITS: f64 = 9.0;
+const RUNS_HEADER_BITS: f64 = 64.0;
+
 /// Layers and rounds are reckoned from means, which real ones pass by a percent or two.
 const MARGIN: f64 = 1.03;
 
@@ -60,6 +64,12 @@ pub enum Traffic {
     Shifts {
         /// How many different shifts there are.
         distinct: u64,
+    },
+    /// Open rounds that each carry the records of several shifts, one shift after another. Those are the waves of an
+    /// [`AddTape`](crate::AddTape) with shifted targets.
+    ShiftWaves {
+        /// The most shifts in one round.
+        shifts: u64,
     },
 }
 
@@ -199,7 +209,8 @@ impl Sizes {
 
     /// Skew burdens a few ranks, and adds nothing to the total.
     pub(crate) fn without_skew(&self) -> Self {
-        let traffic = if matches!(self.traffic, Traffic::Shifts { .. }) { self.traffic } else { Traffic::Open };
+        let traffic =
+            if matches!(self.traffic, Traffic::Combined | Traffic::Skewed) { Traffic::Open } else { self.traffic };
         Self { traffic, ..self.clone() }
     }
 
@@ -214,14 +225,31 @@ impl Sizes {
     /// The ways out of each of an entry's hops, unless the solver sets a radix.
     pub fn lanes(&self, processes: u32) -> Vec<f64> {
         match (self.traffic, self.stages(processes)) {
-            (Traffic::Shifts { .. }, _) => {
-                vec![if processes.is_power_of_two() { 1.0 } else { f64::from(processes.min(4)) }]
-            }
+            (Traffic::Shifts { .. }, _) => vec![shift_partners(processes)],
             // A lone process has a hop too, in which it combines.
             _ if processes == 1 => vec![1.0],
             (_, Some(Hops(stages))) => stages.iter().map(|stage| f64::from(stage.radix)).collect(),
             (_, None) => vec![processes.into()],
         }
+    }
+
+    /// The most ranks that one sends to in a round, or hears from.
+    fn most_partners(&self, processes: u32) -> f64 {
+        match self.traffic {
+            Traffic::ShiftWaves { shifts } => (shifts as f64 * shift_partners(processes)).min(processes.into()),
+            _ => processes.into(),
+        }
+    }
+
+    /// The most that the digits of one hop take as runs, if all records of a shift go the same way.
+    fn run_bits(&self, processes: u32, digit_bits: f64, blocks: f64) -> f64 {
+        let (Traffic::ShiftWaves { shifts }, true) = (self.traffic, processes.is_power_of_two()) else {
+            return f64::INFINITY;
+        };
+        // A grid stores four digits to a number, and the number in which a run ends is a run of its own.
+        let each = if self.is_spread(processes) { digit_bits } else { 8.0 * digit_bits + RUN_END_BITS } + RUN_END_BITS;
+        // A block is stored as runs only if that saves half.
+        2.0 * (self.layers as f64 * shifts as f64 * each + blocks * (RUNS_HEADER_BITS + each))
     }
 
     fn layer_bytes(&self, processes: u32) -> u64 {
@@ -247,7 +275,7 @@ impl Sizes {
             + blocks(sent) * (lists * BLOCK_HEADER_BITS + slot_bits);
         for &lanes in &lanes {
             let digit_bits = bits(lanes + f64::from(is_combined));
-            let partners = filled(all_layers * lanes, sent);
+            let partners = filled(all_layers * lanes.min(self.most_partners(processes)), sent);
             let count_bits = 1.0 + 2.0 * bits(1.0 + sent / partners);
             let rank_bits = if self.is_spread(processes) {
                 1.0 + 2.0 * (all_layers * lanes / partners).log2()
@@ -256,7 +284,8 @@ impl Sizes {
             };
             total += filled(all_layers, 2.0 * sent) * HOP_HEADER_BITS
                 + partners * (rank_bits + count_bits)
-                + (sent * digit_bits + blocks(sent) * BLOCK_HEADER_BITS.min(8.0 * digit_bits));
+                + (sent * digit_bits).min(self.run_bits(processes, digit_bits, blocks(sent)))
+                + blocks(sent) * BLOCK_HEADER_BITS.min(8.0 * digit_bits);
             if is_combined {
                 // A hot key comes in on every lane, in every layer.
                 total += HOT_KEYS * filled(all_layers * lanes, self.entries as f64 / 4.0) * (target_bits + digit_bits);
@@ -296,12 +325,14 @@ impl Sizes {
         let huge_end = |bytes: f64| if bytes >= HUGE_FROM_START_BYTES as f64 { HUGE_PAGE_BYTES as f64 } else { 0.0 };
         let buffers = |count: f64, bytes: f64| count * (bytes + huge_end(bytes));
 
-        // A digit for each hop, and the places of merged entries.
-        let mut route = sent + arrived * (hops - 1.0) + 4.0 * is_combined * sent;
+        // A digit for each hop.
+        let mut route = sent + arrived * (hops - 1.0);
+        // A merged entry has a place in the route, but saves what it would have taken where it arrived.
+        let merges = |saved_bytes: f64| is_combined * sent * (4.0 - saved_bytes).max(0.0);
         let (is_spread, is_skewed) = (self.is_spread(processes), self.traffic == Traffic::Skewed);
         // In a spread: a place for each entry, and a lane and the start of a segment for each partner.
-        let partners = |entries: f64| entries.min(f64::from(processes) * (sent / pass).ceil());
-        let segments = if is_spread { 4.0 * pass.min(processes.into()) } else { 0.0 };
+        let partners = |entries: f64| entries.min(self.most_partners(processes) * (sent / pass).ceil());
+        let segments = if is_spread { 4.0 * pass.min(self.most_partners(processes)) } else { 0.0 };
         if is_spread {
             route = 4.0 * sent + 16.0 * (partners(sent) + partners(arrived));
         }
@@ -318,22 +349,26 @@ impl Sizes {
             // The solver's records and hashes, the records between two hops, and the table that combines.
             total += buffers(1.0, sent * record) + buffers(1.0, sent * 4.0);
             total += route + buffers(1.0, held) + 12.0 * is_combined * pass;
-            if self.layers > 0 || value > 0.0 {
-                // The slots at both ends.
-                total += buffers(1.0, sent * 4.0) + buffers(1.0, arrived * 4.0);
-            }
+            // The slots at both ends.
+            let slot_bytes = if self.layers > 0 || value > 0.0 { 4.0 } else { 0.0 };
+            total += buffers(1.0, sent * slot_bytes) + buffers(1.0, arrived * slot_bytes) + merges(slot_bytes);
         }
         if value > 0.0 {
             frame = frame.max(if is_spread && is_skewed { arrived } else { pass } * value + segments);
             // A layer of several passes has its values wait at both ends.
             let waiting = if arrived > pass { buffers(1.0, sent * value) + buffers(1.0, arrived * value) } else { 0.0 };
-            total += route + waiting + buffers(2.0, frame);
+            total += route + merges(value) + waiting + buffers(2.0, frame);
         }
         // The frames that go out, and those that come in.
         total += buffers(if processes > 1 || value > 0.0 { 2.0 } else { 1.0 }, frame);
         total += if is_spread { ROUTER_COPIES as f64 * frame } else { 0.0 };
         (total * MARGIN + Prediction::page_ends_bytes(BUFFERS) as f64) as u64
     }
+}
+
+/// The ranks that a shift takes one rank's records to.
+fn shift_partners(processes: u32) -> f64 {
+    if processes.is_power_of_two() { 1.0 } else { processes.min(4).into() }
 }
 
 fn links(processes: u32) -> u64 {

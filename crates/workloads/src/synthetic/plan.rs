@@ -122,10 +122,10 @@ fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) ->
     // The library allows for hot keys once in a layer, but a wave has them in each of its steps.
     let hops = Sizes { traffic: Traffic::Combined, ..Sizes::default() }.lanes(processes);
     let lanes: f64 = hops.iter().map(|lanes| lanes - 1.0).sum::<f64>().min(MOST_HOT_LANES);
-    let hot = |sends: f64| match job.pattern {
-        Pattern::Zipf if is_waved => f64::from(processes) * (sends * HOT_SHARE).min(HOT_KEYS * lanes),
-        _ => 0.0,
-    };
+    let is_hot = job.pattern == Pattern::Zipf && is_waved && lanes > 0.0;
+    let hot = if is_hot { f64::from(processes) * hot_arrivals(job, lanes) } else { 0.0 };
+    // Those records only arrive, so they have no source, and take nothing at the sending end.
+    let hot_per_send = hot / sends.mean.max(f64::MIN_POSITIVE);
     let note_bits = usually_blocked * (slot_bits + together.log2() + share(heaviest).log2() + 6.0);
     let note_bits = note_bits + if defers { DEFERRAL_BITS } else { 0.0 };
 
@@ -133,16 +133,18 @@ fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) ->
         keys: job.terms,
         bytes_per_key: 16,
         layers: job.layers.div_ceil(steps) + if is_waved { 4 } else { 0 },
-        entries: ((sends.mean + hot(sends.mean)) * job.layers as f64 * (1.0 + usually_blocked)) as u64,
-        tag_bits: (source_bits(job, sends, processes, slot_bits) + note_bits).ceil() as u32,
+        entries: ((sends.mean + hot) * job.layers as f64 * (1.0 + usually_blocked)) as u64,
+        tag_bits: (source_bits(job, sends, processes, slot_bits) / (1.0 + hot_per_send) + note_bits).ceil() as u32,
         has_consecutive_sources: true,
-        largest_round: ((heaviest + together * hot(sends.mean)) * (1.0 + most_blocked)) as u64,
+        largest_round: (heaviest * (1.0 + hot_per_send) * (1.0 + most_blocked)) as u64,
         record_bytes: 0,
         value_bytes: 8,
         traffic: match job.pattern {
             Pattern::Xor if !is_waved => Traffic::Shifts { distinct: job.shifts },
+            // The blocked sends of the last wave's layers come first.
+            Pattern::Xor => Traffic::ShiftWaves { shifts: 2 * steps },
             Pattern::Zipf => Traffic::Combined,
-            _ => Traffic::Open,
+            Pattern::Uniform => Traffic::Open,
         },
         // Rank 0 holds the results, and copies of them while it publishes.
         fixed_bytes: 96 * job.evaluations,
@@ -160,13 +162,22 @@ fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) ->
     };
     let (senders, wave) = (share(sends.most_senders), share(evaluating.largest_round as f64));
     // A wave copies its layers' sends, and keeps the steps of what arrives, marks, and a table of contested slots.
-    let scheduling = if is_waved || defers { 16.0 * senders + wave * (16.0 + 100.0 * most_blocked) } else { 0.0 };
+    let each = 16.0 / (1.0 + hot_per_send) + 100.0 * most_blocked;
+    let scheduling = if is_waved || defers { 16.0 * senders + wave * each } else { 0.0 };
     let dropped = if is_waved { 0.0 } else { 12.0 * (senders - wave).max(0.0) };
     let logs = ("logs".to_owned(), schedule.waiting_bytes(wave as u64, 8));
     let mut phases =
         [with_part(&building, processes, "scheduling", (scheduling + dropped) as u64), evaluating.predict(processes)];
     phases.iter_mut().for_each(|phase| phase.parts.push(logs.clone()));
     phases
+}
+
+/// The records for hot keys that a rank gets in the mean layer. Each key's sends fall on the lanes at random, and those on
+/// one lane are merged.
+fn hot_arrivals(job: &SyntheticJob, lanes: f64) -> f64 {
+    let (places, heaviest) = (HOT_KEYS * lanes, job.terms as f64 / job.one_in as f64);
+    let filled = |halvings| places * -(-HOT_SHARE * heaviest * 0.5f64.powi(halvings as i32) / places).exp_m1();
+    (0..=job.spread).map(filled).sum::<f64>() / (job.spread + 1) as f64
 }
 
 /// The mean bits of a source and its tag, which are none within a run of one layer's senders.
@@ -177,8 +188,6 @@ fn source_bits(job: &SyntheticJob, sends: &Sends, processes: u32, slot_bits: f64
     if steps == 1.0 {
         return gap_bits;
     }
-    // In a wave, all entries of such a run go the same way, and so need fewer digits than the library allows.
-    let run_bits = (gap_bits - f64::from(processes).log2() / 2.0).max(0.0);
     // A block that spans several layers stores whole slots and tags. A layer has up to a block's worth of those.
     let (block, mean) = (Entries::MAX_LEN as f64, (sends.mean / f64::from(processes)).max(f64::MIN_POSITIVE));
     let weights = (0..=job.spread).map(|halvings| 0.5f64.powi(halvings as i32));
@@ -189,7 +198,7 @@ fn source_bits(job: &SyntheticJob, sends: &Sends, processes: u32, slot_bits: f64
         Some((bits + RUN_END_BITS) / mean + RUNS_BITS / block).filter(|&runs| 3.0 * runs < bits).unwrap_or(bits)
     };
     let tag_bits = (1.0 + steps.min(block / mean)).log2().ceil();
-    mixed * (if gap_bits > 0.0 { slot_bits } else { packed(slot_bits) } + packed(tag_bits)) + (1.0 - mixed) * run_bits
+    mixed * (if gap_bits > 0.0 { slot_bits } else { packed(slot_bits) } + packed(tag_bits)) + (1.0 - mixed) * gap_bits
 }
 
 #[cfg(test)]

@@ -25,10 +25,7 @@ fn planned_bytes(scratch: &Scratch, job: &Value, options: &str) -> u64 {
 fn assert_close_above(predicted_bytes: u64, result: &Value, what: &str) {
     let ratio = predicted_bytes as f64 / peak_bytes(result) as f64;
     println!("{ratio:.2} of {} KiB: {what:.200}", peak_bytes(result) >> 10);
-    // The allowance for rounds must hold though nothing combines, and that shows in a rank of a few MiB.
-    let most_bytes = peak_bytes(result) * 3 / 2 + (448 << 10);
-    let is_close = predicted_bytes <= most_bytes || !crate::platform::code_is_mapped_by_page();
-    assert!(ratio >= 1.0 && is_close, "the prediction is {ratio:.2} times the peak, for {what}");
+    assert!((1.0..=1.5).contains(&ratio), "the prediction is {ratio:.2} times the peak, for {what}");
 }
 
 /// Runs the job with no more than its prediction, since the account must not refuse it either.
