@@ -99,7 +99,7 @@ impl Routers {
     ) -> io::Result<Self> {
         let (is_alone, is_crowded) = (ranks.len() == processes as usize, ranks.len() > cores);
         // Where ranks queue for cores and most of their traffic leaves, the router's copy is the least of the cost.
-        let mut layout = Layout::new(processes, ranks, may_pair && (is_alone || !is_crowded));
+        let mut layout = Layout::new(processes, ranks, may_pair && (is_alone || !is_crowded))?;
         if !is_alone || layout.paired_ranks().is_empty() {
             let least = (1 + usize::from(!may_pair)).min(ranks.len().max(1));
             let affordable = spare_files / u64::from(2 + processes.min(4 * ROUTER_RADIX));

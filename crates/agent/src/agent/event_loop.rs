@@ -16,10 +16,10 @@ use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, disk_patience, stop_patien
 use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::mailbox::EventQueue;
 use crate::net::{Arrival, Endpoint, Mesh, Purpose};
-use crate::protocol::{Action, Config, CrewOrder, CrewView, Ending, Ident, Layout, Node, Setback};
+use crate::protocol::{Action, Config, CrewOrder, CrewView, Ending, Ident, JOINING_ADVICE, Layout, Node, Setback};
 use crate::ranks::{News, Teardown};
 use crate::store::{Done, Epoch, is_disk_error};
-use crate::{Culprit, Error, ErrorKind, Event, Fault};
+use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
 
 pub enum Exit {
     End(Ending),
@@ -40,6 +40,8 @@ pub struct Agent<'a> {
     last_crew: Option<Teardown>,
     /// A machine with other terms, and when it was met.
     mismatch: Option<(u16, Duration)>,
+    /// When this attempt's ranks were started, until it is known whether they join.
+    spawned: Option<Duration>,
     born: Instant,
     exit: Option<Exit>,
 }
@@ -49,30 +51,33 @@ impl<'a> Agent<'a> {
         let (site, life) = (&fixtures.site, u64::from_le_bytes(random_bytes()));
         let (config, me) = (Arc::new(site.config()), Ident { machine: site.machine, life });
         let (disk_thread, standing) = DiskThread::start(fixtures, life)?;
+        let listeners = &fixtures.listeners.agents;
         let endpoint = Arc::new(Endpoint {
             me,
             terms: site.terms(),
             secret: site.secret.clone(),
             address: site.addresses[usize::from(site.machine)].expect("an agent knows its own address"),
+            ips: listeners.iter().map(|listener| Ok(listener.local_addr()?.ip())).collect::<io::Result<_>>()?,
             directory: site.directory(),
             waits: Default::default(),
         });
-        let mesh = |listener: &std::net::TcpListener| {
+        let mesh = || {
             Mesh::new(
                 config.clone(),
                 endpoint.clone(),
-                listener.try_clone()?,
+                listeners,
                 queue.registry().try_clone()?,
                 RANK_LISTENER_TOKEN + 1,
             )
         };
         Ok(Self {
-            mesh: fixtures.listeners.agents.as_ref().map(mesh).transpose()?,
+            mesh: (!listeners.is_empty()).then(mesh).transpose()?,
             status_writer: StatusWriter::start(site, standing.record.is_none())?,
             node: Node::new(config.clone(), life, standing, site.setback.clone(), Duration::ZERO),
             attempt: None,
             last_crew: None,
             mismatch: None,
+            spawned: None,
             born: Instant::now(),
             exit: None,
             fixtures,
@@ -112,6 +117,7 @@ impl<'a> Agent<'a> {
         let mut is_beat = now >= self.node.next_beat();
         if is_beat {
             self.watch_waits(now);
+            self.watch_joining(now);
             if let Some((attempt, view, fixtures)) = self.current() {
                 view.disk_bytes = fixtures.written_bytes.load(Relaxed);
                 attempt.copier.beat();
@@ -149,6 +155,18 @@ impl<'a> Agent<'a> {
         }
     }
 
+    /// A program may work for long before it joins. It may also have taken itself for a whole job, and run for days.
+    fn watch_joining(&mut self, now: Duration) {
+        let timeout = self.config.timeout;
+        if self.spawned.take_if(|since| now.saturating_sub(*since) >= timeout).is_some()
+            && self.current().is_some_and(|(attempt, view, _)| view.joined == 0 && !attempt.crew.ranks().is_empty())
+        {
+            let host = self.config.host(self.config.machine);
+            let notice = format!("no rank on {host} has joined after {timeout:?}; {JOINING_ADVICE}");
+            self.act(Action::Tell(Event::Notice(notice)));
+        }
+    }
+
     /// Adds the addresses and the connections that this machine has seen fail, with one machine or with any.
     fn explain(&self, message: &mut String, machine: Option<u16>) {
         let machines = machine.map_or(0..self.config.machines(), |machine| machine..machine + 1);
@@ -181,10 +199,11 @@ impl<'a> Agent<'a> {
             }
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
                 self.disk_thread.watch.begin();
+                self.spawned = self.config.placed.is_none().then(|| self.born.elapsed());
                 let (agent, last_crew) = ((&self.config, &self.endpoint), self.last_crew.take());
                 match Attempt::begin(self.fixtures, agent, (epoch, layout), last_crew, self.queue.registry()) {
                     Ok(attempt) => self.attempt = Some(attempt),
-                    Err(error) => self.fail(ErrorKind::Budget, &error),
+                    Err(error) => self.fail_to("the ranks cannot start", &error),
                 }
             }
             Action::Crew(CrewOrder::Dismiss(reason)) => self.dismiss(reason),
@@ -231,6 +250,11 @@ impl<'a> Agent<'a> {
         self.node.fail(Error::new(kind, format!("on {}, {cause}", self.config.host(self.config.machine))));
     }
 
+    fn fail_to(&mut self, what: &str, error: &io::Error) {
+        let error = system::blame(what, error, ErrorKind::Failed);
+        self.fail(error.kind, &error.message);
+    }
+
     /// Leaves the job to the other machines.
     fn quit(&mut self, error: Error) {
         self.act(Action::End(Ending { verdict: Err(error), has_quorum: false }));
@@ -240,7 +264,7 @@ impl<'a> Agent<'a> {
         if token != RANK_LISTENER_TOKEN {
             self.mesh.iter_mut().for_each(|mesh| mesh.serve(token, now));
         } else if let Some(Err(error)) = self.attempt.as_mut().map(|attempt| attempt.crew.accept_ranks()) {
-            self.fail(ErrorKind::Budget, &format!("a rank could not connect to its agent: {error}"));
+            self.fail_to("a rank could not connect to its agent", &error);
         }
     }
 

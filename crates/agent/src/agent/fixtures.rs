@@ -13,8 +13,8 @@ use crate::site::Site;
 /// The sockets that are opened for an agent, so that others can call before it runs.
 #[derive(Default)]
 pub struct Listeners {
-    /// For other agents, if there are any.
-    pub agents: Option<TcpListener>,
+    /// For other agents, if there are any: one for each of this host's addresses, all at one port.
+    pub agents: Vec<TcpListener>,
     /// For ranks that another launcher has started.
     pub ranks: Option<UnixListener>,
 }

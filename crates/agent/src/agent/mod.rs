@@ -24,7 +24,7 @@ use crate::mailbox::{self, Mailbox};
 use crate::protocol::Ending;
 use crate::ranks::RankListener;
 use crate::site::Site;
-use crate::{Error, ErrorKind};
+use crate::{Error, ErrorKind, system};
 
 /// Runs an agent to the end of its launch.
 pub fn serve(site: Site, listeners: Listeners, orders: Receiver<FromLauncher>, sink: &Sink) {
@@ -35,7 +35,11 @@ pub fn serve(site: Site, listeners: Listeners, orders: Receiver<FromLauncher>, s
 
 fn cannot_start(host: &str, error: &io::Error) -> Ending {
     let kind = if error.kind() == io::ErrorKind::InvalidInput { ErrorKind::Usage } else { ErrorKind::Failed };
-    Ending { verdict: Err(Error::new(kind, format!("on {host}, {error}"))), has_quorum: true }
+    let error = match system::limit_behind(error) {
+        Some(limit) => Error::new(ErrorKind::Limit, format!("on {host}, the agent cannot start: {error}; {limit}")),
+        None => Error::new(kind, format!("on {host}, {error}")),
+    };
+    Ending { verdict: Err(error), has_quorum: true }
 }
 
 fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher>, sink: &Sink) -> io::Result<Ending> {

@@ -12,12 +12,11 @@ use hashferry_control::{Adoption, AgentAddress, PROTOCOL_VERSION, wire};
 use rustix::process::{Signal, getpid, kill_process};
 use rustix::thread::{CpuSet, sched_setaffinity};
 
-use super::hosts::own_ip;
 use super::listen::listen;
 use super::run_site::run_site;
 use crate::agent::Listeners;
 use crate::bounds::{LOCK_PATIENCE, open_files_needed};
-use crate::net::resolve;
+use crate::net::{own_ips, resolve};
 use crate::ranks::RankListener;
 use crate::site::Site;
 use crate::stderr::{say, say_error};
@@ -62,7 +61,7 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, AgentAddress)> {
     let alone = Site::alone(launch);
     let memory_bytes = alone.memory_bytes / u64::from(settings.machines.unwrap_or(1).max(1));
     let site = Site { machine, hosts, secret, memory_bytes, placed: Some(machine_of), ..alone };
-    Ok((site, Listeners { agents: Some(listener), ranks: Some(rank_listener.socket) }, agent_address))
+    Ok((site, Listeners { agents: vec![listener], ranks: Some(rank_listener.socket) }, agent_address))
 }
 
 fn launch(Adoption { settings, identity, machine_of, .. }: &Adoption) -> Launch {
@@ -93,7 +92,7 @@ fn own_address(Adoption { settings, hosts, machine, .. }: &Adoption) -> io::Resu
         return Ok(Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + u32::from(*machine)).into());
     }
     let (name, other) = (&hosts[usize::from(*machine)], &hosts[usize::from(*machine == 0)]);
-    own_ip(name, &resolve(name)?, resolve(other).into_iter().flatten())
+    Ok(own_ips(name, &resolve(name)?, resolve(other).into_iter().flatten())?[0])
 }
 
 /// `mpirun` binds each rank to a core, and a child inherits that. The kernel still keeps it within the cgroup's cores.

@@ -27,7 +27,7 @@ pub fn serve_child() -> u8 {
 fn serve() -> io::Result<u8> {
     let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let Some(listener) = wire::receive_files(&socket)?.pop() else { return super::adopt::serve(socket) };
-    let listeners = Listeners { agents: Some(OwnedFd::from(listener).into()), ranks: None };
+    let listeners = Listeners { agents: vec![OwnedFd::from(listener).into()], ranks: None };
     let site: Site = wire::receive(&socket)?;
     system::make_room_for_files(open_files_needed(site.launch.processes.div_ceil(site.hosts.len() as u32)));
     let (orders, orders_read) = channel();

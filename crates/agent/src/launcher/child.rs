@@ -16,7 +16,7 @@ use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::protocol::Ending;
 use crate::site::Site;
 use crate::system::{self, Lifeline};
-use crate::{Error, ErrorKind, mailbox};
+use crate::{ErrorKind, mailbox};
 
 fn brief(mut socket: &UnixStream, listeners: &[BorrowedFd<'_>], site: &Site) -> io::Result<()> {
     wire::send_files(socket, listeners)?;
@@ -54,7 +54,7 @@ pub fn start(
             system::reap(pid)
         };
         let status = run().inspect_err(|error| {
-            let error = Error::new(ErrorKind::Failed, format!("cannot start an agent: {error}"));
+            let error = system::blame("cannot start an agent", error, ErrorKind::Failed);
             tell(Message::Agent(place, ToLauncher::End(Ending { verdict: Err(error), has_quorum: true })));
         });
         tell(Message::Ended(place, status.ok()));

@@ -47,7 +47,7 @@ pub fn run(
         Placement::Machines { count, .. } => 2 * u32::from(*count),
         Placement::Hosts(hosts) => launch.processes.div_ceil(hosts.names.len().max(1) as u32),
     }));
-    last_resort::arm(launch.timeout).map_err(usage)?;
+    last_resort::arm(launch.timeout).map_err(|error| system::blame("cannot start", &error, ErrorKind::Failed))?;
     let mut site = Site { takes_requests: requests.is_some(), ..Site::alone(launch) };
     let dir = site.launch.dir.as_deref().filter(|_| site.launch.pace != Pace::Never);
     let is_resuming = dir.map(|dir| folder::check_job(dir, site.launch.identity)).transpose().map_err(usage)?;
@@ -71,5 +71,5 @@ fn act_as_machines(site: &mut Site, count: u16) -> io::Result<Vec<Listeners>> {
     let listeners = (0..count).map(|machine| listen(address(machine))).collect::<io::Result<Vec<_>>>()?;
     site.hosts = (0..count).map(|machine| format!("machine-{machine}")).collect();
     site.addresses = listeners.iter().map(|listener| listener.local_addr().map(Some)).collect::<io::Result<_>>()?;
-    Ok(listeners.into_iter().map(|listener| Listeners { agents: Some(listener), ranks: None }).collect())
+    Ok(listeners.into_iter().map(|listener| Listeners { agents: vec![listener], ranks: None }).collect())
 }

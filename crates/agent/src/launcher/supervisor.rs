@@ -70,7 +70,7 @@ impl<'a> Supervisor<'a> {
         requests: Option<Receiver<Vec<u8>>>,
         events: &'a mut dyn FnMut(Event),
     ) -> Verdict {
-        let failure = |error: io::Error| Error::new(ErrorKind::Failed, format!("cannot start an agent: {error}"));
+        let failure = |error: io::Error| system::blame("cannot start an agent", &error, ErrorKind::Failed);
         let (messages, inbox) = sync_channel(MAX_QUEUED_LINES);
         let (lifeline, keeps_them_alive) = Lifeline::new().map_err(failure)?;
         let (forward, notices) = (messages.clone(), messages.clone());
@@ -149,7 +149,7 @@ impl<'a> Supervisor<'a> {
         if let Placement::Machines { agent_command, count } = &self.site.launch.placement {
             let memory_bytes = self.site.memory_bytes / u64::from(*count);
             let site = Site { machine: place as u16, memory_bytes, setback, ..self.site.clone() };
-            let listener = handle.listeners.agents.as_ref().expect("each of several machines listens").try_clone()?;
+            let listener = handle.listeners.agents.first().expect("each of several machines listens").try_clone()?;
             return child::start(agent_command.clone(), site, listener, self.lifeline.clone(), orders_read, messages);
         }
         let payload = std::mem::take(&mut self.site.launch.payload);

@@ -6,19 +6,17 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
+use super::own_addresses::{is_own, is_routable};
 use crate::bounds::{LOOKUP_INTERVAL, MAX_LOOKUPS};
 use crate::{mailbox, system};
 
-/// Whether other hosts can call this address. A link-local one of IPv6 is nothing without its interface.
-pub fn is_routable(ip: IpAddr) -> bool {
-    !ip.is_loopback() && !matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local())
-}
-
-/// A name's addresses, best first. All hosts should agree on the best, so the resolver's order does not count.
+/// A name's addresses, best first, whatever the resolver's order.
+///
+/// Hosts may all have the same private address, as on a bridge for containers. A call there would come back to this one.
 pub fn resolve(name: &str) -> io::Result<Vec<IpAddr>> {
     let unknown = |why: String| io::Error::other(format!("cannot find the address of host {name:?}: {why}"));
     let mut ips = system::addresses_of(name).map_err(|error| unknown(error.to_string()))?;
-    ips.sort_by_key(|ip| (!is_routable(*ip), ip.is_ipv6(), *ip));
+    ips.sort_by_cached_key(|ip| (!is_routable(*ip), is_own(*ip), ip.is_ipv6(), *ip));
     ips.dedup();
     if ips.is_empty() { Err(unknown("it has none".into())) } else { Ok(ips) }
 }

@@ -4,7 +4,7 @@
 //! its greeting and a proof. Every piece has a fixed size, and no greeting is decoded before its proof is verified.
 
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::time::Duration;
 
 use hashferry_control::{Secret, random_bytes};
@@ -13,6 +13,7 @@ use socket2::{Domain, Socket, Type};
 
 use super::directory::Directory;
 use super::failed_calls::FailedCalls;
+use super::own_addresses::source_for;
 use super::waits::Waits;
 use crate::bounds::CONNECT_PATIENCE;
 use crate::protocol::Ident;
@@ -57,19 +58,23 @@ pub struct Endpoint {
     pub secret: Secret,
     /// Where this agent listens.
     pub address: SocketAddr,
+    /// Every address at which it has that port.
+    pub ips: Vec<IpAddr>,
     pub directory: Directory,
     pub waits: Waits,
 }
 
 impl Endpoint {
-    /// A socket that will call from this machine's own address, if that is of the same family.
-    pub fn socket_to(&self, address: SocketAddr) -> io::Result<Socket> {
+    /// A socket for a call, and its handshake. It calls from an address on which this agent listens, if one is of the
+    /// same family, and tells the other side to call back there.
+    pub fn prepare_call(&self, machine: u16, address: SocketAddr, purpose: Purpose) -> io::Result<(Socket, Handshake)> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_tcp_nodelay(true)?;
-        if address.is_ipv4() == self.address.is_ipv4() {
-            socket.bind(&SocketAddr::new(self.address.ip(), 0).into())?;
+        let own_ip = source_for(&self.ips, address.ip());
+        if let Some(ip) = own_ip {
+            socket.bind(&SocketAddr::new(ip, 0).into())?;
         }
-        Ok(socket)
+        Ok((socket, Handshake { own_ip, ..Handshake::dial(machine, purpose) }))
     }
 
     /// Opens a connection that blocks, trying each address in turn until one answers or this agent ends.
@@ -95,11 +100,11 @@ impl Endpoint {
     }
 
     fn call(&self, machine: u16, address: SocketAddr, purpose: Purpose, timeout: Duration) -> io::Result<TcpStream> {
-        let socket = self.socket_to(address)?;
+        let (socket, mut handshake) = self.prepare_call(machine, address, purpose)?;
         socket.connect_timeout(&address.into(), timeout.min(CONNECT_PATIENCE))?;
         let mut stream = TcpStream::from(socket);
         stream.set_read_timeout(Some(timeout))?;
-        Handshake::dial(machine, purpose).advance(&mut stream, self)?.ok_or(io::ErrorKind::TimedOut)?;
+        handshake.advance(&mut stream, self)?.ok_or(io::ErrorKind::TimedOut)?;
         stream.set_read_timeout(None)?;
         Ok(stream)
     }
@@ -110,6 +115,8 @@ pub struct Handshake {
     /// The machine that this side dialled.
     dialled: Option<u16>,
     purpose: Purpose,
+    /// The address that it calls from, if that is chosen.
+    own_ip: Option<IpAddr>,
     own_nonce: Nonce,
     other_nonce: Option<Nonce>,
     received: Vec<u8>,
@@ -117,7 +124,14 @@ pub struct Handshake {
 
 impl Handshake {
     pub fn dial(machine: u16, purpose: Purpose) -> Self {
-        Self { dialled: Some(machine), purpose, own_nonce: random_bytes(), other_nonce: None, received: Vec::new() }
+        Self {
+            dialled: Some(machine),
+            purpose,
+            own_ip: None,
+            own_nonce: random_bytes(),
+            other_nonce: None,
+            received: Vec::new(),
+        }
     }
 
     pub fn answer(stream: &mut impl Write) -> io::Result<Self> {
@@ -174,6 +188,7 @@ impl Handshake {
     /// The proof covers which side makes it and for whom, so it cannot be reflected or passed on.
     fn sign(&self, endpoint: &Endpoint, reader: u16, other_nonce: Nonce) -> Vec<u8> {
         let (mut greeting, &Endpoint { me: from, address, terms, .. }) = ([0; GREETING_BYTES], endpoint);
+        let address = SocketAddr::new(self.own_ip.unwrap_or(address.ip()), address.port());
         postcard::to_slice(&Greeting { from, address, terms, purpose: self.purpose }, &mut greeting)
             .expect("any greeting fits");
         let signed =
@@ -196,6 +211,7 @@ mod tests {
             terms: [0xff; 32],
             secret: Secret::from_text(secret),
             address,
+            ips: Vec::new(),
             directory,
             waits: Waits::default(),
         }

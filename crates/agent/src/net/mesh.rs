@@ -12,6 +12,7 @@ use mio::{Interest, Registry, Token};
 use super::failed_calls::FailedCalls;
 use super::handshake::{Endpoint, Greeting, Handshake, Purpose};
 use super::link::{Link, Standing, Topic};
+use super::own_addresses::{address_facing, is_own};
 use crate::bounds::{DIAL_COURTESY, MAX_STRANGERS};
 use crate::protocol::{Config, Gossip, Ident, neighbours};
 
@@ -44,11 +45,11 @@ pub struct Mesh {
     config: Arc<Config>,
     endpoint: Arc<Endpoint>,
     registry: Registry,
-    listener: mio::net::TcpListener,
+    listeners: Vec<mio::net::TcpListener>,
     neighbours: Vec<u16>,
     peers: BTreeMap<u16, Peer>,
     links: BTreeMap<usize, Link>,
-    /// Tokens count up from the listener's.
+    /// Tokens count up from the one that the listeners share.
     listener_token: usize,
     last_token: usize,
     unflushed: BTreeSet<usize>,
@@ -66,13 +67,16 @@ impl Mesh {
     pub fn new(
         config: Arc<Config>,
         endpoint: Arc<Endpoint>,
-        listener: TcpListener,
+        listeners: &[TcpListener],
         registry: Registry,
         first_token: usize,
     ) -> io::Result<Self> {
-        listener.set_nonblocking(true)?;
-        let mut listener = mio::net::TcpListener::from_std(listener);
-        registry.register(&mut listener, Token(first_token), Interest::READABLE)?;
+        let watch = |listener: &TcpListener| {
+            listener.set_nonblocking(true)?;
+            let mut listener = mio::net::TcpListener::from_std(listener.try_clone()?);
+            registry.register(&mut listener, Token(first_token), Interest::READABLE).map(|()| listener)
+        };
+        let listeners = listeners.iter().map(watch).collect::<io::Result<_>>()?;
         let neighbours = neighbours(config.machine, config.machines());
         let peer = |&machine: &u16| {
             (machine, Peer { dial_after: DIAL_COURTESY * u32::from(machine > config.machine), ..Peer::default() })
@@ -91,7 +95,7 @@ impl Mesh {
             config,
             endpoint,
             registry,
-            listener,
+            listeners,
             neighbours,
         })
     }
@@ -171,21 +175,32 @@ impl Mesh {
         } else if let Some(what) = self.endpoint.waits.overdue(machine, 3 * config.beat()) {
             Some(format!("{here} hears {there}, but waits for {what}"))
         } else {
-            (!is_answering).then(|| format!("{here} has called {there} {}", peer.failed_calls))
+            let other_network = || self.other_network(machine).unwrap_or_default();
+            (!is_answering).then(|| format!("{here} has called {there} {}{}", peer.failed_calls, other_network()))
         }
+    }
+
+    /// Says so if this host's name gives it no address on the network that leads to a machine.
+    fn other_network(&self, machine: u16) -> Option<String> {
+        let remote = self.endpoint.directory.address(machine)?.ip();
+        let facing = address_facing(remote).ok().filter(|ip| !is_own(remote) && !self.endpoint.ips.contains(ip))?;
+        Some(format!(
+            ", and its own name gives {}, though its route there is from {facing}",
+            self.endpoint.address.ip()
+        ))
     }
 
     fn dial(&mut self, machine: u16, address: SocketAddr, now: Duration) -> io::Result<()> {
         // The oldest call stays, in case the other side is only slow. The others make way.
         let calls = self.links.iter().filter(|(_, link)| link.dialled == Some(machine) && link.peer().is_none());
         calls.skip(1).map(|(token, _)| *token).collect::<Vec<_>>().into_iter().for_each(|token| self.close(token, now));
-        let socket = self.endpoint.socket_to(address)?;
+        let (socket, handshake) = self.endpoint.prepare_call(machine, address, Purpose::Gossip)?;
         socket.set_nonblocking(true)?;
         match socket.connect(&address.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
             _ => {
                 let stream = mio::net::TcpStream::from_std(socket.into());
-                let mut link = Link::new(stream, Handshake::dial(machine, Purpose::Gossip), Some(machine), now);
+                let mut link = Link::new(stream, handshake, Some(machine), now);
                 link.address = Some(address);
                 self.add(link)
             }
@@ -195,8 +210,11 @@ impl Mesh {
     fn note_failed_dial(&mut self, machine: u16, address: SocketAddr, error: &io::Error) {
         let peer = self.peers.entry(machine).or_default();
         peer.failed_calls.note_error(address, error);
-        // A refusal at any other address says nothing of the agent.
+        // A refusal at any other address says nothing of the agent. A firewall may refuse too, so the agent must also
+        // have let go of a link that it would keep while it lives.
         if error.kind() == io::ErrorKind::ConnectionRefused
+            && peer.link.is_none()
+            && self.neighbours.contains(&machine)
             && self.endpoint.directory.is_proved(machine, address)
             && let Some(life) = peer.life.take()
         {
@@ -205,7 +223,7 @@ impl Mesh {
     }
 
     fn accept(&mut self, now: Duration) {
-        while let Ok((mut stream, _)) = self.listener.accept() {
+        while let Some((mut stream, _)) = self.listeners.iter().find_map(|listener| listener.accept().ok()) {
             let strangers = || self.links.iter().filter(|(_, link)| link.dialled.is_none() && link.peer().is_none());
             if let Some((&oldest, _)) = strangers().nth_back(MAX_STRANGERS - 1) {
                 self.close(oldest, now);
@@ -339,7 +357,7 @@ impl Drop for Mesh {
     fn drop(&mut self) {
         self.endpoint.waits.close();
         // The port stays open for the agent's next life, so closing this copy of it would leave it registered.
-        let _ = self.registry.deregister(&mut self.listener);
+        self.listeners.iter_mut().for_each(|listener| _ = self.registry.deregister(listener));
     }
 }
 
@@ -370,9 +388,10 @@ mod tests {
         let (me, terms) = (Ident { machine: 0, life: 1 }, [0; 32]);
         let (secret, address) = (Secret::from_text(b"secret"), listener.local_addr().unwrap());
         let directory = Directory::new(&[None; 2], None);
-        let endpoint = Arc::new(Endpoint { me, terms, secret, address, directory, waits: Default::default() });
+        let endpoint =
+            Arc::new(Endpoint { me, terms, secret, address, ips: Vec::new(), directory, waits: Default::default() });
         let registry = mio::Poll::new().unwrap().registry().try_clone().unwrap();
-        let mut mesh = Mesh::new(Arc::new(config(2, 2, Pace::Timed)), endpoint, listener, registry, 0).unwrap();
+        let mut mesh = Mesh::new(Arc::new(config(2, 2, Pace::Timed)), endpoint, &[listener], registry, 0).unwrap();
         let handshake = Handshake::dial(PEER.machine, Purpose::Gossip);
         mesh.add(Link::new(mio::net::TcpStream::from_std(near), handshake, None, Duration::ZERO)).unwrap();
         mesh.admit(mesh.last_token, Greeting { from: PEER, address, terms, purpose: Purpose::Gossip }, Duration::ZERO)

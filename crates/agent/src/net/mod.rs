@@ -7,11 +7,13 @@ mod flow;
 mod handshake;
 mod link;
 mod mesh;
+mod own_addresses;
 mod routes;
 mod waits;
 
 pub use copies::{Copier, CopyNews};
-pub use directory::{Directory, is_routable, resolve};
+pub use directory::{Directory, resolve};
 pub use handshake::{Endpoint, Purpose};
 pub use mesh::{Arrival, Mesh};
+pub use own_addresses::own_ips;
 pub use routes::Routes;

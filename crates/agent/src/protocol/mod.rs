@@ -27,6 +27,7 @@ mod waiver;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use blame::JOINING_ADVICE;
 use hashferry_control::Order;
 pub use layout::{Layout, neighbours};
 pub use message::{CrewStage, CrewView, Ending, Gossip, HeldBack, Ident, Setback, Stuck, Verdict};

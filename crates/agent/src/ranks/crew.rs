@@ -19,8 +19,8 @@ use super::spawner::{Children, Spawner, StdioSlots};
 use crate::bounds::MAX_STARTERS;
 use crate::launcher_messages::Sink;
 use crate::mailbox::{self, Mailbox};
-use crate::system::Lifeline;
-use crate::{Error, ErrorKind, Launch};
+use crate::system::{self, Lifeline};
+use crate::{ErrorKind, Launch};
 
 /// Waits for a dismissed crew to be gone.
 pub struct Teardown(Receiver<()>);
@@ -114,7 +114,7 @@ impl Crew {
     }
 
     pub fn give_up_routing(&self, error: &io::Error) {
-        self.shared.tell(0, News::Fatal(Error::new(ErrorKind::Budget, format!("its router cannot start: {error}"))));
+        self.shared.tell(0, News::Fatal(system::blame("its router cannot start", error, ErrorKind::Failed)));
     }
 
     pub fn number(&self) -> u64 {

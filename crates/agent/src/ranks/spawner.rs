@@ -15,9 +15,9 @@ use rustix::io::{DupFlags, dup3};
 
 use super::output::{Output, Trace};
 use super::shared::{News, Shared};
+use crate::ErrorKind;
 use crate::bounds::ORPHAN_CHECK;
 use crate::system::{self, Lifeline};
-use crate::{Error, ErrorKind};
 
 /// The ranks that live, shared by the threads that start them.
 pub struct Spawner {
@@ -82,7 +82,8 @@ impl Spawner {
             let (pid, pipes) = match self.start(shared, shared.ranks[post], &mut slots) {
                 Ok(started) => started,
                 Err(error) => {
-                    shared.tell(post, News::Fatal(self.explain(&error)));
+                    let what = format!("cannot start {}", self.command[0].display());
+                    shared.tell(post, News::Fatal(system::blame(&what, &error, ErrorKind::Usage)));
                     break;
                 }
             };
@@ -130,12 +131,5 @@ impl Spawner {
         let pipes = [StdioSlots::pipe_from(&mut slots.stdout)?, StdioSlots::pipe_from(&mut slots.stderr)?];
         let stdio = [&slots.stdin, &slots.stdout, &slots.stderr].map(AsFd::as_fd);
         Ok((self.lifeline.spawn(&self.command, &variables, stdio, &mut slots.spare)?, pipes))
-    }
-
-    fn explain(&self, error: &io::Error) -> Error {
-        let is_shortage =
-            matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::ENOMEM | libc::EMFILE | libc::ENFILE));
-        let kind = if is_shortage { ErrorKind::Budget } else { ErrorKind::Usage };
-        Error::new(kind, format!("cannot start {}: {error}", self.command[0].display()))
     }
 }

@@ -7,9 +7,12 @@ use std::path::Path;
 #[error("{0}")]
 pub struct DiskError(pub String);
 
-/// Puts a path into an error, and keeps its kind.
+/// Puts a path into an error, with any limit that has caused it, and keeps its kind.
 pub fn at(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), DiskError(format!("{}: {error}", path.display())))
+    move |error| {
+        let limit = crate::system::limit_behind(&error).map_or(String::new(), |limit| format!("; {limit}"));
+        io::Error::new(error.kind(), DiskError(format!("{}: {error}{limit}", path.display())))
+    }
 }
 
 /// Whether an error is about a file, and not about the socket whose bytes were bound to or from it.

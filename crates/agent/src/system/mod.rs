@@ -1,6 +1,7 @@
 //! What the agent asks of Linux about processes and memory.
 
 mod heap;
+mod limits;
 mod lookup;
 mod memory;
 mod proc_file;
@@ -12,6 +13,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
 pub use heap::keep_freed_memory;
+pub use limits::{blame, limit_behind};
 pub use lookup::addresses_of;
 pub use memory::{KernelKills, default_parent_dir, free_memory_bytes, is_in_memory, mappable_bytes};
 use proc_file::field;

@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 
 use hashferry_control::{SharedMemory, memory_file};
 use rustix::param::page_size;
+use rustix::process::{Resource, getrlimit};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::{Bell, Ring};
@@ -31,9 +32,31 @@ pub(crate) struct Layout {
 
 impl Layout {
     /// Ranks get rings between them if they `may_pair`, and each such ring can have a page.
-    pub fn new(processes: u32, ranks: &[u32], may_pair: bool) -> Self {
+    ///
+    /// The limit on a file's size holds for files in memory too, so the rings shrink to fit it.
+    pub fn new(processes: u32, ranks: &[u32], may_pair: bool) -> io::Result<Self> {
+        let most_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
+        let mut total_bytes = shared_bytes(processes);
+        loop {
+            let layout = Self::with_bytes(total_bytes, processes, ranks, may_pair);
+            if layout.file_bytes() <= most_bytes {
+                return Ok(layout);
+            }
+            if total_bytes <= LEAST_PORT_BYTES {
+                let message = format!(
+                    "their shared memory is a file of at least {} bytes, and a file may have {most_bytes} (ulimit -f)",
+                    layout.file_bytes()
+                );
+                return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
+            }
+            total_bytes = (total_bytes / 2).max(LEAST_PORT_BYTES);
+        }
+    }
+
+    /// Each rank maps up to `total_bytes` of rings.
+    fn with_bytes(total_bytes: usize, processes: u32, ranks: &[u32], may_pair: bool) -> Self {
         let whole_pages = |bytes: usize| bytes / page_size() * page_size();
-        let (posts, total_bytes) = (ranks.len(), shared_bytes(processes));
+        let posts = ranks.len();
         let for_pairs =
             if posts == processes as usize { total_bytes.saturating_sub(LEAST_PORT_BYTES) } else { total_bytes / 2 };
         let has_pairs = may_pair && (2..=MAX_PAIRED_RANKS).contains(&posts);
@@ -44,8 +67,12 @@ impl Layout {
         Self { posts, routers: 1, port_bytes, pair_bytes, paired_ranks }
     }
 
+    fn file_bytes(&self) -> u64 {
+        self.pair_offset(0, self.paired_ranks().len()) as u64
+    }
+
     pub fn create(&self) -> io::Result<File> {
-        let file = memory_file("hashferry-rings", self.pair_offset(0, self.paired_ranks().len()) as u64)?;
+        let file = memory_file("hashferry-rings", self.file_bytes())?;
         file.write_all_at(self.as_bytes(), 0).map(|()| file)
     }
 

@@ -9,6 +9,7 @@ mod log;
 mod machines;
 mod names;
 pub mod namespace;
+mod networks;
 mod pauses;
 mod schedules;
 mod solvers;

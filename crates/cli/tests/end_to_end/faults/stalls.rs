@@ -1,7 +1,9 @@
 //! Each connection between agents fails by itself, while their heartbeats pass. Machines 0-1 and 2-3 share copies.
 
 use super::namespace::Namespace;
-use super::{LOAD, Log, TIMEOUT, assert_unharmed, kill_everything, scratch, wait_for_attempt, wait_for_commit};
+use super::{
+    LOAD, Log, TIMEOUT, assert_unharmed, kill_everything, scratch, wait_for_attempt, wait_for_commit, wait_for_news,
+};
 use crate::support::{Running, Scratch};
 
 const PORT: u16 = 7431;
@@ -70,6 +72,25 @@ fn a_machine_that_cannot_open_a_connection_for_copies_is_left_out() {
     for host in hosts {
         let finished = host.finish().expect(0, &["cannot reach each other", "take over the ranks of 127.0.0.4"]);
         assert_eq!(assert_unharmed(finished)["restarts"], 2);
+    }
+}
+
+#[test]
+fn a_machine_whose_firewall_refuses_calls_is_not_taken_for_dead() {
+    let scratch = scratch();
+    let Some(network) = Namespace::new(&scratch) else { return };
+    let mut hosts = start_hosts(&network, 4, "");
+    let call = format!("tcp dport {PORT} tcp flags & (syn | ack) == syn");
+    filter(&network, &format!("ip daddr 127.0.0.3 {call} reject with tcp reset;"));
+    // The others call a machine that they do not hear.
+    hosts[2].launcher().signal(rustix::process::Signal::STOP);
+    wait_for_news(&mut hosts[0], "on 127.0.0.3 is");
+    heal(&network);
+    hosts[2].launcher().signal(rustix::process::Signal::CONT);
+    for host in hosts {
+        let finished = host.finish();
+        assert!(!finished.stderr.contains("is dead"), "{}", finished.stderr);
+        assert_unharmed(finished);
     }
 }
 

@@ -47,7 +47,7 @@ fn a_rank_that_runs_out_of_cpu_time_commits_and_stops() {
 #[test]
 fn a_limit_on_file_size_stops_a_job_as_a_full_disk_does() {
     let (scratch, job) = (Scratch::new(), "solve scatter.json -n 1 --json --dir state --commit-every 50");
-    start_after(&scratch, "ulimit -f 1024", job).finish().expect(75, &["File too large", "--dir state"]);
+    start_after(&scratch, "ulimit -f 1024", job).finish().expect(75, &["File too large", "(ulimit -f)", "--dir state"]);
     assert_eq!(result_bits(&scratch.run(job).json()), result_bits(&scratch.json("solve scatter.json -n 1")));
 }
 
