@@ -31,6 +31,7 @@ pub use bounds::open_files_needed;
 pub use folder::{glance, status};
 pub use launch::{Hosts, Launch, Pace, Placement};
 pub use launcher::{run, serve_child};
+pub use net::is_own;
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
 pub use room::Room;
 pub use sources::Sources;

@@ -15,5 +15,5 @@ pub use copies::{Copier, CopyNews};
 pub use directory::{Directory, resolve};
 pub use handshake::{Endpoint, Purpose};
 pub use mesh::{Arrival, Mesh};
-pub use own_addresses::own_ips;
+pub use own_addresses::{is_own, own_ips};
 pub use routes::Routes;

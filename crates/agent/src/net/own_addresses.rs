@@ -8,7 +8,7 @@ pub fn is_routable(ip: IpAddr) -> bool {
     !ip.is_loopback() && !matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local())
 }
 
-/// Only an address of this host can be bound.
+/// Whether this host has an address, going by whether it can be bound. Nothing is sent.
 pub fn is_own(ip: IpAddr) -> bool {
     UdpSocket::bind((ip, 0)).is_ok()
 }

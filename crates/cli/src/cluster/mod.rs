@@ -4,10 +4,11 @@ mod host_file;
 mod names;
 mod starter;
 
-use std::net::{IpAddr, UdpSocket};
+use std::collections::HashSet;
+use std::net::IpAddr;
 use std::os::unix::ffi::OsStringExt;
 
-use hashferry_agent::{Hosts, Placement, addresses_of};
+use hashferry_agent::{Hosts, Placement, addresses_of, is_own};
 use hashferry_control::Secret;
 use hashferry_control::env::SECRET as SECRET_VARIABLE;
 
@@ -21,6 +22,8 @@ pub struct Cluster<'a> {
     options: &'a Options,
     /// Empty if the job stays on this host.
     names: Vec<String>,
+    /// Hosts that a host file keeps out of the job.
+    left_out: HashSet<String>,
     task: Option<Task>,
     /// This host's number, if the names are Slurm's.
     node: Option<usize>,
@@ -30,21 +33,23 @@ impl<'a> Cluster<'a> {
     pub fn new(options: &'a Options) -> Result<Self> {
         let given = &options.cluster;
         let task = Task::find().filter(|_| given.machines.is_none());
-        let mut node = None;
+        let (mut node, mut left_out) = (None, HashSet::new());
         let names = if let Some(list) = &given.hosts {
             names::from_list(list).map_err(|cause| usage(format!("--hosts: {cause}")))?
         } else if let Some(path) = &given.hostfile {
             let text = String::from_utf8(input::small_file(path)?);
             let text = text.map_err(|_| "the text is not UTF-8; save it in that encoding".to_string());
-            text.and_then(|text| host_file::hosts(&text))
-                .map_err(|cause| usage(format!("{}: {cause}", path.display())))?
+            let file = text.and_then(|text| host_file::read(&text));
+            let file = file.map_err(|cause| usage(format!("{}: {cause}", path.display())))?;
+            left_out = file.left_out;
+            file.names
         } else if let Some((list, number)) = task.as_ref().and_then(Task::nodes) {
             node = Some(number);
             names::from_list(&list).map_err(|cause| usage(format!("the node list from Slurm: {cause}")))?
         } else {
             Vec::new()
         };
-        let cluster = Self { options, names, task, node };
+        let cluster = Self { options, names, left_out, task, node };
         cluster.check()?;
         Ok(cluster)
     }
@@ -83,6 +88,7 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn placement(&self) -> Result<Placement> {
+        self.check_is_not_left_out()?;
         Ok(match self.options.cluster.machines {
             Some(count) => Placement::Machines { count, agent_command: launch::own_command(AGENT_ROLE)? },
             None if self.hosts() == 1 => Placement::OneMachine,
@@ -95,12 +101,30 @@ impl<'a> Cluster<'a> {
         })
     }
 
+    /// With one host left in the file, the job would otherwise run here.
+    fn check_is_not_left_out(&self) -> Result<()> {
+        let own_name = own_name();
+        let is_here = |name: &String| same_host(name, &own_name);
+        if self.options.cluster.machine.is_none()
+            && self.left_out.iter().any(is_here)
+            && !self.names.iter().any(is_here)
+        {
+            return Err(usage(format!(
+                "the host file leaves this host ({own_name}) out: run the command on the others"
+            )));
+        }
+        Ok(())
+    }
+
     fn machine(&self) -> Result<usize> {
-        let own_name = rustix::system::uname().nodename().to_string_lossy().to_ascii_lowercase();
+        let own_name = own_name();
         let by_name = || self.only(|name| name == own_name).or_else(|| self.only(|name| same_host(name, &own_name)));
-        // Only an address of this host can be bound. Nothing is sent.
-        let is_own = |ip| UdpSocket::bind((ip, 0)).is_ok();
-        let by_address = || self.only(|name| addresses_of(name).is_ok_and(|ips| ips.into_iter().any(is_own)));
+        let has = |name: &str, wanted: fn(Vec<IpAddr>) -> bool| addresses_of(name).is_ok_and(wanted);
+        // Every name may include a private address that all hosts have.
+        let by_address = || {
+            self.only(|name| has(name, |ips| ips.into_iter().any(is_own)))
+                .or_else(|| self.only(|name| has(name, |ips| ips.into_iter().all(is_own))))
+        };
         let by_task = || self.task.as_ref().map(|task| task.number);
         let given = self.options.cluster.machine.map(usize::from).or(self.node);
         given.or_else(by_name).or_else(by_task).or_else(by_address).ok_or_else(|| {
@@ -130,6 +154,10 @@ impl<'a> Cluster<'a> {
             _ => Err(usage(format!("the secret in {source} is shorter than {} bytes", limits::SECRET_MIN_BYTES))),
         }
     }
+}
+
+fn own_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().to_ascii_lowercase()
 }
 
 /// Whether two names differ at most in their domain.

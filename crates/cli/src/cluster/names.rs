@@ -112,7 +112,7 @@ mod tests {
         fn an_expanded_list_reads_back_as_itself(list in "(n|[0-9]|\\[[0-9]-|\\[|\\]|[0-9]\\]|,| |é){0,8}") {
             if let Ok(names) = from_list(&list) {
                 prop_assert_eq!(&from_list(&names.join(",")).unwrap(), &names);
-                prop_assert_eq!(&super::super::host_file::hosts(&names.join("\n")).unwrap(), &names);
+                prop_assert_eq!(&super::super::host_file::read(&names.join("\n")).unwrap().names, &names);
             }
         }
     }

@@ -33,6 +33,22 @@ fn the_same_command_on_each_host_forms_a_cluster() {
 }
 
 #[test]
+fn a_host_with_no_slots_is_not_waited_for_and_runs_nothing() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    scratch.write("hosts", "127.0.0.1 slots=0\n127.0.0.2 slots=4\n127.0.0.3 slots=4\n");
+    let host = |number| {
+        let mpirun = format!("export OMPI_COMM_WORLD_SIZE=2 OMPI_COMM_WORLD_RANK={number} HASHFERRY_SECRET='{SECRET}'");
+        scratch.command_after(&mpirun, &format!("{SOLVE} --hostfile hosts --port {port}"))
+    };
+    assert_eq!(together((0..2).map(host)).remove(0).json()["machines"], 2);
+
+    let own_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    scratch.write("hosts", format!("{own_name} slots=0\nanother-host\n"));
+    scratch.run(&format!("{SOLVE} --hostfile hosts")).expect(2, &["leaves this host"]);
+    scratch.run("plan shifts.json -n 2 --hostfile hosts").expect(0, &[]);
+}
+
+#[test]
 fn srun_and_mpirun_number_the_hosts_and_one_of_them_speaks() {
     let scratch = Scratch::new();
     let bits = result_bits(&scratch.run(SOLVE).json());

@@ -27,7 +27,7 @@ fn run_with(names: [String; 2], options: &str) -> Option<[Finished; 2]> {
         let own_names = format!("mount --bind {host}.hosts /etc/hosts && exec \"$@\"");
         let inside = format!("set -- nsenter --net=/run/netns/{host} unshare --mount sh -c '{own_names}' sh \"$@\"");
         let shell = format!("export HASHFERRY_SECRET='a secret of the tests' RESOLV_MULTI=on; {inside}");
-        network.start_after(&shell, &format!("{SOLVE} {options} --hosts a,b --machine {machine} --dir disk-{host}"))
+        network.start_after(&shell, &format!("{SOLVE} {options} --hosts a,b --dir disk-{host}"))
     };
     Some([0, 1].map(start).map(Running::finish))
 }
