@@ -21,31 +21,33 @@ import judge
 import loss
 import pauses
 import relaunch
+import saving
 import scripts
 import sizes
 import steps
 from record import COMMIT, RESTART, RESUME, logged, of_kind, periods
-from trial import PointsTrial, Trial
+from trial import PointsTrial, ReplaysTrial, Trial
 
 ROOT = Path(__file__).resolve().parents[2]
 # Long enough for several faults to build on each other, and short enough to try many shapes of job.
 TRIAL_S = 20.0
 RUNNERS = {
     **dict.fromkeys(scripts.SCRIPTS, scripts.run),
+    **dict.fromkeys(builds.SCRIPTS, builds.run),
     **dict.fromkeys(relaunch.SCENARIOS, relaunch.run),
     "pauses": pauses.run,
-    "builds": builds.run,
     "steps": steps.run,
 }
 # These judge how soon a fault is named, so they run with no other trial beside them.
 ALONE = ("frames", "timed", "takeover")
 # With these short trials, `--quick` takes about a minute on two cores. None judges how soon a fault is named.
-QUICK, QUICK_S = ("edited", "points", "stages", "tight", "backups", "circuits", "steps"), 6.0
+QUICK, QUICK_S = ("edited", "points", "stages", "tight", "backups", "circuits", "steps", "grown", "short_memory"), 6.0
 
 
 def perform(name: str, folder: Path, binaries: Path, seconds: float) -> None:
     """Makes one trial's record. Its name is its seed."""
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    os.environ["PATH"] = f"{binaries}:{os.environ['PATH']}"
     kind = name.split("-")[0]
     if kind == "sizes":
         sizes.run(binaries, folder, name)
@@ -53,7 +55,7 @@ def perform(name: str, folder: Path, binaries: Path, seconds: float) -> None:
     if kind in RUNNERS:
         RUNNERS[kind](binaries, folder, name, seconds)
         return
-    trial = (PointsTrial if kind == "points" else Trial)(binaries, folder, name, seconds)
+    trial = {"points": PointsTrial, "replays": ReplaysTrial}.get(kind, Trial)(binaries, folder, name, seconds)
     if kind == "timed":
         trial.pace, trial.machines, trial.processes = 7, 4, 7
     if kind == "edited":
@@ -83,6 +85,10 @@ def summary(record: judge.Record) -> str:
         text += " contributions a pass" + f"; images by pass: {dict(images)}" * bool(images)
         if shared := Counter(judge.points_in_a_pass(events)):
             text += f"; results by most points in a pass: {dict(shared)}"
+        for case in periods(events, "case"):
+            text += "".join(f"; waited {b:.1f} of {a:.1f} s in {phase}" for phase, a, b in saving.phase_costs(case))
+        if of_kind(events, "hounded"):
+            text += f"; most attempts in vain: {max(map(saving.attempts_in_vain, periods(events, 'case')))}"
         cuts = [period for period in periods(events, "fault") if "ends" in period[0]]
         named = [f"{lines[0][0] - period[0]['time']:.2f}" for period in cuts if (lines := logged(period, RESTART))]
         return text + f"; named in {' '.join(named)} s" * bool(named)
@@ -108,8 +114,8 @@ def assess(folder: Path, is_doctored: bool) -> bool:
     for statement, what in found:
         shown[statement] += 1
         if shown[statement] <= 3:
-            lines.append(f"  statement {statement}: {what}")
-    verdicts = doctor.verdicts(record, kind) if is_doctored and not of_kind(record.events, "stuck") else {}
+            lines.append(f"  statement {statement}: {what[:600]}")
+    verdicts = doctor.verdicts(record, kind) if is_doctored and not found else {}
     missed = [name for name, is_caught in verdicts.items() if not is_caught]
     lines += [f"  caught {len(verdicts) - len(missed)} of {len(verdicts)} forgeries"] * bool(verdicts)
     lines += [f"  FAIL: the forgery {name} passed" for name in missed]
@@ -175,7 +181,9 @@ def main() -> bool:
             kinds = ["points" if number % 3 == 1 else "witness" for number in range(options.lanes)]
             lanes = [pool.submit(lane, kind, number, options) for number, kind in enumerate(kinds)]
             results = [memory.result(), *(result for each in lanes for result in each.result())]
-            names = [f"{kind}-{options.seed}-0" for kind in ("beyond", "edited", *RUNNERS) if kind not in ALONE]
+            names = [
+                f"{kind}-{options.seed}-0" for kind in ("beyond", "edited", "replays", *RUNNERS) if kind not in ALONE
+            ]
             results += pool.map(lambda name: check(name, options), names)
             results += [check(f"{kind}-{options.seed}-0", options) for kind in ALONE]
     print(f"{sum(results)} of {len(results)} trials passed in {time.time() - start:.0f} s")

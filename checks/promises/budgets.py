@@ -1,13 +1,16 @@
 """`pauli` jobs that are cut in each pass, or that get the least memory that they are said to need, or less."""
 
+import json
 import re
+import shutil
 import time
 from signal import SIGKILL
 
 from case import Case
 from faults import suspended
 from launch import Launch, send
-from record import COMMIT, RESUME, logged, of_kind
+from record import of_kind, reached
+from talk import Talk
 
 CUTS = 12
 PASSES = re.compile(rb"stage build|stage pruning|stage replay|propagator")
@@ -46,7 +49,7 @@ def creep(case: Case, launch: Launch, round_: int) -> bool:
         if not case.pace:
             bursts -= bool(held)
             return bursts < 0
-        return any(int(reached) >= round_ for _, reached in logged(fresh, COMMIT) + logged(fresh, RESUME))
+        return any(each >= round_ for each in reached(fresh))
 
     case.wait(f"round {round_}", lambda: launch.has_ended() or has_arrived())
     return not launch.has_ended()
@@ -70,25 +73,61 @@ def stages(case: Case) -> None:
     case.finish([launch])
 
 
-def tight(case: Case) -> None:
-    """The count may come from another P. A restore must fit the budget too, so ranks are killed."""
-    counted_at = case.random.choice([None, None, 1, 3, 8, case.processes])
-    count = "--count count" if counted_at else ""
+def squeeze(case: Case, counted_at: int | None, kills: int) -> None:
+    """Whatever count a launch is given, its verdict must be that of a count at its own P."""
+    least = least_budget(case, "")
+    budgets = [least, least - 4096, int(least * case.random.uniform(0.6, 1))]
     if counted_at:
-        case.output(f"plan job.json -n {counted_at} {count}")
-    least = least_budget(case, count)
-    for number, budget in enumerate([least, least - 4096, int(least * case.random.uniform(0.6, 1))]):
+        case.output(f"plan job.json -n {counted_at} --count first-count")
+        shutil.copy(case.folder / "first-count", case.folder / "count")
+        pace = f"--commit-every {case.pace}" if case.pace else ""
+        plan = case.output(f"plan job.json -n {case.processes} {pace} --count count")
+        case.recorder.add("estimate", plan=plan, least=least)
+        budgets += [plan["peak_rss_bytes"]] * (plan["peak_rss_bytes"] != least)
+    for number, budget in enumerate(budgets):
+        if counted_at:
+            shutil.copy(case.folder / "first-count", case.folder / "count")
         case.recorder.add("afresh")
-        launch = case.start(f"--dir state-{number} --memory {budget} {count}")
+        launch = case.start(f"--dir state-{number} --memory {budget}" + " --count count" * bool(counted_at))
         case.recorder.add("budget", launch=launch.launcher.pid, bytes=budget, least=least)
-        for round_ in any_rounds(case, 4):
+        # A restore must fit the budget too.
+        for round_ in any_rounds(case, kills):
             if creep(case, launch, round_) and (ranks := launch.ranks()):
                 case.recorder.add("fault", name="kill a rank")
                 send([case.random.choice(ranks).pid], SIGKILL)
-        case.wait("the launcher's exit", launch.has_ended)
-        # A count from another P gives only a bound, so less may do.
-        may_fit = counted_at not in (None, case.processes) and launch.launcher.returncode == 0
-        launch.finish(0 if budget == least or may_fit else 3)
+        case.finish([launch], 0 if budget >= least else 3)
+
+
+def tight(case: Case) -> None:
+    squeeze(case, case.random.choice([None, None, 1, 3, 8, case.processes]), kills=4)
+
+
+def estimates(case: Case) -> None:
+    squeeze(case, case.random.choice([1, 2]), kills=0)
+
+
+def queue(case: Case) -> None:
+    """All points are waiting from the start, and the budget is the one that `plan` asks for."""
+    pool, least = [case.job["parameters"], *case.job["evaluate_at"]], least_budget(case, "")
+    asked = case.random.choices(range(len(pool)), k=case.random.randint(16, 40))
+    (case.folder / "points").write_text("".join(json.dumps(pool[point]) + "\n" for point in asked))
+    launch = case.start(f"--dir state --points points --memory {least}")
+    case.recorder.add("stream", launch=launch.launcher.pid, asked=asked)
+    case.recorder.add("budget", launch=launch.launcher.pid, bytes=least, least=least)
+    case.finish([launch])
+
+
+def peaks(case: Case) -> None:
+    """The build sets the peak, and the attempt after the kill only replays."""
+    talk = Talk(case, case.start(f"--dir state --points - --machines {case.any_machines()}"))
+    talk.hear()
+    case.recorder.add("peak", launch=talk.launch.launcher.pid, bytes=talk.launch.peak_bytes())
+    victims = [each for each in talk.launch.processes() if each.rank is not None or case.random.random() < 0.3]
+    victim = case.random.choice(victims)
+    case.recorder.add("fault", name=f"kill {victim}")
+    send([victim.pid], SIGKILL)
+    talk.ask(case.job["evaluate_at"][0])
+    talk.end()
 
 
 def regrown(case: Case) -> None:

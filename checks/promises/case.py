@@ -1,6 +1,7 @@
 """A short job under `solve`, and the ways to launch, stop and kill it."""
 
 import json
+import os
 import random
 import subprocess
 import time
@@ -11,7 +12,7 @@ from typing import Any
 
 from faults import wait_for_death
 from launch import Launch
-from record import COMMIT, Recorder, logged
+from record import SAVED, Recorder, logged
 from shapes import Shape
 from trial import PATIENCE_S, Stuck
 
@@ -28,9 +29,11 @@ class Case:
         (folder / "job.json").write_text(json.dumps(self.job))
         (folder / "secret").touch(0o600)
         (folder / "secret").write_text(draw.randbytes(16).hex())
-        reference = self.output("reference job.json")
+        reference = self.output(shape.reference) if isinstance(shape.reference, str) else shape.reference
         recorder.add("case", name=folder.name, job=self.job, pace=self.pace, reference=reference)
-        self.calm_s = self.run_calmly(self.processes)
+        used_s = sum(os.times()[2:4])
+        self.calm = self.run_calmly(self.processes)
+        self.calm_s, self.calm_cpu_s = self.calm["seconds"]["total"], sum(os.times()[2:4]) - used_s
 
     def output(self, arguments: str) -> Any:
         command = [self.binary, *arguments.split(), "--json"]
@@ -39,16 +42,18 @@ class Case:
             raise Stuck(f"{arguments} in {self.folder.name} exited with {done.returncode}: {done.stderr}")
         return json.loads(done.stdout)
 
-    def run_calmly(self, processes: int) -> float:
+    def run_calmly(self, processes: int) -> Any:
         result = self.output(f"solve job.json -n {processes} --no-commit")
         self.recorder.add("calm", result=result)
-        return float(result["seconds"]["total"])
+        return result
 
     def start(self, options: str, job: str = "job.json") -> Launch:
         """`options` take the place of the usual ones of the same name."""
         usual = {"-n": self.processes, "--commit-every": self.pace, "--timeout": f"{self.timeout_s}s"}
         usual["--max-restarts"] = 100
         words = options.split()
+        if "--no-commit" in words:
+            del usual["--commit-every"]
         words += [str(word) for option in usual.items() if option[1] and option[0] not in words for word in option]
         command = [*self.wrapper, self.binary, "solve", job, "--json", *words]
         self.launches.append(Launch(command, self.folder, self.recorder))
@@ -72,7 +77,7 @@ class Case:
 
     def wait_for_commit(self, launch: Launch) -> None:
         seen = len(self.recorder.events)
-        self.wait("a commit", lambda: launch.has_ended() or logged(self.recorder.events[seen:], COMMIT))
+        self.wait("a commit", lambda: launch.has_ended() or logged(self.recorder.events[seen:], SAVED))
 
     def outlasts_a_delay(self, launch: Launch, share: float = 0.4) -> bool:
         time.sleep(self.random.uniform(0, share * self.calm_s + 0.1))

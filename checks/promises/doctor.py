@@ -10,10 +10,25 @@ from collections.abc import Callable
 import judge
 import loss
 from judge import Record
-from record import COMMIT, CULPRIT, RESTART, WAITED, WAIVER, Event, logged, of_kind, periods
+from record import (
+    BEGUN,
+    COMMIT,
+    CULPRIT,
+    RESTART,
+    RESUME,
+    SAVED,
+    WAITED,
+    WAIVER,
+    Event,
+    logged,
+    of_kind,
+    of_launch,
+    periods,
+)
 from witness_log import Applied, RankLog
 
 Forgery = Callable[[Record], object]
+STREAMS = ("reader", "queue", "peaks", "grown", "one_folder", "own_folders")
 FORGERIES: dict[str, list[tuple[int, Forgery]]] = {}
 
 
@@ -278,10 +293,10 @@ def commit_on_a_hung_disk(record: Record) -> None:
     record.events.insert(record.events.index(hung) + 1, line("committed round 1", time.time()))
 
 
-@forges(24, "pace", "hasty", "builds")
+@forges(24, "pace", "hasty", "builds", "phases")
 def commits_left_out(record: Record) -> None:
     end = (of_kind(record.events, "paced") + of_kind(record.events, "watched"))[-1]["time"]
-    record.events = [event for event in record.events if event["time"] >= end or not logged([event], COMMIT)]
+    record.events = [event for event in record.events if event["time"] >= end or not logged([event], SAVED)]
 
 
 @forges(27, "pace", "hasty", "builds")
@@ -327,7 +342,7 @@ forges(9, "beyond")(round_with_partial_data)
 
 def last_stream(record: Record) -> list[Event]:
     """The answers of the last reader that succeeded."""
-    readers = [judge.of_launch(record.events, each) for each in of_kind(record.events, "stream") if each["asked"]]
+    readers = [of_launch(record.events, each) for each in of_kind(record.events, "stream") if each["asked"]]
     whole = [own for own in readers if any(event["status"] == 0 for event in of_kind(own, "exit"))]
     return [event for event in of_kind(whole[-1], "stdout") if event["line"].startswith('{"value"')]
 
@@ -353,7 +368,7 @@ def commits_undone_in_silence(record: Record) -> None:
     reword(record, "undone", "")
 
 
-@forges(36, "tight")
+@forges(36, "tight", "estimates", "short_memory")
 def out_of_memory_after_a_commit(record: Record) -> None:
     refused = next(event for event in of_kind(record.events, "exit") if event["status"] == 3)
     record.events.append(line("committed round 1", 0) | {"launch": refused["launch"]})
@@ -376,13 +391,133 @@ def bystander_held_up(record: Record) -> None:
     pause["through"] = pause["free"][1:]
 
 
+@forges(24, "loaded")
+def waiver_after_the_loss(record: Record) -> None:
+    commits_left_out(record)
+    reword(record, WAIVER.pattern, "")
+    watched = of_kind(record.events, "watched")[0]
+    record.events.insert(record.events.index(watched), line("commits are slow; a crash may lose 99 s", watched["time"]))
+
+
+@forges(2, "builds", "loaded", "phases")
+def saved_count_forgotten(record: Record) -> None:
+    reword(record, RESUME.pattern, "] started")
+
+
+@forges(2, "relaunch")
+def relaunched_from_nothing(record: Record) -> None:
+    relaunch = [{"kind": "launch", "launch": 0}, line("started", 0) | {"launch": 0}]
+    record.events += [line("count saved at round 1000000000", 0), *relaunch]
+
+
+@forges(10, "firewall")
+def wall_blamed_on_a_bystander(record: Record) -> None:
+    at = record.events.index(of_kind(record.events, "expected")[0])
+    record.events.insert(at, line("waiting: rank 0 on 127.0.0.99 is cut off in round 1", 0))
+
+
+@forges(10, "points")
+def cut_never_named(record: Record) -> None:
+    record.events.append({"kind": "fault", "name": "a cut", "victims": [], "words": ["cut off"], "limit": 5})
+
+
+@forges(16, "sizes")
+def uncounted_job_said_to_fit(record: Record) -> None:
+    of_kind(record.events, "uncounted")[0]["stderr"] += "\nhashferry: [0.0s] committed round 1"
+
+
+@forges(16, "tight")
+def refusal_with_no_reason(record: Record) -> None:
+    reword(record, "budget", "")
+
+
+@forges(1, "ten_million")
+def pair_lost(record: Record) -> None:
+    of_kind(record.events, "calm")[0]["result"]["pairs"] -= 1
+
+
+@forges(40, "first_build", "no_gradient", "evaluations", "ten_million")
+def same_round_over_and_over(record: Record) -> None:
+    record.events += [line("resumed from round 1000000000", 0)] * 10
+
+
+@forges(41, "short_memory", "short_disk", "late_point")
+def refused_work_thrown_away(record: Record) -> None:
+    reword(record, BEGUN.pattern, "] started")
+
+
+@forges(41, "short_disk")
+def disk_called_memory(record: Record) -> None:
+    reword(record, "error: ", "error: the job does not fit in memory: ")
+
+
+@forges(42, "durable_steps", "durable_points")
+def answer_before_its_commit(record: Record) -> None:
+    at = record.events.index(of_kind(record.events, "synced")[1])
+    record.events.insert(at, of_kind(record.events[at:], "stdout")[0])
+
+
+@forges(43, "tenth")
+def third_of_the_evaluations_spent_waiting(record: Record) -> None:
+    end = of_kind(record.events, "stdout")[-1]
+    seconds = json.loads(end["line"])["seconds"]
+    since = end["time"] - (seconds["total"] - seconds["build"]) / 3
+    record.events.append({"kind": "asleep", "since": since, "time": end["time"]})
+
+
+@forges(44, "estimates")
+def estimate_called_a_bound(record: Record) -> None:
+    estimate = of_kind(record.events, "estimate")[0]
+    estimate["plan"] |= {"basis": "upper_bound", "peak_rss_bytes": estimate["least"] - 1}
+
+
+@forges(45, "grown")
+def step_forgotten(record: Record) -> None:
+    look = of_kind(record.events, "look")[-1]
+    look["reply"] = of_kind(record.events, "case")[-1]["reference"]["evaluations"][0]
+
+
+@forges(45, "grown")
+def step_with_other_bits(record: Record) -> None:
+    reply = of_kind(record.events, "reply")[-1]["reply"]
+    reply["value"] = math.nextafter(reply["value"], math.inf)
+
+
+@forges(46, "one_folder", "own_folders", "overwritten")
+def file_of_another_answer(record: Record) -> None:
+    for folder in of_kind(record.events, "files")[-1]["folders"]:
+        for file in folder.values():
+            file[1] += 1
+
+
+@forges(46, "one_folder", "own_folders", "overwritten")
+def file_missing_at_the_end(record: Record) -> None:
+    last = of_kind(record.events, "files")[-1]
+    last["folders"] = [{name: file for name, file in each.items() if "-0-" not in name} for each in last["folders"]]
+
+
+@forges(17, "queue")
+def waiting_points_passed_the_budget(record: Record) -> None:
+    of_kind(record.events, "budget")[-1]["bytes"] //= 3
+
+
+forges(34, "queue")(answer_to_another_point)
+for number, forgery in FORGERIES["points"]:
+    forges(number, "replays")(forgery)
+
+
+@forges(47, "peaks")
+def peak_forgotten(record: Record) -> None:
+    of_kind(record.events, "peak")[0]["bytes"] *= 2
+
+
 def verdicts(record: Record, kind: str) -> dict[str, bool]:
-    """Whether each forgery for this kind of record is caught."""
-    clean, known, caught = pickle.dumps(record), set(judge.violations(record)), {}
+    """Whether each forgery for this kind of record is caught. The record itself must break no statement."""
+    clean, caught = pickle.dumps(record), {}
     # A stream's result has no evaluations to forge.
-    shared = FORGERIES["relaunch"] if record.trial["workload"] == "relaunch" and kind != "reader" else []
+    shared = FORGERIES["relaunch"] if record.trial["workload"] == "relaunch" and kind not in STREAMS else []
     for statement, forgery in FORGERIES.get(kind, []) + shared:
         forged = pickle.loads(clean)
         forgery(forged)
-        caught[forgery.__name__] = any(broken == statement for broken, _ in set(judge.violations(forged)) - known)
+        caught[forgery.__name__] = any(broken == statement for broken, _ in judge.violations(forged))
     return caught

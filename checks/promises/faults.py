@@ -63,6 +63,28 @@ def suspended(pids: list[int]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def competing(cores: list[int]) -> Iterator[list[int]]:
+    """Runs a busy program on each of these cores, and gives their ids."""
+    with contextlib.ExitStack() as stack:
+        commands = [["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"] for core in cores]
+        rivals = [stack.enter_context(subprocess.Popen(command)) for command in commands]
+        for rival in rivals:
+            stack.callback(rival.kill)
+        yield [rival.pid for rival in rivals]
+
+
+@contextlib.contextmanager
+def small_disk(folder: Path) -> Iterator[Callable[[int], object]]:
+    """Mounts a tmpfs in this trial's own namespace, and gives the means to set its size."""
+    folder.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "small", folder], check=True)
+    try:
+        yield lambda size: subprocess.run(["mount", "-o", f"remount,size={size}", "small", folder], check=True)
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@contextlib.contextmanager
 def filtering(rules: str) -> Iterator[None]:
     """Applies `nft` rules to incoming packets, in this trial's own network namespace."""
     table = f"table ip cut {{ chain input {{ type filter hook input priority 0\n{rules} }}\n}}\n"
@@ -138,8 +160,7 @@ def cut(trial: Trial, name: str, machines: list[int], outward: list[tuple[int, i
     way, pairs = trial.random.choice([("both ways", outward + inward), ("outward", outward), ("inward", inward)])
     announce(trial, f"{name}, {way}", on_machines(trial, *machines), ["cut off"], TIMEOUT_S + 2)
     with contextlib.ExitStack() as stack:
-        # A small replay of `pauli` runs on a few ranks. The witness uses every link.
-        with until_named(trial, may_be_idle=trial.workload == "points" and len(outward) < trial.machines - 1):
+        with until_named(trial, may_be_idle=trial.has_idle_links and len(outward) < trial.machines - 1):
             stack.enter_context(dropping(pairs))
         linger(trial)
 

@@ -10,19 +10,22 @@ from pathlib import Path
 
 import loss
 import models
+import saving
 from record import (
+    BEGUN,
     COMMIT,
     CULPRIT,
     DEADLOCK,
     FULL_DISK,
     RESTART,
-    RESUME,
     WAITING,
     Event,
     logged,
     of_kind,
+    of_launch,
     periods,
     printed,
+    reached,
     read_events,
 )
 from witness_log import Attempts, RankLog, read_attempts
@@ -70,10 +73,10 @@ def endings(record: Record) -> Violations:
 def reported_commits(record: Record) -> Violations:
     highest = 0
     for event in record.events:
-        for _, round_ in logged([event], COMMIT) + logged([event], RESUME):
-            if int(round_) < highest:
+        for round_ in reached([event]):
+            if round_ < highest:
                 yield 2, f"{event['line']!r} comes after round {highest} was reported"
-            highest = max(highest, int(round_))
+            highest = max(highest, round_)
 
 
 def naming_delays(record: Record) -> list[tuple[Event, float]]:
@@ -219,7 +222,7 @@ def excess_routing(result: Event) -> str | None:
 
 
 def sizes(record: Record) -> Violations:
-    for run in of_kind(record.events, "answer") + of_kind(record.events, "memory"):
+    for run in [run for kind in ("answer", "memory", "given more") for run in of_kind(record.events, kind)]:
         if run["status"] != 0:
             yield 17 if "budget" in run else 6, f"{run['arguments']} exited with {run['status']}: {run['stderr']}"
             continue
@@ -228,10 +231,9 @@ def sizes(record: Record) -> Violations:
             yield 14, f"{run['arguments']} {problem}"
         if "job" in run and any(result[field] != right for field, right in models.synthetic(run["job"]).items()):
             yield 7, f"{run['arguments']} on {run['job']} gave {result['evaluations']}"
+        if "budget" in run and peak_bytes(run) > run["budget"]:
+            yield 17, f"{run['arguments']} took {peak_bytes(run)} bytes"
     runs = [run for run in of_kind(record.events, "memory") if run["status"] == 0]
-    for run in runs:
-        if peak_bytes(run) > run["budget"]:
-            yield 17, f"{run['name']}: {run['arguments']} took {peak_bytes(run)} bytes"
     for small, large in itertools.pairwise(runs):
         if small["name"] == large["name"] and peak_bytes(large) >= peak_bytes(small):
             yield (
@@ -242,6 +244,9 @@ def sizes(record: Record) -> Violations:
         if run["status"] != run["expected"] or run["text"] not in run["stderr"] or run["is_changed"] or run["result"]:
             changed = ", and changed the folder" * run["is_changed"]
             yield 16 if run["expected"] == 3 else 18, f"{run['name']}: status {run['status']}{changed}: {run['stderr']}"
+    for run in of_kind(record.events, "uncounted"):
+        if run["status"] != 3 or "budget" not in run["stderr"] or COMMIT.search(run["stderr"]) or run["result"]:
+            yield 16, f"{run['arguments']}: status {run['status']}: {run['stderr']}"
 
 
 def peak_bytes(run: Event) -> int:
@@ -264,8 +269,10 @@ def agrees(job: Event, given: Event, right: Event) -> bool:
     if job["kind"] == "synthetic":
         pairs.append(("adjoint", given["adjoint"], right["adjoint"]))
     else:
-        slopes = zip(given.get("gradient", []), right.get("gradient", []), strict=True)
-        pairs += [("gradient", a, b) for a, b in slopes]
+        if job.get("gradient", True):
+            pairs += [("gradient", a, b) for a, b in zip(given["gradient"], right["gradient"], strict=True)]
+        if "values_of_last" in job:
+            pairs += [("value", a, b) for a, b in zip(given["values"], right["values"], strict=True)]
         pairs += [("value", given["fresh_value"], right["fresh_value"])] if job.get("check") else []
     return all(abs(a - b) <= tolerance(job, field, right) for field, a, b in pairs)
 
@@ -307,16 +314,12 @@ def steps_back(events: list[Event]) -> Iterator[str]:
             highest = before_fault = 0
         if event["kind"] in ("fault", "launch"):
             before_fault = highest
-        if event["kind"] == "launch" or logged([event], RESTART) or logged([event], RESUME):
+        if event["kind"] == "launch" or logged([event], RESTART) or logged([event], BEGUN):
             floors[launch] = max(floors.get(launch, 0), before_fault)
-        for _, round_ in logged([event], RESUME) + logged([event], COMMIT):
-            if int(round_) < floors.get(launch, 0):
+        for round_ in reached([event]):
+            if round_ < floors.get(launch, 0):
                 yield f"{event['line']!r} comes after round {floors[launch]} was reported"
-            floors[launch], highest = max(floors.get(launch, 0), int(round_)), max(highest, int(round_))
-
-
-def of_launch(events: list[Event], mark: Event) -> list[Event]:
-    return [event for event in events if event.get("launch") == mark["launch"]]
+            floors[launch], highest = max(floors.get(launch, 0), round_), max(highest, round_)
 
 
 def streams(record: Record) -> Violations:
@@ -340,9 +343,26 @@ def budgets(record: Record) -> Violations:
         own, where = of_launch(record.events, budget), f"with {budget['bytes']} bytes of the {budget['least']} planned"
         if logged(own, COMMIT) and any(event["status"] == 3 for event in of_kind(own, "exit")):
             yield 36, f"{where}, a job committed and then stopped: {of_kind(own, 'stderr')[-1]['line']}"
+        if any(event["status"] == 3 for event in of_kind(own, "exit")) and not logged(own, re.compile("(budget)")):
+            yield 16, f"{where}, a job was refused with no word of its budget"
         for result in printed(own, "peak_rss_bytes"):
             if result["peak_rss_bytes"]["max"] > budget["bytes"]:
                 yield 17, f"{where}, a rank took {result['peak_rss_bytes']['max']}"
+
+
+def estimates(record: Record) -> Violations:
+    for event in of_kind(record.events, "estimate"):
+        basis, figure, least = event["plan"]["basis"], event["plan"]["peak_rss_bytes"], event["least"]
+        if (basis == "count" and figure != least) or (basis == "upper_bound" and figure < least):
+            yield 44, f"a saved count gave {figure} bytes as its {basis}, and the job needs {least}"
+
+
+def kept_work(record: Record) -> Violations:
+    yield from saving.violations(record.events)
+
+
+def resumptions(record: Record) -> Violations:
+    yield from ((2, what) for what in steps_back(record.events))
 
 
 def deadlines(record: Record) -> Violations:
@@ -406,8 +426,8 @@ def large_frames(record: Record) -> Violations:
 
 
 JUDGES = {
-    "builds": [pace],
-    "relaunch": [endings, relaunches, expectations, large_frames, streams, budgets, deadlines],
+    "builds": [endings, pace, resumptions, expectations],
+    "relaunch": [endings, relaunches, expectations, large_frames, streams, budgets, estimates, deadlines, kept_work],
     "pauses": [pauses],
     "steps": [endings, declared_state],
     "witness": [

@@ -40,6 +40,11 @@ def is_alive(pid: int) -> bool:
     return re.search(r"State:\s+[^ZX\s]", proc_text(pid, "status")) is not None
 
 
+def cpu_seconds(pids: list[int]) -> float:
+    ticks = [proc_text(pid, "stat").rpartition(")")[2].split()[11:13] for pid in pids]
+    return sum(int(each) for pair in ticks for each in pair) / os.sysconf("SC_CLK_TCK")
+
+
 def descendants(pid: int) -> list[int]:
     try:
         tasks = os.listdir(f"/proc/{pid}/task")
@@ -81,6 +86,15 @@ class Launch:
 
     def ranks(self) -> list[Process]:
         return sorted((each for each in self.processes() if each.rank is not None), key=lambda each: each.rank or 0)
+
+    def is_asleep(self) -> bool:
+        states = [proc_text(rank.pid, "status") for rank in self.ranks()]
+        return bool(states) and all("(sleeping)" in state for state in states)
+
+    def peak_bytes(self) -> int:
+        """The largest that any of its present ranks has been."""
+        statuses = "".join(proc_text(rank.pid, "status") for rank in self.ranks())
+        return 1024 * max(map(int, re.findall(r"VmHWM:\s+(\d+)", statuses)), default=0)
 
     def has_ended(self) -> bool:
         return self.launcher.poll() is not None

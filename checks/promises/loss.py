@@ -2,11 +2,10 @@
 
 import itertools
 import math
-import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from record import COMMIT, WAITED, WAITING, WAIVER, Event, logged, of_kind, periods
+from record import BEGUN, COMMIT, SAVED, WAITED, WAITING, WAIVER, Event, logged, of_kind, periods
 from witness_log import Attempts, RankLog
 
 LOSS_S, SHORT_JOB_S = 10.0, 9.0
@@ -51,10 +50,14 @@ def build_losses(events: list[Event]) -> list[float]:
     found = []
     for launch in periods(events, "launch"):
         asleep = [(event["since"], event["time"]) for event in of_kind(launch, "asleep")]
-        times = [time for time, _ in logged(launch, re.compile(r"\] (started|committed round)"))]
-        times += [event["time"] for event in of_kind(launch, "watched") if not event["has_ended"]]
-        for start, end in itertools.pairwise(sorted(times)):
-            found.append(end - start - min(overlap(asleep, start, end), admitted(launch, start, end)))
+        for watched in of_kind(launch, "watched"):
+            # On a core that other programs crowd, a waiver excuses the time after its notice.
+            notices = [time for time, _ in logged(launch, WAIVER) if watched["may_waive"]]
+            last = min([watched["time"], *notices])
+            times = [time for time, _ in logged(launch, BEGUN) + logged(launch, SAVED) if time < last]
+            times += [last] * bool(notices or not watched["has_ended"])
+            for start, end in itertools.pairwise(sorted(times)):
+                found.append(end - start - min(overlap(asleep, start, end), admitted(launch, start, end)))
     return found
 
 

@@ -13,7 +13,10 @@ from typing import Any
 Event = dict[str, Any]
 
 COMMIT = re.compile(r"\] committed round (\d+)")
+# Until a job is known to fit, its commits are called a saved count.
+SAVED = re.compile(r"\] (?:committed|count saved at) round (\d+)")
 RESUME = re.compile(r"\] resumed from round (\d+)")
+BEGUN = re.compile(r"\] (?:started$|resumed from round (?=\d))(\d*)")
 RESTART = re.compile(r"\] restart \d+: (.*)")
 WAITING = re.compile(r"\] waiting: (rank .*)")
 WAITED = re.compile(r"\] the ranks waited ([\d.]+) s for a commit")
@@ -55,6 +58,10 @@ def of_kind(events: list[Event], kind: str) -> list[Event]:
     return [event for event in events if event["kind"] == kind]
 
 
+def of_launch(events: list[Event], mark: Event) -> list[Event]:
+    return [event for event in events if event.get("launch") == mark["launch"]]
+
+
 def periods(events: list[Event], kind: str) -> list[list[Event]]:
     """The events from each one of this kind up to the next."""
     starts = [index for index, event in enumerate(events) if event["kind"] == kind]
@@ -66,6 +73,16 @@ def logged(events: list[Event], pattern: re.Pattern[str]) -> list[tuple[float, s
     return [
         (event["time"], found[1]) for event in of_kind(events, "stderr") if (found := pattern.search(event["line"]))
     ]
+
+
+def begun_at(events: list[Event]) -> list[int]:
+    """The round that each attempt began at. One that "started" began at 0."""
+    return [int(round_ or 0) for _, round_ in logged(events, BEGUN)]
+
+
+def reached(events: list[Event]) -> list[int]:
+    """Each round that is said to be stored, by a commit or by an attempt that begins there."""
+    return begun_at(events) + [int(round_) for _, round_ in logged(events, SAVED)]
 
 
 def printed(events: list[Event], field: str) -> list[Any]:

@@ -5,18 +5,22 @@ import json
 import os
 import random
 import shutil
-import subprocess
 import time
 from pathlib import Path
 from signal import SIGKILL
 
 import backups
 import budgets
+import costs
+import growth
+import hounding
+import operators
+import refusals
 import shapes
 import streams
 from case import Case
 from connections import established
-from faults import filtering, suspended
+from faults import competing, filtering, suspended
 from launch import Launch, send
 from record import COMMIT, RESTART, RESUME, Recorder, logged
 from trial import TIMEOUT_S, Stuck
@@ -142,15 +146,10 @@ def crowded(case: Case) -> None:
     """Each rank has a core, so it polls, until other programs come to compete for that core. They come and go."""
     cores = case.random.sample(sorted(os.sched_getaffinity(0)), min(case.processes, len(os.sched_getaffinity(0))))
     case.wrapper = ["taskset", "-c", ",".join(map(str, cores))]
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(case.recorder.expecting(12, "programs that compete for cores", never=[RESTART.pattern]))
-        rivals = []
-        for core in cores * 2:
-            rival = stack.enter_context(
-                subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
-            )
-            stack.callback(rival.kill)
-            rivals.append(rival.pid)
+    with (
+        case.recorder.expecting(12, "programs that compete for cores", never=[RESTART.pattern]),
+        competing(cores * 2) as rivals,
+    ):
         launch, deadline, spells = case.start("--dir state"), time.time() + 8, 0
         while not launch.has_ended() and time.time() < deadline:
             share = case.random.choice([0, 0.5, 1, 1])
@@ -172,20 +171,32 @@ def lossy(case: Case) -> None:
         case.finish([case.start(f"--dir state --machines {case.random.randint(2, 4)} --tcp")])
 
 
+def wall_in(case: Case, names: list[str], verdict: str) -> None:
+    """One host's wall admits nothing. With a restart left, two or more others take over."""
+    walled = case.random.choice(names[1:])
+    name = f"a firewall on {walled} of {names}: {verdict}"
+    named, never = rf"on {walled} is cut off", ["is dead", rf"rank \d+ on (?!{walled} )\S+ is "]
+
+    def start(options: str) -> list[Launch]:
+        case.recorder.add("fault", name=name)
+        return [case.start_host(names, k, options.format(k)) for k in range(len(names))]
+
+    with filtering(f"ip daddr {walled} tcp flags syn / syn,ack {verdict}\n"):
+        with case.recorder.expecting(10, name, [f"error: .*{named}"], never):
+            case.finish(start(f"--dir host-{{}} --max-restarts {int(len(names) == 2)}"), 75)
+        if len(names) > 2:
+            with case.recorder.expecting(10, name, [named], never):
+                case.finish(start(f"--dir {verdict[:4]}-{{}}"))
+            case.recorder.add("afresh")
+
+
 def firewall(case: Case) -> None:
-    """First the wall admits nothing, and then only the agents' port."""
-    names = case.any_hosts()[:2]
-    walled, verdict = names[1], case.random.choice(["drop", "reject", "reject with tcp reset"])
-    name, rule = f"a firewall on {walled} of {names}: {verdict}", f"ip daddr {walled} tcp flags syn / syn,ack"
-    case.recorder.add("fault", name=name)
+    """First a wall drops all calls, then one rejects them, and then all hosts admit only the agents' port."""
+    names, verdicts = case.any_hosts(), ["drop", case.random.choice(["reject", "reject with tcp reset"])]
+    for verdict in verdicts:
+        wall_in(case, names, verdict)
     with (
-        filtering(f"{rule} {verdict}\n"),
-        case.recorder.expecting(10, name, says=[rf"error: .*on {walled} is cut off"], never=["is dead"]),
-    ):
-        case.finish([case.start_host(names, k, f"--dir host-{k} --max-restarts 1") for k in range(len(names))], 75)
-    names += [f"127.0.0.{20 + k}" for k in range(case.random.randint(0, 2))]
-    with (
-        filtering(f"tcp flags syn / syn,ack tcp dport != 7431 {verdict}\n"),
+        filtering(f"tcp flags syn / syn,ack tcp dport != 7431 {case.random.choice(verdicts)}\n"),
         case.recorder.expecting(12, "firewalls that admit one port", never=[RESTART.pattern]),
     ):
         case.finish([case.start_host(names, k, f"--dir host-{k}") for k in range(len(names))])
@@ -295,6 +306,23 @@ SCENARIOS = {
     "backups": (shapes.lasting, backups.backups),
     "rollback": (shapes.lasting, backups.rollback),
     "squatter": (shapes.lasting, backups.squatter),
+    "first_build": (shapes.million, hounding.from_the_start),
+    "no_gradient": (shapes.no_gradient, hounding.from_the_start),
+    "evaluations": (shapes.slow_replays, hounding.in_evaluations),
+    "ten_million": (shapes.ten_million, hounding.on_machines),
+    "short_memory": (shapes.sizeable, refusals.short_memory),
+    "short_disk": (shapes.sizeable, refusals.short_disk),
+    "late_point": (shapes.last_is_largest, refusals.late_point),
+    "durable_steps": (shapes.million_afresh, growth.durable),
+    "durable_points": (shapes.million_replayed, growth.durable),
+    "tenth": (shapes.many_slow_replays, costs.tenth),
+    "estimates": (shapes.lopsided, budgets.estimates),
+    "queue": (shapes.many_parameters, budgets.queue),
+    "peaks": (shapes.million, budgets.peaks),
+    "grown": (shapes.growing, growth.grown),
+    "one_folder": (shapes.with_operator, operators.one_folder),
+    "own_folders": (shapes.with_operator, operators.own_folders),
+    "overwritten": (shapes.with_operator, operators.overwritten),
 }
 
 
@@ -302,12 +330,15 @@ def run(binaries: Path, folder: Path, seed: str, seconds: float) -> None:
     recorder, deadline, number = Recorder(folder), time.time() + seconds, 0
     recorder.add("trial", workload="relaunch")
     draw_shape, scenario = SCENARIOS[seed.split("-")[0]]
+    cores = sorted(os.sched_getaffinity(0))
     while time.time() < deadline:
         number += 1
         draw = random.Random(f"{seed}-{number}")
         with contextlib.ExitStack() as stack:
             try:
-                case = Case(binaries, folder / f"job-{number}", recorder, draw, draw_shape(draw))
+                shape = draw_shape(draw)
+                os.sched_setaffinity(0, [random.choice(cores)] if shape.is_on_one_core else cores)
+                case = Case(binaries, folder / f"job-{number}", recorder, draw, shape)
                 stack.callback(case.close)
                 scenario(case)
             except Stuck as error:

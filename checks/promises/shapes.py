@@ -1,7 +1,10 @@
 """Random jobs, each with a process count and a pace that suit it."""
 
+import json
 import math
+import subprocess
 from dataclasses import dataclass
+from pathlib import Path
 from random import Random
 
 from models import Job
@@ -9,6 +12,8 @@ from trial import TIMEOUT_S
 
 # The launcher's default, for trials in which no fault has to outlast it.
 LONG_TIMEOUT_S = 30.0
+# From monoprop 0.9.2, which shares no code with hashferry.
+KNOWN_ANSWERS = Path(__file__).parents[1] / "answers.json"
 
 
 @dataclass
@@ -17,6 +22,14 @@ class Shape:
     processes: int
     pace: int | None
     timeout_s: float = TIMEOUT_S
+    # The command that gives the right answer, or that answer.
+    reference: str | Job = "reference job.json"
+    is_on_one_core: bool = False
+
+
+def example(name: str) -> Job:
+    job: Job = json.loads(subprocess.run(["hashferry", "example", name], capture_output=True, check=True).stdout)
+    return job
 
 
 def synthetic(draw: Random, one_in: int, **fields: object) -> Job:
@@ -228,3 +241,98 @@ def served(draw: Random) -> Shape:
 def lasting(draw: Random) -> Shape:
     """It outlasts several launches, since a rank runs only so many cuts ahead of the last commit."""
     return Shape(synthetic(draw, 8, terms=20_000, evaluations=25), draw.randint(4, 8), draw.choice([1, 2]))
+
+
+def narrow_circuit(draw: Random, qubits: int, gates: int) -> Job:
+    """Few qubits and no cut-off, so every string soon exists, and next to nothing is pruned."""
+    strings = [" ".join(f"{draw.choice('XYZ')}{at}" for at in draw.sample(range(qubits), 2)) for _ in range(gates)]
+    return {
+        "kind": "pauli",
+        "qubits": qubits,
+        "observable": [{"pauli": "Z0", "coefficient": 1.0}],
+        "gates": [{"pauli": string, "parameter": draw.randrange(12)} for string in strings],
+        "parameters": [draw.uniform(0.25, 0.5) for _ in range(12)],
+    }
+
+
+def known(name: str, processes: int, is_on_one_core: bool) -> Shape:
+    answer = json.loads(KNOWN_ANSWERS.read_text())[name]
+    return Shape(example(name), processes, None, LONG_TIMEOUT_S, answer, is_on_one_core)
+
+
+def million(draw: Random) -> Shape:
+    return known("ising-1m", draw.randint(2, 4), is_on_one_core=True)
+
+
+def ten_million(draw: Random) -> Shape:
+    """The more ranks there are, the more classes lie at the edge of one's hashes."""
+    return known("ising-10m", draw.randrange(301, 512, 2), is_on_one_core=False)
+
+
+def no_gradient(draw: Random) -> Shape:
+    """One long propagation with time values, or several short ones."""
+    long, short = example("ising-1m"), example("ising-200k")
+    long |= {"evaluate_at": [], "values_of_last": [len(long["gates"]) * k // 5 for k in range(1, 5)]}
+    short["evaluate_at"] = [[draw.uniform(0.7, 0.8), draw.uniform(1.4, 1.6)] for _ in range(5)]
+    job = draw.choice([long, short]) | {"gradient": False}
+    return Shape(job, draw.randint(2, 4), None, LONG_TIMEOUT_S, is_on_one_core=True)
+
+
+def slow_replays(draw: Random, points: int = 2) -> Shape:
+    """An evaluation takes one core over a second. The reference would take minutes, so one process stands in."""
+    job = with_points(draw, narrow_circuit(draw, 9, 1000), points)
+    return Shape(job, 2, None, LONG_TIMEOUT_S, "solve job.json -n 1 --no-commit", is_on_one_core=True)
+
+
+def many_slow_replays(draw: Random) -> Shape:
+    return slow_replays(draw, 16)
+
+
+def sizeable(draw: Random) -> Shape:
+    """Its terms far outweigh a bare process."""
+    job = draw.choice([example("ising-200k"), with_points(draw, narrow_circuit(draw, 7, 700), 2)])
+    return Shape(job, draw.randint(1, 3), draw.choice([3, 10]), LONG_TIMEOUT_S)
+
+
+def last_is_largest(draw: Random) -> Shape:
+    job, small = example("ising-200k"), [draw.uniform(0.1, 0.2), 1.5]
+    points = [[small[0] + 1e-9 * k, small[1]] for k in range(1, draw.randint(3, 6))]
+    job |= {"gradient": False, "parameters": small, "evaluate_at": [*points, job["parameters"]]}
+    return Shape(job, draw.randint(1, 2), None, LONG_TIMEOUT_S)
+
+
+def lopsided(draw: Random) -> Shape:
+    """A deep circuit whose terms all fall in a few classes, so that a count says little about another P."""
+    job = narrow_circuit(draw, draw.randint(5, 6), draw.randint(5000, 9000))
+    return Shape(job, draw.choice([16, 24, 33]), draw.choice([100, 300]), LONG_TIMEOUT_S)
+
+
+def many_parameters(draw: Random) -> Shape:
+    count, job = draw.randint(30_000, 80_000), narrow_circuit(draw, 4, 60)
+    gates = [gate | {"parameter": draw.randrange(count)} for gate in job["gates"]]
+    own, other = ([round(draw.uniform(0.3, 1), 2) for _ in range(count)] for _ in range(2))
+    job |= {"gates": gates, "parameters": own, "evaluate_at": [other]}
+    return Shape(job, draw.randint(1, 5), draw.choice([None, 7]), LONG_TIMEOUT_S)
+
+
+def growing(draw: Random) -> Shape:
+    job: Job = kicked_ring(draw) | {"evaluate_at": [], "gradient": False, "min_coefficient": 2e-3}
+    job["gates"] = job["gates"][: len(job["gates"]) // 2]
+    return Shape(job, draw.randint(2, 7), draw.choice([None, None, 7]), LONG_TIMEOUT_S)
+
+
+def with_operator(draw: Random) -> Shape:
+    job = growing(draw).job | {"operator": {"folder": "out"}}
+    return Shape(job, draw.randint(3, 9), None)
+
+
+def million_afresh(draw: Random) -> Shape:
+    """The build is long enough for a disk to be hung before it ends."""
+    job = example("ising-1m") | {"evaluate_at": [], "gradient": False}
+    return Shape(job, draw.randint(2, 4), None, LONG_TIMEOUT_S, is_on_one_core=True)
+
+
+def million_replayed(draw: Random) -> Shape:
+    shape = million_afresh(draw)
+    shape.job |= {"gradient": True, "check": draw.random() < 0.3}
+    return shape

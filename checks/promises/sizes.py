@@ -3,13 +3,12 @@
 import hashlib
 import json
 import random
-import re
 import shutil
 import time
 from pathlib import Path
 from typing import Any
 
-from launch import Launch, proc_text
+from launch import Launch
 from models import Job
 from record import Recorder, of_kind
 from trial import PATIENCE_S
@@ -32,17 +31,16 @@ class Sizes:
         if job:
             (self.folder / "job.json").write_text(json.dumps(job))
         recorder = Recorder(self.folder / "launches")
-        launch, peak_kib = Launch([self.binary, *arguments.split()], self.folder, recorder), 0
+        launch, peak = Launch([self.binary, *arguments.split()], self.folder, recorder), 0
         deadline = time.time() + 3 * PATIENCE_S
         while not launch.has_ended() and time.time() < deadline:
-            statuses = "".join(proc_text(rank.pid, "status") for rank in launch.ranks())
-            peak_kib = max([peak_kib, *map(int, re.findall(r"VmHWM:\s+(\d+)", statuses))])
+            peak = max(peak, launch.peak_bytes())
             time.sleep(0.02)
         launch.kill()
         launch.finish(0)
         out, errors = ("\n".join(e["line"] for e in of_kind(recorder.events, kind)) for kind in ("stdout", "stderr"))
         outcome = {"arguments": arguments, "status": launch.launcher.returncode, "stderr": errors}
-        return {**outcome, "result": json.loads(out) if out else None, "seen_bytes": peak_kib * 1024}
+        return {**outcome, "result": json.loads(out) if out else None, "seen_bytes": peak}
 
     def synthetic(self, pattern: str, terms: int, layers: int, one_in: int) -> Job:
         sizes = {"terms": terms + self.random.randrange(terms // 4), "layers": layers, "one_in": one_in}
@@ -59,12 +57,18 @@ class Sizes:
         first = self.random.choice([2, 3])
         for processes in (first, 2 * first, 4 * first, 8 * first):
             options = f"job.json -n {processes} --json"
-            # Without a count, the job is refused only once it has run out. The `tight` trial has that case.
             count = f"--count count-{processes}" if job["kind"] == "pauli" else ""
             budget = self.run(f"plan {options} {count}", job)["result"]["peak_rss_bytes"]
             self.refusal("half the memory", f"solve {options} {count} --dir unmade --memory {budget // 2}", 3, "budget")
             outcome = self.run(f"solve {options} --memory {budget}")
             self.recorder.add("memory", name=name, processes=processes, budget=budget, **outcome)
+            if count:
+                self.uncounted(f"solve {options} --dir uncounted-{processes}", budget)
+
+    def uncounted(self, arguments: str, budget: int) -> None:
+        """With no count a job is refused only on its way, and keeps its folder. That must then serve."""
+        self.recorder.add("uncounted", **self.run(f"{arguments} --memory {budget // 2}"))
+        self.recorder.add("given more", budget=budget, **self.run(f"{arguments} --memory {budget}"))
 
     def refusal(self, name: str, arguments: str, expected: int, text: str, job: Job | None = None) -> None:
         folder = self.folder / arguments.split("--dir ")[1].split()[0]

@@ -2,12 +2,19 @@
 
 import contextlib
 import subprocess
+import time
 from collections.abc import Iterator
+from pathlib import Path
 
-from launch import Process
+from launch import Process, proc_text
 
 SYNCS, WRITES = "fsync,fdatasync", "pwrite64"
 HANG = "delay_enter=600s"
+
+
+def is_traced(pid: int) -> bool:
+    statuses = [proc_text(pid, f"task/{task.name}/status") for task in Path(f"/proc/{pid}").glob("task/*")]
+    return not any("TracerPid:\t0\n" in status for status in statuses)
 
 
 @contextlib.contextmanager
@@ -17,6 +24,8 @@ def tampering(machine: list[Process], calls: str, how: str) -> Iterator[None]:
     command = f"strace -qq -o /dev/null -f -p {agent} -e trace={calls} -e inject={calls}:{how}"
     with subprocess.Popen(command.split()) as tracer:
         try:
+            while tracer.poll() is None and not is_traced(agent):
+                time.sleep(0.01)
             yield
         finally:
             tracer.terminate()

@@ -26,7 +26,7 @@ class Stuck(Exception):
 class Trial:
     """The witness, under `hashferry run`."""
 
-    workload = "witness"
+    workload, has_idle_links = "witness", False
 
     def __init__(self, binaries: Path, folder: Path, seed: str, seconds: float) -> None:
         self.binaries, self.folder, self.random = binaries, folder, random.Random(seed)
@@ -116,7 +116,10 @@ class Trial:
 
 
 class PointsTrial(Trial):
-    """A `pauli` job under `solve --points -`, with a client that keeps up to three points in flight."""
+    """A `pauli` job under `solve --points -`, with a client that keeps up to three points in flight.
+
+    Each point is also propagated afresh, which takes every rank and every link.
+    """
 
     workload = "points"
 
@@ -132,6 +135,7 @@ class PointsTrial(Trial):
             "parameters": [draw.uniform(0.2, 0.6) for _ in range(3)],
             "max_weight": 6,
             "min_coefficient": 2e-3,
+            "check": not self.has_idle_links,
         }
         self.points = [[draw.uniform(-1, 1) for _ in range(3)] for _ in range(6)]
         self.points += [[math.pi / 2, 0.3, 0.0], [0.1, math.pi, math.pi / 2 + 1e-9], [0.5]]
@@ -191,3 +195,9 @@ class PointsTrial(Trial):
 
     def shows_progress(self, events: list[Event]) -> bool:
         return any('"value"' in event["line"] for event in of_kind(events, "stdout"))
+
+
+class ReplaysTrial(PointsTrial):
+    """The points are only replayed. So small a replay runs on a few ranks, and leaves some links idle."""
+
+    has_idle_links = True

@@ -1,0 +1,56 @@
+"""Jobs with no count that run short of memory or disk, and are then given more."""
+
+import json
+
+from budgets import least_budget
+from case import Case
+from faults import small_disk
+from launch import Launch
+
+
+def await_refusal(case: Case, launch: Launch, lacks: str, statuses: tuple[int, ...], keeps: int) -> bool:
+    """The next launch must resume from round `keeps` or a later one. False if the job fitted after all."""
+    case.wait("the launcher's exit", launch.has_ended)
+    status = launch.launcher.returncode
+    launch.finish(status if status in statuses else statuses[0])
+    if status:
+        case.recorder.add("refused", launch=launch.launcher.pid, lacks=lacks, keeps=keeps)
+    return bool(status)
+
+
+def short_memory(case: Case) -> None:
+    """Twice too little: the first time it runs out on the way, and the second only at its peak or its verdict."""
+    least, options = least_budget(case, ""), f"--dir state --machines {case.any_machines()}"
+    for budget in (int(least * case.random.uniform(0.7, 0.95)), least - 4096):
+        launch = case.start(f"{options} --memory {budget}")
+        case.recorder.add("budget", launch=launch.launcher.pid, bytes=budget, least=least)
+        await_refusal(case, launch, "memory", (3,), keeps=1)
+    launch = case.start(f"{options} --memory {least}")
+    case.recorder.add("budget", launch=launch.launcher.pid, bytes=least, least=least)
+    case.finish([launch])
+
+
+def short_disk(case: Case) -> None:
+    """The disk grows until the job ends, which it must with the room that `plan` asks for."""
+    asked = case.output(f"plan job.json -n {case.processes} --commit-every {case.pace}")["disk_bytes"]
+    with small_disk(case.folder / "disk") as resize:
+        for share in (case.random.uniform(0.05, 0.15), 0.3, 0.6):
+            resize(int(share * asked))
+            if not await_refusal(case, case.start("--dir disk/state"), "disk", (3, 75, 0), keeps=1):
+                break
+        else:
+            resize(asked)
+            case.finish([case.start("--dir disk/state")])
+
+
+def late_point(case: Case) -> None:
+    """A job with no gradient outgrows its budget at its last point. All before it take the same rounds."""
+    *small, _ = case.job["evaluate_at"]
+    results = []
+    for points in (small[:-1], small):
+        (case.folder / "small.json").write_text(json.dumps(case.job | {"evaluate_at": points}))
+        results.append(case.output(f"solve small.json -n {case.processes} --no-commit"))
+    keeps = (results[1]["rounds"] - results[0]["rounds"]) * (1 + len(small))
+    budget = (results[1]["peak_rss_bytes"]["max"] + case.calm["peak_rss_bytes"]["max"]) // 2
+    await_refusal(case, case.start(f"--dir state --memory {budget}"), "memory", (3,), keeps)
+    case.finish([case.start("--dir state")])
