@@ -7,9 +7,11 @@ from case import Case
 from faults import wait_for_death
 from launch import Launch, cpu_seconds, is_alive, send
 from record import COMMIT, logged
+from saving import MOST_IN_VAIN, attempts_in_vain
+from trial import Stuck
 
-# The launcher's default. A job that needs ten times as many kills to get through a few gaps' worth of work is stuck.
-MAX_RESTARTS, MOST_FAULTS = 10, 100
+# A job that needs this many to get through a few gaps' worth of work is as good as stuck.
+MOST_FAULTS = 100
 
 
 def let_work(case: Case, launch: Launch, gap_s: float) -> list[int]:
@@ -27,11 +29,14 @@ def let_work(case: Case, launch: Launch, gap_s: float) -> list[int]:
 
 
 def hound(case: Case, launch: Launch, options: str, gap_s: float, rank_share: float = 1) -> None:
+    seen = len(case.recorder.events)
     case.recorder.add("hounded", gap=gap_s)
     for _ in range(MOST_FAULTS):
         ranks = let_work(case, launch, gap_s)
         if launch.has_ended() or not ranks:
             break
+        if attempts_in_vain(case.recorder.events[seen:]) > MOST_IN_VAIN:
+            raise Stuck("the job got no further")
         if case.random.random() < rank_share:
             case.recorder.add("fault", name="kill a rank")
             send([case.random.choice(ranks)], SIGKILL)
@@ -40,17 +45,17 @@ def hound(case: Case, launch: Launch, options: str, gap_s: float, rank_share: fl
             case.kill("kill everything", [launch])
             launch = case.start(options)
     else:
-        case.recorder.add("stuck", why=f"the job had not ended after {MOST_FAULTS} faults")
+        raise Stuck(f"the job had not ended after {MOST_FAULTS} faults")
     case.finish([launch])
 
 
 def from_the_start(case: Case) -> None:
-    options = f"--dir state --max-restarts {MAX_RESTARTS}"
+    options = f"--dir state --max-restarts {MOST_IN_VAIN}"
     hound(case, case.start(options), options, case.calm_cpu_s / 4)
 
 
 def in_evaluations(case: Case) -> None:
-    options, seen = f"--dir state --max-restarts {MAX_RESTARTS}", len(case.recorder.events)
+    options, seen = f"--dir state --max-restarts {MOST_IN_VAIN}", len(case.recorder.events)
     seconds = case.calm["seconds"]
     launch = case.start(options)
     case.wait("the end of the count", lambda: launch.has_ended() or logged(case.recorder.events[seen:], COMMIT))
@@ -58,5 +63,5 @@ def in_evaluations(case: Case) -> None:
 
 
 def on_machines(case: Case) -> None:
-    options = f"--dir state --max-restarts {MAX_RESTARTS} --machines {case.random.randint(2, 4)}"
+    options = f"--dir state --max-restarts {MOST_IN_VAIN} --machines {case.random.randint(2, 4)}"
     hound(case, case.start(options), options, case.calm_cpu_s / 3, rank_share=0.6)

@@ -20,12 +20,12 @@ STEPS, HOSTS = 8, [f"127.0.0.{k + 1}" for k in range(3)]
 
 @functools.lru_cache(256)
 def describe(data: bytes) -> tuple[str, int]:
-    """What follows the array, and a sum over the rows, in whatever order they come."""
+    """The comment that ends the header and names the whole operator, and a sum over the rows, in whatever order they come."""
     start = 10 + int.from_bytes(data[8:10], "little")
     header = ast.literal_eval(data[10:start].decode())
     width = 8 + header["descr"][1][2][0]
-    end = start + width * header["shape"][0]
-    return data[end:].decode(), sum(1 + zlib.crc32(data[at : at + width]) for at in range(start, end, width))
+    end, name = start + width * header["shape"][0], data[10:start].decode().partition("#")[2].strip()
+    return name, sum(1 + zlib.crc32(data[at : at + width]) for at in range(start, end, width))
 
 
 def read_folder(folder: Path) -> dict[str, tuple[str, int]]:

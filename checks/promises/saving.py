@@ -15,15 +15,15 @@ PEAK_SHARE = 0.95
 
 
 def attempts_in_vain(events: list[Event]) -> int:
-    """The most attempts in a row that began where the one before them had."""
-    return max((len(list(run)) - 1 for _, run in itertools.groupby(begun_at(events))), default=0)
+    """The most attempts in a row that began at the same round."""
+    return max((len(list(run)) for _, run in itertools.groupby(begun_at(events))), default=0)
 
 
 def progress(case: list[Event]) -> Violations:
     for hounded in periods(case, "hounded"):
         gap, faults = hounded[0]["gap"], len(of_kind(hounded, "fault"))
-        if (count := attempts_in_vain(hounded)) >= MOST_IN_VAIN - 1:
-            yield 40, f"with a kill after each {gap:.1f} s of work, {count + 1} attempts began at the same round"
+        if (count := attempts_in_vain(hounded)) >= MOST_IN_VAIN:
+            yield 40, f"with a kill after each {gap:.1f} s of work, {count} attempts began at the same round"
         if faults < 2:
             yield 40, f"the job ended after {faults} faults, so the trial showed nothing"
 
@@ -86,9 +86,9 @@ def replies(case: list[Event]) -> Violations:
 
 
 def whole_sum(files: Event) -> int | None:
-    """As the manual has a reader do: there is one P, all P files are there, and all end alike."""
-    names = {f"terms-{rank}-of-{len(files)}.npy" for rank in range(len(files))}
-    is_whole = set(files) == names and len({ending for ending, _ in files.values()}) == 1
+    """As the manual has a reader do: there is one P, all P files are there, and all name the same operator."""
+    due = {f"terms-{rank}-of-{len(files)}.npy" for rank in range(len(files))}
+    is_whole = set(files) == due and len({name for name, _ in files.values()}) == 1
     return sum(rows for _, rows in files.values()) if is_whole else None
 
 
