@@ -20,7 +20,7 @@ STEPS, HOSTS = 8, [f"127.0.0.{k + 1}" for k in range(3)]
 
 @functools.lru_cache(256)
 def describe(data: bytes) -> tuple[str, int]:
-    """The comment that ends the header and names the whole operator, and a sum over the rows, in whatever order they come."""
+    """The whole operator's name, from the comment that ends the header, and a sum over the rows in any order."""
     start = 10 + int.from_bytes(data[8:10], "little")
     header = ast.literal_eval(data[10:start].decode())
     width = 8 + header["descr"][1][2][0]
