@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 
 use bytesize::ByteSize;
 
-use super::code;
-use super::process::{self, Resident};
+use super::process::Resident;
+use super::{code, peak};
 use crate::limits::{LATER_CODE_BYTES, SHED_CODE_STEP_BYTES, STARTING_CODE_BYTES};
 use crate::{Error, Result};
 
@@ -20,12 +20,8 @@ struct Account {
     limit_bytes: u64,
     used_bytes: AtomicU64,
     peak_bytes: AtomicU64,
-    /// The charge at which the resident size was last read, and the largest reading.
+    /// The charge at which the resident size was last read.
     read_at_bytes: AtomicU64,
-    resident_bytes: AtomicU64,
-    /// The largest reading of private memory, and the peak at the first reading, most of which was code.
-    private_bytes: AtomicU64,
-    starting_peak_bytes: OnceLock<u64>,
     /// The charge at which unused code was last shed.
     shed_at_bytes: AtomicU64,
     first_refusal: OnceLock<String>,
@@ -64,29 +60,16 @@ impl Budget {
         Ok(reservation)
     }
 
-    /// What the kernel says that the process holds, with a peak and a private size that are no less than any earlier reading.
-    ///
-    /// The kernel's own peak comes from counters that lag by up to 64 pages a core, which can hide half of a small
-    /// rank. Its present size is exact, so that is also read whenever memory is freed at a new high.
+    /// What the process holds, and the most that it has held. Besides here, its exact size is read whenever memory is
+    /// freed at a new high of the account, since the kernel's own peak can hide half of a small rank.
     pub(crate) fn resident(&self) -> io::Result<Resident> {
-        let resident = process::resident()?;
-        let earlier_bytes = self.0.resident_bytes.fetch_max(resident.now_bytes, Relaxed);
-        let read_bytes = earlier_bytes.max(resident.now_bytes);
-        let starting_bytes = *self.0.starting_peak_bytes.get_or_init(|| resident.peak_bytes);
-        // A peak that came and went between two readings was the solver's own memory.
-        let unread_bytes = resident.peak_bytes.saturating_sub(read_bytes.max(starting_bytes));
-        let private_bytes = self.0.private_bytes.fetch_max(resident.private_bytes, Relaxed).max(resident.private_bytes);
-        Ok(Resident {
-            peak_bytes: resident.peak_bytes.max(read_bytes),
-            private_bytes: private_bytes + unread_bytes,
-            ..resident
-        })
+        peak::read()
     }
 
     /// Sheds the code of the process's start. Returns its size, with room for the code that it may yet map.
     pub(crate) fn size_at_joining(&self) -> io::Result<u64> {
         let shed_bytes = code::trim();
-        self.0.resident_bytes.fetch_max(shed_bytes, Relaxed);
+        peak::note(shed_bytes);
         let resident = self.resident()?;
         self.shed_code();
         // Code that is mapped in blocks may all come back.

@@ -4,6 +4,7 @@ mod budget;
 mod buffer;
 mod code;
 mod pages;
+mod peak;
 mod predict;
 mod process;
 

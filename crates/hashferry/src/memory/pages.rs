@@ -8,7 +8,7 @@ use std::slice;
 
 use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap, munmap};
 
-use super::Plain;
+use super::{Plain, peak};
 
 /// No page is smaller, so every mapping is aligned to this.
 const ALIGNMENT: usize = 4096;
@@ -37,6 +37,9 @@ impl Pages {
         if bytes == 0 {
             *self = Self::none();
             return Ok(());
+        }
+        if self.bytes > 0 {
+            peak::before_unmapping();
         }
         // SAFETY: `&mut self` rules out borrows of the old mapping, and the kernel picks a free address.
         let start = unsafe {
@@ -81,6 +84,7 @@ impl Pages {
 impl Drop for Pages {
     fn drop(&mut self) {
         if self.bytes > 0 {
+            peak::before_unmapping();
             // SAFETY: this is the whole mapping, and no borrow of it outlives `self`.
             let _ = unsafe { munmap(self.start.as_ptr().cast(), self.bytes) };
         }
