@@ -245,6 +245,20 @@ fn a_stage_has_many_layers_and_ends_before_one_rank_would_hold_it_all() {
 }
 
 #[test]
+fn the_stages_of_a_deep_and_narrow_tape_go_to_all_ranks() {
+    // A few shifts span all 256 keys, so each stage is one coset.
+    let deep = Problem { layers: 1500, bits: 4, inputs: 100, asking_one_in: 1, has_idle_terms: false, ..LARGE };
+    let held = local::run(4, |world| {
+        let (table, tape, _) = deep.record(world, 2048)?;
+        let slots = Vec::from_iter(0..table.len() as u32);
+        tape.compile(world, Terms { keys: table.table().keys(), inputs: &slots, outputs: &slots })?;
+        Ok(world.budget().used_bytes())
+    });
+    let held = held.unwrap();
+    assert!(held.iter().all(|&bytes| 5 * bytes < 2 * held.iter().sum::<u64>()), "{held:?}");
+}
+
+#[test]
 fn pairs_that_reach_no_output_are_dropped() {
     let (_, counts) = Problem { output_one_in: 4000, layers: 30, ..LARGE }.on_tape(2, 2048);
     assert!(counts.kept_pairs > 0 && counts.kept_pairs < counts.pairs / 10, "{counts:?}");

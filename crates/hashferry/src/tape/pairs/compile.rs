@@ -32,7 +32,7 @@ pub(super) fn step(
         Phase::Pruning => prune::finish(world, head, draft, terms.outputs)?,
         Phase::Cutting { layers, last_length } => {
             let mut visits = Visits::new(world.budget(), words);
-            match cut::last_stage(world, draft, terms.keys, words, layers, last_length)? {
+            match cut::last_stage(world, draft, terms.keys, words, layers, last_length, head.is_salted)? {
                 Some(cut) => {
                     visits.compile(world, &cut, terms.keys, draft, Target { options, head, plan })?;
                     head.phase = Phase::Cutting { layers: cut.first_layer, last_length: cut.length };

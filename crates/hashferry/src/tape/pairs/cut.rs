@@ -11,21 +11,24 @@ pub(super) struct Cut {
     /// Its layers that have pairs.
     pub length: usize,
     blind: LinearHash,
+    /// A linear hash is 0 on the coset of the key 0, whatever its columns, and that coset may hold all terms.
+    salt: u32,
 }
 
 impl Cut {
     /// `layers` descend. The hash differs from stage to stage, so that no rank is the fullest in all of them.
-    fn new(draft: &Draft, words: usize, layers: &[u32]) -> Self {
+    fn new(draft: &Draft, words: usize, layers: &[u32], is_salted: bool) -> Self {
         let shift = |&layer: &u32| (draft.shifts[layer as usize * words..][..words].to_vec(), 0);
         let random = LinearHash::random(64 * words, layers[0].into());
         let mut columns: Vec<u64> = random.columns().iter().map(|&column| column.into()).collect();
         make_blind(&mut columns, &reduced_basis(layers.iter().map(shift)));
         let blind = LinearHash::from_columns(columns.into_iter().map(|column| column as u32).collect());
-        Self { first_layer: layers[layers.len() - 1], length: layers.len(), blind }
+        let salt = if is_salted { layers[0] } else { 0 };
+        Self { first_layer: layers[layers.len() - 1], length: layers.len(), blind, salt }
     }
 
     pub fn hash(&self, key: &[u64]) -> u32 {
-        mixing_hash(&self.blind.hash(key).to_le_bytes())
+        mixing_hash(&(self.blind.hash(key) ^ self.salt).to_le_bytes())
     }
 
     /// The place of its first end in the draft.
@@ -53,6 +56,7 @@ pub(super) fn last_stage(
     words: usize,
     end: u32,
     guess: usize,
+    is_salted: bool,
 ) -> Result<Option<Cut>> {
     let mut layers = (0..end).rev().filter(|&layer| draft.pairs[layer as usize] > 0);
     let Some(last) = layers.next() else { return Ok(None) };
@@ -65,11 +69,12 @@ pub(super) fn last_stage(
     let layers: Vec<u32> = std::iter::once(last).chain(layers.take_while(has_room)).collect();
 
     // One layer is always a stage: its pairs share no term.
-    let (mut best, mut too_long, mut length) = (Cut::new(draft, words, &layers[..1]), layers.len() + 1, guess);
+    let (mut best, mut too_long, mut length) =
+        (Cut::new(draft, words, &layers[..1], is_salted), layers.len() + 1, guess);
     while too_long - best.length > 1
         && (too_long > layers.len() || too_long - best.length > best.length / LENGTH_PRECISION)
     {
-        let cut = Cut::new(draft, words, &layers[..length.clamp(best.length + 1, too_long - 1)]);
+        let cut = Cut::new(draft, words, &layers[..length.clamp(best.length + 1, too_long - 1)], is_salted);
         if cut.is_even(world, draft, keys, words)? {
             best = cut;
         } else {

@@ -132,12 +132,15 @@ struct Head {
     counts: PairCounts,
     /// The lengths of this rank's lists of inputs and outputs.
     ends: [usize; 2],
+    /// A tape from a commit without this region keeps the owners that it had, since its journal may have rounds to them.
+    #[serde(skip)]
+    is_salted: bool,
 }
 
 impl<V: Value> Pairings<V> {
     fn new(budget: &Budget, options: PairOptions) -> Self {
         Self {
-            head: Head { form: (options.words(), options.has_idle_terms), ..Head::default() },
+            head: Head { form: (options.words(), options.has_idle_terms), is_salted: true, ..Head::default() },
             draft: Draft::new(budget),
             plan: Plan::new(budget),
             replay: Replay::new(budget),
@@ -169,13 +172,15 @@ impl<V: Value> Pairings<V> {
     /// Forgets all layers, so that others can be recorded. All ranks must call it.
     pub fn clear(&mut self, world: &mut World) {
         self.head.retained.truncate(world, 0);
+        let is_salted = self.head.is_salted;
         *self = Self::new(&self.budget, self.options.clone());
+        self.head.is_salted = is_salted;
     }
 }
 
 impl<V: Value + Send + Sync> Part for Pairings<V> {
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
-        self.draft.save(name, save.value(name, &self.head));
+        self.draft.save(name, save.value(name, &self.head).value(&format!("{name} is salted"), &self.head.is_salted));
         self.plan.save(name, save);
         self.replay.save(name, save);
     }
@@ -183,6 +188,7 @@ impl<V: Value + Send + Sync> Part for Pairings<V> {
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
         let head = saved.value::<Head>(name)?.filter(|head| head.form == self.head.form);
         self.head = head.ok_or_else(|| crate::Error::Usage(format!("{name:?} was saved with other options")))?;
+        self.head.is_salted = saved.optional_value(&format!("{name} is salted"))?.unwrap_or(false);
         self.draft.restore(name, saved)?;
         self.plan.restore(name, saved)?;
         self.replay.restore(name, saved)
