@@ -23,8 +23,8 @@ pub const MOST_DISTINCT_ANGLES: usize = 8;
 
 /// A stage is cut short once a class holds more than one in so many of all terms, and more than the least below. That
 /// is an eighth of a rank's share at P = 4,096. It is the same at every P, so the stages and their sizes are too.
-pub const CLASS_SHARE: u64 = 8 * 4096;
-pub const LEAST_CLASS_LIMIT: u64 = 5120;
+const CLASS_SHARE: u64 = 8 * 4096;
+const LEAST_CLASS_LIMIT: u64 = 5120;
 
 /// A record takes about 100 bytes on its way, so a large stage's rounds go in slices: of this share of all terms, and
 /// of no fewer records for each rank than the least below.
@@ -32,7 +32,7 @@ pub const LEAST_SLICE_SHARE: f64 = 1.0 / 8.0;
 pub const LEAST_SLICE_RECORDS: u64 = 2048;
 
 /// Two slots of a block are read as one number.
-pub const MOST_CLASS_LIMIT: u64 = 1 << 24;
+const MOST_CLASS_LIMIT: u64 = 1 << 24;
 
 /// The counts of terms and visits above are for keys of up to so many words. Of wider keys, as many bytes are taken.
 const NARROW_WORDS: usize = 8;
@@ -61,8 +61,20 @@ pub const NEGLIGIBLE_IN_REPLAY: f64 = 1e-60;
 /// A stage with no more pairs and visits than this takes less time on one rank than a round does between machines.
 pub const SMALL_STAGE: u64 = 1 << 14;
 
-/// Rank 0 takes small stages until it has this many pairs and visits of them, which is about 600 KiB.
-pub const GATHERED: u64 = 1 << 17;
+/// Nor may a part of it that moves as one be larger than this. Narrow keys never come to it.
+pub const LARGEST_LOT_BYTES: u64 = 32 * SMALL_STAGE;
+
+/// A rank holds a small stage about four times over as it arrives, and then keeps a third of it, or all if keys are wide.
+pub const LEAST_TURN_BYTES: u64 = 256 << 10;
+
+/// The bytes of small stages that a rank takes before the next one does, after a build of so many terms. The build has
+/// just freed more than this for each.
+pub fn turn_bytes(terms: u64, processes: u32) -> u64 {
+    (16 * terms / u64::from(processes)).max(LEAST_TURN_BYTES)
+}
+
+/// A rank with more pieces of a stage than this frees the scratch of each step in pruning it.
+pub const LARGE_PIECES_BYTES: u64 = 32 << 10;
 
 /// What a replay may spend on windows that it need not read again, besides an eighth of its other memory.
 pub const WINDOW_CACHE_BYTES: u64 = 256 << 10;

@@ -9,7 +9,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::data::bits::{self, Reader, width_of};
 use super::data::forest::{Forest, Pair};
 use super::data::key;
-use crate::{Buffer, Result, Save, World};
+use super::plan::outline::Outline;
+use crate::{Budget, Buffer, Result, Save, World};
 
 /// A run of gates. Stage 0 has none, and its visits are the observable's terms.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -17,7 +18,7 @@ use crate::{Buffer, Result, Save, World};
 pub struct Stage {
     pub first_gate: u32,
     pub end_gate: u32,
-    /// Over all ranks.
+    /// Over all ranks. Only whether it is 0 is sure to be kept.
     pub all_visits: u64,
     /// This rank's.
     pub first_visit: u64,
@@ -30,6 +31,50 @@ pub struct Stage {
 impl Stage {
     pub fn gates(&self) -> std::ops::Range<usize> {
         self.first_gate as usize..self.end_gate as usize
+    }
+}
+
+/// The record's table of stages. A rank has a row only for those in which it has visits.
+pub struct Stages {
+    /// A stage is flagged if any rank has a visit in it.
+    outline: Outline,
+    rows: Buffer<Stage>,
+}
+
+impl Stages {
+    fn new(budget: &Budget) -> Self {
+        Self { outline: Outline::new(budget), rows: Buffer::new(budget) }
+    }
+
+    fn restore(world: &mut World) -> Result<Self> {
+        let budget = world.budget().clone();
+        if !world.saved().has("own recorded stages")? {
+            // Older commits have a row for every stage.
+            let mut stages = Self::new(&budget);
+            world.restore("recorded stages")?.iter().try_for_each(|&stage| stages.push(stage))?;
+            return Ok(stages);
+        }
+        let outline = Outline::from_bytes(&budget, world.restore("recorded stages")?)?;
+        Ok(Self { outline, rows: world.restore("own recorded stages")? })
+    }
+
+    /// Of all stages.
+    pub fn len(&self) -> usize {
+        self.outline.len()
+    }
+
+    pub fn push(&mut self, stage: Stage) -> Result<()> {
+        self.outline.push(stage.end_gate - stage.first_gate, stage.all_visits > 0)?;
+        if stage.visits > 0 { self.rows.push(stage) } else { Ok(()) }
+    }
+
+    /// Keeps the first stages.
+    pub fn truncate(&mut self, len: usize) {
+        self.outline.truncate(len);
+        let last = self.len().checked_sub(1).map(|place| self.outline.get(place));
+        let is_kept = |row: &Stage| last.is_some_and(|last| row.end_gate <= last.gates_before + last.gates);
+        self.rows.truncate(self.rows.partition_point(is_kept));
+        self.rows.shrink_to_fit();
     }
 }
 
@@ -59,7 +104,7 @@ impl Ids {
 }
 
 pub struct Record {
-    pub stages: Buffer<Stage>,
+    pub stages: Stages,
     pub bytes: Buffer<u8>,
     /// The coefficients of this rank's visits in stage 0.
     pub seeds: Buffer<f64>,
@@ -70,12 +115,12 @@ pub struct Record {
 impl Record {
     pub fn new(world: &World) -> Self {
         let budget = world.budget();
-        Self { stages: Buffer::new(budget), bytes: Buffer::new(budget), seeds: Buffer::new(budget), largest_block: 0 }
+        Self { stages: Stages::new(budget), bytes: Buffer::new(budget), seeds: Buffer::new(budget), largest_block: 0 }
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {
         Ok(Self {
-            stages: world.restore("recorded stages")?,
+            stages: Stages::restore(world)?,
             bytes: world.restore("recorded blocks")?,
             seeds: world.restore("recorded seeds")?,
             largest_block: 0,
@@ -83,19 +128,31 @@ impl Record {
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.append("recorded stages", &self.stages)
+        save.append("recorded stages", self.stages.outline.bytes())
+            .append("own recorded stages", &self.stages.rows)
             .append("recorded blocks", &self.bytes)
             .append("recorded seeds", &self.seeds);
     }
 
     /// The latest stage.
     pub fn last(&self) -> Stage {
-        self.stages[self.stages.len() - 1]
+        let entry = self.stages.outline.get(self.stages.len() - 1);
+        let (first_gate, end_gate, end) =
+            (entry.gates_before, entry.gates_before + entry.gates, self.bytes.len() as u64);
+        self.stages.rows.last().copied().filter(|row| row.end_gate == end_gate).unwrap_or(Stage {
+            first_gate,
+            end_gate,
+            all_visits: entry.is_flagged.into(),
+            first_visit: self.visits(),
+            visits: 0,
+            start: end,
+            links_start: end,
+        })
     }
 
     /// The number of the next visit.
     pub fn visits(&self) -> u64 {
-        self.stages.last().map_or(0, |stage| stage.first_visit + stage.visits)
+        self.stages.rows.last().map_or(0, |stage| stage.first_visit + stage.visits)
     }
 
     /// Appends a block whose visits are numbered as its pairs first name them, and whose pairs are in order of gates.
@@ -134,6 +191,9 @@ impl Record {
 
     /// Appends each visit's earlier one, given in `width` halves of a word.
     pub fn push_links(&mut self, earlier: &[u32], width: usize) -> Result<()> {
+        if earlier.is_empty() {
+            return Ok(());
+        }
         let ids = || earlier.chunks_exact(width).map(|id| id.iter().rfold(0, |id, &half| id << 32 | u64::from(half)));
         let id_bits = width_of(ids().fold(0, |all, id| all | id));
         let linked = ids().filter(|&id| id != 0).count();
@@ -145,7 +205,7 @@ impl Record {
 
     /// The last stage's blocks.
     pub fn last_blocks(&self) -> impl Iterator<Item = RecordedBlock<'_>> {
-        let stage = self.stages[self.stages.len() - 1];
+        let stage = self.last();
         let mut rest = &self.bytes[stage.start as usize..stage.links_start as usize];
         std::iter::from_fn(move || {
             let mut reader = Some(rest).filter(|rest| !rest.is_empty()).map(Reader::new)?;
@@ -156,14 +216,14 @@ impl Record {
 
     /// For each of the last stage's visits in turn, the id of the one before, or 0.
     pub fn last_links(&self) -> impl FnMut() -> u64 {
-        let mut reader = Reader::new(&self.bytes[self.stages[self.stages.len() - 1].links_start as usize..]);
+        let mut reader = Reader::new(&self.bytes[self.last().links_start as usize..]);
         let id_bits = reader.take(8) as u32;
         move || reader.take_optional(id_bits).1
     }
 
     /// Frees the last stage.
     pub fn pop(&mut self) {
-        self.bytes.truncate(self.stages[self.stages.len() - 1].start as usize);
+        self.bytes.truncate(self.last().start as usize);
         self.bytes.shrink_to_fit();
         self.stages.truncate(self.stages.len() - 1);
     }

@@ -17,43 +17,15 @@
 pub mod block;
 pub mod counts;
 pub mod masks;
+pub mod outline;
+mod stages;
 pub mod turns;
-
-use std::ops::Range;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use self::block::Blocks;
-use crate::{Buffer, Layer, Result, Save, World};
-
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-pub struct PlannedStage {
-    pub first_gate: u32,
-    pub end_gate: u32,
-    /// Its bytes, which are none if this rank has no part in it.
-    pub start: u64,
-    pub end: u64,
-    pub first_input: u64,
-    pub first_worth: u64,
-    /// A layer's handle, or one of the two below.
-    pub exit: u64,
-}
-
-/// No rank has a visit in the stage.
-pub const NO_EXIT: u64 = 0;
-/// The stage and all after it are on rank 0. The slots of its outputs follow its bytes, in 4 bytes each.
-pub const LOCAL_EXIT: u64 = u64::MAX;
-
-impl PlannedStage {
-    pub fn gates(&self) -> Range<usize> {
-        self.first_gate as usize..self.end_gate as usize
-    }
-
-    pub fn layer(&self) -> Option<Layer> {
-        (![NO_EXIT, LOCAL_EXIT].contains(&self.exit)).then_some(Layer(self.exit))
-    }
-}
+pub use self::stages::{LOCAL_EXIT, NO_EXIT, PlannedStage, Stages};
+use crate::{Buffer, Result, Save, World};
 
 /// The visits whose outputs are for one stage. The value counts as a stage after the last, and no output as stage 0.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -81,8 +53,7 @@ pub struct Contents<'a> {
 }
 
 pub struct Plan {
-    /// The last first, as they are pruned.
-    pub stages: Buffer<PlannedStage>,
+    pub stages: Stages,
     pub bytes: Buffer<u8>,
     /// For each output that is for the value.
     pub worths: Buffer<f64>,
@@ -94,12 +65,12 @@ impl Plan {
     pub fn new(world: &World) -> Self {
         let budget = world.budget();
         let (worths, seeds) = (Buffer::new(budget), Buffer::new(budget));
-        Self { stages: Buffer::new(budget), bytes: Buffer::new(budget), worths, seeds }
+        Self { stages: Stages::new(budget), bytes: Buffer::new(budget), worths, seeds }
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {
         Ok(Self {
-            stages: world.restore("planned stages")?,
+            stages: Stages::restore(world)?,
             bytes: world.restore("planned blocks")?,
             worths: world.restore("planned worths")?,
             seeds: world.restore("planned seeds")?,
@@ -107,15 +78,15 @@ impl Plan {
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.append("planned stages", &self.stages)
-            .append("planned blocks", &self.bytes)
+        self.stages.save(save);
+        save.append("planned blocks", &self.bytes)
             .append("planned worths", &self.worths)
             .append("planned seeds", &self.seeds);
     }
 
     /// A stage of a finished plan.
     pub fn stage(&self, number: usize) -> PlannedStage {
-        self.stages[self.stages.len() - 1 - number]
+        self.stages.get(self.stages.len() - 1 - number)
     }
 
     /// The slots of a finished plan.

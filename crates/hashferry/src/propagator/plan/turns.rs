@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::PlannedStage;
+use super::Stages;
 use crate::propagator::data::bits::set_bits;
 use crate::propagator::data::tables::{Lanes, Tables, Xor, zip};
 use crate::propagator::limits::{STAGE_GATES, WINDOW_CACHE_BYTES};
@@ -88,7 +88,7 @@ impl Turns {
 
     /// At one point. Each further point adds less than half.
     fn memory_bytes(&self) -> u64 {
-        self.window.tests.memory_bytes() + (32 * self.window.len() + 256) as u64
+        self.window.tests.memory_bytes() + (32 * self.window.len() + 288) as u64
     }
 }
 
@@ -96,8 +96,8 @@ impl Turns {
 #[derive(Clone, Copy)]
 pub struct Course<'a> {
     pub circuit: &'a Circuit,
-    /// The last first. The earliest may be missing.
-    pub stages: &'a [PlannedStage],
+    /// The earliest may be missing.
+    pub stages: &'a Stages,
     /// The stage that stands for the value.
     pub last: usize,
     pub points: Points<'a>,
@@ -105,13 +105,13 @@ pub struct Course<'a> {
 
 /// Keeps as many stages' turns as there is room for, since outputs that wait need them again and again.
 pub struct TurnCache {
-    /// The last stage first.
-    kept: Vec<Option<Arc<Turns>>>,
+    /// In order of stages.
+    kept: Vec<(usize, Arc<Turns>)>,
     kept_bytes: u64,
     room_bytes: u64,
     /// The stages that may keep their tables from one block to the next.
     pub near_stages: usize,
-    /// What those tables and the list of stages take.
+    /// What those tables take.
     other_bytes: u64,
     charge: Reservation,
 }
@@ -128,8 +128,7 @@ impl TurnCache {
         let table_bytes = ((circuit.words() + 2) * size_of::<Tables<Xor>>()) as u64;
         self.room_bytes = self.room_bytes.max(room_bytes);
         self.near_stages = stages.min((served_bytes / 8 / table_bytes) as usize);
-        self.other_bytes = self.near_stages as u64 * table_bytes + 16 * stages as u64;
-        self.kept.resize(stages, None);
+        self.other_bytes = self.near_stages as u64 * table_bytes;
         self.widen(1)
     }
 
@@ -144,21 +143,21 @@ impl TurnCache {
     }
 
     pub fn move_to(&mut self, points: Points<'_>) {
-        for turns in self.kept.iter_mut().flatten() {
+        for (_, turns) in &mut self.kept {
             Arc::get_mut(turns).expect("no stage is under way").move_to(points);
         }
     }
 
     pub fn get(&mut self, course: Course<'_>, stage: usize) -> Result<Arc<Turns>> {
-        let place = course.last - 1 - stage;
-        if let Some(Some(turns)) = self.kept.get(place) {
-            return Ok(turns.clone());
-        }
-        let window = Window::load(course.circuit, course.stages[place].gates())?;
+        let place = match self.kept.binary_search_by_key(&stage, |kept| kept.0) {
+            Ok(place) => return Ok(self.kept[place].1.clone()),
+            Err(place) => place,
+        };
+        let window = Window::load(course.circuit, course.stages.get(course.last - 1 - stage).gates())?;
         let turns = Arc::new(Turns::new(window.angles, window.tests, course.points));
         if self.kept_bytes + turns.memory_bytes() <= self.room_bytes {
             self.kept_bytes += turns.memory_bytes();
-            self.kept[place] = Some(turns.clone());
+            self.kept.insert(place, (stage, turns.clone()));
         }
         Ok(turns)
     }

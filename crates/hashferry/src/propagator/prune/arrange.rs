@@ -1,6 +1,7 @@
 //! Turns some pieces into one block with keys.
 
 use super::piece::{KeptVisit, Piece};
+use super::segments::SegmentMap;
 use crate::propagator::data::key;
 use crate::propagator::limits::STAGE_GATES;
 use crate::propagator::plan::block::Block;
@@ -32,10 +33,10 @@ impl Arranger {
         Self { words, block: Block::new(budget), visits, keys, places, ends, groups, roots, next_places }
     }
 
-    /// `segment_of` has the segment of each stage, of which there are so many. All visits of stage 0 have inputs.
+    /// There are so many `segments`. All visits of stage 0 have inputs.
     #[inline(always)]
-    pub fn arrange(&mut self, pieces: &[Piece<'_>], segment_of: &[u32], segments: usize, stage: usize) -> Result<()> {
-        self.find_parts(pieces, segment_of, segments, stage)?;
+    pub fn arrange(&mut self, pieces: &[Piece<'_>], map: &SegmentMap, segments: usize, stage: usize) -> Result<()> {
+        self.find_parts(pieces, map, segments, stage)?;
         self.place_visits(pieces)?;
         self.order_roots(pieces)?;
         self.place_pairs(pieces)
@@ -43,14 +44,14 @@ impl Arranger {
 
     /// Leaves in `places` which of `next_places` each visit takes.
     #[inline(always)]
-    fn find_parts(&mut self, pieces: &[Piece<'_>], segment_of: &[u32], segments: usize, stage: usize) -> Result<()> {
+    fn find_parts(&mut self, pieces: &[Piece<'_>], map: &SegmentMap, segments: usize, stage: usize) -> Result<()> {
         self.next_places.clear();
         self.next_places.resize(2 * segments, 0)?;
         self.places.clear();
-        let (counts, mut roots) = (&mut self.next_places[..], 0);
+        let (counts, segment_of, mut roots) = (&mut self.next_places[..], map.numbers(), 0);
         for piece in pieces {
             for (kind, visit) in self.places.extend_by(piece.visits.len())?.iter_mut().zip(piece.visits) {
-                *kind = 2 * segment_of[visit.user.stage()] + u32::from((stage != 0) & (visit.earlier == 0));
+                *kind = 2 * segment_of(visit.user.stage()) + u32::from((stage != 0) & (visit.earlier == 0));
                 counts[*kind as usize] += 1;
                 roots += usize::from(visit.step == 0);
             }

@@ -7,6 +7,7 @@ use multiversion::multiversion;
 use super::arrange::Arranger;
 use super::count::Counter;
 use super::piece::{Piece, Pieces, Requests, User};
+use super::segments::SegmentMap;
 use crate::propagator::limits::{BLOCK_VISITS, fewer_if_wide};
 use crate::propagator::plan::counts::DistinctAngles;
 use crate::propagator::plan::masks::{Groups, Lookups, Planes};
@@ -36,8 +37,7 @@ pub struct Compiler {
     /// For each output that a stage needs, in the order of segments: a hash that its rank owns, and its slot there.
     pub hashes: Buffer<u32>,
     pub slots: Buffer<u32>,
-    /// For each stage, its segment, or its outputs while they are counted. It is all 0 between stages.
-    segment_of: Buffer<u32>,
+    segment_of: SegmentMap,
     arranger: Arranger,
     groups: Groups,
     shifts: Planes,
@@ -54,7 +54,7 @@ impl Compiler {
             words,
             hashes: Buffer::new(budget),
             slots: Buffer::new(budget),
-            segment_of: Buffer::new(budget),
+            segment_of: SegmentMap::new(budget),
             arranger: Arranger::new(budget, words),
             groups: Groups::new(budget, words),
             shifts: Planes::new(budget, words),
@@ -67,7 +67,7 @@ impl Compiler {
 
     /// Returns the place among the stage's outputs of the first that a stage needs.
     pub fn compile(&mut self, pieces: &Pieces, target: &mut Target<'_>) -> Result<usize> {
-        let segments = self.find_segments(pieces, target.last)?;
+        let segments = self.segment_of.find(pieces)?;
         let valued = outputs_past(&segments, target.last - 1);
         self.hashes.set_len(outputs_past(&segments, 0) - valued)?;
         self.slots.set_len(self.hashes.len())?;
@@ -87,30 +87,12 @@ impl Compiler {
             Some(Some(distinct)) => self.counter.pack(distinct, bytes),
             _ => self.shifts.pack(bytes),
         })?;
-        segments.iter().for_each(|segment| self.segment_of[segment.stage as usize] = 0);
         Ok(valued)
     }
 
     pub fn release_scratch(&mut self, budget: &Budget) {
         (self.arranger, self.groups) = (Arranger::new(budget, self.words), Groups::new(budget, self.words));
         self.valued_keys.release();
-    }
-
-    fn find_segments(&mut self, pieces: &Pieces, last: usize) -> Result<Vec<Segment>> {
-        self.segment_of.resize(last + 1, 0)?;
-        let (counts, mut stages) = (&mut self.segment_of[..], Vec::new());
-        for piece in pieces.iter() {
-            for stage in piece.visits.iter().map(|visit| visit.user.stage()) {
-                if counts[stage] == 0 {
-                    stages.push(stage);
-                }
-                counts[stage] += 1;
-            }
-        }
-        stages.sort_unstable_by(|a, b| b.cmp(a));
-        let segment =
-            |(stage, number)| Segment { stage: stage as u32, visits: std::mem::replace(&mut counts[stage], number) };
-        Ok(stages.into_iter().zip(0..).map(segment).collect())
     }
 }
 

@@ -5,17 +5,20 @@
 mod arrange;
 mod compile;
 mod count;
+mod gather;
 mod piece;
+mod segments;
 mod select;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use self::compile::{Compiler, Target};
+use self::gather::Dealer;
 use self::piece::{Pieces, Request, Requests, User};
 use self::select::Selector;
 use super::build::Build;
-use super::limits::{BLOCK_VISITS, GATHERED, SMALL_STAGE};
+use super::limits::{BLOCK_VISITS, LARGE_PIECES_BYTES, LEAST_TURN_BYTES, fewer_if_wide, turn_bytes};
 use super::plan::{LOCAL_EXIT, NO_EXIT, Plan, PlannedStage};
 use super::record::{Ids, Record};
 use super::window::Window;
@@ -26,15 +29,24 @@ use crate::{Buffer, Combine, Ends, Records, Result, Save, World};
 struct Position {
     /// The slots that this rank has given out.
     inputs: u64,
-    /// The visits and pairs of the stages that went to rank 0, and whether all did so far.
-    gathered: u64,
+    /// The bytes of the small stages that were dealt out, and whether all were small so far.
+    dealt_bytes: u64,
     is_all_gathered: bool,
     /// The most entries that this rank sends or receives in one retained round.
     largest_round: u64,
 }
 
+/// What is left of a stage, on any rank.
+struct Kept {
+    has_pieces: bool,
+    has_requests: bool,
+    /// One rank has it, and all inputs that its outputs become.
+    is_local: bool,
+}
+
 pub struct Prune {
     position: Position,
+    turn_bytes: u64,
     record: Record,
     plan: Plan,
     /// For visits of stages that are yet to be pruned.
@@ -53,8 +65,9 @@ impl Prune {
         let (record, counts) = build.finish(world, words, algebra, |visit| requests.push(visit, value))?;
         let mut waiting = Buffer::new(world.budget());
         requests.send(world, &mut waiting)?;
-        let position = Position { inputs: 0, gathered: 0, is_all_gathered: true, largest_round: 0 };
-        Ok((Self::new(world, words, position, record, Plan::new(world), waiting), counts))
+        let position = Position { inputs: 0, dealt_bytes: 0, is_all_gathered: true, largest_round: 0 };
+        let prune = Self::new(world, words, position, record, Plan::new(world), waiting);
+        Ok((Self { turn_bytes: turn_bytes(counts[0], world.size()), ..prune }, counts))
     }
 
     fn new(
@@ -68,6 +81,7 @@ impl Prune {
         let budget = world.budget();
         Self {
             position,
+            turn_bytes: LEAST_TURN_BYTES,
             record,
             plan,
             waiting,
@@ -82,22 +96,25 @@ impl Prune {
     pub fn restore(world: &mut World, words: usize) -> Result<Option<Self>> {
         let Some(position) = world.saved().optional_value("stage pruning")? else { return Ok(None) };
         let (record, plan, waiting) = (Record::restore(world)?, Plan::restore(world)?, world.restore("requests")?);
-        Ok(Some(Self::new(world, words, position, record, plan, waiting)))
+        let turn_bytes = world.saved().optional_value("bytes of a turn")?.unwrap_or(LEAST_TURN_BYTES);
+        Ok(Some(Self { turn_bytes, ..Self::new(world, words, position, record, plan, waiting) }))
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.value("stage pruning", &self.position).rewrite("requests", &self.waiting);
+        save.value("stage pruning", &self.position)
+            .value("bytes of a turn", &self.turn_bytes)
+            .rewrite("requests", &self.waiting);
         self.record.save(save);
         self.plan.save(save);
     }
 
     pub fn is_done(&self) -> bool {
-        self.record.stages.is_empty()
+        self.record.stages.len() == 0
     }
 
     /// The gates of the stages that are left.
     pub fn gates_left(&self) -> usize {
-        self.record.stages.last().map_or(0, |stage| stage.end_gate as usize)
+        if self.is_done() { 0 } else { self.record.last().end_gate as usize }
     }
 
     /// With the most entries that this rank has in one of its rounds.
@@ -107,7 +124,7 @@ impl Prune {
 
     /// Prunes the last stage that is left.
     pub fn step(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<()> {
-        let (recorded, start) = (self.record.stages[self.record.stages.len() - 1], self.plan.bytes.len() as u64);
+        let (recorded, start) = (self.record.last(), self.plan.bytes.len() as u64);
         let mut stage = PlannedStage {
             first_gate: recorded.first_gate,
             end_gate: recorded.end_gate,
@@ -124,23 +141,17 @@ impl Prune {
             self.selector.select(&self.record, &window, &self.users, &mut self.pieces, &mut self.requests)?;
             self.record.pop();
             // A large stage's steps each free their scratch, so that a rank never holds that of all at once.
-            let is_large = self.users.len() > BLOCK_VISITS;
+            let is_large = self.users.len() > fewer_if_wide(BLOCK_VISITS, circuit.words());
             if is_large {
                 self.users.release();
                 self.selector = Selector::new(world.budget(), circuit.words());
             }
-            let mut sizes = [self.pieces.size, self.requests.len() as u64];
-            // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
-            if self.position.is_all_gathered {
-                world.all_reduce(&mut sizes, |a, b| a + b)?;
-            } else {
-                sizes = [recorded.all_visits; 2];
+            let kept = self.place(world)?;
+            let is_large = is_large || self.pieces.byte_count() > LARGE_PIECES_BYTES;
+            if kept.has_pieces {
+                self.compile(world, circuit, &window, algebra, &mut stage, kept.is_local)?;
             }
-            if sizes[0] > 0 {
-                self.gather_if_small(world, sizes[0])?;
-                self.compile(world, circuit, &window, algebra, &mut stage)?;
-            }
-            if sizes != [0, 0] {
+            if kept.has_requests {
                 self.requests.send(world, &mut self.waiting)?;
             }
             if is_large {
@@ -172,15 +183,27 @@ impl Prune {
         Ok(())
     }
 
-    /// Small stages in a row cost no round at all if one rank has them.
-    fn gather_if_small(&mut self, world: &mut World, size: u64) -> Result<()> {
-        let position = &mut self.position;
-        position.is_all_gathered &= size <= SMALL_STAGE && position.gathered + size <= GATHERED;
-        if !position.is_all_gathered {
-            return Ok(());
+    /// Decides where the pieces of the stage that was just selected are compiled, and takes them there.
+    fn place(&mut self, world: &mut World) -> Result<Kept> {
+        let mut kept = Kept { has_pieces: true, has_requests: true, is_local: false };
+        // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
+        if !self.position.is_all_gathered {
+            return Ok(kept);
         }
-        position.gathered += size;
-        self.pieces.gather(world)
+        let mut dealer = Dealer { dealt_bytes: self.position.dealt_bytes, turn_bytes: self.turn_bytes };
+        let tally = dealer.tally(world, &self.pieces, self.requests.len(), self.value_stage())?;
+        (kept.has_pieces, kept.has_requests) = (tally.size > 0, tally.size + tally.requests > 0);
+        self.position.is_all_gathered = tally.is_small();
+        if kept.has_pieces && tally.is_small() {
+            kept.is_local = dealer.gather(world, &mut self.pieces, &tally)?;
+            self.position.dealt_bytes = dealer.dealt_bytes;
+        }
+        Ok(kept)
+    }
+
+    /// The stage that stands for the value, while one stage is neither in the record nor in the plan.
+    fn value_stage(&self) -> usize {
+        self.record.stages.len() + 1 + self.plan.stages.len()
     }
 
     fn compile(
@@ -190,11 +213,11 @@ impl Prune {
         window: &Window,
         algebra: &mut dyn Algebra,
         stage: &mut PlannedStage,
+        is_local: bool,
     ) -> Result<()> {
-        let number = self.record.stages.len();
         let mut target = Target {
-            stage: number,
-            last: number + 1 + self.plan.stages.len(),
+            stage: self.record.stages.len(),
+            last: self.value_stage(),
             circuit,
             window,
             ids: Ids::of(world),
@@ -205,12 +228,12 @@ impl Prune {
         };
         let first_sent = self.compiler.compile(&self.pieces, &mut target)? as u32;
         stage.end = self.plan.bytes.len() as u64;
-        if self.pieces.size > BLOCK_VISITS as u64 {
+        if self.pieces.byte_count() > LARGE_PIECES_BYTES {
             self.pieces = Pieces::new(world.budget());
             self.compiler.release_scratch(world.budget());
         }
         let Compiler { hashes, slots, .. } = &mut self.compiler;
-        if self.position.is_all_gathered {
+        if is_local {
             stage.exit = LOCAL_EXIT;
             return self.plan.bytes.extend_from_slice(slots.as_bytes());
         }

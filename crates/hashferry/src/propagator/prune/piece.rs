@@ -5,7 +5,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use crate::propagator::data::bits::low_bits;
 use crate::propagator::data::forest::Pair;
 use crate::propagator::record::Ids;
-use crate::{Budget, Buffer, Combine, Records, Result, World};
+use crate::{Budget, Buffer, Combine, Records, Result, World, first_hash};
 
 const INPUT_BITS: u32 = 40;
 
@@ -135,12 +135,18 @@ impl Pieces {
         })
     }
 
-    /// Moves all ranks' pieces to rank 0.
-    pub fn gather(&mut self, world: &mut World) -> Result<()> {
-        let (hashes, mut all) = (vec![0; self.lengths.len()], Buffer::new(world.budget()));
+    pub fn byte_count(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    /// Sends them to a rank, and takes those that are sent here in their place. All ranks must call it.
+    pub fn send_to(&mut self, world: &mut World, rank: u32) -> Result<()> {
+        let hashes = vec![first_hash(rank, world.size()) as u32; self.lengths.len()];
+        let mut all = Buffer::new(world.budget());
         let records = Records::ragged(&hashes, &self.bytes, &self.lengths);
         world.open_round(records, Combine::No, |pieces| all.extend_from_slice(pieces.elements()))?;
         self.bytes = all;
+        self.size = self.iter().map(|piece| (piece.visits.len() + piece.pairs.len()) as u64).sum();
         Ok(())
     }
 }
