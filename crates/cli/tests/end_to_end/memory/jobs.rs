@@ -45,6 +45,69 @@ impl Random {
         job["min_coefficient"] = min_coefficient.into();
         job
     }
+
+    /// So many angles between the two, in thousandths.
+    pub fn point(&mut self, parameters: u64, least: u64, most: u64) -> Value {
+        (0..parameters).map(|_| self.between(least, most) as f64 / 1000.0).collect()
+    }
+
+    /// Five qubits under thousands of gates, so that each stage is one class. A plan has counts or keys by chance.
+    pub fn deep_and_narrow(&mut self) -> Value {
+        let gates = self.between(9000, 12_000);
+        let mut job = self.circuit(5, 4, gates, 0.0, 0.0);
+        let parameters = self.pick(&[2, 30]);
+        self.share_out_parameters(&mut job, parameters, [200, 900]);
+        job
+    }
+
+    /// A few thousand terms whose keys have a factor on each of over a thousand qubits. Most gates only scale them.
+    pub fn wide_keys(&mut self) -> Value {
+        let (qubits, turned) = (self.between(1200, 2400), 11);
+        let run = |run: u64| (0..64).map(move |gate| (if gate == 0 { run } else { gate } % turned, gate == 0));
+        let gates = (0..self.between(24, 32)).flat_map(run).chain((0..turned).map(|qubit| (qubit, true)));
+        let gate = |(qubit, turns)| match turns {
+            true => json!({"pauli": format!("Y{qubit}"), "parameter": 0}),
+            false => json!({"pauli": format!("Y{qubit}"), "angle": 1e-6}),
+        };
+        let mut job = pauli(qubits, &all_z(0..qubits), gates.map(gate).collect(), 0.0);
+        job["min_coefficient"] = 1e-5.into();
+        self.share_out_parameters(&mut job, 20, [600, 900]);
+        job
+    }
+
+    /// Double excitations from 12 occupied orbitals into 28 empty ones. Few of the terms can reach the value.
+    pub fn coupled_cluster(&mut self, excitations: u64, min_coefficient: f64) -> Value {
+        const STRINGS: [&[u8; 4]; 8] = [b"XXXY", b"XXYX", b"YXYY", b"XYYY", b"XYXX", b"YXXX", b"YYYX", b"YYXY"];
+        let mut gates = Vec::new();
+        for parameter in 0..excitations {
+            let ([a, b], [c, d]) = (self.two_of(0..12), self.two_of(12..40));
+            let chains = all_z((a + 1..b).chain(c + 1..d));
+            for (letters, scale) in STRINGS.iter().zip([0.25; 4].into_iter().chain([-0.25; 4])) {
+                let ends = letters.iter().zip([a, b, c, d]).map(|(&letter, end)| format!("{}{end} ", letter as char));
+                gates
+                    .push(json!({"pauli": ends.collect::<String>() + &chains, "parameter": parameter, "scale": scale}));
+            }
+        }
+        let mut job = pauli(40, "", gates, 0.0);
+        let term = |_| json!({"pauli": all_z(self.two_of(0..40).into_iter()), "coefficient": 0.1});
+        job["observable"] = (0..300).map(term).collect();
+        (job["parameters"], job["min_coefficient"]) = (self.point(excitations, 10, 100), min_coefficient.into());
+        job
+    }
+
+    /// Gives each gate that has a parameter one of so many, with values between two numbers of thousandths.
+    pub fn share_out_parameters(&mut self, job: &mut Value, parameters: u64, [least, most]: [u64; 2]) {
+        for parameter in job["gates"].as_array_mut().unwrap().iter_mut().filter_map(|gate| gate.get_mut("parameter")) {
+            *parameter = (self.0.next_u64() % parameters).into();
+        }
+        job["parameters"] = self.point(parameters, least, most);
+    }
+
+    /// Two different numbers, ascending.
+    fn two_of(&mut self, range: std::ops::Range<u64>) -> [u64; 2] {
+        let first = range.start + self.0.next_u64() % (range.end - range.start - 1);
+        [first, first + 1 + self.0.next_u64() % (range.end - first - 1)]
+    }
 }
 
 pub fn synthetic(pattern: &str, terms: u64, layers: u64, one_in: u64) -> Value {

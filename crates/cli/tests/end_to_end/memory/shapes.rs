@@ -1,1 +1,64 @@
-//! Memory on unusual shapes of circuit.
+//! On circuits of every awkward shape, the worst rank falls with P until the floor, and an accepted job keeps its budget.
+
+use serde_json::Value;
+
+use super::jobs::{Random, doubling};
+use super::{peak_bytes, solve};
+use crate::support::{Scratch, assert_close};
+
+/// What one rank may hold beyond a bare process however many there are: a class at work, and the tables of a stage.
+const UNDIVIDED_BYTES: u64 = 2 << 20;
+
+/// The same for keys of thousands of qubits. A class that is too large must arrive before it can be refused.
+const UNDIVIDED_WIDE_BYTES: u64 = 5 << 20;
+
+/// Runs a job at the very budget that `plan` gives for it.
+fn solve_as_planned(scratch: &Scratch, options: &str) -> Value {
+    let need_bytes = scratch.json(&format!("plan job.json {options}"))["peak_rss_bytes"].as_u64().unwrap();
+    let result = scratch.json(&format!("solve job.json {options} --memory {need_bytes}"));
+    assert!(peak_bytes(&result) <= need_bytes, "{} is over {need_bytes} with {options}", peak_bytes(&result));
+    result
+}
+
+/// With four times the ranks or more, what the worst holds above the floor must at least halve.
+fn assert_promises(seeds: std::ops::Range<u8>, undivided_bytes: u64, draw: impl Fn(&mut Random) -> Value) {
+    for seed in seeds {
+        let (mut random, scratch) = (Random::new(seed), Scratch::new());
+        let job = draw(&mut random);
+        scratch.write("job.json", job.to_string());
+        let processes = [1, random.between(4, 5), random.between(20, 24)];
+        let results = processes.map(|processes| solve_as_planned(&scratch, &format!("-n {processes}")));
+        results.iter().for_each(|result| assert_close(&job, &results[0], result));
+        let floors = processes.map(|processes| peak_bytes(&solve(&doubling(8), &format!("-n {processes}"))));
+        let above = [0, 1, 2].map(|at| peak_bytes(&results[at]).saturating_sub(floors[at] + undivided_bytes) >> 10);
+        let report = format!("seed {seed}: at P = {processes:?}, the worst rank is {above:?} KiB above the floor");
+        println!("{report}");
+        assert!(above[0] > 4 << 10, "the job is too small to tell; {report}");
+        assert!(above.is_sorted_by(|few, more| 2 * more <= *few), "{report}");
+    }
+}
+
+#[test]
+fn deep_and_narrow() {
+    assert_promises(1..3, UNDIVIDED_BYTES, Random::deep_and_narrow);
+}
+
+#[test]
+fn wide_keys() {
+    assert_promises(3..5, UNDIVIDED_WIDE_BYTES, Random::wide_keys);
+}
+
+#[test]
+fn a_replay_that_is_small_after_pruning() {
+    assert_promises(9..11, UNDIVIDED_BYTES, |random| random.coupled_cluster(300, 6e-5));
+}
+
+/// Here the build takes less than a megabyte a rank, and the whole replay would take more on one.
+#[test]
+fn a_small_replay_is_shared_by_a_few_ranks_and_the_others_take_no_part() {
+    let result = solve(&Random::new(11).coupled_cluster(300, 1.5e-4), "-n 96 --no-commit");
+    let (peaks, routing) = (&result["peak_rss_bytes"], &result["routing_bytes"]);
+    println!("{peaks} {routing} {}", result["terms"]);
+    assert!(peak_bytes(&result) <= peaks["median"].as_u64().unwrap() + (768 << 10), "{peaks}");
+    assert!(routing["max"].as_u64() > Some(0) && routing["median"] == 0, "{routing}");
+}
