@@ -57,7 +57,11 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
             serde_json::from_slice::<StatusFile>(&fs::read(path).ok()?).ok()?,
         ))
     };
-    let newest = folders.iter().filter_map(read).max_by_key(|(modified, _)| *modified);
+    let mut files: Vec<_> = folders.iter().filter_map(read).collect();
+    // A leader that was taken over writes once more when it wakes. A launch that has no attempt yet has the epoch 0.
+    let epoch = files.iter().map(|(_, file)| file.status.epoch).max().unwrap_or(0);
+    files.retain(|(_, file)| [0, epoch].contains(&file.status.epoch));
+    let newest = files.into_iter().max_by_key(|(modified, _)| *modified);
     let StatusFile { mut status, identity, .. } =
         newest.ok_or_else(|| unknown(format!("{} holds no job", dir.display())))?.1;
 
@@ -80,4 +84,41 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     }
     status.disk_bytes = (u128::from(status.disk_bytes) * u128::from(parts) / paths.len() as u128) as u64;
     Ok(status)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, SystemTime};
+
+    use super::*;
+
+    #[test]
+    fn a_leader_that_was_taken_over_does_not_have_the_last_word() {
+        let dir = tempfile::tempdir().unwrap();
+        let write_last = |machine: u16, state, epoch| {
+            let (progress, waits, culprit, stopped_because) = Default::default();
+            let (processes, machines, restarts, disk_bytes) = (3, 3, 0, 0);
+            let status = Status {
+                state,
+                processes,
+                machines,
+                epoch,
+                restarts,
+                progress,
+                waits,
+                culprit,
+                stopped_because,
+                disk_bytes,
+            };
+            let folder = Folder::path_of(dir.path(), machine);
+            fs::create_dir(&folder).unwrap();
+            let file = fs::File::create(folder.join(STATUS)).unwrap();
+            serde_json::to_writer(&file, &StatusFile { message: None, status, identity: [0; 32] }).unwrap();
+            file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(machine.into())).unwrap();
+            super::status(dir.path()).unwrap().state
+        };
+        assert_eq!(write_last(0, State::Finished, 2), State::Finished);
+        assert_eq!(write_last(1, State::Running, 1), State::Finished);
+        assert_eq!(write_last(2, State::Stopped, 0), State::Stopped);
+    }
 }
