@@ -90,9 +90,12 @@ fn the_same_input_again_gets_its_finished_steps_at_once() {
 fn points_between_repeated_steps_see_the_circuit_of_their_place() {
     let (scratch, steps) = ring();
     let lines: Vec<_> = steps.iter().flat_map(|step| [OTHER_POINT, step, OWN_POINT]).collect();
-    let right = unharmed(&scratch, &lines);
-    crash_after(&scratch, &lines[..9]);
-    assert_eq!(served(&scratch, &lines, SERVE).1, right);
+    let (_, right, whole) = served(&scratch, &lines, "solve job.json -n 3 --dir whole --points");
+    crash_after(&scratch, &lines[..10]);
+    let (_, replies, result) = served(&scratch, &lines, SERVE);
+    assert_eq!((&replies, &result["rounds"]), (&right, &whole["rounds"]));
+    let earlier = [&steps[0], &steps[1], "[1, 1]"];
+    assert_eq!(served(&scratch, &earlier, SERVE).1, unharmed(&scratch, &earlier));
     assert!(right.iter().skip(1).step_by(3).eq(&unharmed(&scratch, &steps)), "a point between two steps changed one");
 }
 
@@ -167,4 +170,21 @@ fn a_launch_without_points_answers_for_the_job_file_and_leaves_the_steps() {
     let own = scratch.json("solve job.json -n 3");
     assert_eq!(scratch.json("solve job.json -n 3 --dir state")["evaluations"], own["evaluations"]);
     assert_eq!(served(&scratch, &steps[3..], SERVE).1, right[3..]);
+}
+
+#[test]
+fn a_step_that_outgrows_the_budget_loses_nothing_and_goes_on_with_more() {
+    let scratch = Scratch::new();
+    let turn = |qubit| json!({"pauli": format!("X{qubit}"), "angle": 0.7});
+    let observable =
+        json!([{"pauli": (0..20).map(|qubit| format!("Z{qubit} ")).collect::<String>(), "coefficient": 1}]);
+    let job = json!({"kind": "pauli", "qubits": 20, "gradient": false, "gates": [], "observable": observable});
+    scratch.write("job.json", job.to_string());
+    // Each gate doubles the terms.
+    let steps = [0..6, 6..12, 12..20].map(|qubits| json!({"grow": Vec::from_iter(qubits.map(turn))}).to_string());
+    let stopped =
+        lines_of(&serve(&scratch, &steps, "solve job.json -n 3 --dir state --memory 10MiB --points").expect(3, &[]));
+    let (ready, replies, _) = served(&scratch, &steps, SERVE);
+    assert_eq!((&ready["grown_steps"], &replies[..2]), (&json!(2), &stopped[1..]));
+    assert_eq!((&replies, &replies[2]["terms"]), (&unharmed(&scratch, &steps), &json!(1 << 20)));
 }

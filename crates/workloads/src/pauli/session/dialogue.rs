@@ -3,9 +3,9 @@
 use serde::Deserialize;
 
 use super::orders::{Found, NOTES_AT_ONCE, Order, Part, Report};
-use super::parts::Grown;
+use super::parts::{Grown, digest};
 use super::place::Place;
-use super::steps::Record;
+use super::steps::{Notes, Question, Record};
 use crate::job::{JobError, PauliJob, Step};
 use crate::pauli::requests::Request;
 
@@ -82,10 +82,7 @@ type Ask<'a> = &'a mut dyn FnMut(Vec<u8>) -> Option<Vec<u8>>;
 pub struct Dialogue<'a> {
     ask: Ask<'a>,
     grown: Grown,
-    /// At `parameters`: of the job's own circuit, and after each step.
-    answers: Vec<Found>,
-    /// What the ranks hold for it. They are sent again if a restart has lost them.
-    notes: Vec<u8>,
+    notes: Notes,
     place: Place,
     has_lost_steps: bool,
     /// The points before the first step: in the input that made that step, or so far in this one.
@@ -95,14 +92,14 @@ pub struct Dialogue<'a> {
 impl<'a> Dialogue<'a> {
     /// Takes up the steps that the job's commit holds. Its operator is then that of their circuit, at `parameters`.
     pub fn begin(job: PauliJob, ask: Ask<'a>) -> Result<(Self, Standing), Broken> {
-        let (grown, place, answers, notes) = (Grown::new(job), Place::said(0), Vec::new(), Vec::new());
-        let mut dialogue = Self { ask, grown, answers, notes, place, has_lost_steps: false, leading_points: 0 };
+        let (point, place, notes) = (job.parameters.clone(), Place::said(0), Notes::default());
+        let mut dialogue = Self { ask, grown: Grown::new(job), notes, place, has_lost_steps: false, leading_points: 0 };
         dialogue.recall()?;
         if dialogue.has_lost_steps {
             return Ok((dialogue, Standing { loss: Some(LOST_STEPS), ..Standing::default() }));
         }
         let steps = dialogue.grown.count();
-        match dialogue.at_parameters(steps) {
+        match dialogue.answer(steps, &point, None) {
             Ok(found) => Ok((dialogue, Standing { steps, found, loss: None })),
             Err(Stop::Broken(broken)) => Err(broken),
             Err(Stop::Refused(_)) => Err(Broken::Unreadable),
@@ -110,23 +107,21 @@ impl<'a> Dialogue<'a> {
     }
 
     fn recall(&mut self) -> Result<(), Broken> {
+        let mut notes = Vec::new();
         loop {
-            let order = Order::Recall { start: self.notes.len() as u64 };
+            let order = Order::Recall { start: notes.len() as u64 };
             let Report::Notes { bytes, has_lost_steps } = self.order(&[], &order)? else {
                 return Err(Broken::Unreadable);
             };
-            self.notes.extend_from_slice(&bytes);
+            notes.extend_from_slice(&bytes);
             self.has_lost_steps = has_lost_steps;
             if bytes.len() < NOTES_AT_ONCE {
                 break;
             }
         }
-        for Record { step, leading_points, found } in Record::all_in(&self.notes).ok_or(Broken::Unreadable)? {
-            if !self.answers.is_empty() {
-                self.grown.push(step).map_err(|_| Broken::Unreadable)?;
-                self.leading_points = leading_points;
-            }
-            self.answers.push(found);
+        for (step, leading_points) in self.notes.extend(&notes).ok_or(Broken::Unreadable)? {
+            self.grown.push(step).map_err(|_| Broken::Unreadable)?;
+            self.leading_points = leading_points;
         }
         (self.place, self.has_lost_steps) = (Place::new(&self.grown), self.has_lost_steps && self.grown.count() == 0);
         Ok(())
@@ -156,7 +151,7 @@ impl<'a> Dialogue<'a> {
         let reply = match Self::moves(line).then(|| serde_json::from_slice(line)) {
             Some(Ok(PlaceLine { steps })) => self.go_to(&steps),
             Some(Err(_)) => self.grow(line, next),
-            None => self.evaluate(line),
+            None => self.evaluate(line, next),
         };
         match reply {
             Ok(reply) => Ok(reply),
@@ -181,72 +176,75 @@ impl<'a> Dialogue<'a> {
         Ok(Reply::Place(steps as usize))
     }
 
-    fn evaluate(&mut self, line: &[u8]) -> Result<Reply, Stop> {
+    fn evaluate(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Stop> {
         self.leading_points += u64::from(self.grown.count() == 0);
         let point = self.grown.job().parse_point(line)?;
         if self.has_lost_steps {
             return Err(LOST_STEPS.to_owned().into());
         }
         let steps = self.place.of_point(&self.grown)?;
-        if point.iter().map(|own| own.to_bits()).eq(self.grown.job().parameters.iter().map(|own| own.to_bits())) {
-            return Ok(Reply::Found(steps, self.at_parameters(steps)?));
-        }
-        if self.grown.steps().take(steps).flat_map(|step| &step.gates).any(|gate| !gate.angle.at(&point).is_finite()) {
+        let overflows = |step: &Step| step.gates.iter().any(|gate| !gate.angle.at(&point).is_finite());
+        if point != self.grown.job().parameters && self.grown.steps().take(steps).any(overflows) {
             return Err("a parameter times its gate's scale overflows a 64-bit float".to_owned().into());
         }
-        Ok(Reply::Found(steps, self.answer(steps, &point, false)?))
+        Ok(Reply::Found(steps, self.answer(steps, &point, next)?))
     }
 
     fn grow(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Stop> {
         let step = self.grown.job().parse_step(line)?;
         let (number, place) =
             self.place.of_step(&self.grown, &step).inspect_err(|why| self.place = Place::Unknown(why.clone()))?;
+        let point = self.grown.job().parameters.clone();
         let found = if number > self.grown.count() {
-            if self.answers.is_empty() {
-                self.at_parameters(0)?;
-            }
             self.grown.push(step)?;
-            self.at_parameters(number).inspect_err(|_| self.grown.pop())?
-        } else if self.answers[number].operator.is_some() && next.is_some_and(|next| self.is_step(next, number + 1)) {
-            // The next answer would replace this one's operator before anyone had read it.
-            self.answers[number].clone()
+            self.find(number, &point).inspect_err(|_| self.grown.pop())?
         } else {
-            self.at_parameters(number)?
+            self.answer(number, &point, next)?
         };
         (self.place, self.has_lost_steps) = (place, false);
         Ok(Reply::Found(number, found))
     }
 
-    fn is_step(&self, line: &[u8], number: usize) -> bool {
-        number <= self.grown.count() && self.grown.job().parse_step(line).as_ref() == Ok(self.grown.step(number))
+    fn question(&self, steps: usize, point: &[f64]) -> Question {
+        Question { steps, point: (point != self.grown.job().parameters).then(|| digest(&point)) }
     }
 
-    /// An answer that was given once is given again, whatever P is now. Only its operator may have to be made anew.
-    fn at_parameters(&mut self, steps: usize) -> Result<Found, Stop> {
-        let point = self.grown.job().parameters.clone();
-        let Some(known) = self.answers.get(steps).cloned() else { return self.answer(steps, &point, true) };
-        match known.operator {
+    /// An answer that was recorded is given again, whatever P is now. Only its operator may have to be made anew.
+    fn answer(&mut self, steps: usize, point: &[f64], next: Option<&[u8]>) -> Result<Found, Stop> {
+        let Some(known) = self.notes.answer(self.question(steps, point)).cloned() else {
+            return self.find(steps, point);
+        };
+        // The next answer would replace this one's operator before anyone had read it.
+        match known.operator.filter(|_| !next.is_some_and(|next| self.is_known(steps, next))) {
             Some(name) if !matches!(self.order(&[], &Order::FindOperator(name))?, Report::Done) => {
-                Ok(Found { operator: self.answer(steps, &point, false)?.operator, ..known })
+                Ok(Found { operator: self.find(steps, point)?.operator, ..known })
             }
             _ => Ok(known),
         }
     }
 
-    /// Has the ranks find an answer and commit, with a record of it if it is that of a new step.
-    fn answer(&mut self, steps: usize, point: &[f64], is_new: bool) -> Result<Found, Stop> {
-        let kept_bytes = self.notes.len();
+    /// Whether a line that follows so many steps has a recorded answer.
+    fn is_known(&self, steps: usize, line: &[u8]) -> bool {
+        let job = self.grown.job();
+        if Self::moves(line) {
+            return steps < self.grown.count() && job.parse_step(line).as_ref() == Ok(self.grown.step(steps + 1));
+        }
+        job.parse_point(line).is_ok_and(|point| self.notes.answer(self.question(steps, &point)).is_some())
+    }
+
+    /// Has the ranks find an answer, and commit with its record.
+    fn find(&mut self, steps: usize, point: &[f64]) -> Result<Found, Stop> {
+        let question = self.question(steps, point);
+        let is_new_step = steps > 0 && question.point.is_none() && self.notes.answer(question).is_none();
         loop {
             let (found, notes_bytes) = self.read(steps, point)?;
-            if is_new {
-                let step = if steps > 0 { self.grown.step(steps).clone() } else { Step::default() };
-                Record { step, leading_points: self.leading_points, found: found.clone() }.append_to(&mut self.notes);
+            let step = is_new_step.then(|| (self.grown.step(steps).clone(), self.leading_points));
+            let record = Record { question, step, found };
+            let bytes = self.notes.encode(&record);
+            if self.keep(notes_bytes as usize, &bytes)? {
+                self.notes.extend(&bytes).expect("a record decodes");
+                return Ok(record.found);
             }
-            if self.keep(kept_bytes.min(notes_bytes as usize))? {
-                self.answers.extend(is_new.then(|| found.clone()));
-                return Ok(found);
-            }
-            self.notes.truncate(kept_bytes);
         }
     }
 
@@ -278,13 +276,15 @@ impl<'a> Dialogue<'a> {
         }
     }
 
-    /// Sends the notes from `start` on. Returns whether they were committed, which a restart may prevent.
-    fn keep(&mut self, mut start: usize) -> Result<bool, Broken> {
+    /// Sends the notes that the ranks lack, and more. Returns whether they were committed, which a restart may prevent.
+    fn keep(&mut self, held_bytes: usize, more: &[u8]) -> Result<bool, Broken> {
+        let mut start = held_bytes.min(self.notes.bytes.len());
+        let all = [&self.notes.bytes[start..], more].concat();
+        let mut rest = &all[..];
         loop {
-            let end = self.notes.len().min(start + NOTES_AT_ONCE);
-            let (bytes, is_last) = (self.notes[start..end].to_vec(), end == self.notes.len());
-            match self.order(&[], &Order::Keep { start: start as u64, bytes, is_last })? {
-                Report::Done if !is_last => start = end,
+            let bytes = rest.split_off(..rest.len().min(NOTES_AT_ONCE)).expect("it is no longer").to_vec();
+            match self.order(&[], &Order::Keep { start: start as u64, bytes, is_last: rest.is_empty() })? {
+                Report::Done if !rest.is_empty() => start += NOTES_AT_ONCE,
                 report => return Ok(matches!(report, Report::Done)),
             }
         }

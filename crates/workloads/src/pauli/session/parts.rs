@@ -33,7 +33,7 @@ pub struct Grown {
     sequel: Option<(usize, CircuitWriter)>,
 }
 
-fn digest(of: &impl serde::Serialize) -> u64 {
+pub fn digest(of: &impl serde::Serialize) -> u64 {
     let hash = blake3::hash(&postcard::to_stdvec(of).expect("plain data serialises"));
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
 }

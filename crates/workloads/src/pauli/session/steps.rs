@@ -1,7 +1,9 @@
-//! The steps that a job has grown by, each with its answer, and the notes in which commits hold them.
+//! The steps that a job has grown by and the answers that it has given, and the notes in which commits hold them.
 //!
-//! The notes are a run of records. Each is a [`Record`] in postcard, and then its terms and pairs as little-endian
-//! `u64`s, which the ranks read from the last. The first record has no gates, and the answer of the job's own circuit.
+//! The notes are a run of records. Each is a [`Record`] in postcard, and then the terms and the pairs of the job's latest
+//! circuit as little-endian `u64`s, which the ranks read from the last.
+
+use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,35 +12,73 @@ use crate::job::Step;
 
 pub const COUNTS_BYTES: usize = 16;
 
+/// A point is recorded while those since the last step take less than this, which is about a thousand plain values. So
+/// an input that is run again need not take the terms elsewhere, and a long scan does not fill the ranks.
+const POINT_BYTES_PER_STEP: usize = 64 << 10;
+
 /// The terms and the pairs, from the end of the notes.
 pub fn last_counts(bytes: [u8; COUNTS_BYTES]) -> [u64; 2] {
     let counts = u128::from_le_bytes(bytes);
     [counts as u64, (counts >> 64) as u64]
 }
 
+/// What an answer is to.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Question {
+    pub steps: usize,
+    /// The digest of a point that is not the job's `parameters`.
+    pub point: Option<u64>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Record {
-    pub step: Step,
-    /// The points that its input asked for before its first step.
-    pub leading_points: u64,
-    /// At the job's `parameters`.
+    pub question: Question,
+    /// The step that this is the first answer for, and how many points came before the first step of all.
+    pub step: Option<(Step, u64)>,
     pub found: Found,
 }
 
-impl Record {
-    pub fn append_to(&self, notes: &mut Vec<u8>) {
-        postcard::to_io(self, &mut *notes).expect("plain data serialises");
-        notes.extend([self.found.terms, self.found.pairs].into_iter().flat_map(u64::to_le_bytes));
+/// The launcher's copy of the notes. They are sent again if a restart has lost them.
+#[derive(Default)]
+pub struct Notes {
+    pub bytes: Vec<u8>,
+    answers: HashMap<Question, Found>,
+    steps: usize,
+    counts: [u64; 2],
+    point_bytes: usize,
+}
+
+impl Notes {
+    /// Takes in more bytes, and returns their steps. `None` unless they are whole records.
+    pub fn extend(&mut self, mut bytes: &[u8]) -> Option<Vec<(Step, u64)>> {
+        let mut steps = Vec::new();
+        self.bytes.extend_from_slice(bytes);
+        while !bytes.is_empty() {
+            let (Record { question, step, found }, rest) = postcard::take_from_bytes(bytes).ok()?;
+            let (counts, rest) = rest.split_first_chunk()?;
+            self.point_bytes = if step.is_some() { 0 } else { self.point_bytes + bytes.len() - rest.len() };
+            (self.counts, bytes) = (last_counts(*counts), rest);
+            self.steps = self.steps.max(question.steps);
+            self.answers.insert(question, found);
+            steps.extend(step);
+        }
+        Some(steps)
     }
 
-    /// `None` unless the notes are whole records.
-    pub fn all_in(mut notes: &[u8]) -> Option<Vec<Self>> {
-        let mut records = Vec::new();
-        while !notes.is_empty() {
-            let (record, rest) = postcard::take_from_bytes(notes).ok()?;
-            records.push(record);
-            notes = rest.get(COUNTS_BYTES..)?;
+    pub fn answer(&self, question: Question) -> Option<&Found> {
+        self.answers.get(&question)
+    }
+
+    /// The bytes that would add a record. There are none if it is known, or is of a point that has no room.
+    pub fn encode(&self, record: &Record) -> Vec<u8> {
+        let (Record { question, found, .. }, is_full) = (record, self.point_bytes >= POINT_BYTES_PER_STEP);
+        if self.answers.contains_key(question) || (question.point.is_some() && is_full) {
+            return Vec::new();
         }
-        Some(records)
+        let is_latest = question.point.is_none() && question.steps >= self.steps;
+        let counts = if is_latest { [found.terms, found.pairs] } else { self.counts };
+        let mut bytes = postcard::to_stdvec(record).expect("plain data serialises");
+        bytes.extend(counts.into_iter().flat_map(u64::to_le_bytes));
+        bytes
     }
 }

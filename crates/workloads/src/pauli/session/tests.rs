@@ -10,7 +10,7 @@ use proptest::test_runner::RngSeed;
 use serde_json::{Value, json};
 
 use super::servant::Servant;
-use super::steps::Record;
+use super::steps::Notes;
 use super::*;
 use crate::answer::Results;
 use crate::job::PauliJob;
@@ -135,7 +135,7 @@ proptest! {
 
     #[test]
     fn damaged_notes_never_panic(bytes in vec(any::<u8>(), 0..200)) {
-        prop_assert!(Record::all_in(&bytes).is_none_or(|records| records.len() * 16 <= bytes.len()));
+        prop_assert!(Notes::default().extend(&bytes).is_none_or(|steps| steps.len() * 16 <= bytes.len()));
     }
 }
 
@@ -159,4 +159,12 @@ fn a_step_costs_the_same_however_many_came_before() {
     let (_, sizes) = converse(&job(&json!({"max_weight": 2}), &[]), &vec![step; 60], 2, &[]);
     let bytes: Vec<usize> = sizes.rchunks(2).map(|two| two.iter().sum()).collect();
     assert!(sizes.len() <= 2 * 60 + 3 && bytes[0] <= bytes[55] + 16, "{sizes:?}");
+}
+
+#[test]
+fn a_long_scan_stops_adding_to_the_notes() {
+    let pool = vec![json!([{"pauli": "Y2", "coefficient": 1}]); 500];
+    let points: Vec<_> = (0..40).map(|number| json!([number, 0])).collect();
+    let (_, sizes) = converse(&job(&json!({"pool": pool}), &[rotation(5)]), &points, 2, &[]);
+    assert!((64 << 10..72 << 10).contains(&sizes.iter().sum::<usize>()), "{sizes:?}");
 }
