@@ -16,6 +16,8 @@ mod message;
 mod news;
 mod node;
 mod pace;
+#[cfg(test)]
+mod pace_tests;
 mod patience;
 mod price;
 mod recovery;

@@ -283,6 +283,8 @@ impl Pacer {
             self.prices.note(bytes, price);
             self.credit = self.credit.saturating_sub(price.cost);
         }
+        // What was saved up for a dear cut goes with the work that this one has made safe.
+        self.credit = self.credit.min(FIRST_WAIT);
         self.steps.note_commit();
         self.waiver.note_commit(self.latency, self.stall);
     }

@@ -32,15 +32,14 @@ fn assert_counts_hold(job: &PauliJob, process_counts: &[u32]) {
         let real_bytes = charged_bytes + Prediction::floor_bytes(processes);
         for (counted_at, (count, _)) in &measured {
             let need = Sizer::new(job).need(count, processes);
-            // A count from more ranks has the scratch of each in its mean, so it says little about fewer.
+            // A count from more ranks has the scratch of each in its mean, which fewer do not add up.
             let ratios = match counted_at.cmp(&processes) {
                 Ordering::Equal => 1.0..=1.5,
                 Ordering::Less => 0.5..=2.0,
-                Ordering::Greater => 0.5..=f64::INFINITY,
+                Ordering::Greater => 0.5..=f64::from(*counted_at) / f64::from(processes) + 0.5,
             };
             assert_eq!(count.is_exact_at(processes), *counted_at == processes);
             let ratio = need.peak_bytes() as f64 / real_bytes as f64;
-            eprintln!("RATIO {counted_at} {processes} {ratio:.2} {real_bytes}");
             assert!(ratios.contains(&ratio), "{need} from P = {counted_at}, for {real_bytes} at {processes}");
         }
     }

@@ -1,4 +1,4 @@
-//! A `pauli` job commits only once a bound or an exact count has shown that it fits, and `plan` says the same.
+//! A `pauli` job reports a committed round only once an exact count has shown that it fits, and `plan` says the same.
 
 use std::fs;
 
@@ -8,7 +8,7 @@ use serde_json::Value;
 use super::jobs::{Random, doubling, sudden};
 use super::{declaring, peak_bytes};
 use crate::own_solvers::example;
-use crate::support::{Finished, Scratch, result_bits};
+use crate::support::{Finished, Scratch, committed_round, result_bits};
 
 const ON_TRIAL: &str = "counting the job";
 
@@ -18,23 +18,30 @@ fn scratch_with(job: &Value) -> Scratch {
     scratch
 }
 
-/// What a refusal says, after the progress.
+/// What a refusal says, between the progress and the name of the folder.
 #[track_caller]
 fn refusal(finished: Finished) -> String {
     let stderr = finished.expect(3, &["does not fit"]).stderr;
     assert!(!stderr.contains("committed round"), "{stderr}");
-    stderr.split_once("error: ").unwrap().1.into()
+    stderr.split_once("error: ").unwrap().1.split("hashferry: the job's state").next().unwrap().into()
 }
 
 #[test]
-fn a_job_that_grows_suddenly_is_refused_before_any_commit() {
+fn a_job_that_grows_suddenly_is_refused_before_any_committed_round() {
     let scratch = scratch_with(&sudden());
-    for options in ["", "--commit-every 1", "--machines 2"] {
-        let refused = refusal(scratch.run(&format!("solve job.json -n 2 --memory 7MiB --dir state {options}")));
+    let whole = scratch.json("solve job.json -n 2");
+    for (number, options) in ["", "--commit-every 1", "--machines 2"].iter().enumerate() {
+        let solve = format!("solve job.json -n 2 --dir state-{number} {options}");
+        let finished = scratch.run(&format!("{solve} --memory 7MiB"));
+        let saved_round = finished.stderr.lines().rev().find_map(committed_round).unwrap_or(0);
+        let refused = refusal(finished);
         assert!(refused.contains("needs: more than 7.0 MiB") && refused.contains("of the gates built"), "{refused}");
-        assert_eq!(scratch.json("status --dir state")["committed_round"], 0);
+        assert!(saved_round > 0 || !options.contains("--commit-every"));
+        let resumed = scratch.json(&solve);
+        assert_eq!((result_bits(&resumed), &resumed["resumed_from_round"]), (result_bits(&whole), &saved_round.into()));
     }
-    // The folder is bound to no P yet.
+    // With nothing saved, the folder is bound to no P yet.
+    refusal(scratch.run("solve job.json -n 2 --dir state --memory 7MiB --commit-every 1000000"));
     scratch.json("solve job.json -n 3 --dir state");
 }
 
@@ -55,28 +62,31 @@ fn plan_and_solve_agree_to_the_byte_on_random_circuits() {
 }
 
 #[test]
-fn a_saved_count_serves_every_process_count() {
+fn a_saved_count_admits_a_job_only_at_its_own_process_count() {
     let scratch = scratch_with(&sudden());
-    scratch.run("plan job.json -n 2 --count count").expect(0, &[ON_TRIAL]);
-    for processes in [1, 2, 5, 8] {
-        let plan = scratch.run(&format!("plan job.json -n {processes} --count count --json"));
-        assert_eq!(plan.stderr, "");
-        let need_bytes = plan.json()["peak_rss_bytes"].as_u64().unwrap();
-        let solve =
-            |bytes| scratch.run(&format!("solve job.json -n {processes} --count count --json --memory {bytes}"));
-        if processes == 2 {
-            assert!(!solve(need_bytes - 1).expect(3, &["smallest P"]).stderr.contains("started"));
+    let need_bytes = scratch.json("plan job.json -n 2 --count count")["peak_rss_bytes"].as_u64().unwrap();
+    assert_eq!(scratch.run("plan job.json -n 2 --count count").expect(0, &[]).stderr, "");
+    let solve = |bytes| scratch.run(&format!("solve job.json -n 2 --count count --json --memory {bytes}"));
+    assert!(!solve(need_bytes - 1).expect(3, &["smallest P"]).stderr.contains("started"));
+    let solved = solve(need_bytes);
+    assert!(!solved.stderr.contains(ON_TRIAL) && peak_bytes(&solved.json()) <= need_bytes);
+
+    // At another P the job is counted again, whether its budget is exact or ample.
+    for processes in [1, 5, 8] {
+        let need_bytes = scratch.json(&format!("plan job.json -n {processes}"))["peak_rss_bytes"].as_u64().unwrap();
+        for (command, bytes) in [("plan", need_bytes), ("solve", need_bytes), ("solve", 10 * need_bytes)] {
+            fs::copy(scratch.path("count"), scratch.path("copy")).unwrap();
+            let arguments = format!("{command} job.json -n {processes} --memory {bytes} --count copy --json");
+            let result = scratch.run(&arguments).expect(0, &[ON_TRIAL]).json();
+            assert!(command == "plan" || peak_bytes(&result) <= need_bytes, "{result}");
         }
-        let solved = solve(need_bytes);
-        assert!(!solved.stderr.contains(ON_TRIAL) && peak_bytes(&solved.json()) <= need_bytes);
     }
-    // A bound from another P refuses nothing: the job is counted again, or for other hosts left in doubt.
-    let options = format!("job.json -n 5 --memory {}", scratch.json("plan job.json -n 5")["peak_rss_bytes"]);
-    for command in ["plan", "solve"] {
-        fs::copy(scratch.path("count"), scratch.path("copy")).unwrap();
-        scratch.run(&format!("{command} {options} --count copy")).expect(0, &[ON_TRIAL]);
-    }
-    scratch.run("plan job.json -n 512 --hosts n[1-32] --memory 4MiB --count count").expect(3, &["not known whether"]);
+    // For other hosts, it is an estimate.
+    let on_hosts = "plan job.json -n 512 --hosts n[1-32] --count count --no-commit";
+    let plan = scratch.json(&format!("{on_hosts} --memory 64MiB"));
+    assert!(plan["basis"] == "estimate" && plan["fits"].is_null(), "{plan}");
+    let too_little = plan["peak_rss_bytes"].as_u64().unwrap() - 1;
+    scratch.run(&format!("{on_hosts} --memory {too_little}")).expect(3, &["not known whether", "needs: about"]);
     // Another job's count is replaced, and another kind of file is left alone.
     scratch.run("plan ising-ring.json -n 2 --count count").expect(0, &[ON_TRIAL]);
     scratch.run("plan ising-ring.json -n 2 --count job.json").expect(2, &["not a file of counts"]);
@@ -84,11 +94,19 @@ fn a_saved_count_serves_every_process_count() {
 }
 
 #[test]
+fn the_smallest_process_count_of_a_job_that_fits_is_no_more_than_its_own() {
+    let scratch = scratch_with(&sudden());
+    let need_bytes = &scratch.json("plan job.json -n 6")["peak_rss_bytes"];
+    let plan = scratch.json(&format!("plan job.json -n 6 --memory {need_bytes}"));
+    assert!(plan["fits"] == true && plan["smallest_processes"] == 6, "{plan}");
+}
+
+#[test]
 fn a_folder_keeps_its_count() {
     let scratch = scratch_with(&sudden());
     scratch.run("solve job.json -n 2 --dir state").expect(0, &[ON_TRIAL]);
-    let plan = scratch.run("plan job.json -n 7 --dir state --json");
-    assert!(plan.stderr.is_empty() && plan.json()["basis"] == "upper_bound");
+    let plan = scratch.run("plan job.json -n 2 --dir state --json");
+    assert!(plan.stderr.is_empty() && plan.json()["basis"] == "count");
     fs::remove_file(scratch.path("state/count")).unwrap();
     scratch.run("solve job.json -n 2 --dir state").expect(0, &["resumed from round"]);
 }
@@ -97,7 +115,11 @@ fn a_folder_keeps_its_count() {
 fn a_job_is_counted_once_in_a_launch_that_restarts() {
     let scratch = Scratch::new();
     let mut run = scratch.start("solve ising-ring.json -n 2 --commit-every 4 --json");
-    run.hold_after_commit(1).signal(Signal::KILL);
+    let mut rank = run.hold_after_commit(1);
+    while !run.stderr().contains("committed round") {
+        rank = run.hold_after_commit(run.committed_round() + 1);
+    }
+    rank.signal(Signal::KILL);
     let finished = run.finish().expect(0, &["restart 1"]);
     assert_eq!(finished.stderr.matches(ON_TRIAL).count(), 1, "{}", finished.stderr);
     assert_eq!(result_bits(&finished.json()), result_bits(&scratch.json("solve ising-ring.json -n 2")));

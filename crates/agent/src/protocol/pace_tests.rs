@@ -1,0 +1,154 @@
+//! The pacer against a model of one rank whose cuts take time by their size. Times are in tenths of a second.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_control::{Exposure, Forecast};
+
+use super::message::{Commits, CrewView, HeldBack};
+use super::pace::Pacer;
+use crate::Pace;
+use crate::store::Point;
+
+const MB: u64 = 1_000_000;
+
+#[derive(Clone, Copy)]
+struct Step {
+    tenths: u64,
+    /// What a cut at its end writes.
+    bytes: u64,
+    is_cheap: bool,
+}
+
+fn step(tenths: u64, bytes: u64) -> Step {
+    Step { tenths, bytes, is_cheap: false }
+}
+
+/// A tenth of a second hands over so many bytes, and commits half as many.
+const BYTES_PER_TENTH: u64 = 20 * MB;
+
+#[derive(Debug, Default)]
+struct Run {
+    /// Handing over cuts and waiting for commits.
+    lost_tenths: u64,
+    /// The most work that no commit covered while the bound was not waived.
+    most_at_risk: u64,
+    was_waived: bool,
+    /// The steps at whose ends it cut.
+    cuts: Vec<usize>,
+}
+
+fn time(tenths: u64) -> Duration {
+    Duration::from_millis(100 * tenths)
+}
+
+fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
+    let forecast = Forecast { is_near_budget, ..Forecast::default() };
+    let (mut commits, mut crew) = (Commits::default(), CrewView { forecast, ..CrewView::default() });
+    let (mut run, mut exposure, mut obeyed) = (Run::default(), Exposure::default(), 0);
+    let (mut passed, mut step_tenths, mut work, mut safe_work, mut busy_until) = (0, 0, 0, 0, 0);
+    let mut cut: Option<(u64, Point, u64)> = None;
+    for now in 1.. {
+        let Some(step) = steps.get(passed) else { break };
+        if let Some((_, point, covered)) = cut.take_if(|(due, ..)| *due <= now) {
+            (commits.committed, safe_work) = (Some(point), covered);
+        }
+        if now < busy_until || step_tenths == step.tenths {
+            run.lost_tenths += 1;
+        } else {
+            (step_tenths, work) = (step_tenths + 1, work + 1);
+        }
+        exposure.run_until(time(work));
+        let (safe_point, order) = (passed as u64 + 1, commits.order);
+        let committed = commits.committed.map_or(0, |point| point.safe_point);
+        let has_arrived = step_tenths == step.tenths;
+        let waits = has_arrived && exposure.must_wait(committed, order, obeyed) && !commits.is_waived;
+        crew.held_back = Arc::new(Vec::from_iter(waits.then_some(HeldBack { rank: 0, safe_point, age: time(0) })));
+        if has_arrived && !waits {
+            let Forecast { any_cut_bytes, cheap_cut_bytes, .. } = &mut crew.forecast;
+            *(if step.is_cheap { cheap_cut_bytes } else { any_cut_bytes }) = Some(step.bytes);
+            if order.number > obeyed && safe_point >= if step.is_cheap { order.cheap_from } else { order.any_from } {
+                let tenths = step.bytes / BYTES_PER_TENTH;
+                (obeyed, crew.last_cut, busy_until) = (order.number, safe_point, now + 1 + tenths);
+                (crew.stall, crew.cut_bytes) = (crew.stall + time(tenths), crew.cut_bytes + step.bytes);
+                cut = Some((now + 1 + 2 * tenths, Point { safe_point, round: 0, obeyed }, work));
+                exposure.note_cut(safe_point);
+                run.cuts.push(passed);
+            }
+            (passed, step_tenths, crew.rearmost) = (passed + 1, 0, Some((safe_point, 0)));
+        }
+        // An order takes next to no time.
+        for _ in 0..2 {
+            crew.held = (commits.turn, passed as u64);
+            pacer.step(&mut commits, &[&crew], false, time(now));
+        }
+        run.was_waived |= commits.is_waived;
+        run.most_at_risk = run.most_at_risk.max(if commits.is_waived { 0 } else { work - safe_work });
+    }
+    run
+}
+
+fn undisturbed(steps: &[Step]) -> Run {
+    run(Pacer::new(Pace::Timed, Duration::ZERO), steps, false)
+}
+
+fn work_tenths(steps: &[Step]) -> u64 {
+    steps.iter().map(|step| step.tenths).sum()
+}
+
+#[test]
+fn saving_a_growing_state_takes_a_tenth_at_most_and_is_waived_only_if_dear() {
+    for (last_bytes, is_dear) in [(100 * MB, false), (2000 * MB, true)] {
+        let steps: Vec<_> = (1..=500).map(|number| step(2, last_bytes * number / 500)).collect();
+        let run = undisturbed(&steps);
+        assert!(10 * run.lost_tenths <= work_tenths(&steps) && run.most_at_risk <= 100, "{run:?}");
+        assert_eq!(run.was_waived, is_dear, "{run:?}");
+    }
+}
+
+#[test]
+fn evaluations_whose_cuts_are_dear_are_committed_only_between_them() {
+    let mut steps: Vec<_> = (1..=400).map(|number| step(2, 4 * MB * number)).collect();
+    let built = steps.len();
+    for _ in 0..4 {
+        steps.extend([step(2, 1600 * MB); 125]);
+        steps.push(Step { is_cheap: true, ..step(1, 1000) });
+    }
+    steps.insert(built, Step { is_cheap: true, ..step(1, 10 * MB) });
+    let run = undisturbed(&steps);
+    let later: Vec<_> = run.cuts.iter().filter(|cut| **cut > built).collect();
+    assert!(later.len() == 4 && later.iter().all(|cut| steps[**cut].is_cheap) && run.most_at_risk <= 100, "{run:?}");
+}
+
+#[test]
+fn steps_that_triple_do_not_carry_a_cut_past_the_bound() {
+    for short_steps in 20..100 {
+        let mut steps = vec![step(2, MB); short_steps];
+        steps.extend([6, 18, 54, 20, 60, 25, 70, 5].map(|tenths| step(tenths, MB)));
+        let run = undisturbed(&steps);
+        assert!(run.most_at_risk <= 100 && !run.was_waived, "{short_steps}: {run:?}");
+    }
+}
+
+#[test]
+fn finished_work_is_committed_about_once_a_second() {
+    let run = undisturbed(&[Step { is_cheap: true, ..step(3, 1000) }; 200]);
+    assert!(run.most_at_risk <= 15 && run.cuts.len() <= 60, "{run:?}");
+}
+
+#[test]
+fn a_job_near_its_budget_saves_as_often_as_a_twentieth_allows() {
+    let steps = [step(5, 20 * MB); 100];
+    let run = run(Pacer::new(Pace::Timed, Duration::ZERO), &steps, true);
+    assert!(run.most_at_risk <= 35 && 19 * run.lost_tenths <= work_tenths(&steps), "{run:?}");
+}
+
+#[test]
+fn after_failures_with_no_progress_a_cut_comes_sooner_whatever_it_costs() {
+    let first_cut = |fruitless| {
+        let mut pacer = Pacer::new(Pace::Timed, Duration::ZERO);
+        pacer.hurry(fruitless, Duration::from_secs(4));
+        run(pacer, &[step(1, 20_000 * MB); 100], false).cuts[0]
+    };
+    assert_eq!([1, 2, 3, 4, 6].map(first_cut), [40, 20, 10, 5, 1]);
+}
