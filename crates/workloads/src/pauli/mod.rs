@@ -33,7 +33,7 @@ use crate::{Answer, PAYLOAD_HEADER_BYTES};
 
 /// A rank's program, in a world that was given a [`payload`].
 ///
-/// Rank 0 publishes an [`Answer`]. When serving, that has no evaluations. It then answers [`Requests`].
+/// Rank 0 publishes an [`Answer`]. When serving, that has no evaluations. It then answers requests.
 pub fn run(world: &mut World) -> Result<()> {
     answer(world).map(drop)
 }
