@@ -243,3 +243,9 @@ pub const MAX_NAMED_CHANGES: usize = 8;
 
 /// The requests that rank 0 is shown at a time, so that it can answer them in one pass.
 pub const REQUESTS_AT_ONCE: usize = 8;
+
+/// Their bytes, unless the first alone has more. Each machine holds them once, and the first machine three times.
+pub const REQUEST_BYTES_AT_ONCE: usize = 8 << 20;
+
+/// The launcher reads no further request while those without an answer take this much.
+pub const WAITING_REQUEST_BYTES: usize = 2 * REQUEST_BYTES_AT_ONCE;

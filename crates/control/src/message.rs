@@ -17,8 +17,8 @@ pub type Requests = (u64, Vec<Vec<u8>>);
 /// From a rank to its agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToAgent {
-    /// Answered by [`wire::send_files`](crate::wire::send_files) with the board, the payload and the two files of
-    /// the rank's port, then `Welcome`.
+    /// Answered by [`wire::send_files`](crate::wire::send_files) with the board, the payload, the machine's file
+    /// of requests and the two files of the rank's port, then `Welcome`.
     /// To refuse, the agent passes no files and sends `Abort`.
     Hello {
         /// The rank's [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION).
@@ -63,6 +63,8 @@ pub enum ToAgent {
     Notice(String),
     /// From rank 0.
     Sizing(Sizing),
+    /// Bytes that go before those of the next `Publish` or `Answer`, so that a rank need not hold all of a long one.
+    Part(Vec<u8>),
 }
 
 /// What is known of a job's size.
@@ -94,8 +96,9 @@ pub enum ToRank {
     Committed,
     /// The bytes that were asked for follow raw. The agent has verified their checksums.
     Data,
-    /// The oldest requests, or `None` when no more will come.
-    Request(Option<Requests>),
+    /// The id of the oldest request, and its length with those of a few that follow it, or `None` when no more will
+    /// come. Their bytes lie back to back in the machine's file of requests, until the rank asks again.
+    Request(Option<(u64, Vec<u64>)>),
     /// The job is over, and the rank may exit.
     Release,
     /// The attempt is over, for this reason. It may come at any time between messages.

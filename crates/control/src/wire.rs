@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 /// The longest message. The largest real ones are results and address lists.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 28;
 
-const MAX_FILES: usize = 4;
+const MAX_FILES: usize = 5;
 
 /// A message with its length in front.
 pub fn encode(message: &impl Serialize) -> Vec<u8> {
@@ -41,7 +41,7 @@ pub fn receive<T: DeserializeOwned>(mut from: impl Read) -> io::Result<T> {
     postcard::from_bytes(&body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
-/// Sends one byte that carries up to four open files.
+/// Sends one byte that carries up to five open files.
 pub fn send_files(socket: impl AsFd, files: &[BorrowedFd<'_>]) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_FILES))];
     let mut control = SendAncillaryBuffer::new(&mut space);

@@ -1,6 +1,6 @@
 //! What a world charges for itself, and its verdict on a solver's need.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytesize::ByteSize;
 use hashferry_control::{MAX_PROCESSES, Sizing, ToAgent};
@@ -21,6 +21,8 @@ pub(crate) struct Admission {
     is_on_trial: bool,
     /// The most that a safe point of the trial has named, with the layers.
     pub largest_image_bytes: u64,
+    /// What it was accepted on.
+    need_bytes: AtomicU64,
     /// What the machine has for each of its ranks, if an agent has said.
     pub share_bytes: Option<u64>,
     /// The need at which a trial ended in an earlier attempt.
@@ -82,6 +84,7 @@ impl World {
             )));
         }
         self.admission.is_known_to_fit.store(true, Relaxed);
+        self.admission.need_bytes.store(prediction.peak_bytes(), Relaxed);
         Ok(prediction)
     }
 
@@ -94,6 +97,7 @@ impl World {
     pub fn admit(&mut self, need_bytes: u64) -> Result<()> {
         if self.has_room_for(need_bytes) {
             (self.admission.is_addressed, self.admission.is_known_to_fit) = (true.into(), true.into());
+            self.admission.need_bytes = self.with_measured_floor(need_bytes).into();
             self.admission.journal_bytes = Some((self.room_bytes() - self.with_measured_floor(need_bytes)) / 5);
             let admitted = Sizing::Admitted { need_bytes, safe_point: self.commits.safe_point };
             return if std::mem::take(&mut self.admission.is_on_trial) { self.tell_sizing(admitted) } else { Ok(()) };
@@ -117,6 +121,11 @@ impl World {
 
     pub(crate) fn has_addressed_size(&self) -> bool {
         self.admission.is_addressed.load(Relaxed)
+    }
+
+    /// What the budget has beyond the job's need, and beyond all that it has charged so far.
+    pub(crate) fn spare_bytes(&self) -> u64 {
+        self.room_bytes().saturating_sub(self.admission.need_bytes.load(Relaxed).max(self.budget.peak_bytes()))
     }
 
     pub(crate) fn room_bytes(&self) -> u64 {

@@ -15,10 +15,12 @@ use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 
 use crate::adopt::AgentProcess;
 use crate::limits::HOLD_CHECK;
+use crate::serving::RequestFile;
 use crate::{Error, Result, signals};
 
 pub(crate) struct Agent {
     pub post: Post,
+    pub requests: RequestFile,
     socket: UnixStream,
     /// Why the attempt ended, once it has.
     ended: Option<String>,
@@ -34,11 +36,12 @@ impl Agent {
         let hello = ToAgent::Hello { version: PROTOCOL_VERSION, token: token.to_owned(), rank, fingerprint };
         write_all(&socket, &[&wire::encode(&hello)]).map_err(out_of_reach)?;
         let files = wire::receive_files(&socket).map_err(out_of_reach)?;
-        match (wire::receive(&socket).map_err(gone)?, <[File; 4]>::try_from(files)) {
-            (ToRank::Welcome(welcome), Ok([board, payload, rings, doorbell])) => {
+        match (wire::receive(&socket).map_err(gone)?, <[File; 5]>::try_from(files)) {
+            (ToRank::Welcome(welcome), Ok([board, payload, requests, rings, doorbell])) => {
                 let (post, port) =
                     (Post::open(&board, welcome.post)?, Port::open([rings, doorbell], welcome.post as usize)?);
-                Ok((Self { post, socket, ended: None, process: None }, welcome, payload, port))
+                let requests = RequestFile::new(requests, rank, welcome.post);
+                Ok((Self { post, requests, socket, ended: None, process: None }, welcome, payload, port))
             }
             (ToRank::Abort(reason), _) => Err(Error::Aborted(reason)),
             _ => Err(out_of_turn()),

@@ -35,6 +35,7 @@ mod memory;
 mod owner;
 mod propagator;
 mod round;
+mod serving;
 mod signals;
 mod span;
 mod state;
@@ -52,10 +53,11 @@ pub use layer::{Ends, Entries, Home, Layer, OpenLayer, Replay, Suspended};
 pub use memory::{Budget, Buffer, Plain, Prediction, Reservation, Sizes, Traffic};
 pub use owner::{LinearHash, first_hash, mixing_hash, owner};
 pub use propagator::{
-    Algebra, Angle, BLOCK_TERMS, Circuit, CircuitWriter, Evaluation, Gate, MOST_POINTS, OwnTerms, Propagation,
-    Propagator, Size, Summary,
+    Algebra, Angle, BLOCK_TERMS, Circuit, CircuitWriter, Evaluation, Evaluations, Gate, Gathering, MOST_POINTS,
+    OwnTerms, Point, Propagation, Propagator, Size, Summary,
 };
 pub use round::{Arrivals, Combine, Direction, Records, RoundKind, Route, Value};
+pub use serving::{Letter, SharedRequests};
 pub use state::{Cells, Column, Declared, Keys, Part, Replicated, Section, Variable};
 pub use table::Table;
 pub use tape::{

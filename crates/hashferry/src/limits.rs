@@ -154,3 +154,10 @@ pub const LOG_CHUNK: usize = 128;
 
 /// A list of this many entries stores its length in bits, so that a reader can skip it without walking it.
 pub const MEASURED_LIST_ENTRIES: usize = 4 * BLOCK;
+
+/// A request, an answer or a result travels in parts of this size.
+pub const PART_BYTES: usize = 16 << 10;
+
+/// The requests after the first take one part in so many of the budget that a job leaves spare, since decoding and
+/// broadcasting them makes several copies.
+pub const REQUEST_ROOM_PARTS: u64 = 8;

@@ -5,7 +5,6 @@ use std::fs::File;
 use hashferry_control::{Stats, ToAgent, ToRank};
 
 use crate::admission::Admission;
-use crate::agent::Agent;
 use crate::commit::Commits;
 use crate::error::require;
 use crate::layer::{Arena, ReplayScratch};
@@ -135,29 +134,6 @@ impl World {
         }
     }
 
-    /// Waits for the launcher's oldest unanswered request: its id and bytes, or `None` when no more will come.
-    ///
-    /// Call it on rank 0, and broadcast what the others need.
-    pub fn next_request(&mut self) -> Result<Option<(u64, Vec<u8>)>> {
-        Ok(self.next_requests()?.map(|(id, mut requests)| (id, requests.swap_remove(0))))
-    }
-
-    /// Like [`next_request`](Self::next_request), with up to seven more if they are waiting. Their ids count up from
-    /// the first, and they must be answered in order.
-    pub fn next_requests(&mut self) -> Result<Option<(u64, Vec<Vec<u8>>)>> {
-        // Running the solver again would get a later request.
-        self.links.journal.abandon();
-        self.with_agent(|agent| {
-            agent.tell(&ToAgent::NextRequest, &[])?;
-            agent.answer(|message| if let ToRank::Request(request) = message { Some(request) } else { None })
-        })
-    }
-
-    /// Answers a request, on rank 0. Answering again after a restart does no harm.
-    pub fn answer(&mut self, id: u64, bytes: &[u8]) -> Result<()> {
-        self.with_agent(|agent| agent.tell(&ToAgent::Answer { id, bytes: bytes.to_vec() }, &[]))
-    }
-
     /// What this rank has sent and what it holds. It reads every retained layer.
     pub fn stats(&self) -> Result<Stats> {
         let (crossing_entries, routing_bytes, local_bytes) = self.measure_layers()?;
@@ -200,10 +176,6 @@ impl World {
     pub fn fail(mut self, error: Error) -> Error {
         self.is_finished = true;
         self.links.fail(error)
-    }
-
-    fn with_agent<T: Default>(&mut self, talk: impl FnOnce(&mut Agent) -> Result<T>) -> Result<T> {
-        self.links.agent.as_mut().map_or(Ok(T::default()), talk)
     }
 }
 

@@ -7,6 +7,7 @@ mod hosts;
 mod inbox;
 mod last_resort;
 mod listen;
+mod requests;
 mod run_site;
 mod supervisor;
 

@@ -1,15 +1,13 @@
 //! The launcher's loop: starts its agents, passes on what they say, and decides whose verdict is the job's.
 
-use std::collections::VecDeque;
 use std::io;
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::time::Instant;
 
-use hashferry_control::random_bytes;
-
 use super::inbox::{Message, watch_signals};
+use super::requests::Queue;
 use super::{child, last_resort};
 use crate::agent::{self, Listeners};
 use crate::bounds::{FAREWELL, MAX_QUEUED_LINES};
@@ -50,9 +48,7 @@ pub struct Supervisor<'a> {
     messages: SyncSender<Message>,
     lifeline: Arc<Lifeline>,
     agents: Vec<AgentHandle>,
-    /// Those without an answer, then `None` if no more will come. The first has `request_id`.
-    requests: VecDeque<Option<Vec<u8>>>,
-    request_id: u64,
+    requests: Queue,
     asking: Option<usize>,
     restarts: u32,
     round: u64,
@@ -87,9 +83,7 @@ impl<'a> Supervisor<'a> {
                 .into_iter()
                 .map(|listeners| AgentHandle { listeners, orders: None, has_spoken_last: false, deaths: 0 })
                 .collect(),
-            requests: VecDeque::new(),
-            // Far enough from those of every other launch.
-            request_id: u64::from_le_bytes(random_bytes()) >> 1,
+            requests: Queue::new(),
             asking: None,
             restarts: 0,
             round: 0,
@@ -122,22 +116,14 @@ impl<'a> Supervisor<'a> {
 
     fn read_requests(&mut self, requests: Option<Receiver<Vec<u8>>>) -> io::Result<()> {
         let Some(requests) = requests else {
-            self.requests.push_back(None);
+            self.requests.push(None);
             return Ok(());
         };
         if self.site.lacks_requests() {
             return Ok(());
         }
         let messages = self.messages.clone();
-        mailbox::spawn("requests", move || {
-            drop(
-                requests
-                    .iter()
-                    .map(Some)
-                    .chain([None])
-                    .try_for_each(|request| messages.send(Message::Request(request))),
-            )
-        })
+        self.requests.fill_from(requests, move |request| messages.send(Message::Request(request)).is_ok())
     }
 
     fn start(&mut self, place: usize, setback: Option<Setback>) -> io::Result<()> {
@@ -177,9 +163,7 @@ impl<'a> Supervisor<'a> {
             Message::Agent(_, ToLauncher::Event(event)) => self.pass_on(event),
             Message::Agent(place, ToLauncher::WantsRequest) => self.asking = Some(place),
             Message::Agent(_, ToLauncher::Answer(id, answer)) => {
-                if id == self.request_id && matches!(self.requests.front(), Some(Some(_))) {
-                    self.requests.pop_front();
-                    self.request_id += 1;
+                if self.requests.settle(id) {
                     (self.events)(Event::Answer(answer));
                 }
             }
@@ -188,7 +172,7 @@ impl<'a> Supervisor<'a> {
                 self.agents[place].has_spoken_last = true;
                 self.conclude(ending);
             }
-            Message::Request(request) => self.requests.push_back(request),
+            Message::Request(request) => self.requests.push(request),
             Message::Signal(FromLauncher::Interrupt) => {
                 self.order(&FromLauncher::Interrupt);
                 self.conclude(Ending {
@@ -203,11 +187,10 @@ impl<'a> Supervisor<'a> {
             Message::Ended(place, status) => self.bury(place, status)?,
         }
         if !self.is_stopping
-            && let Some(request) = self.requests.front()
+            && self.requests.has_news()
             && let Some(orders) = self.asking.take().and_then(|place| self.agents[place].orders.as_ref())
         {
-            let waiting = self.requests.iter().flatten().take(crate::bounds::REQUESTS_AT_ONCE).cloned();
-            let _ = orders.send(FromLauncher::Request(request.is_some().then(|| (self.request_id, waiting.collect()))));
+            let _ = orders.send(FromLauncher::Request(self.requests.oldest()));
         }
         Ok(())
     }

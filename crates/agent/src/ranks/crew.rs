@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, channel};
 use std::sync::{Arc, Mutex};
@@ -61,6 +62,7 @@ impl Crew {
             board: Board::new(ranks.len() as u32)?,
             routers,
             payload,
+            requests: hashferry_control::memory_file("hashferry-requests", 0)?,
             last_cut: 0.into(),
             stall_nanos: 0.into(),
             cut_bytes: 0.into(),
@@ -146,7 +148,14 @@ impl Crew {
     }
 
     pub fn request(&self, request: Option<hashferry_control::Requests>) {
-        self.call(Call::Request(wire::encode(&ToRank::Request(request)).into()));
+        let written = request.iter().flat_map(|(_, waiting)| waiting).try_fold(0, |start, bytes| {
+            self.shared.requests.write_all_at(bytes, start).map(|()| start + bytes.len() as u64)
+        });
+        let lengths = request.map(|(id, waiting)| (id, waiting.iter().map(|bytes| bytes.len() as u64).collect()));
+        match written {
+            Ok(_) => self.call(Call::Request(wire::encode(&ToRank::Request(lengths)).into())),
+            Err(error) => self.shared.tell(0, News::Broke(error)),
+        }
     }
 
     pub fn committed(&self, safe_point: u64) {

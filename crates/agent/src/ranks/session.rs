@@ -62,6 +62,8 @@ pub struct Session {
     /// The safe points of its cuts that are not yet committed, and whether it awaits each.
     uncommitted: VecDeque<(u64, bool)>,
     wants_request: bool,
+    /// The start of its next result or answer.
+    parts: Vec<u8>,
     outgoing: VecDeque<Outgoing>,
     /// The agent cannot serve it any more. The socket stays open, so that the rank adds no error of its own.
     is_broken: bool,
@@ -79,6 +81,7 @@ impl Session {
             cut: None,
             uncommitted: VecDeque::new(),
             wants_request: false,
+            parts: Vec::new(),
             outgoing: VecDeque::new(),
             is_broken: false,
         }
@@ -243,14 +246,24 @@ impl Session {
                 News::WantsRequest
             }
             (ToAgent::Ready, _) => News::Ready,
-            (ToAgent::Publish(result), _) => News::Published(result),
-            (ToAgent::Answer { id, bytes }, _) => News::Answered(id, bytes),
+            (ToAgent::Part(part), _) => return self.whole(part).map(|parts| self.parts = parts),
+            (ToAgent::Publish(result), _) => News::Published(self.whole(result)?),
+            (ToAgent::Answer { id, bytes }, _) => News::Answered(id, self.whole(bytes)?),
             (ToAgent::Notice(notice), _) => News::Notice(notice),
             (ToAgent::Sizing(sizing), _) => News::Sizing(sizing),
             (ToAgent::Done(stats), _) => News::Done(stats),
         };
         self.shared.tell(post, news);
         Ok(())
+    }
+
+    /// The parts so far, and then these bytes.
+    fn whole(&mut self, last: Vec<u8>) -> io::Result<Vec<u8>> {
+        if self.parts.len() + last.len() > wire::MAX_MESSAGE_BYTES {
+            return Err(misuse(format!("a result has more than {} bytes", wire::MAX_MESSAGE_BYTES)));
+        }
+        self.parts.extend(last);
+        Ok(std::mem::take(&mut self.parts))
     }
 
     fn finish_cut(&self, writer: CutWriter) -> io::Result<()> {
@@ -291,7 +304,7 @@ impl Session {
                 let [rings, doorbell] = shared.routers.files(post);
                 wire::send_files(
                     &self.socket,
-                    &[shared.board.file().as_fd(), shared.payload.as_fd(), rings, doorbell],
+                    &[shared.board.file().as_fd(), shared.payload.as_fd(), shared.requests.as_fd(), rings, doorbell],
                 )?;
                 shared.tell(post, News::Joined(fingerprint));
                 return Ok(());

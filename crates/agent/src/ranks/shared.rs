@@ -46,6 +46,8 @@ pub struct Shared {
     pub board: Board,
     pub routers: Arc<Routers>,
     pub payload: Arc<File>,
+    /// Has those that rank 0 was last shown. On its machine the agent writes them, and elsewhere the first rank.
+    pub requests: File,
     pub last_cut: AtomicU64,
     pub stall_nanos: AtomicU64,
     pub cut_bytes: AtomicU64,

@@ -45,6 +45,7 @@ const PIECE_BYTES: usize = 1 << 16;
 
 struct Puppet {
     socket: UnixStream,
+    requests: File,
     rank: u32,
     script: Script,
     saved_round: u64,
@@ -73,10 +74,10 @@ pub fn main(arguments: &[String]) -> io::Result<()> {
         rank,
         fingerprint,
     }))?;
-    let [board, payload, ..]: [File; 4] = wire::receive_files(&socket)?.try_into().unwrap();
+    let [board, payload, requests, ..]: [File; 5] = wire::receive_files(&socket)?.try_into().unwrap();
     let mut script = vec![0; payload.metadata()?.len() as usize];
     payload.read_exact_at(&mut script, 0)?;
-    let mut puppet = Puppet { socket, rank, script: wire::receive(&script[..])?, saved_round: 0, obeyed: 0 };
+    let mut puppet = Puppet { socket, requests, rank, script: wire::receive(&script[..])?, saved_round: 0, obeyed: 0 };
     let ToRank::Welcome(welcome) = wire::receive(&puppet.socket)? else { return Ok(()) };
     puppet.ask(&ToAgent::Ready)?;
     puppet.work(&welcome, &Post::open(&board, welcome.post)?)?;
@@ -125,9 +126,10 @@ impl Puppet {
         if self.rank == 0 {
             self.tell(&ToAgent::Publish(b"result".into()))?;
             while self.script.serves
-                && let ToRank::Request(Some((id, mut requests))) = self.ask(&ToAgent::NextRequest)?
+                && let ToRank::Request(Some((id, lengths))) = self.ask(&ToAgent::NextRequest)?
             {
-                let bytes = requests.swap_remove(0);
+                let mut bytes = vec![0; lengths[0] as usize];
+                self.requests.read_exact_at(&mut bytes, 0)?;
                 self.misbehave(self.script.rounds + u64::from(bytes[0]), welcome.size, post)?;
                 self.tell(&ToAgent::Answer { id, bytes: bytes.into_iter().rev().collect() })?;
             }

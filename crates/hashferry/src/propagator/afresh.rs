@@ -2,6 +2,7 @@
 
 mod notes;
 mod parts;
+mod remembered;
 
 use std::time::Instant;
 
@@ -10,11 +11,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
 use self::notes::Notes;
+use self::remembered::Remembered;
 use super::build::{Build, OwnTerms, Setting, Threshold};
 use super::limits::{self, BUILD_WORK};
-use super::{Algebra, Circuit, Phase, Propagator, log, outgrown};
+use super::{Algebra, Circuit, Phase, Point, Propagator, log, outgrown};
 use crate::error::require;
-use crate::{Buffer, Error, Result, Save, Saved, World};
+use crate::{Error, Result, Save, World};
 
 /// The result of a propagation at one point, with the pairs of that point.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,25 +56,19 @@ struct Position {
 /// The latest propagation, and the results that were remembered.
 pub struct Afresh {
     run: Option<(Position, Box<Build>)>,
-    /// On rank 0, each result's digest and where its bytes start.
-    index: Buffer<[u64; 2]>,
-    results: Buffer<u8>,
+    results: Remembered,
     notes: Notes,
 }
 
 impl Afresh {
     /// The results are from the last commit, at this P or at another.
     pub fn restore(world: &mut World, words: usize) -> Result<Self> {
-        let read = |mut saved: Saved<'_>| -> Result<_> {
-            Ok((saved.array_or_empty("index of propagations")?, saved.array_or_empty("propagations")?))
-        };
-        let is_inherited = world.inherited_size().is_some() && world.rank() == 0;
-        let (index, results) = if is_inherited { read(world.inherited(0)?) } else { read(world.saved()) }?;
+        let results = Remembered::restore(world)?;
         let run = match world.saved().has("propagation")? {
             true => world.restore_value("propagation")?.zip(Build::restore(world, words)?.map(Box::new)),
             false => None,
         };
-        Ok(Self { run, index, results, notes: Notes::restore(world)? })
+        Ok(Self { run, results, notes: Notes::restore(world)? })
     }
 
     /// Its terms then have the regions that a build would.
@@ -81,9 +77,7 @@ impl Afresh {
     }
 
     pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
-        if !self.index.is_empty() {
-            save.append("index of propagations", &self.index).append("propagations", &self.results);
-        }
+        self.results.save(save);
         // Even empty notes tell these terms from those of an earlier version.
         if self.has_terms() || !self.notes.is_empty() {
             self.notes.save(save);
@@ -102,11 +96,6 @@ impl Afresh {
             world.discard_journal();
         }
     }
-
-    fn recall(&self, digest: u64) -> Option<Propagation> {
-        let [_, start] = self.index.iter().find(|entry| entry[0] == digest)?;
-        postcard::from_bytes(self.results.get(*start as usize..)?).ok()
-    }
 }
 
 impl<A: Algebra> Propagator<A> {
@@ -119,10 +108,10 @@ impl<A: Algebra> Propagator<A> {
     /// The terms stay, and are committed, until the next evaluation or the next propagation at another point. One at
     /// the same point goes on from them, also after [`grow`](Self::grow). A solver makes a [trial](World::begin_trial)
     /// of this with [`measure_so_far`](Self::measure_so_far).
-    pub fn propagate(
+    pub fn propagate<'a>(
         &mut self,
         world: &mut World,
-        point: &[f64],
+        point: impl Into<Point<'a>>,
         stops: &[usize],
         read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
     ) -> Result<Propagation> {
@@ -131,8 +120,8 @@ impl<A: Algebra> Propagator<A> {
     }
 
     /// The first half of [`propagate`](Self::propagate). [Further parts](Self::pass_part) may follow it.
-    pub fn pass_circuit(&mut self, world: &mut World, point: &[f64], stops: &[usize]) -> Result<()> {
-        let gates = self.circuit.gate_count();
+    pub fn pass_circuit<'a>(&mut self, world: &mut World, point: impl Into<Point<'a>>, stops: &[usize]) -> Result<()> {
+        let (point, gates) = (&point.into(), self.circuit.gate_count());
         require!(stops.is_sorted() && stops.last() <= Some(&gates), "stops must rise, up to the {gates} gates");
         self.ready_to_pass(world, point)?;
         let passed = self.take_up(world, point, stops).and_then(|()| self.pass_gates(world, None, point, stops));
@@ -178,27 +167,29 @@ impl<A: Algebra> Propagator<A> {
 
     /// Like [`propagate`](Self::propagate), but keeps the result in place of the terms. A call with the same point and
     /// stops gets it at once, also in a resumed program, and `read` is then not called.
-    pub fn propagate_once(
+    pub fn propagate_once<'a>(
         &mut self,
         world: &mut World,
-        point: &[f64],
+        point: impl Into<Point<'a>>,
         stops: &[usize],
         read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
     ) -> Result<Propagation> {
+        let point = &point.into();
         let digest = self.request(point, stops) ^ self.circuit.digest();
-        if let Some(known) = world.broadcast_value(&self.state.afresh.recall(digest))? {
+        if let Some(known) = self.state.afresh.results.recall(world, digest)? {
             return Ok(known);
         }
         let found = self.propagate(world, point, stops, read)?;
-        let Afresh { run, index, results, .. } = &mut self.state.afresh;
-        *run = None;
+        self.state.afresh.run = None;
         world.release_scratch();
-        if world.rank() == 0 {
-            index.push([digest, results.len() as u64])?;
-            results.extend_from_slice(&postcard::to_stdvec(&found).expect("plain numbers serialise"))?;
-        }
+        self.state.afresh.results.push(digest, &found)?;
         world.cheap_safe_point(|save| self.state.save(save))?;
         Ok(found)
+    }
+
+    /// What [`propagate_once`](Self::propagate_once) has found at this point, if anything.
+    pub fn remembered(&self, world: &mut World, point: &Point<'_>, stops: &[usize]) -> Result<Option<Propagation>> {
+        self.state.afresh.results.recall(world, self.request(point, stops) ^ self.circuit.digest())
     }
 
     /// Changes to a circuit with the same words and parameters. If it only adds gates after those of the latest
@@ -210,7 +201,7 @@ impl<A: Algebra> Propagator<A> {
         Ok(())
     }
 
-    fn request(&self, point: &[f64], stops: &[usize]) -> u64 {
+    fn request(&self, point: &Point<'_>, stops: &[usize]) -> u64 {
         log::digest(xxh3_64_with_seed(stops.as_bytes(), self.threshold.least().to_bits()), point)
     }
 
@@ -221,7 +212,7 @@ impl<A: Algebra> Propagator<A> {
     }
 
     /// An unfinished build has the regions that the terms need.
-    fn ready_to_pass(&mut self, world: &mut World, point: &[f64]) -> Result<()> {
+    fn ready_to_pass(&mut self, world: &mut World, point: &Point<'_>) -> Result<()> {
         self.check(point)?;
         if matches!(self.state.phase, Phase::Building(_) | Phase::Pruning(_)) {
             self.forget_build(world);
@@ -231,7 +222,7 @@ impl<A: Algebra> Propagator<A> {
     }
 
     /// Goes on from the latest terms if they are on the way, and otherwise from the observable.
-    fn take_up(&mut self, world: &mut World, point: &[f64], stops: &[usize]) -> Result<()> {
+    fn take_up(&mut self, world: &mut World, point: &Point<'_>, stops: &[usize]) -> Result<()> {
         let (request, circuit, gates) = (self.request(point, stops), &self.circuit, self.circuit.gate_count());
         let run = &mut self.state.afresh.run;
         match run {
@@ -253,7 +244,13 @@ impl<A: Algebra> Propagator<A> {
     }
 
     /// Takes the terms to the end of a part, or else of the propagator's own circuit, and settles them.
-    fn pass_gates(&mut self, world: &mut World, part: Option<&Circuit>, point: &[f64], stops: &[usize]) -> Result<()> {
+    fn pass_gates(
+        &mut self,
+        world: &mut World,
+        part: Option<&Circuit>,
+        point: &Point<'_>,
+        stops: &[usize],
+    ) -> Result<()> {
         let circuit = part.unwrap_or(&self.circuit);
         let gates = circuit.gate_count();
         loop {
@@ -278,7 +275,12 @@ impl<A: Algebra> Propagator<A> {
 }
 
 /// A circuit's observable, before its first gate.
-fn start(world: &mut World, circuit: &Circuit, point: &[f64], threshold: Threshold) -> Result<(Position, Box<Build>)> {
+fn start(
+    world: &mut World,
+    circuit: &Circuit,
+    point: &Point<'_>,
+    threshold: Threshold,
+) -> Result<(Position, Box<Build>)> {
     // Another launch may ask for another point, so no journal may reach back past here.
     world.discard_journal();
     let setting = setting(circuit, point, threshold, circuit.gate_count());
@@ -289,7 +291,7 @@ fn start(world: &mut World, circuit: &Circuit, point: &[f64], threshold: Thresho
 }
 
 /// With no threshold, every term that is not 0 asks.
-fn setting<'a>(circuit: &'a Circuit, point: &'a [f64], threshold: Threshold, end: usize) -> Setting<'a> {
+fn setting<'a>(circuit: &'a Circuit, point: &'a Point<'a>, threshold: Threshold, end: usize) -> Setting<'a> {
     Setting { circuit, point, threshold: Threshold::new(Some(threshold.least())), is_recorded: false, end }
 }
 

@@ -79,6 +79,15 @@ pub const LARGE_PIECES_BYTES: u64 = 32 << 10;
 /// What a replay may spend on windows that it need not read again, besides an eighth of its other memory.
 pub const WINDOW_CACHE_BYTES: u64 = 256 << 10;
 
+/// Up to this many parameters, every rank sums all slopes, which takes one reduction. A longer gradient is dealt out.
+pub const WHOLE_PARAMETERS: usize = 8192;
+
+/// The gates whose slopes a rank then sums at a time. Each such band takes a reduction for each band before it.
+pub const BAND_GATES: usize = 4096;
+
+/// The numbers of a point or of the results that are read, held or sent together: 16 KiB.
+pub const DEALT_NUMBERS: usize = 2048;
+
 /// The points of one pass fill a vector.
 pub const MOST_POINTS: usize = 8;
 
@@ -86,8 +95,8 @@ pub const MOST_POINTS: usize = 8;
 pub const BUILD_WORK: f64 = 5.0;
 pub const PRUNE_WORK: f64 = 2.0;
 
-/// What a rank holds outside of its buffers: the circuit, a few windows and points, and the tables on its stack.
+/// What a rank holds outside of its buffers: the circuit, a few windows, and the tables on its stack.
 pub fn table_bytes(circuit: &Circuit, processes: u32) -> u64 {
-    let (words, parameters) = (circuit.words() as u64, circuit.parameters() as u64);
-    circuit.memory_bytes() + (96 << 10) + (4 << 10) * words + 48 * parameters + 4 * u64::from(processes)
+    let words = circuit.words() as u64;
+    circuit.memory_bytes() + (96 << 10) + (4 << 10) * words + 4 * u64::from(processes)
 }

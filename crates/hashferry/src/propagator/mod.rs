@@ -16,14 +16,17 @@ mod angle;
 mod build;
 mod circuit;
 pub(crate) mod data;
+mod dealt;
 mod evaluation;
 mod limits;
 mod log;
 mod pace;
 mod plan;
+mod point;
 mod prune;
 mod record;
 mod replay;
+mod results;
 mod size;
 mod state;
 mod window;
@@ -41,10 +44,11 @@ use self::build::{Build, Setting, Threshold};
 pub use self::circuit::{Circuit, CircuitWriter, Gate};
 pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
 use self::limits::{BUILD_WORK, PRUNE_WORK};
-pub use self::log::Evaluation;
 use self::pace::Pace;
+pub use self::point::Point;
 use self::prune::Prune;
 use self::replay::Replay;
+pub use self::results::{Evaluation, Evaluations, Gathering};
 pub use self::size::Size;
 use self::state::{Origin, Phase, Progress, State};
 use crate::error::require;
@@ -68,7 +72,8 @@ pub struct Summary {
 pub struct Propagator<A> {
     circuit: Circuit,
     algebra: A,
-    point: Vec<f64>,
+    point: Point<'static>,
+    point_room: Reservation,
     threshold: Threshold,
     state: State,
     pace: Pace,
@@ -82,22 +87,24 @@ pub struct Propagator<A> {
 impl<A: Algebra> Propagator<A> {
     /// The pairs are those that terms ask for at `point`. A term asks if its coefficient times the sine is larger in
     /// size than `min_coefficient`, or always if there is none. Nothing is built until it is needed.
-    pub fn new(
+    pub fn new<'a>(
         world: &mut World,
         circuit: Circuit,
         algebra: A,
-        point: &[f64],
+        point: impl Into<Point<'a>>,
         min_coefficient: Option<f64>,
     ) -> Result<Self> {
         require!(min_coefficient.is_none_or(|least| least >= 0.0), "min_coefficient must not be negative");
         require!(world.claim_regions("propagator"), "a job has one propagator, made before any safe point");
         let tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
+        let point = point.into();
         let (threshold, clock) = (Threshold::new(min_coefficient), Instant::now());
-        let state = State::restore(world, &circuit, build_digest(&circuit, threshold, point))?;
+        let state = State::restore(world, &circuit, build_digest(&circuit, threshold, &point))?;
         let mut propagator = Self {
             circuit,
             algebra,
-            point: Vec::new(),
+            point: Vec::new().into(),
+            point_room: world.budget().reserve(0)?,
             threshold,
             state,
             pace: Pace::default(),
@@ -110,9 +117,11 @@ impl<A: Algebra> Propagator<A> {
     }
 
     /// Makes later evaluations use the pairs of another point. That takes a new build.
-    pub fn move_to(&mut self, point: &[f64]) -> Result<()> {
-        self.check(point)?;
-        self.point = point.to_vec();
+    pub fn move_to<'a>(&mut self, point: impl Into<Point<'a>>) -> Result<()> {
+        let point = point.into();
+        self.check(&point)?;
+        self.point_room.resize(point.room_bytes())?;
+        self.point = point.into_owned();
         Ok(())
     }
 
@@ -191,6 +200,12 @@ impl<A: Algebra> Propagator<A> {
 
     /// Like [`commit`](Self::commit), but leaves the build out unless the job's folder is kept.
     pub fn finish(mut self, world: &mut World) -> Result<()> {
+        self.commit_results(world)
+    }
+
+    /// Like [`finish`](Self::finish), for a solver that has yet to read what was [recorded](Self::recorded) or
+    /// [remembered](Self::remembered).
+    pub fn commit_results(&mut self, world: &mut World) -> Result<()> {
         if world.folder_is_kept() {
             return self.commit(world);
         }
@@ -198,10 +213,10 @@ impl<A: Algebra> Propagator<A> {
     }
 
     /// Refuses a point of the wrong length, or one that is not finite. It involves no other rank.
-    pub fn check(&self, point: &[f64]) -> Result<()> {
-        let parameters = self.circuit.parameters();
+    pub fn check<'a>(&self, point: impl Into<Point<'a>>) -> Result<()> {
+        let (point, parameters) = (point.into(), self.circuit.parameters());
         require!(point.len() == parameters, "a point has {parameters} numbers, not {}", point.len());
-        require!(point.iter().all(|number| number.is_finite()), "a point has a number that is not finite");
+        require!(point.is_finite(), "a point has a number that is not finite");
         Ok(())
     }
 
@@ -252,7 +267,7 @@ impl<A: Algebra> Propagator<A> {
             }
             Phase::Pruning(prune) => {
                 let (plan, largest_round) = prune.into_plan();
-                progress.round_bytes = size::round_bytes(world, largest_round, circuit.parameters())?;
+                progress.round_bytes = size::round_bytes(world, largest_round, &self.point)?;
                 world.release_scratch();
                 let replay = Replay::new(world, circuit, &plan)?;
                 let seconds = std::mem::take(&mut progress.seconds) + self.clock.elapsed().as_secs_f64();
@@ -286,7 +301,7 @@ impl<A: Algebra> Propagator<A> {
     }
 }
 
-fn build_digest(circuit: &Circuit, threshold: Threshold, point: &[f64]) -> u64 {
+fn build_digest(circuit: &Circuit, threshold: Threshold, point: &Point<'_>) -> u64 {
     log::digest(threshold.digest() ^ circuit.digest(), point)
 }
 

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Algebra, Propagator};
+use super::{Algebra, Point, Propagator};
 use crate::{Prediction, Result, Sizes, World};
 
 /// The buffers that a rank holds at one time, each of which leaves half of its last page unused.
@@ -57,11 +57,11 @@ impl Size {
 }
 
 /// What rounds take in an evaluation of one point, if no rank has more entries than this in one. All ranks must call it.
-pub(super) fn round_bytes(world: &mut World, own_entries: u64, parameters: usize) -> Result<u64> {
+pub(super) fn round_bytes(world: &mut World, own_entries: u64, point: &Point<'_>) -> Result<u64> {
     let mut most = [own_entries];
     world.all_reduce(&mut most, u64::max)?;
     let sizes = Sizes { largest_round: most[0] * u64::from(world.size()), value_bytes: 8, ..Sizes::default() };
-    Ok(sizes.predict(world.size()).part_bytes(Prediction::ROUNDS) + 32 * parameters as u64)
+    Ok(sizes.predict(world.size()).part_bytes(Prediction::ROUNDS) + point.pass_bytes())
 }
 
 impl<A: Algebra> Propagator<A> {
@@ -86,8 +86,10 @@ impl<A: Algebra> Propagator<A> {
         let mut all = [[own_bytes, progress.largest_block, own_bytes, commit_bytes]];
         world.all_reduce(&mut all, |a, b| [a[0].max(b[0]), a[1].max(b[1]), a[2] + b[2], a[3] + b[3]])?;
         let [[fullest_bytes, largest_block, total_bytes, commit_bytes]] = all;
-        let fixed_bytes =
-            self.tables.bytes() + Prediction::page_ends_bytes(BUFFERS / 2) + BLOCK_ITEM_BYTES * largest_block;
+        let fixed_bytes = self.tables.bytes()
+            + self.point_room.bytes()
+            + Prediction::page_ends_bytes(BUFFERS / 2)
+            + BLOCK_ITEM_BYTES * largest_block;
         let (processes, mean_bytes) = (world.size(), total_bytes / u64::from(world.size()));
         Ok(Size { processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes })
     }

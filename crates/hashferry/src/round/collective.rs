@@ -62,6 +62,21 @@ impl World {
         self.all_reduce::<u8>(&mut [], |mine, _| mine)
     }
 
+    /// Copies what rank `from` has in `sent` to `into` on rank `to`. Other ranks may call it, and do nothing.
+    pub(crate) fn hand<T: Plain>(&mut self, from: u32, sent: &[T], to: u32, into: &mut [T]) -> Result<()> {
+        let label = Label::new(self.round, Purpose::Broadcast, u64::from(from) << 32 | u64::from(to), size_of::<T>());
+        match (self.rank() == from, self.rank() == to) {
+            (true, true) => into.copy_from_slice(sent),
+            (true, false) => self.pass_on(label, sent.as_bytes(), &[], &[to])?,
+            (false, true) => {
+                self.pass_on(label, into.as_bytes(), &[from], &[])?;
+                into.as_mut_bytes().copy_from_slice(&self.mover.incoming);
+            }
+            (false, false) => {}
+        }
+        Ok(())
+    }
+
     /// Reduces into the first of each `span` ranks.
     fn reduce_within<T: Plain>(&mut self, span: u32, values: &mut [T], combine: Combiner<'_, T>) -> Result<()> {
         let (parent, families) = tree(self.rank(), self.size(), span, size_of_val(values));

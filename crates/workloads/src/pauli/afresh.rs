@@ -1,13 +1,12 @@
 //! The propagations of a job that has no gradient, or whose evaluations are checked.
 
-use hashferry::{Propagation, Propagator, Reservation, Result, World};
+use hashferry::{OwnTerms, Point, Propagation, Propagator, Reservation, Result, World};
 use serde::{Deserialize, Serialize};
 
 use super::circuit::Payload;
 use super::operator::{Draft, OperatorFiles, OperatorName};
 use super::pool::Pool;
 use super::strings::Strings;
-use crate::answer::{Expectation, Fresh};
 
 /// What is read from a propagation, besides its value.
 #[derive(Serialize, Deserialize)]
@@ -35,7 +34,7 @@ impl Reader {
     }
 
     /// Takes the observable through the job's own gates. The same point, or a grown circuit, goes on from its terms.
-    pub fn pass(&self, world: &mut World, propagator: &mut Propagator<Strings>, point: &[f64]) -> Result<()> {
+    pub fn pass(&self, world: &mut World, propagator: &mut Propagator<Strings>, point: &Point<'_>) -> Result<()> {
         propagator.pass_circuit(world, point, &self.readout.stops)
     }
 
@@ -58,7 +57,7 @@ impl Reader {
         self.readout.operator.as_ref()
     }
 
-    /// Propagates at each of the job's points, unless that is done. Only rank 0 returns more than the first.
+    /// Propagates at each of the job's points, unless that is done, or at the first if it serves.
     ///
     /// It writes no operator, but leaves the terms for one.
     pub fn propagate_all(
@@ -66,24 +65,24 @@ impl Reader {
         world: &mut World,
         payload: &Payload,
         propagator: &mut Propagator<Strings>,
-    ) -> Result<Vec<Propagation>> {
+    ) -> Result<()> {
         let Readout { stops, pool, operator } = &self.readout;
-        if payload.header.mode.serve || operator.is_some() {
-            let point = payload.point(0)?;
-            return Ok(vec![propagator.propagate(world, &point, stops, |algebra, terms| pool.slopes(algebra, terms))?]);
+        let slopes = |algebra: &mut Strings, terms: OwnTerms<'_>| pool.slopes(algebra, terms);
+        if operator.is_some() {
+            return propagator.propagate(world, payload.point(0)?, stops, slopes).map(drop);
         }
-        let mut all = Vec::new();
-        for number in 0..payload.header.points {
-            let point = payload.point(number)?;
-            let found =
-                propagator.propagate_once(world, &point, stops, |algebra, terms| pool.slopes(algebra, terms))?;
-            all.extend((number == 0 || world.rank() == 0).then_some(found));
-        }
-        Ok(all)
+        let points = if payload.header.mode.serve { 1 } else { payload.header.points };
+        (0..points)
+            .try_for_each(|number| propagator.propagate_once(world, payload.point(number)?, stops, slopes).map(drop))
     }
-}
 
-pub fn fresh(propagation: Propagation, replayed: Option<Expectation>) -> Fresh {
-    let Propagation { value, dropped, values, sums, .. } = propagation;
-    Fresh { value, dropped, values, slopes: sums, replayed }
+    /// What [`propagate_all`](Self::propagate_all) has found at a point, in a job that writes no operator.
+    pub fn recall(
+        &self,
+        world: &mut World,
+        propagator: &Propagator<Strings>,
+        point: &Point<'_>,
+    ) -> Result<Propagation> {
+        Ok(propagator.remembered(world, point, &self.readout.stops)?.expect("every point was propagated"))
+    }
 }

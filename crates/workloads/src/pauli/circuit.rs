@@ -5,8 +5,9 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
-use hashferry::{Circuit, Error, Propagator, Result, World};
+use hashferry::{Circuit, Error, Point, Propagator, Result, World};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +66,7 @@ fn decode<T: DeserializeOwned>(file: &File, start: u64, length: usize) -> Result
 
 /// Reads a [`payload`].
 pub struct Payload {
-    file: File,
+    file: Arc<File>,
     start: u64,
     pub header: Header,
 }
@@ -73,7 +74,7 @@ pub struct Payload {
 impl Payload {
     /// The payload starts `start` bytes into the file.
     pub fn open(file: File, start: u64) -> Result<Self> {
-        Ok(Self { header: decode(&file, start, HEADER_BYTES)?, file, start })
+        Ok(Self { header: decode(&file, start, HEADER_BYTES)?, file: Arc::new(file), start })
     }
 
     fn point_start(&self, number: usize) -> u64 {
@@ -81,10 +82,8 @@ impl Payload {
     }
 
     /// One of the job's points. The build is made at the first.
-    pub fn point(&self, number: usize) -> Result<Vec<f64>> {
-        let mut bytes = vec![[0; 8]; self.header.parameters];
-        self.file.read_exact_at(bytes.as_flattened_mut(), self.point_start(number))?;
-        Ok(bytes.into_iter().map(f64::from_le_bytes).collect())
+    pub fn point(&self, number: usize) -> Result<Point<'static>> {
+        Point::in_file(self.file.clone(), self.point_start(number), self.header.parameters)
     }
 
     pub fn algebra(&self) -> Result<Strings> {

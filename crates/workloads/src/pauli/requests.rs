@@ -1,37 +1,85 @@
 //! The requests of a job that serves, and the answers to them.
+//!
+//! A request is the count of its point's numbers, those numbers, and its growth. Ranks read it from a shared file.
 
-use hashferry::{Error, Result, World};
-use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
-use crate::answer::Outcome;
+use hashferry::{Error, Evaluations, Letter, MOST_POINTS, Point, Propagation, Result, SharedRequests, World};
 
-#[derive(Serialize, Deserialize)]
+use super::results::{write_expectation, write_fresh};
+
+/// The places of the variants of [`Outcome`](crate::answer::Outcome).
+const REPLAYED: u32 = 0;
+const FRESH: u32 = 1;
+
 pub struct Request {
-    pub point: Vec<f64>,
+    /// It lasts until the next request is taken.
+    pub point: Point<'static>,
     /// How the circuit has grown. Empty if it is the payload's.
     pub growth: Vec<u8>,
 }
 
 impl Request {
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("plain numbers serialise")
+    pub fn encode(point: &[f64], growth: &[u8]) -> Vec<u8> {
+        let numbers = point.iter().flat_map(|number| number.to_le_bytes());
+        (point.len() as u64).to_le_bytes().into_iter().chain(numbers).chain(growth.iter().copied()).collect()
+    }
+
+    /// For ranks that have no launcher.
+    #[cfg(test)]
+    pub fn decode(bytes: &[u8]) -> Self {
+        let (count, rest) = bytes.split_first_chunk().unwrap();
+        let (numbers, growth) = rest.split_at(8 * u64::from_le_bytes(*count) as usize);
+        let point: Vec<f64> = numbers.as_chunks().0.iter().map(|&number| f64::from_le_bytes(number)).collect();
+        Self { point: point.into(), growth: growth.to_vec() }
     }
 }
 
-/// Gives every rank the requests that are waiting, and the id of the first.
-pub fn next_requests(world: &mut World) -> Result<Option<(u64, Vec<Request>)>> {
-    let requests = if world.rank() == 0 { world.next_requests()? } else { None };
-    let Some((id, requests)) = world.broadcast_value(&requests)? else { return Ok(None) };
-    let decode = |bytes: Vec<u8>| {
-        postcard::from_bytes(&bytes).map_err(|error| Error::Input(format!("a request does not decode: {error}")))
-    };
-    Ok(Some((id, requests.into_iter().map(decode).collect::<Result<_>>()?)))
+/// A request's point, and where its growth lies.
+fn decode(shared: &SharedRequests, place: &Range<u64>) -> Result<(Point<'static>, Range<u64>)> {
+    let (mut count, start) = ([0; 8], place.start + 8);
+    shared.file.read_exact_at(&mut count, place.start)?;
+    let count = u64::from_le_bytes(count);
+    let end = count.saturating_mul(8).saturating_add(start);
+    if end > place.end {
+        return Err(Error::Input("a request does not decode".into()));
+    }
+    Ok((Point::in_file(shared.file.clone(), start, count as usize)?, end..place.end))
 }
 
-/// Call it only after a commit that covers the outcome.
-pub fn answer(world: &mut World, id: u64, outcome: &Outcome) -> Result<()> {
-    if world.rank() > 0 {
-        return Ok(());
+/// Gives every rank the oldest request, and its id.
+pub fn next_request(world: &mut World) -> Result<Option<(u64, Request)>> {
+    let Some(shared) = world.share_requests(1)? else { return Ok(None) };
+    let (point, place) = decode(&shared, &shared.places[0])?;
+    let mut growth = vec![0; (place.end - place.start) as usize];
+    shared.file.read_exact_at(&mut growth, place.start)?;
+    Ok(Some((shared.first_id, Request { point, growth })))
+}
+
+/// Gives every rank the points that are waiting, in a job that cannot grow, and the id of the first.
+pub fn next_requests(world: &mut World) -> Result<Option<(u64, Vec<Point<'static>>)>> {
+    let Some(shared) = world.share_requests(MOST_POINTS)? else { return Ok(None) };
+    let points = shared.places.iter().map(|place| Ok(decode(&shared, place)?.0));
+    Ok(Some((shared.first_id, points.collect::<Result<_>>()?)))
+}
+
+/// Answers a request for each point of a pass. All ranks must call it, after a commit that covers the pass.
+pub fn answer_all(world: &mut World, first_id: u64, pass: &Evaluations) -> Result<()> {
+    let mut gathering = pass.gather();
+    for (point, id) in (0..pass.len()).zip(first_id..) {
+        let mut letter = Letter::default();
+        letter.write_value(world, &REPLAYED)?;
+        write_expectation(world, &mut letter, &mut gathering, point)?;
+        letter.answer(world, id)?;
     }
-    world.answer(id, &postcard::to_stdvec(outcome).expect("plain numbers serialise"))
+    Ok(())
+}
+
+/// The same for a propagation, and for the pass that it checks.
+pub fn answer(world: &mut World, id: u64, found: Propagation, pass: Option<&Evaluations>) -> Result<()> {
+    let mut letter = Letter::default();
+    letter.write_value(world, &FRESH)?;
+    write_fresh(world, &mut letter, found, pass.map(Evaluations::gather).as_mut().map(|pass| (pass, 0)))?;
+    letter.answer(world, id)
 }

@@ -1,42 +1,82 @@
-//! The job's answer, which rank 0 publishes.
+//! The job's answer, which rank 0 hands over as the other ranks give it the pieces.
+//!
+//! In postcard a struct is its fields in turn, a list is its length and its items, and a variant is its number and its
+//! fields. So an [`Answer`] can be written a few numbers at a time.
 
-use hashferry::{Evaluation, Propagation, Result, Summary, World};
+use hashferry::{Error, Evaluations, Gathering, Letter, Propagation, Result, Summary, World};
+use zerocopy::IntoBytes;
 
-use super::afresh::fresh;
-use crate::answer::{Answer, Expectation, Results};
+use crate::answer::{Answer, Results};
 
-/// Copies of the results that exist while rank 0 publishes them: the answer, its encoding, and the message, the last
-/// two of which grow by doubling.
-pub const ANSWER_COPIES: u64 = 5;
+/// The places of two variants of [`Results`].
+const PAULI: u32 = 2;
+const FRESH: u32 = 3;
 
-pub fn expectation(Evaluation { value, gradient, .. }: Evaluation) -> Expectation {
-    Expectation { value, gradient }
+/// Writes an [`Expectation`](crate::answer::Expectation). All ranks must call it.
+pub fn write_expectation(world: &mut World, letter: &mut Letter, from: &mut Gathering<'_>, point: usize) -> Result<()> {
+    let value = from.value(world, point)?;
+    letter.write_value(world, &(value, from.all.parameters()))?;
+    from.gradient(world, point, |world, slopes| letter.write(world, slopes.as_bytes()))
 }
 
-/// Each point has an evaluation, or each has a propagation, or both.
-pub fn publish(
+/// Writes a [`Fresh`](crate::answer::Fresh). All ranks must call it.
+pub fn write_fresh(
     world: &mut World,
-    summary: Summary,
-    evaluations: Vec<Evaluation>,
-    propagations: Vec<Propagation>,
-) -> Result<Answer> {
-    let numbers = evaluations.iter().map(|evaluation| 2 + evaluation.gradient.len());
-    let numbers: usize =
-        numbers.chain(propagations.iter().map(|found| 16 + found.values.len() + found.sums.len())).sum();
-    let _copies = world.budget().reserve(ANSWER_COPIES * 8 * numbers as u64)?;
-    let seconds = |number: usize| {
-        evaluations.get(number).map_or(0.0, |own| own.seconds) + propagations.get(number).map_or(0.0, |own| own.seconds)
-    };
-    let evaluation_seconds = (0..evaluations.len().max(propagations.len())).map(seconds).collect();
-    let (pairs, mut replayed) = (summary.pairs, evaluations.into_iter().map(expectation));
-    let results = if propagations.is_empty() {
-        Results::Pauli { pairs, evaluations: replayed.collect() }
-    } else {
-        Results::Fresh { pairs, evaluations: propagations.into_iter().map(|own| fresh(own, replayed.next())).collect() }
-    };
-    let answer = Answer { terms: summary.terms, results, build_seconds: summary.seconds, evaluation_seconds };
-    if world.rank() == 0 {
-        world.publish(&postcard::to_stdvec(&answer).expect("plain numbers serialise"))?;
+    letter: &mut Letter,
+    found: Propagation,
+    replayed: Option<(&mut Gathering<'_>, usize)>,
+) -> Result<()> {
+    let Propagation { value, dropped, values, sums, .. } = found;
+    letter.write_value(world, &(value, dropped))?;
+    for numbers in [values, sums] {
+        letter.write_value(world, &numbers.len())?;
+        letter.write(world, numbers.as_bytes())?;
     }
-    Ok(answer)
+    letter.write_value(world, &replayed.is_some())?;
+    replayed.map_or(Ok(()), |(all, point)| write_expectation(world, letter, all, point))
+}
+
+/// Gives a point's propagation. All ranks call it together, twice for each point.
+type Recall<'a> = &'a dyn Fn(&mut World, usize) -> Result<Propagation>;
+
+/// What a job has found. Each point has an evaluation, or each has a propagation, or both.
+#[derive(Default)]
+pub struct Findings<'a> {
+    pub points: usize,
+    pub evaluations: Option<&'a Evaluations>,
+    pub propagation: Option<Recall<'a>>,
+}
+
+/// Where no launcher takes the answer, rank 0 returns it. Otherwise what is returned has no evaluations.
+pub fn publish(world: &mut World, summary: Summary, findings: Findings<'_>) -> Result<Answer> {
+    let (Findings { points, evaluations, propagation }, mut letter) = (findings, Letter::default());
+    let mut evaluations = evaluations.map(Evaluations::gather);
+    letter.write_value(world, &(summary.terms, propagation.map_or(PAULI, |_| FRESH), summary.pairs, points))?;
+    for point in 0..points {
+        let (found, replayed) = (propagation.map(|of| of(world, point)).transpose()?, evaluations.as_mut());
+        match (found, replayed) {
+            (Some(found), replayed) => write_fresh(world, &mut letter, found, replayed.map(|from| (from, point)))?,
+            (None, replayed) => {
+                write_expectation(world, &mut letter, replayed.expect("it has one or the other"), point)?
+            }
+        }
+    }
+    letter.write_value(world, &(summary.seconds, points))?;
+    for point in 0..points {
+        let replayed = evaluations.as_mut().map_or(Ok(0.0), |from| from.seconds(world, point))?;
+        let propagated = propagation.map_or(Ok(0.0), |of| of(world, point).map(|found| found.seconds))?;
+        letter.write_value(world, &(replayed + propagated))?;
+    }
+    // No rank leaves the job while rank 0 still reads what it has sent.
+    world.barrier()?;
+    let Some(bytes) = letter.publish(world)? else {
+        let results = Results::Pauli { pairs: summary.pairs, evaluations: Vec::new() };
+        return Ok(Answer {
+            terms: summary.terms,
+            results,
+            build_seconds: summary.seconds,
+            evaluation_seconds: Vec::new(),
+        });
+    };
+    postcard::from_bytes(&bytes).map_err(|error| Error::Malformed(format!("the answer does not decode: {error}")))
 }

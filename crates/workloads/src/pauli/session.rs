@@ -25,21 +25,21 @@ use hashferry::{Propagator, Result, Summary, World};
 
 pub use self::dialogue::{Broken, Dialogue, Reply, Standing};
 pub use self::orders::Found;
-use super::afresh::{Reader, fresh};
+use super::afresh::Reader;
 use super::circuit::Payload;
 use super::replayed;
-use super::requests::{self, Request, next_requests};
-use super::results::{expectation, publish};
+use super::requests::{self, Request, next_request};
+use super::results::{Findings, publish};
 use super::strings::Strings;
-use crate::answer::{Answer, Outcome};
+use crate::answer::Answer;
 use crate::job::Method;
 
-/// The request for a point of a job that has a gradient. It is answered by an [`Outcome`], encoded with postcard.
+/// The request for a point of a job that has a gradient. It is answered by an [`Outcome`](crate::answer::Outcome), encoded with postcard.
 pub fn point_request(point: Vec<f64>) -> Vec<u8> {
-    Request { point, growth: Vec::new() }.encode()
+    Request::encode(&point, &[])
 }
 
-/// Evaluates the job's points. The answer has its evaluations on rank 0.
+/// Evaluates the job's points.
 pub(super) fn solve(
     world: &mut World,
     payload: &Payload,
@@ -51,26 +51,35 @@ pub(super) fn solve(
         // A trial had the same order, and so the same memory.
         propagator.build(world)?;
     }
-    let (propagations, draft) = if reader.operator().is_some() {
+    let (only, draft) = if reader.operator().is_some() {
         reader.pass(world, &mut propagator, &payload.point(0)?)?;
-        reader.read(world, &mut propagator).map(|(found, draft)| (vec![found], draft))?
+        reader.read(world, &mut propagator).map(|(found, draft)| (Some(found), draft))?
     } else {
-        (reader.propagate_all(world, payload, &mut propagator)?, None)
+        reader.propagate_all(world, payload, &mut propagator).map(|()| (None, None))?
     };
-    let (evaluations, summary) = if is_checked {
-        (replayed::evaluate_all(world, payload, &mut propagator)?, propagator.summary(world)?)
+    let found = |world: &mut World, propagator: &Propagator<Strings>, number| {
+        only.clone().map_or_else(|| reader.recall(world, propagator, &payload.point(number)?), Ok)
+    };
+    let summary = if is_checked {
+        replayed::record_all(world, payload, &mut propagator)?;
+        propagator.summary(world)?
     } else {
         // A job with no build has the counts of its first point.
-        (Vec::new(), Summary { terms: propagations[0].terms, pairs: propagations[0].pairs, seconds: 0.0 })
+        found(world, &propagator, 0).map(|first| Summary { terms: first.terms, pairs: first.pairs, seconds: 0.0 })?
     };
     if draft.is_some() {
         // Until the files are in place, a restart needs the terms.
         propagator.commit(world)?;
     } else {
-        propagator.finish(world)?;
+        propagator.commit_results(world)?;
     }
     draft.map_or(Ok(()), |(draft, _)| draft.install(world))?;
-    publish(world, summary, evaluations, propagations)
+    let findings = Findings {
+        points: payload.header.points,
+        evaluations: is_checked.then(|| propagator.recorded()),
+        propagation: Some(&|world, number| found(world, &propagator, number)),
+    };
+    publish(world, summary, findings)
 }
 
 /// Answers requests until there are no more.
@@ -85,14 +94,13 @@ pub(super) fn serve(
     }
     let summary = propagator.build(world)?;
     propagator.commit(world)?;
-    let answer = publish(world, summary, Vec::new(), Vec::new())?;
-    while let Some((id, mut requests)) = next_requests(world)? {
-        let Request { point, .. } = requests.swap_remove(0);
+    let answer = publish(world, summary, Findings::default())?;
+    while let Some((id, Request { point, .. })) = next_request(world)? {
         reader.pass(world, &mut propagator, &point)?;
         let (found, _) = reader.read(world, &mut propagator)?;
-        let replayed = propagator.evaluate_some(world, &[point])?.pop();
+        propagator.run_pass(world, &[point])?;
         propagator.commit(world)?;
-        requests::answer(world, id, &Outcome::Fresh(fresh(found, replayed.map(expectation))))?;
+        requests::answer(world, id, found, propagator.latest_pass())?;
     }
     Ok(answer)
 }

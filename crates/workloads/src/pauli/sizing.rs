@@ -1,10 +1,9 @@
 //! A job's need, which is the propagator's and that of the results, and the trial that finds it.
 
-use hashferry::{Prediction, Propagator, Result, World};
+use hashferry::{Evaluations, Letter, Prediction, Propagator, Result, World};
 
 use super::afresh::Reader;
 use super::circuit::{Header, Payload};
-use super::results::ANSWER_COPIES;
 use super::strings::Strings;
 use crate::job::{Method, PauliJob};
 
@@ -16,23 +15,26 @@ pub const COUNT_FORMAT: &str = "hashferry pauli count 3";
 
 /// What it takes to predict a job's need, without the job.
 pub struct Sizer {
+    /// The points that get a gradient. A count covers the results of propagations afresh.
     points: usize,
-    /// In the results of one point.
-    numbers: usize,
+    parameters: usize,
 }
 
 impl Sizer {
     /// It builds nothing.
     pub fn new(job: &PauliJob) -> Self {
-        Self { points: job.points().count(), numbers: job.parameters.len() + job.fresh_numbers() }
+        Self::of(job.additions.method, job.points().count(), job.parameters.len())
+    }
+
+    fn of(method: Method, points: usize, parameters: usize) -> Self {
+        Self { points: if method == Method::Afresh { 0 } else { points }, parameters }
     }
 
     /// The need of the worst of so many processes.
     pub fn need(&self, count: &Count, processes: u32) -> Prediction {
         let mut need = count.need(processes);
-        // Rank 0 logs a digest, the seconds, the value and the gradient of each point.
-        let logged_bytes = 8 * self.points as u64 * (3 + self.numbers as u64);
-        need.parts.push(("results".to_owned(), (1 + ANSWER_COPIES) * logged_bytes + Prediction::page_ends_bytes(2)));
+        let recorded_bytes = Evaluations::recorded_bytes(self.points as u64, self.parameters, processes);
+        need.parts.push(("results".to_owned(), recorded_bytes + Letter::MOST_BYTES));
         need
     }
 }
@@ -64,15 +66,16 @@ pub fn try_out(
         reader.propagate_all(world, payload, propagator)?;
     }
     let count = propagator.measure_so_far(world)?;
-    // A resumed job was measured only from its last commit on, which is no count for another launch.
-    if world.rank() == 0 && !world.is_resumed() {
+    // A resumed job was measured only from its last commit on, and one that serves only at its first point. Neither is a
+    // count for another launch.
+    let skips_points = header.mode.serve && header.method != Method::Replayed && header.points > 1;
+    if world.rank() == 0 && !world.is_resumed() && !skips_points {
         world.report_count(postcard::to_stdvec(&count).expect("plain numbers serialise"))?;
     }
     if header.mode.only_counts {
         return Ok(false);
     }
-    let need =
-        Sizer { points: header.points, numbers: header.parameters + header.fresh_numbers }.need(&count, world.size());
+    let need = Sizer::of(header.method, header.points, header.parameters).need(&count, world.size());
     let need_bytes = world.as_launched(need).with_libraries().peak_bytes();
     propagator.accept(world, need_bytes).map(|()| true)
 }

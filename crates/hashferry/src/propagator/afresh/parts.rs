@@ -5,7 +5,7 @@
 
 use super::{PART, Position, start};
 use crate::error::require;
-use crate::propagator::{Algebra, Circuit, Propagator};
+use crate::propagator::{Algebra, Circuit, Point, Propagator};
 use crate::{Result, World};
 
 impl<A: Algebra> Propagator<A> {
@@ -20,7 +20,7 @@ impl<A: Algebra> Propagator<A> {
     /// The terms are those that the last [circuit](Self::pass_circuit) or part has left, unless `part` has terms of its own.
     /// Those must have the sizes of the propagator's. `name` must tell this part from all others, with the point and
     /// all that came before it: if it is that of the [latest part](Self::latest_part), that one goes on.
-    pub fn pass_part(&mut self, world: &mut World, point: &[f64], part: &Circuit, name: u64) -> Result<()> {
+    pub fn pass_part(&mut self, world: &mut World, point: &Point<'_>, part: &Circuit, name: u64) -> Result<()> {
         self.check_shape(part)?;
         self.ready_to_pass(world, point)?;
         let _held = world.budget().reserve(part.memory_bytes())?;

@@ -24,6 +24,7 @@ use self::messages::{Outbox, VISIT_BITS};
 use self::rotations::Rotations;
 pub use self::rotations::Threshold;
 use self::work::{Outcome, Sink, Work};
+use super::Point;
 use super::data::forest::Forest;
 use super::data::key::{self, KeyMap};
 use super::limits::{BATCH, STAGE_GATES, class_limit, fewer_if_wide};
@@ -57,7 +58,7 @@ struct Bounds {
 #[derive(Clone, Copy)]
 pub struct Setting<'a> {
     pub circuit: &'a Circuit,
-    pub point: &'a [f64],
+    pub point: &'a Point<'a>,
     pub threshold: Threshold,
     /// If not, it keeps only the terms that are not 0, and makes no blocks and no links.
     pub is_recorded: bool,

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::propagator::Point;
 use crate::propagator::limits::NEGLIGIBLE_IN_BUILD;
 use crate::propagator::window::Window;
 
@@ -47,12 +48,13 @@ pub struct Rotations {
 
 impl Rotations {
     /// A build that is recorded also serves other points, so it makes pairs where a sine is 0 at this one.
-    pub fn new(window: Window, point: &[f64], threshold: Threshold, is_recorded: bool) -> Self {
+    pub fn new(window: Window, point: &Point<'_>, threshold: Threshold, is_recorded: bool) -> Self {
         let turns = if threshold.only_marks() {
             let marks = window.angles.iter().map(|angle| angle.quarter_turns().unwrap_or((1.0, 1.0)));
             marks.map(|(sin, cos)| (sin.abs(), cos.abs())).collect()
         } else {
-            window.turns(|angle| if is_recorded { angle.built_at(point) } else { angle.at(point) }).collect()
+            let radians = point.radians();
+            window.turns(|angle| if is_recorded { angle.built_from(radians(angle)) } else { radians(angle) }).collect()
         };
         Self { window, turns }
     }

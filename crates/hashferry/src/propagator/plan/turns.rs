@@ -3,22 +3,14 @@
 use std::sync::Arc;
 
 use super::Stages;
-use crate::propagator::data::bits::set_bits;
-use crate::propagator::data::tables::{Lanes, Tables, Xor, zip};
+use crate::propagator::data::tables::{Lanes, Tables, Xor};
 use crate::propagator::limits::{STAGE_GATES, WINDOW_CACHE_BYTES};
 use crate::propagator::window::{Tests, Window};
-use crate::propagator::{Angle, Circuit};
+use crate::propagator::{Angle, Circuit, Point};
 use crate::{Budget, Reservation, Result};
 
 /// A number for each gate and each point.
 pub type ByGate<const L: usize> = [Lanes<L>; STAGE_GATES];
-
-/// Some points, one after another. The compiler has none.
-#[derive(Clone, Copy, Default)]
-pub struct Points<'a> {
-    pub numbers: &'a [f64],
-    pub count: usize,
-}
 
 /// Some gates, with a sine and a cosine for each at each point.
 ///
@@ -32,22 +24,23 @@ pub struct Turns {
     cosines: Vec<f64>,
     /// The gates that have a parameter.
     pub varied: u64,
+    /// Its number in the circuit, if they are a stage's and come from the cache.
+    pub first_gate: usize,
 }
 
 impl Turns {
-    pub fn new(angles: Vec<Angle>, tests: Tests, points: Points<'_>) -> Self {
+    pub fn new(angles: Vec<Angle>, tests: Tests, points: &[Point<'_>]) -> Self {
         let mut turns = Self::default();
         (turns.window.angles, turns.window.tests) = (angles, tests);
         turns.move_to(points);
         turns
     }
 
-    fn move_to(&mut self, points: Points<'_>) {
-        let (window, lanes) = (&self.window, points.count);
+    fn move_to(&mut self, points: &[Point<'_>]) {
+        let (window, lanes) = (&self.window, points.len());
         [self.sines, self.cosines] = [(); 2].map(|()| vec![0.0; window.len() * lanes]);
-        for lane in 0..lanes {
-            let point = &points.numbers[lane * (points.numbers.len() / lanes)..];
-            for (gate, turn) in window.turns(|angle| angle.at(point)).enumerate() {
+        for (lane, point) in points.iter().enumerate() {
+            for (gate, turn) in window.turns(point.radians()).enumerate() {
                 let (angle, at) = (window.angles[gate], gate * lanes + lane);
                 (self.sines[at], self.cosines[at]) = angle.quarter_turns().unwrap_or(turn);
                 self.varied |= u64::from(matches!(angle, Angle::Parameter { .. })) << gate;
@@ -65,27 +58,6 @@ impl Turns {
         (self.sines.as_chunks().0[gate], self.cosines()[gate])
     }
 
-    /// Adds to the gradient a slope by a gate's angle.
-    #[inline(always)]
-    pub fn add_slope<const L: usize>(&self, gate: usize, slope: Lanes<L>, gradient: &mut [Lanes<L>]) {
-        if let Angle::Parameter { index, scale } = self.window.angles[gate] {
-            gradient[index as usize] = zip(gradient[index as usize], slope, |sum, slope| sum + scale * slope);
-        }
-    }
-
-    /// Adds to the gradient the slopes of the flows through some gates' cosines.
-    #[inline(always)]
-    pub fn add_flows<const L: usize>(&self, gates: u64, flows: &[Lanes<L>], gradient: &mut [Lanes<L>]) {
-        for gate in set_bits(gates) {
-            let (sin, cos) = self.sin_cos(gate);
-            self.add_slope(
-                gate,
-                zip(flows[gate], zip(sin, cos, |sin, cos| sin / cos), |flow, tan| -flow * tan),
-                gradient,
-            );
-        }
-    }
-
     /// At one point. Each further point adds less than half.
     fn memory_bytes(&self) -> u64 {
         self.window.tests.memory_bytes() + (32 * self.window.len() + 288) as u64
@@ -100,7 +72,8 @@ pub struct Course<'a> {
     pub stages: &'a Stages,
     /// The stage that stands for the value.
     pub last: usize,
-    pub points: Points<'a>,
+    /// The compiler has none.
+    pub points: &'a [Point<'a>],
 }
 
 /// Keeps as many stages' turns as there is room for, since outputs that wait need them again and again.
@@ -142,7 +115,7 @@ impl TurnCache {
         self.charge.resize(self.room_bytes + self.other_bytes + (lanes as u64 - 1) * self.lane_bytes())
     }
 
-    pub fn move_to(&mut self, points: Points<'_>) {
+    pub fn move_to(&mut self, points: &[Point<'_>]) {
         for (_, turns) in &mut self.kept {
             Arc::get_mut(turns).expect("no stage is under way").move_to(points);
         }
@@ -153,8 +126,9 @@ impl TurnCache {
             Ok(place) => return Ok(self.kept[place].1.clone()),
             Err(place) => place,
         };
-        let window = Window::load(course.circuit, course.stages.get(course.last - 1 - stage).gates())?;
-        let turns = Arc::new(Turns::new(window.angles, window.tests, course.points));
+        let gates = course.stages.get(course.last - 1 - stage).gates();
+        let (first_gate, window) = (gates.start, Window::load(course.circuit, gates)?);
+        let turns = Arc::new(Turns { first_gate, ..Turns::new(window.angles, window.tests, course.points) });
         if self.kept_bytes + turns.memory_bytes() <= self.room_bytes {
             self.kept_bytes += turns.memory_bytes();
             self.kept.insert(place, (stage, turns.clone()));

@@ -11,7 +11,7 @@ use super::segments::SegmentMap;
 use crate::propagator::limits::{BLOCK_VISITS, fewer_if_wide};
 use crate::propagator::plan::counts::DistinctAngles;
 use crate::propagator::plan::masks::{Groups, Lookups, Planes};
-use crate::propagator::plan::turns::{Course, Points, TurnCache, Turns};
+use crate::propagator::plan::turns::{Course, TurnCache, Turns};
 use crate::propagator::plan::{Plan, Segment, outputs_past, starts};
 use crate::propagator::record::Ids;
 use crate::propagator::window::Window;
@@ -136,8 +136,8 @@ fn write_blocks<'a>(
     let (mut turns, mut lookups) = (Vec::new(), None);
     if let Some(Some(distinct)) = &compiler.distinct {
         cache.make_room(circuit, last - stage, 16 * pieces.size)?;
-        let own = Arc::new(Turns::new(window.angles.clone(), window.tests.clone(), Points::default()));
-        let course = Course { circuit, stages: &plan.stages, last, points: Points::default() };
+        let own = Arc::new(Turns::new(window.angles.clone(), window.tests.clone(), &[]));
+        let course = Course { circuit, stages: &plan.stages, last, points: &[] };
         let counts = |turns: &Turns, entries: &mut [u64]| {
             entries.iter_mut().zip(&turns.window.angles).for_each(|(entry, &angle)| *entry = distinct.counts(angle));
         };

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use multiversion::multiversion;
 
+use super::slopes::Slopes;
 use crate::propagator::data::tables::{Lanes, zip};
 use crate::propagator::limits::NEGLIGIBLE_IN_REPLAY;
 use crate::propagator::plan::block::Block;
@@ -52,7 +53,7 @@ pub trait Factors<const L: usize> {
     fn of_outputs(&self, block: &Block, visits: Range<usize>) -> impl Iterator<Item = Lanes<L>>;
 
     /// Adds the slopes of the cosines, given the flow of each end and then of each output.
-    fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut [Lanes<L>]) -> Result<()>;
+    fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) -> Result<()>;
 }
 
 pub struct Scratch {
@@ -115,7 +116,7 @@ impl Scratch {
 
     /// Takes the adjoints from after each visit's last pair to before its first, and sets the flows of the ends.
     #[inline(always)]
-    fn rotate_back<const L: usize>(&mut self, turns: &Turns, factors: &impl Factors<L>, gradient: &mut [Lanes<L>]) {
+    fn rotate_back<const L: usize>(&mut self, turns: &Turns, factors: &impl Factors<L>, gradient: &mut Slopes<'_, L>) {
         let (block, adjoints) = (&self.block, self.numbers.as_chunks_mut::<L>().0);
         let flows = self.flows.as_chunks_mut::<L>().0.as_chunks_mut::<2>().0;
         for (gate, run) in block.runs().rev() {
@@ -130,7 +131,7 @@ impl Scratch {
                 adjoints[from as usize] = rounded(times(of_a, factors[0]));
                 adjoints[to as usize] = rounded(times(of_b, factors[1]));
             }
-            turns.add_slope(gate, slope, gradient);
+            gradient.add(turns, gate, slope);
         }
     }
 }
@@ -142,7 +143,7 @@ pub struct Stage<'a, const L: usize> {
     pub inputs: &'a mut [Lanes<L>],
     pub outputs: &'a mut [Lanes<L>],
     /// There is one on the way back.
-    pub gradient: Option<&'a mut [Lanes<L>]>,
+    pub gradient: Option<Slopes<'a, L>>,
 }
 
 /// Sets the outputs from the inputs or, given the adjoints of the outputs, replaces the inputs with theirs.

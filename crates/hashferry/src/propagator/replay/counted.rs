@@ -3,14 +3,15 @@
 use std::ops::Range;
 
 use super::block::{self, Factors, Scratch, Stage, plus, rounded, times};
-use crate::propagator::Angle;
+use super::slopes::Slopes;
 use crate::propagator::data::bits::set_bits;
 use crate::propagator::data::columns::Column;
 use crate::propagator::data::tables::Lanes;
 use crate::propagator::limits::MOST_DISTINCT_ANGLES;
 use crate::propagator::plan::block::Block;
-use crate::propagator::plan::turns::{Points, Turns};
+use crate::propagator::plan::turns::Turns;
 use crate::propagator::window::Tests;
+use crate::propagator::{Angle, Point};
 use crate::{Budget, Buffer, Result};
 
 /// The entries of a stage's ends, or of its outputs.
@@ -23,7 +24,7 @@ struct Entries {
 }
 
 pub struct Counted {
-    angles: Vec<Angle>,
+    pub angles: Vec<Angle>,
     entries: [Entries; 2],
     column: Buffer<u32>,
 }
@@ -75,7 +76,7 @@ impl Counted {
         &mut self,
         scratch: &mut Scratch,
         stage: Stage<'_, L>,
-        points: Points<'_>,
+        points: &[Point<'_>],
     ) -> Result<()> {
         let turns = Turns::new(self.angles.clone(), Tests::default(), points);
         self.load::<L>(stage.contents.table, turns.cosines())?;
@@ -111,7 +112,7 @@ impl<const L: usize> Factors<L> for Loaded<'_> {
     }
 
     #[inline(always)]
-    fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut [Lanes<L>]) -> Result<()> {
+    fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) -> Result<()> {
         let (mut sums, flows) = ([[0.0; L]; MOST_DISTINCT_ANGLES], <[_; 2]>::from(flows.split_at(block.ends.len())));
         for ((entries, numbers), flows) in self.entries.iter().zip(&block.scaling).zip(flows) {
             let len = entries.factors.len() / L;
@@ -119,7 +120,7 @@ impl<const L: usize> Factors<L> for Loaded<'_> {
                 sums[angle] = plus(sums[angle], weigh(flows, numbers, &entries.counts[angle * len..][..len]));
             }
         }
-        self.turns.add_flows(self.turns.varied, &sums, gradient);
+        gradient.add_flows(self.turns, self.turns.varied, &sums);
         Ok(())
     }
 }

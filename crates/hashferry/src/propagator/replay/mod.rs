@@ -6,18 +6,28 @@
 mod block;
 mod counted;
 mod keyed;
+mod saving;
+mod slopes;
+mod summing;
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use self::block::{Scratch, Stage};
 use self::counted::Counted;
 use self::keyed::Keyed;
-use super::Circuit;
+pub use self::saving::saved_lanes;
+use self::slopes::Slopes;
 use super::data::tables::{Lanes, zip};
+use super::dealt::{self, Dealt};
+use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS};
 use super::plan::counts::DistinctAngles;
-use super::plan::turns::{Course, Points};
+use super::plan::turns::Course;
 use super::plan::{LOCAL_EXIT, Plan, PlannedStage, outputs_past};
-use crate::{Buffer, Direction, Result, Save, World};
+use super::results::SECONDS;
+use super::{Circuit, Evaluations, Point};
+use crate::{Buffer, Direction, Result, World};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Position {
@@ -34,11 +44,18 @@ enum Scaling {
 
 pub struct Replay {
     position: Option<Position>,
-    /// One after another.
-    pub points: Buffer<f64>,
+    /// Of the points of the latest pass, whose caller holds them.
+    digests: Vec<u64>,
+    /// The later stages whose cosines' slopes still lack the band that the backward pass has just left.
+    unswept: Range<usize>,
+    /// Those of the latest pass, as far as they are added up.
+    results: Evaluations,
+    /// Whether the gradient is dealt out.
+    is_long: bool,
     inputs: Buffer<f64>,
-    /// The value and then the gradient, each with a number for each point.
+    /// The value and then the [`slopes`], each with a number for each point.
     sums: Buffer<f64>,
+    slopes: usize,
     /// Those of one stage, or their adjoints.
     outputs: Buffer<f64>,
     scratch: Scratch,
@@ -46,6 +63,8 @@ pub struct Replay {
     /// What each further point of a pass takes, and the most points that a pass has had.
     lane_bytes: u64,
     widest: usize,
+    /// The most that a rank holds of one point's results.
+    row_bytes: u64,
 }
 
 impl Replay {
@@ -71,49 +90,56 @@ impl Replay {
                 }
             }
         }
+        let (parameters, mut slopes) = (circuit.parameters(), circuit.parameters());
+        let is_long = parameters > WHOLE_PARAMETERS;
+        match &mut scaling {
+            _ if !is_long => {}
+            Scaling::Counted(_) => slopes = MOST_DISTINCT_ANGLES,
+            Scaling::Keyed(keyed) => {
+                slopes = circuit.gate_count().min(BAND_GATES + STAGE_GATES);
+                keyed.far_flows_mut().set_len(summing::most_far_flows(plan))?;
+            }
+        }
+        let mut results = Evaluations::new(if is_long { Dealt::new(world) } else { Dealt::whole(world) }, parameters);
+        results.resize(1)?;
+        let held_results = dealt::share(results.width, 0, if is_long { world.size() } else { 1 }) as usize;
         let scaling_bytes = match &scaling {
             Scaling::Counted(counted) => counted.lane_bytes(),
             Scaling::Keyed(keyed) => keyed.lane_bytes(),
         };
         // Rounds hold an output a few times over on its way.
-        let numbers = plan.inputs() + 4 * most_outputs + 4 * circuit.parameters();
+        let numbers = plan.inputs() + 4 * most_outputs + slopes + held_results;
         Ok(Self {
             position: None,
-            points: Buffer::new(budget),
+            digests: Vec::new(),
+            unswept: 0..0,
+            results,
+            is_long,
             inputs: Buffer::zeroed(budget, plan.inputs())?,
-            sums: Buffer::new(budget),
+            sums: Buffer::zeroed(budget, 1 + slopes)?,
+            slopes,
             outputs: Buffer::zeroed(budget, most_outputs)?,
             lane_bytes: 8 * numbers as u64 + scratch.lane_bytes() + scaling_bytes + 4096,
             scratch,
             scaling,
             widest: 1,
+            row_bytes: 8 * held_results as u64,
         })
     }
 
-    /// What a pass of so many points takes, beyond what is charged.
+    /// What a pass of so many points takes, beyond what is charged, with their entries in the log.
     pub fn more_bytes(&self, lanes: usize) -> u64 {
-        lanes.saturating_sub(self.widest) as u64 * self.lane_bytes
+        lanes.saturating_sub(self.widest) as u64 * self.lane_bytes + lanes as u64 * self.row_bytes
     }
 
-    /// Takes up the evaluation that the last commit cut, if it cut one.
-    pub fn restore(&mut self, world: &mut World) -> Result<()> {
-        self.position = world.saved().optional_value("stage replay")?;
-        if let Some(position) = self.position {
-            self.inputs.release();
-            (self.points, self.sums) = (world.restore("replay points")?, world.restore("stage sums")?);
-            self.inputs = world.restore("replay inputs")?;
-            self.take_points(position.lanes)?;
-        }
-        Ok(())
+    /// Whether it holds the room of several points.
+    pub fn has_widened(&self) -> bool {
+        self.widest > 1
     }
 
-    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        if let Some(position) = &self.position {
-            save.value("stage replay", position)
-                .rewrite("replay points", &self.points)
-                .rewrite("replay inputs", &self.inputs)
-                .rewrite("stage sums", &self.sums);
-        }
+    /// The results of the last pass, once it has ended.
+    pub fn finished(&self) -> Option<&Evaluations> {
+        (self.position.is_none() && !self.digests.is_empty()).then_some(&self.results)
     }
 
     /// The points and the steps done of the evaluation that is under way.
@@ -121,77 +147,117 @@ impl Replay {
         self.position.map(|position| (position.lanes, position.steps_done))
     }
 
-    /// `lanes` is 1, 4 or 8, and `points` has so many.
-    pub fn start(&mut self, circuit: &Circuit, plan: &Plan, points: &[f64], lanes: usize) -> Result<()> {
-        self.points.clear();
-        self.points.extend_from_slice(points)?;
+    /// Whether the evaluation that is under way is at these points. If so, it takes them up.
+    pub fn goes_on_at(&mut self, points: &[Point<'_>]) -> bool {
+        let is_same = self.digests.iter().copied().eq(points.iter().map(|point| point.hash(0)));
+        if is_same {
+            self.take_points(points);
+        }
+        is_same
+    }
+
+    /// There are 1, 4 or 8 points.
+    pub fn start(&mut self, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<()> {
+        let lanes = points.len();
         self.inputs.set_len(plan.inputs() * lanes)?;
         let seeded = self.inputs[plan.stage(0).first_input as usize * lanes..].chunks_exact_mut(lanes);
         seeded.zip(plan.seeds.iter()).for_each(|(input, seed)| input.fill(seed / circuit.unit()));
-        self.sums.clear();
-        self.sums.resize((1 + circuit.parameters()) * lanes, 0.0)?;
-        self.position = Some(Position { lanes, steps_done: 0 });
-        self.take_points(lanes)
+        self.begin(Position { lanes, steps_done: 0 })?;
+        self.digests = points.iter().map(|point| point.hash(0)).collect();
+        self.take_points(points);
+        Ok(())
     }
 
-    fn take_points(&mut self, lanes: usize) -> Result<()> {
-        self.widest = self.widest.max(lanes);
+    /// Nothing is summed yet.
+    fn begin(&mut self, position: Position) -> Result<()> {
+        (self.position, self.unswept, self.widest) = (Some(position), 0..0, self.widest.max(position.lanes));
+        self.sums.clear();
+        self.sums.resize((1 + self.slopes) * position.lanes, 0.0)?;
+        self.results.resize(0)?;
+        self.results.resize(position.lanes)?;
         if let Scaling::Keyed(keyed) = &mut self.scaling {
+            keyed.far_flows_mut().clear();
             keyed.cache.widen(self.widest)?;
-            keyed.cache.move_to(Points { numbers: &self.points, count: lanes });
         }
         Ok(())
     }
 
-    /// Runs one stage, one way. Returns whether any is left.
-    pub fn step(&mut self, world: &mut World, circuit: &Circuit, plan: &Plan) -> Result<bool> {
-        let Position { lanes, steps_done } = self.position.expect("an evaluation is under way");
-        match lanes {
-            1 => self.step_with::<1>(world, circuit, plan, steps_done),
-            4 => self.step_with::<4>(world, circuit, plan, steps_done),
-            _ => self.step_with::<8>(world, circuit, plan, steps_done),
-        }?;
-        self.position = Some(Position { lanes, steps_done: steps_done + 1 });
-        Ok(steps_done + 1 < 2 * plan.stages.len())
+    fn take_points(&mut self, points: &[Point<'_>]) {
+        if let Scaling::Keyed(keyed) = &mut self.scaling {
+            keyed.cache.move_to(points);
+        }
     }
 
-    /// Gives each point's value and gradient in turn, on every rank.
-    pub fn finish(&mut self, world: &mut World, circuit: &Circuit) -> Result<impl Iterator<Item = Vec<f64>>> {
-        let lanes = self.position.take().map_or(1, |position| position.lanes);
-        world.all_reduce(&mut self.sums, |a, b| a + b)?;
-        let (sums, unit) = (&self.sums, circuit.unit());
-        Ok((0..lanes).map(move |lane| sums[lane..].iter().step_by(lanes).map(|sum| sum * unit).collect()))
+    /// Runs one stage one way, or one sweep. Returns whether anything is left.
+    pub fn step(&mut self, world: &mut World, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<bool> {
+        let course = Course { circuit, stages: &plan.stages, last: plan.stages.len(), points };
+        match points.len() {
+            1 => self.step_with::<1>(world, plan, course),
+            4 => self.step_with::<4>(world, plan, course),
+            _ => self.step_with::<8>(world, plan, course),
+        }
     }
 
-    fn step_with<const L: usize>(
+    /// Leaves the first `points` in the results, each with this time.
+    pub fn finish(&mut self, circuit: &Circuit, points: usize, seconds: f64) -> Result<()> {
+        self.position = None;
+        self.results.resize(points)?;
+        let unit = circuit.unit();
+        self.results.rows.own.iter_mut().for_each(|sum| *sum *= unit);
+        (0..points).for_each(|point| self.results.add(point, SECONDS, seconds));
+        Ok(())
+    }
+
+    fn step_with<const L: usize>(&mut self, world: &mut World, plan: &Plan, course: Course<'_>) -> Result<bool> {
+        let (mut steps_done, last) = (self.position.expect("an evaluation is under way").steps_done, course.last);
+        if self.unswept.is_empty() {
+            let (number, is_forward) =
+                if steps_done < last { (steps_done, true) } else { (2 * last - 1 - steps_done, false) };
+            let band = self.band(plan, number);
+            self.run_stage::<L>(world, plan, course, (number, is_forward), &band)?;
+            if !is_forward && number == band.start {
+                self.leave_band::<L>(world, plan, course.circuit, band)?;
+            }
+            steps_done += 1;
+        } else {
+            self.sweep::<L>(world, plan, course, self.band(plan, 2 * last - steps_done))?;
+        }
+        self.position = Some(Position { lanes: L, steps_done });
+        Ok(steps_done < 2 * last || !self.unswept.is_empty())
+    }
+
+    fn run_stage<const L: usize>(
         &mut self,
         world: &mut World,
-        circuit: &Circuit,
         plan: &Plan,
-        step: usize,
+        course: Course<'_>,
+        (number, is_forward): (usize, bool),
+        band: &Range<usize>,
     ) -> Result<()> {
-        let Self { points, inputs, sums, outputs, scratch, scaling, .. } = self;
-        let (points, last) = (Points { numbers: points, count: L }, plan.stages.len());
-        let (number, is_forward) = if step < last { (step, true) } else { (2 * last - 1 - step, false) };
-        let (planned, course) = (plan.stage(number), Course { circuit, stages: &plan.stages, last, points });
+        let Self { inputs, sums, outputs, scratch, scaling, is_long, .. } = self;
+        let planned = plan.stage(number);
         let contents = plan.open(planned);
         let segments = contents.as_ref().map_or(&[][..], |contents| &contents.segments);
-        let valued = outputs_past(segments, last - 1);
+        let valued = outputs_past(segments, course.last - 1);
         outputs.set_len(outputs_past(segments, 0) * L)?;
         let (inputs, outputs) = (inputs.as_chunks_mut::<L>().0, outputs.as_chunks_mut::<L>().0);
         let worths = &plan.worths[planned.first_worth as usize..][..valued];
-        let (value, gradient) = sums.as_chunks_mut::<L>().0.split_first_mut().expect("there is a value");
+        let (value, sums) = sums.as_chunks_mut::<L>().0.split_first_mut().expect("there is a value");
 
         if !is_forward {
             outputs.iter_mut().zip(worths).for_each(|(adjoint, &worth)| *adjoint = [worth; L]);
             cross(world, plan, planned, Direction::Backward, outputs, valued, inputs)?;
         }
         if let Some(contents) = &contents {
-            let (inputs, gradient) = (&mut inputs[planned.first_input as usize..], (!is_forward).then_some(gradient));
-            let stage = Stage { contents, inputs, outputs, gradient };
+            let first = match scaling {
+                Scaling::Counted(_) => 0,
+                Scaling::Keyed(_) => plan.stage(band.start).gates().start,
+            };
+            let gradient = (!is_forward).then_some(Slopes { sums, first_gate: is_long.then_some(first) });
+            let stage = Stage { contents, inputs: &mut inputs[planned.first_input as usize..], outputs, gradient };
             match scaling {
-                Scaling::Counted(counted) => counted.run(scratch, stage, points)?,
-                Scaling::Keyed(keyed) => keyed.run(scratch, stage, course, number)?,
+                Scaling::Counted(counted) => counted.run(scratch, stage, course.points)?,
+                Scaling::Keyed(keyed) => keyed.run(scratch, stage, course, (number, band.end))?,
             }
         }
         if is_forward {

@@ -292,7 +292,7 @@ impl<'a> Dialogue<'a> {
 
     fn order(&mut self, point: &[f64], order: &Order) -> Result<Report, Broken> {
         let growth = postcard::to_stdvec(order).expect("plain data serialises");
-        let report = (self.ask)(Request { point: point.to_vec(), growth }.encode()).ok_or(Broken::Ended)?;
+        let report = (self.ask)(Request::encode(point, &growth)).ok_or(Broken::Ended)?;
         postcard::from_bytes(&report).map_err(|_| Broken::Unreadable)
     }
 }

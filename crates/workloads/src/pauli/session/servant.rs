@@ -1,14 +1,14 @@
 //! The ranks' side of a dialogue.
 
-use hashferry::{Circuit, Error, Propagation, Propagator, Result, Summary, World};
+use hashferry::{Circuit, Error, Point, Propagation, Propagator, Result, Summary, World};
 
 use super::orders::{After, Found, NOTES_AT_ONCE, Order, Part, Report};
 use super::steps::{COUNTS_BYTES, last_counts};
 use crate::answer::Answer;
 use crate::pauli::afresh::Reader;
 use crate::pauli::operator::Draft;
-use crate::pauli::requests::{Request, next_requests};
-use crate::pauli::results::publish;
+use crate::pauli::requests::{Request, next_request};
+use crate::pauli::results::{Findings, publish};
 use crate::pauli::strings::Strings;
 
 pub struct Servant<'a> {
@@ -21,8 +21,8 @@ pub struct Servant<'a> {
 /// Carries out orders until there are no more. The answer has the counts of the circuit as it has grown.
 pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>) -> Result<Answer> {
     let mut servant = Servant::new(reader, propagator);
-    while let Some((id, mut requests)) = next_requests(world)? {
-        let report = servant.obey(world, requests.swap_remove(0))?;
+    while let Some((id, request)) = next_request(world)? {
+        let report = servant.obey(world, request)?;
         if world.rank() == 0 {
             world.answer(id, &postcard::to_stdvec(&report).expect("plain data serialises"))?;
         }
@@ -33,7 +33,7 @@ pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>
     }
     propagator.commit(world)?;
     let [terms, pairs] = last_counts(counts);
-    publish(world, Summary { terms, pairs, seconds: 0.0 }, Vec::new(), Vec::new())
+    publish(world, Summary { terms, pairs, seconds: 0.0 }, Findings::default())
 }
 
 impl<'a> Servant<'a> {
@@ -76,7 +76,7 @@ impl<'a> Servant<'a> {
         }
     }
 
-    fn pass(&mut self, world: &mut World, point: &[f64], part: Option<Part>) -> Result<Report> {
+    fn pass(&mut self, world: &mut World, point: &Point<'_>, part: Option<Part>) -> Result<Report> {
         let (propagator, Some(Part { name, after, circuit })) = (&mut self.propagator, part) else {
             return self.reader.pass(world, &mut self.propagator, point).map(|()| Report::Done);
         };

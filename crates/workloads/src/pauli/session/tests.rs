@@ -14,6 +14,7 @@ use super::steps::Notes;
 use super::*;
 use crate::answer::Results;
 use crate::job::PauliJob;
+use crate::pauli::requests::Request;
 use crate::{Job, Mode, PAYLOAD_HEADER_BYTES, reference};
 
 const QUBITS: u32 = 6;
@@ -40,7 +41,7 @@ fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize]) -
             let request = (world.rank() == 0).then(|| taken.lock().unwrap().recv().ok()).flatten();
             let request = world.broadcast_value(&request)?;
             let Some(Some(bytes)) = request else { return Ok(request.is_some()) };
-            let report = servant.obey(world, postcard::from_bytes(&bytes).unwrap())?;
+            let report = servant.obey(world, Request::decode(&bytes))?;
             if world.rank() == 0 {
                 reports.send(Some(postcard::to_stdvec(&report).unwrap())).unwrap();
             }

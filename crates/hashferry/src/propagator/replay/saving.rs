@@ -1,0 +1,63 @@
+//! What a commit holds of an evaluation that it cuts.
+
+use super::{Position, Replay, Scaling};
+use crate::propagator::limits::WHOLE_PARAMETERS;
+use crate::propagator::{Circuit, Point};
+use crate::{Buffer, Result, Save, World};
+
+/// The points of the evaluation that the last commit cut, and whether this release can go on with it.
+pub fn saved_lanes(world: &mut World, circuit: &Circuit) -> Result<Option<(usize, bool)>> {
+    let position: Option<Position> = world.saved().optional_value("stage replay")?;
+    // Earlier releases summed a long gradient whole, in another order.
+    let can_go_on = circuit.parameters() <= WHOLE_PARAMETERS || world.saved().has("replay digests")?;
+    Ok(position.map(|position| (position.lanes, can_go_on)))
+}
+
+/// Reads a region into the room that a buffer has.
+fn refill(world: &mut World, name: &str, buffer: &mut Buffer<f64>) -> Result<()> {
+    buffer.set_len(world.saved().len::<f64>(name)? as usize)?;
+    world.restore_into(name, 0, buffer)
+}
+
+impl Replay {
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        let Some(position) = &self.position else { return };
+        save.value("stage replay", position)
+            .rewrite("replay digests", &self.digests)
+            .rewrite("replay inputs", &self.inputs)
+            .rewrite("stage sums", &self.sums);
+        if let (Scaling::Keyed(keyed), true) = (&self.scaling, self.is_long) {
+            save.value("unswept stages", &self.unswept)
+                .rewrite("far flows", keyed.far_flows())
+                .rewrite("replay results", &self.results.rows.own);
+        }
+    }
+
+    /// Takes up the evaluation that the last commit cut, if it cut one.
+    pub fn restore(&mut self, world: &mut World) -> Result<()> {
+        let Some(position) = world.saved().optional_value::<Position>("stage replay")? else { return Ok(()) };
+        self.begin(position)?;
+        self.digests = restore_digests(world, position.lanes, self.results.parameters())?;
+        refill(world, "replay inputs", &mut self.inputs)?;
+        refill(world, "stage sums", &mut self.sums)?;
+        if let (Scaling::Keyed(keyed), true) = (&mut self.scaling, self.is_long) {
+            self.unswept = world.restore_value("unswept stages")?.unwrap_or_default();
+            refill(world, "far flows", keyed.far_flows_mut())?;
+            refill(world, "replay results", &mut self.results.rows.own)?;
+        }
+        Ok(())
+    }
+}
+
+/// Earlier releases stored the points themselves.
+fn restore_digests(world: &mut World, lanes: usize, parameters: usize) -> Result<Vec<u64>> {
+    if world.saved().has("replay digests")? {
+        return Ok(world.restore("replay digests")?.to_vec());
+    }
+    let mut point = vec![0.0; parameters];
+    let digest = |lane| {
+        world.restore_into("replay points", (lane * parameters) as u64, &mut point)?;
+        Ok(Point::from(&point).hash(0))
+    };
+    (0..lanes).map(digest).collect()
+}
