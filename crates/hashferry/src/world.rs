@@ -18,7 +18,9 @@ use crate::{Error, Result};
 
 /// This process's rank, its links, its layers and its budget.
 ///
-/// It has no global state and starts no thread, so it may move between threads, and a process may have several.
+/// It starts no thread and may move between threads, and a process may have several. Under a launcher, joining also acts
+/// on the whole process: it keeps unused code out of the resident size, and [`join`](Self::join) catches SIGTERM and
+/// SIGXCPU unless they have handlers.
 pub struct World {
     pub(crate) links: Links,
     pub(crate) budget: Budget,
