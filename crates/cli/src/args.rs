@@ -49,7 +49,7 @@ pub struct Solve {
     /// Build a pauli job, then answer each line of FILE (- for standard input), a JSON list of parameters
     #[arg(long, value_name = "FILE")]
     pub points: Option<PathBuf>,
-    /// Keep a pauli job's exact size in FILE, so that later launches at any P need not count it again
+    /// Keep a pauli job's exact size in FILE, so that later launches at this P need not count it again
     #[arg(long, value_name = "FILE")]
     pub count: Option<PathBuf>,
     #[command(flatten)]
@@ -96,7 +96,7 @@ pub struct Plan {
     /// The job file, or - for standard input
     #[arg(value_name = "JOB.json")]
     pub job: PathBuf,
-    /// Keep a pauli job's exact size in FILE, so that later launches at any P need not count it again
+    /// Keep a pauli job's exact size in FILE, so that later launches at this P need not count it again
     #[arg(long, value_name = "FILE")]
     pub count: Option<PathBuf>,
     #[command(flatten)]

@@ -9,6 +9,7 @@
 //! | round | one exchange, [open](World::open_round) or by a [shift](World::shift_round), which leaves a [`Route`] |
 //! | [`Layer`] | a round that was [retained](World::retain), and [replays](World::begin) with values only |
 //! | tape | the solver's layers, which the library schedules and replays: an [`AddTape`] or a [`PairTape`] |
+//! | [`Propagator`] | a whole solver for rotations of bit strings, to which you give the [`Algebra`] |
 //! | [step](World::steps) | a piece of work that ends in a safe point, where all declared state may be saved |
 //! | commit | the last safe point that is durable everywhere; a restart carries on from it |
 //!
