@@ -9,7 +9,7 @@ Qiskit's `Operator`: 3,600 gates under Qiskit 2.6.3, and 2,400 under 2.0.0. The 
 | --- | --- | --- |
 | an evolution gate whose terms do not commute | one Trotter step: -0.942 for 0.242 | refused, also inside a composite or controlled gate |
 | a matrix close to a simpler one, such as a short time step | Qiskit's circuit is that of the simpler one, off by up to 2e-5 a gate | the remainder's Pauli parts follow as small rotations, in two passes |
-| a controlled matrix | Qiskit's circuit was off by up to 8e-8 | the same |
+| a controlled matrix | Qiskit's circuit was off by up to 1e-7, and once in 200 draws by 1.7 | the same, or refused if it is off by more than 0.01 |
 | an OpenFermion tensor | its conversion drops entries under 1e-8, so small units gave 0 | read entry by entry |
 | a small operator that is not Hermitian | its imaginary parts were judged beside 1, and dropped | judged beside its largest coefficient, which also admits H @ H |
 | `operator` with too few `qubits` | strings were cut short | refused where the rows show it |
@@ -33,3 +33,6 @@ Under 2.0.0, Qiskit itself fails to synthesise about one in a hundred of the dra
 
 Random circuits, `efficient_su2`, QAOA, generic matrices and LiH convert to the same bytes as before, so their folders still open.
 Converting 45,000 gates takes 0.8 s of CPU, where it took 0.4.
+
+The first test of controlled matrices also passed without the correction. One that did not showed that a gate with an open control
+was corrected twice, once itself and once as the closed gate in its definition.

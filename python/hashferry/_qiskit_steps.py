@@ -92,7 +92,7 @@ def instruction_steps(instruction: CircuitInstruction, qubits: list[int], place:
 def operation_steps(operation: Operation, qubits: list[int], place: str) -> Iterator[Step]:
     if isinstance(operation, AnnotatedOperation):
         yield from annotated_steps(operation, qubits, place)
-    elif isinstance(getattr(operation, "base_gate", operation), UnitaryGate):
+    elif is_matrix(operation):
         yield from matrix_steps(operation, qubits, place)
     elif (circuit := definition(operation, place)) is not None:
         check_formula(operation, place)
@@ -134,12 +134,18 @@ def check_formula(gate: Operation, place: str) -> None:
         )
 
 
+def is_matrix(gate: Operation) -> bool:
+    """A gate with an open control is not: its definition holds the closed one, which would be corrected twice."""
+    is_closed = isinstance(gate, ControlledGate) and gate.ctrl_state == 2**gate.num_ctrl_qubits - 1
+    return isinstance(gate.base_gate if is_closed else gate, UnitaryGate)
+
+
 def matrix_steps(gate: UnitaryGate | ControlledGate, qubits: list[int], place: str) -> Iterator[Step]:
     """Qiskit rounds a matrix to a simpler one nearby, such as the identity. Small rotations make up for that."""
     circuit = definition(gate, place)
     yield from steps(circuit, qubits, place)
     if isinstance(gate, ControlledGate):
-        gate = AnnotatedOperation(gate.base_gate, ControlModifier(gate.num_ctrl_qubits, gate.ctrl_state))
+        gate = AnnotatedOperation(gate.base_gate, ControlModifier(gate.num_ctrl_qubits))
     rest, identity = Operator(gate).data @ Operator(circuit).data.conj().T, np.eye(2 ** len(qubits))
     if np.abs(rest - identity).max() > MATRIX_ERROR:
         raise InputError(f"Qiskit's circuit for {place} does not have its matrix")

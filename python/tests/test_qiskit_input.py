@@ -177,7 +177,7 @@ def test_random_gates_have_the_value_of_a_state_vector(value: Callable, kind: Ca
 @pytest.mark.parametrize("seed", range(4))
 def test_a_controlled_matrix_is_exact_where_qiskit_s_circuit_is_not(value: Callable, seed: int) -> None:
     start = library.StatePreparation(random_statevector(8, seed))
-    matrix = library.UnitaryGate(expm(1e-6j * random_hermitian(4, seed=seed).data))
+    matrix = library.UnitaryGate(expm(1e-7j * random_hermitian(2, seed=seed).data))
     observable = SparsePauliOp(random_pauli_list(3, 30, seed=seed, phase=False))
     exact = Statevector(circuit_of(start, AnnotatedOperation(matrix, ControlModifier(1, seed % 2))))
     found = value(job(circuit_of(start, matrix.control(1, ctrl_state=seed % 2, annotated=False)), observable))

@@ -136,10 +136,10 @@ fn quarter_turns_are_absorbed_only_where_that_is_asked_for_and_costs_nothing() {
 #[test]
 fn strings_on_the_most_qubits_go_back_through_a_gate_on_each() {
     const QUBITS: u32 = 1 << 16;
-    let hops = vec![json!({"majorana": [0, 2 * QUBITS - 1], "angle": 0.1}); 10];
-    let gates: Vec<_> = (0..QUBITS).map(|qubit| named("x", &[qubit])).chain(hops).collect();
-    let scratch = job("Z0", json!({"qubits": QUBITS, "gates": gates, "gradient": true}));
-    for command in ["solve job.json -n 1 --no-commit", "reference job.json"] {
+    for (command, count) in [("solve job.json -n 1 --no-commit", 30), ("reference job.json", 5)] {
+        let hops = vec![json!({"majorana": [0, 2 * QUBITS - 1], "angle": 1.0 / count as f64}); count];
+        let gates: Vec<_> = (0..QUBITS).map(|qubit| named("x", &[qubit])).chain(hops).collect();
+        let scratch = job("Z0", json!({"qubits": QUBITS, "gates": gates, "gradient": true}));
         assert_near(&scratch.json(command)["evaluations"][0]["value"], -1f64.cos());
     }
 }
