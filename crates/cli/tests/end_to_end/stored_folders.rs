@@ -197,3 +197,32 @@ fn folders_that_have_served_points_or_grown_answer_the_same_lines_again() {
         }
     }
 }
+
+/// That release stored a grown job's terms, and not its new gates.
+#[test]
+fn a_grown_folder_never_answers_for_another_circuit_in_silence() {
+    const LOSS: &str = "did not store the new gates";
+    let serve = |lines: &str, status| {
+        let scratch = copy_of("752b25e");
+        scratch.write("points", lines);
+        let command = solve("grown", &scratch.read_json("served-folders.json")["grown"]);
+        let stdout = scratch.run(&format!("{command} --points points")).expect(status, &[LOSS]).stdout;
+        let replies: Vec<Value> = stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        assert!(replies[0]["warning"].as_str().unwrap().contains(LOSS), "{stdout}");
+        (scratch, replies.last().unwrap().clone())
+    };
+    let (_, reply) = serve("[0.6, 0.9]", 2);
+    assert!(reply["error"].as_str().unwrap().contains(LOSS) && reply["value"].is_null(), "{reply}");
+
+    // Asked to go on without them, or with other gates, it takes nothing from the terms that it holds.
+    let gate = json!({"pauli": "X3", "angle": 1.1});
+    for (lines, gates) in
+        [("{\"steps\": 0}\n[0.6, 0.9]".into(), vec![]), (json!({"grow": [gate]}).to_string(), vec![gate])]
+    {
+        let (scratch, reply) = serve(&lines, 0);
+        let gates = [gates, scratch.read_json("growing.json")["gates"].as_array().unwrap().clone()].concat();
+        scratch.vary("growing.json", "right.json", json!({"gates": gates}));
+        let right = &scratch.json("reference right.json")["evaluations"][0];
+        assert!(is_near(&reply["value"], &right["value"]), "{reply} should be {right}");
+    }
+}
