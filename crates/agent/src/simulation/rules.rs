@@ -417,9 +417,12 @@ fn a_fault_shorter_than_the_timeout_is_waited_out_by_name() {
 #[test]
 fn a_machine_that_only_queues_for_a_core_is_not_mentioned() {
     for victim in [0, 2] {
-        for (silence, is_mentioned) in [(millis(4000), false), (millis(7000), true)] {
-            // With no restart to spend, nobody takes over.
-            let mut world = running(4, |world| (world.config.timeout, world.config.max_restarts) = (30 * TIMEOUT, 0));
+        // With no restart to spend, nobody takes over. Otherwise the word must come before they do, at 4 s.
+        for (restarts, silence, is_mentioned) in [(0, 4000, false), (0, 7000, true), (9, 1500, false), (9, 3000, true)]
+        {
+            let mut world =
+                running(4, |world| (world.config.timeout, world.config.max_restarts) = (30 * TIMEOUT, restarts));
+            let silence = millis(silence);
             world.pause(victim, silence);
             world.wait(silence).unwrap();
             assert_eq!(world.succeed(None).restarts, 0);
