@@ -1,8 +1,9 @@
 //! `plan`, and refusals at start-up.
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Running, Scratch};
+use crate::support::{Running, Scratch, eventually, result_bits};
 
 fn number_after(text: &str, label: &str) -> u64 {
     let digits = text.split_once(label).unwrap().1.split(|character: char| !character.is_ascii_digit()).next();
@@ -42,12 +43,57 @@ fn the_prediction_is_not_below_the_peak() {
 }
 
 #[test]
+fn a_pauli_job_that_cannot_fit_commits_nothing() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-10m").stdout);
+    let refused = scratch.run("solve job.json -n 2 --memory 8MiB --dir state --json");
+    let refused = refused.expect(3, &["its budget: 8.0 MiB", "smallest P"]);
+    assert!(refused.stdout.is_empty() && !refused.stderr.contains("committed round"), "{refused:?}");
+}
+
+#[test]
+fn a_refused_pauli_job_goes_on_from_its_saved_count_with_more() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-1m").stdout);
+    let command = "solve job.json -n 2 --commit-every 10";
+    let refused = scratch.run(&format!("{command} --memory 12MiB --dir state"));
+    let log = refused.expect(3, &["its budget: 12.0 MiB", "count saved at round"]).stderr;
+    assert!(!log.contains("committed round"), "{log}");
+    let saved_round = log.lines().rev().find_map(crate::support::committed_round);
+    let resumed = scratch.json(&format!("{command} --dir state"));
+    assert!(resumed["resumed_from_round"].as_u64() >= saved_round, "{resumed}");
+    assert_eq!(result_bits(&resumed), result_bits(&scratch.json("solve job.json -n 2 --no-commit")));
+}
+
+#[test]
+fn a_count_ends_with_its_launcher() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-91m").stdout);
+    for command in ["plan", "solve"] {
+        let mut run = scratch.start(&format!("{command} job.json -n 2 --memory 512MiB --no-commit"));
+        let counter = run.rank(1);
+        let resident_bytes = || {
+            let sizes = std::fs::read_to_string(format!("/proc/{}/statm", counter.pid)).unwrap_or_default();
+            sizes.split(' ').nth(1).map_or(0, |pages| pages.parse().unwrap()) * rustix::param::page_size()
+        };
+        run.wait_for("the count to begin", |_| (resident_bytes() > 8 << 20).then_some(()));
+        run.launcher().signal(Signal::KILL);
+        eventually("the count to end", || {
+            assert!(resident_bytes() < 256 << 20, "the count goes on without its launcher");
+            run.processes().is_empty().then_some(())
+        });
+    }
+}
+
+#[test]
 fn counting_a_pauli_job_leaves_the_agent_small() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-1m").stdout);
-    // Only an exact count can accept the smallest budget.
-    let budget_bytes = scratch.json("plan job.json -n 1")["peak_rss_bytes"].as_u64().unwrap();
-    let result = scratch.json(&format!("solve job.json -n 1 --no-commit --memory {}", budget_bytes * 21 / 20));
+    // Each of two ranks then needs far more than the agent may have.
+    let least = scratch.read_json("job.json")["min_coefficient"].as_f64().unwrap();
+    scratch.vary("job.json", "job.json", json!({"min_coefficient": least * 0.6}));
+    let budget_bytes = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
+    let result = scratch.json(&format!("solve job.json -n 2 --no-commit --memory {}", budget_bytes * 21 / 20));
     assert!(budget_bytes > 32 << 20 && result["agent_peak_rss_bytes"].as_u64().unwrap() < 16 << 20, "{result}");
 }
 

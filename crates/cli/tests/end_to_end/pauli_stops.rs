@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::support::{Scratch, eventually, result_bits};
+use crate::support::{Scratch, committed_round, eventually, result_bits};
 
 /// Equal parts of the rounds, so that the build, the pruning and each way of a replay have one at least.
 const STRETCHES: u64 = 9;
@@ -19,15 +19,14 @@ fn every_pass_resumes_with_the_same_bits() {
     let scratch = Scratch::new();
     // Clifford gates leave most coefficients 0, and the build stores those differently.
     scratch.vary("ising-ring.json", "job.json", json!({"parameters": [0.6, FRAC_PI_2], "evaluate_at": [[0.7, 1.4]]}));
-    // A build commits only once the job has been counted.
-    let whole = scratch.json("solve job.json -n 3 --count count");
+    let whole = scratch.json("solve job.json -n 3");
     let (rounds, evaluation_seconds) = (whole["rounds"].as_u64().unwrap(), &whole["seconds"]["evaluations"][1]);
     let longest_run = Duration::from_secs_f64(evaluation_seconds.as_f64().unwrap());
 
     let (mut stopped_in, mut stops) = (BTreeSet::new(), 0);
     eventually("a stop in every stretch", || {
         loop {
-            let mut run = scratch.start("solve job.json -n 3 --dir state --count count --json");
+            let mut run = scratch.start("solve job.json -n 3 --dir state --json");
             run.wait_for_log("s] ");
             stops += 1;
             sleep(longest_run.mul_f64(f64::from(stops % 8) / 8.0));
@@ -40,10 +39,28 @@ fn every_pass_resumes_with_the_same_bits() {
                 fs::remove_dir_all(scratch.path("state")).unwrap();
                 return (0..STRETCHES).all(|stretch| stopped_in.contains(&stretch)).then_some(());
             }
-            let round = |line: &str| line.split_once("committed round ")?.1.parse::<u64>().ok();
-            stopped_in.extend(finished.stderr.lines().filter_map(round).map(|round| round * STRETCHES / rounds));
+            stopped_in
+                .extend(finished.stderr.lines().filter_map(committed_round).map(|round| round * STRETCHES / rounds));
         }
     });
+}
+
+#[test]
+fn sigterm_to_busy_ranks_changes_nothing_in_any_pass() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-200k").stdout);
+    let command = "solve job.json -n 4 --machines 2 --max-restarts 0 --commit-every 5 --json";
+    let mut run = scratch.start(command);
+    run.hold_after_commit(1);
+    let ranks = run.ranks(0..4);
+    ranks[1].signal(Signal::CONT);
+    eventually("the job to end", || {
+        ranks.iter().for_each(|rank| rank.signal(Signal::TERM));
+        run.has_ended().then_some(())
+    });
+    let result = run.finish().json();
+    assert_eq!(result["restarts"], 0);
+    assert_eq!(result_bits(&result), result_bits(&scratch.run(command).json()));
 }
 
 #[test]
@@ -52,7 +69,7 @@ fn a_pass_of_eight_points_resumes_within_the_budget_of_one() {
     let mut job: serde_json::Value = serde_json::from_str(&scratch.run("example ising-1m").stdout).unwrap();
     job["evaluate_at"] = (1..8).map(|step| json!([0.7 + 0.01 * f64::from(step), 1.4])).collect();
     scratch.write("job.json", job.to_string());
-    let options = "job.json -n 2 --count count --commit-every 4";
+    let options = "job.json -n 2 --commit-every 4";
     let need_bytes = scratch.json(&format!("plan {options}"))["peak_rss_bytes"].as_u64().unwrap();
     let whole = scratch.json("solve job.json -n 2");
     assert!(whole["peak_rss_bytes"]["max"].as_u64().unwrap() > need_bytes, "the points should share a pass");

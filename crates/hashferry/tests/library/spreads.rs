@@ -107,7 +107,9 @@ fn ragged_records_arrive_whole() {
 #[test]
 fn the_owner_of_a_hot_key_holds_a_few_megabytes_however_many_send_it_wide_records() {
     for (size, record_bytes) in [(40, 1 << 20), (150, 256 << 10), (300, 128 << 10)] {
-        let options = Options { memory_bytes: Some(14 << 20), ..Options::default() };
+        // The rank has 8 MiB. It is also charged for its router's two copies of a window, of 2.5 MiB in whole records.
+        let window_bytes = (5 << 19) / record_bytes * record_bytes;
+        let options = Options { memory_bytes: Some((8 << 20) + 2 * window_bytes as u64), ..Options::default() };
         let arrived = local::run_with(size, options, |world| {
             let record = vec![1u8; record_bytes];
             Ok(world.open_round(Records::fixed(&[0], &record, record_bytes), Combine::No, |_| Ok(()))?.arrived())

@@ -6,8 +6,9 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::jobs::{Random, synthetic};
+use super::jobs::{Random, sudden, synthetic};
 use super::{declaring, peak_bytes, published};
+use crate::platform::code_is_mapped_by_page;
 use crate::support::{Running, Scratch};
 
 /// The budget that a refusal recommends.
@@ -25,7 +26,9 @@ fn planned_bytes(scratch: &Scratch, job: &Value, options: &str) -> u64 {
 fn assert_close_above(predicted_bytes: u64, result: &Value, what: &str) {
     let ratio = predicted_bytes as f64 / peak_bytes(result) as f64;
     println!("{ratio:.2} of {} KiB: {what:.200}", peak_bytes(result) >> 10);
-    assert!((1.0..=1.5).contains(&ratio), "the prediction is {ratio:.2} times the peak, for {what}");
+    // Where code is mapped in blocks, a prediction allows for all of it, and a large rank holds less.
+    let most = if code_is_mapped_by_page() { 1.5 } else { 1.6 };
+    assert!((1.0..=most).contains(&ratio), "the prediction is {ratio:.2} times the peak, for {what}");
 }
 
 /// Runs the job with no more than its prediction, since the account must not refuse it either.
@@ -58,6 +61,31 @@ fn predictions_beyond_64_processes() {
     }
 }
 
+/// A rank's share of each job is that of `xor-90m` among 4,096, where its layers are a third of its peak.
+#[test]
+fn predictions_for_waves_of_shifts() {
+    for processes in [64, 128] {
+        let mut job = synthetic("xor", processes * 22_000, 5000, 500);
+        job["shifts"] = 271.into();
+        assert_planned_well(&job, &format!("-n {processes}"));
+    }
+}
+
+#[test]
+fn the_plans_of_the_large_jobs_are_close_above_their_measured_peaks() {
+    let (scratch, measured) = (Scratch::new(), include_str!("../../../../../benchmarks/memory.json"));
+    let measured: Value = serde_json::from_str(measured).unwrap();
+    for name in ["xor-90m", "uniform-90m", "zipf-90m"].into_iter().filter(|_| code_is_mapped_by_page()) {
+        let job = serde_json::from_str(&scratch.run(&format!("example {name}")).stdout).unwrap();
+        for (processes, point) in measured[name]["hashferry"].as_object().unwrap() {
+            let predicted_bytes =
+                planned_bytes(&scratch, &job, &format!("-n {processes} --hosts n[1-512] --no-commit"));
+            let result = json!({"peak_rss_bytes": {"max": point["peak_rss_bytes"]}});
+            assert_close_above(predicted_bytes, &result, &format!("{name} at P = {processes}"));
+        }
+    }
+}
+
 #[test]
 fn predictions_for_ranks_that_defer_contributions() {
     for (pattern, one_in) in [("uniform", 300), ("xor", 100)] {
@@ -74,6 +102,36 @@ fn predictions_for_random_circuits() {
         let job = random.circuit(qubits, length, 100 * qubits / length, 0.25, 3e-4);
         assert_planned_well(&job, &format!("-n {}", random.between(1, 8)));
     }
+}
+
+#[test]
+fn a_saved_count_settles_its_own_process_count_to_the_byte_and_no_other() {
+    let scratch = Scratch::new();
+    for processes in [1, 2, 5, 8] {
+        let options = format!("-n {processes} --count count");
+        // The file holds the count of the last P, if any.
+        let need_bytes = planned_bytes(&scratch, &sudden(), &options);
+        assert_eq!(need_bytes, planned_bytes(&scratch, &sudden(), &format!("-n {processes}")));
+        let solve = |bytes| scratch.run(&format!("solve job.json {options} --json --memory {bytes}"));
+        assert!(!solve(need_bytes - 1).expect(3, &["smallest P"]).stderr.contains("started"));
+        let solved = solve(need_bytes);
+        assert!(!solved.stderr.contains("counting the job"), "{}", solved.stderr);
+        assert_close_above(need_bytes, &solved.json(), &options);
+    }
+}
+
+/// Points share a pass only where there is room, so many need no more than two do.
+#[test]
+fn evaluations_add_no_memory_within_the_smallest_budget() {
+    let scratch = Scratch::new();
+    let mut job = scratch.read_json("ising-ring.json");
+    let [few, many] = [2, 100].map(|count| {
+        job["evaluate_at"] = json!(vec![[0.7, 1.4]; count]);
+        let options = "-n 3 --commit-every 500";
+        let need_bytes = planned_bytes(&scratch, &job, options);
+        [need_bytes, peak_bytes(&scratch.json(&format!("solve job.json {options} --memory {need_bytes}")))]
+    });
+    assert!(many.iter().zip(few).all(|(&many, few)| many <= few + (512 << 10)), "{few:?}, then {many:?}");
 }
 
 #[test]

@@ -59,6 +59,14 @@ fn assert_not_killed(finished: &Finished) {
     assert!(!finished.stderr.contains("restart") && !finished.stderr.contains("killed"), "{}", finished.stderr);
 }
 
+/// The job ran out while it was counted, and was never said to fit.
+#[track_caller]
+fn assert_is_refused(finished: Finished, why: &str) {
+    let finished = finished.expect(3, &[why, "of the gates built"]);
+    assert_not_killed(&finished);
+    assert!(!finished.stderr.contains("committed round"), "{}", finished.stderr);
+}
+
 #[test]
 fn a_budget_is_no_more_than_the_machine_has() {
     let scratch = Scratch::new();
@@ -77,7 +85,7 @@ fn a_trial_runs_out_before_its_cgroup_does() {
     let (scratch, Some(cgroup)) = (Scratch::new(), Cgroup::new(128 << 20)) else { return };
     scratch.write("job.json", doubling(40).to_string());
     for command in ["plan job.json -n 4", "solve job.json -n 4", "solve job.json -n 4 --memory 1GiB --machines 2"] {
-        assert_not_killed(&cgroup.run(&scratch, command).expect(3, &["does not fit", "committed nothing"]));
+        assert_is_refused(cgroup.run(&scratch, command), "does not fit");
     }
 }
 
@@ -148,5 +156,5 @@ fn a_limit_on_the_address_space_is_a_budget() {
     let limited = |arguments| run_after(&scratch, "ulimit -v 300000", arguments);
     assert!(peak_bytes(&limited("solve small.json -n 2 --no-commit --memory 200MiB --json").json()) < 200 << 20);
     scratch.write("large.json", doubling(40).to_string());
-    limited("solve large.json -n 2 --no-commit --memory 1GiB").expect(3, &["ulimit -v", "committed nothing"]);
+    assert_is_refused(limited("solve large.json -n 2 --no-commit --memory 1GiB"), "ulimit -v");
 }
