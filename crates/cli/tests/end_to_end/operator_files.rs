@@ -94,11 +94,10 @@ fn a_host_that_gets_its_ranks_back_leaves_no_stale_file_on_another() {
     ask(&mut reader, &steps[0]);
     let frozen = third.family();
     frozen.iter().for_each(|process| process.signal(Signal::STOP));
-    let answer = ask(&mut reader, &steps[1]);
+    let earlier = ask(&mut reader, &steps[1]);
     let on_hosts =
         |hosts: &[u32]| -> Vec<_> { hosts.iter().flat_map(|host| files(&scratch, &format!("{host}/out"))).collect() };
-    assert_whole(&on_hosts(&[0, 1]).into_iter().collect(), 6, &answer);
-    assert!(on_hosts(&[2]).iter().all(|(_, file)| name_in(file) != answer["operator"]));
+    let (on_others, left_behind) = (on_hosts(&[0, 1]), on_hosts(&[2]));
 
     frozen.iter().for_each(|process| process.signal(Signal::CONT));
     let has_new_rank = || third.family().iter().any(|process| process.rank.is_some() && !frozen.contains(process));
@@ -106,6 +105,8 @@ fn a_host_that_gets_its_ranks_back_leaves_no_stale_file_on_another() {
     let answer = ask(&mut reader, &steps[2]);
     assert_eq!(on_hosts(&[0, 1, 2]).len(), 6);
     assert_whole(&on_hosts(&[0, 1, 2]).into_iter().collect(), 6, &answer);
+    assert_whole(&on_others.into_iter().collect(), 6, &earlier);
+    assert!(left_behind.len() == 2 && left_behind.iter().all(|(_, file)| name_in(file) != earlier["operator"]));
     [reader, second, third].into_iter().for_each(|host| drop(host.finish().expect(0, &[])));
 }
 
@@ -120,7 +121,17 @@ fn can_trace(scratch: &Scratch) -> bool {
 }
 
 #[test]
-fn a_rank_that_was_taken_over_just_before_its_rename_changes_no_file() {
+fn a_rank_that_was_taken_over_before_it_made_its_file_changes_none() {
+    assert_late_call_changes_no_file("mkdir|open");
+}
+
+#[test]
+fn a_rank_that_was_taken_over_before_its_rename_changes_no_file() {
+    assert_late_call_changes_no_file("rename");
+}
+
+/// A machine freezes while one of its ranks enters a system call, which is made two answers later.
+fn assert_late_call_changes_no_file(calls: &str) {
     let (scratch, steps) = writing();
     if !can_trace(&scratch) {
         return;
@@ -131,30 +142,35 @@ fn a_rank_that_was_taken_over_just_before_its_rename_changes_no_file() {
     let (rank, log) = (run.rank(5), scratch.path("trace"));
     let is_victim = |process: &Process| process.machine() == Some(2) && *process != rank;
     let others: Vec<_> = run.family().into_iter().filter(is_victim).collect();
-    // It holds the rank at the start of its next rename, and lets it go on when it is killed.
+    // It holds the rank at the start of that call, and lets it go on when it is killed.
     let mut tracer = scratch.program("strace");
-    tracer.args(["-e", "trace=/^rename", "-e", "inject=/^rename:delay_enter=900s", "-o", "trace", "-p"]);
+    tracer.args([format!("-etrace=/^({calls})"), format!("-einject=/^({calls}):delay_enter=900s")]);
+    tracer.args(["-o", "trace", "-p"]);
     let mut tracer = Running::start(tracer.arg(rank.pid.to_string()));
     if eventually("the tracer", || {
         (tracer.stderr().contains("attached") || tracer.has_ended()).then(|| tracer.has_ended())
     }) {
         return hashferry_testing::skip("what needs strace to attach to a process");
     }
-    run.send_line(&steps[0]);
-    eventually("the rename", || fs::read_to_string(&log).unwrap().contains("rename").then_some(()));
+    // With no gate to pass, it touches no other file first.
+    run.send_line("{\"grow\": []}");
+    eventually("the call", || fs::read_to_string(&log).unwrap().contains("out").then_some(()));
     others.iter().for_each(|process| process.signal(Signal::STOP));
     run.next_json();
     let answer = ask(&mut run, &steps[1]);
     let last = files(&scratch, "out");
-    assert_whole(&last, 6, &answer);
 
     drop(tracer);
-    let is_renaming =
-        || fs::read_to_string(format!("/proc/{}/stat", rank.pid)).is_ok_and(|stat| !stat.contains(") S "));
-    eventually("the rank to have tried", || (!is_renaming()).then_some(()));
+    let is_busy = || {
+        fs::read_to_string(format!("/proc/{}/stat", rank.pid))
+            .is_ok_and(|stat| !stat.contains(") S ") && !stat.contains(") Z "))
+    };
+    eventually("the rank to have tried", || (!is_busy()).then_some(()));
     others.iter().for_each(|process| process.signal(Signal::CONT));
     run.finish().expect(0, &["take over"]);
-    assert!(files(&scratch, "out") == last);
+    let is_unchanged = |(name, file): (&String, &Vec<u8>)| fs::read(scratch.path("out").join(name)).unwrap() == *file;
+    assert!(last.iter().all(is_unchanged), "a file changed after the last answer");
+    assert_whole(&last, 6, &answer);
 }
 
 #[test]
