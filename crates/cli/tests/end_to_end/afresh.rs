@@ -84,3 +84,17 @@ fn a_resize_keeps_the_points_that_were_propagated() {
     assert_eq!(result_bits(&resized), result_bits(&first));
     assert_eq!(resized["seconds"]["evaluations"], first["seconds"]["evaluations"]);
 }
+
+#[test]
+fn points_that_were_finished_outlast_a_later_one_that_outgrows_the_budget() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-1m").stdout);
+    let points = json!([[0.02, 1.4], [0.03, 1.4], scratch.read_json("job.json")["parameters"]]);
+    scratch.vary("job.json", "job.json", json!({"gradient": false, "parameters": [0.01, 1.4], "evaluate_at": points}));
+    scratch.vary("job.json", "small.json", json!({"evaluate_at": [points[0], points[1]]}));
+    scratch.run("solve job.json -n 2 --dir state --memory 6MiB").expect(3, &[]);
+    let (small, resumed) =
+        (scratch.json("solve small.json -n 2 --memory 6MiB"), scratch.json("solve job.json -n 2 --dir state"));
+    assert!(resumed["resumed_from_round"].as_u64() >= small["rounds"].as_u64(), "{resumed} after {small}");
+    assert_eq!(result_bits(&resumed), result_bits(&scratch.json("solve job.json -n 2")));
+}

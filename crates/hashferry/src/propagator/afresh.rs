@@ -1,5 +1,6 @@
 //! Propagation at one point that retains nothing: a build with the true angles, and no record, links or pruning.
 
+mod guard;
 mod notes;
 mod parts;
 mod remembered;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
+use self::guard::Guard;
 use self::notes::Notes;
 use self::remembered::Remembered;
 use super::build::{Build, OwnTerms, Setting, Threshold};
@@ -58,6 +60,7 @@ pub struct Afresh {
     run: Option<(Position, Box<Build>)>,
     results: Remembered,
     notes: Notes,
+    guard: Guard,
 }
 
 impl Afresh {
@@ -68,7 +71,7 @@ impl Afresh {
             true => world.restore_value("propagation")?.zip(Build::restore(world, words)?.map(Box::new)),
             false => None,
         };
-        Ok(Self { run, results, notes: Notes::restore(world)? })
+        Ok(Self { run, results, notes: Notes::restore(world)?, guard: Guard::default() })
     }
 
     /// Its terms then have the regions that a build would.
@@ -183,6 +186,7 @@ impl<A: Algebra> Propagator<A> {
         self.state.afresh.run = None;
         world.release_scratch();
         self.state.afresh.results.push(digest, &found)?;
+        self.state.afresh.guard.note_result();
         world.cheap_safe_point(|save| self.state.save(save))?;
         Ok(found)
     }
@@ -258,10 +262,15 @@ impl<A: Algebra> Propagator<A> {
             let stop = stops.get(position.values.len()).copied();
             let setting = setting(circuit, point, self.threshold, stop.unwrap_or(gates));
             if build.gates_done() < setting.end {
+                let pairs = build.pairs();
                 build.step(world, setting, &mut self.algebra)?;
                 position.seconds += std::mem::replace(&mut self.clock, Instant::now()).elapsed().as_secs_f64();
                 world.show_progress(build.own_terms() as u64, build.gates_done() as u64, gates as u64);
-                world.safe_point(|save| self.state.save(save))?;
+                if self.state.afresh.guard.is_due(build.pairs() - pairs) {
+                    world.commit(|save| self.state.save(save))?;
+                } else {
+                    world.safe_point(|save| self.state.save(save))?;
+                }
             } else if stop.is_some() {
                 let mut sum = [value(&mut self.algebra, build.settle(setting)?)?];
                 world.all_reduce(&mut sum, |a, b| a + b)?;

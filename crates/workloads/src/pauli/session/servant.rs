@@ -27,12 +27,11 @@ pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>
             world.answer(id, &postcard::to_stdvec(&report).expect("plain data serialises"))?;
         }
     }
-    let (mut propagator, mut counts) = (servant.propagator, [0; COUNTS_BYTES]);
-    if let Some(start) = propagator.notes_bytes().checked_sub(COUNTS_BYTES as u64) {
-        propagator.read_notes(world, start, &mut counts)?;
-    }
+    let mut propagator = servant.propagator;
+    let counts =
+        propagator.read_notes(world, propagator.notes_bytes().saturating_sub(COUNTS_BYTES as u64), COUNTS_BYTES)?;
     propagator.commit(world)?;
-    let [terms, pairs] = last_counts(counts);
+    let [terms, pairs] = last_counts(counts.try_into().unwrap_or_default());
     publish(world, Summary { terms, pairs, seconds: 0.0 }, Findings::default())
 }
 
@@ -46,9 +45,7 @@ impl<'a> Servant<'a> {
         drop(growth);
         match order.map_err(|error| Error::Malformed(format!("an order does not decode: {error}")))? {
             Order::Recall { start } => {
-                let count = self.propagator.notes_bytes().saturating_sub(start).min(NOTES_AT_ONCE as u64);
-                let mut bytes = vec![0; count as usize];
-                self.propagator.read_notes(world, start.min(self.propagator.notes_bytes()), &mut bytes)?;
+                let bytes = self.propagator.read_notes(world, start, NOTES_AT_ONCE)?;
                 Ok(Report::Notes { bytes, has_lost_steps: self.propagator.has_lost_gates() })
             }
             Order::Pass { part, is_last } => {
