@@ -12,22 +12,32 @@ const UNDIVIDED_BYTES: u64 = 2 << 20;
 /// The same for keys of thousands of qubits. A class that is too large must arrive before it can be refused.
 const UNDIVIDED_WIDE_BYTES: u64 = 5 << 20;
 
-/// Runs a job at the very budget that `plan` gives for it.
-fn solve_as_planned(scratch: &Scratch, options: &str) -> Value {
-    let need_bytes = scratch.json(&format!("plan job.json {options}"))["peak_rss_bytes"].as_u64().unwrap();
-    let result = scratch.json(&format!("solve job.json {options} --memory {need_bytes}"));
-    assert!(peak_bytes(&result) <= need_bytes, "{} is over {need_bytes} with {options}", peak_bytes(&result));
+/// Runs a job at the very budget that `plan` gives for it. Its points are also sent as requests, all at once.
+fn solve_as_planned(job: &Value, processes: u64) -> Value {
+    let (scratch, options) = (Scratch::new(), format!("job.json -n {processes}"));
+    scratch.write("job.json", job.to_string());
+    let need_bytes = scratch.json(&format!("plan {options}"))["peak_rss_bytes"].as_u64().unwrap();
+    let mut command = format!("solve {options} --memory {need_bytes} --json");
+    let points = job["evaluate_at"].as_array().map_or(&[][..], Vec::as_slice);
+    if !points.is_empty() {
+        scratch.write("points", points.iter().map(|point| format!("{point}\n")).collect::<String>());
+        command += " --points points";
+    }
+    let stdout = scratch.run(&command).expect(0, &[]).stdout;
+    let lines: Vec<Value> = serde_json::Deserializer::from_str(&stdout).into_iter().map(Result::unwrap).collect();
+    assert!(lines.len() > points.len() && lines.iter().all(|line| line["error"].is_null()), "{stdout:.500}");
+    let result = lines[lines.len() - 1].clone();
+    assert!(peak_bytes(&result) <= need_bytes, "{} is over {need_bytes} at P = {processes}", peak_bytes(&result));
     result
 }
 
 /// With four times the ranks or more, what the worst holds above the floor must at least halve.
 fn assert_promises(seeds: std::ops::Range<u8>, undivided_bytes: u64, draw: impl Fn(&mut Random) -> Value) {
     for seed in seeds {
-        let (mut random, scratch) = (Random::new(seed), Scratch::new());
+        let mut random = Random::new(seed);
         let job = draw(&mut random);
-        scratch.write("job.json", job.to_string());
         let processes = [1, random.between(4, 5), random.between(20, 24)];
-        let results = processes.map(|processes| solve_as_planned(&scratch, &format!("-n {processes}")));
+        let results = processes.map(|processes| solve_as_planned(&job, processes));
         results.iter().for_each(|result| assert_close(&job, &results[0], result));
         let floors = processes.map(|processes| peak_bytes(&solve(&doubling(8), &format!("-n {processes}"))));
         let above = [0, 1, 2].map(|at| peak_bytes(&results[at]).saturating_sub(floors[at] + undivided_bytes) >> 10);
@@ -49,6 +59,25 @@ fn wide_keys() {
 }
 
 #[test]
+fn many_parameters() {
+    assert_promises(5..7, UNDIVIDED_BYTES, |random| {
+        let (mut job, parameters) = (doubling(18), random.between(100_000, 200_000));
+        random.share_out_parameters(&mut job, parameters, [300, 500]);
+        job
+    });
+}
+
+#[test]
+fn many_waiting_points() {
+    assert_promises(7..9, UNDIVIDED_BYTES, |random| {
+        let (mut job, parameters) = (random.coupled_cluster(200, 6e-5), random.between(1500, 2500));
+        job["parameters"] = random.point(parameters, 10, 100);
+        job["evaluate_at"] = (0..random.between(100, 150)).map(|_| random.point(parameters, 10, 100)).collect();
+        job
+    });
+}
+
+#[test]
 fn a_replay_that_is_small_after_pruning() {
     assert_promises(9..11, UNDIVIDED_BYTES, |random| random.coupled_cluster(300, 6e-5));
 }
@@ -58,7 +87,6 @@ fn a_replay_that_is_small_after_pruning() {
 fn a_small_replay_is_shared_by_a_few_ranks_and_the_others_take_no_part() {
     let result = solve(&Random::new(11).coupled_cluster(300, 1.5e-4), "-n 96 --no-commit");
     let (peaks, routing) = (&result["peak_rss_bytes"], &result["routing_bytes"]);
-    println!("{peaks} {routing} {}", result["terms"]);
     assert!(peak_bytes(&result) <= peaks["median"].as_u64().unwrap() + (768 << 10), "{peaks}");
     assert!(routing["max"].as_u64() > Some(0) && routing["median"] == 0, "{routing}");
 }
