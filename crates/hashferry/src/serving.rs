@@ -113,7 +113,8 @@ impl World {
 
 /// An answer or a result that rank 0 hands over while it writes it, and so never holds whole.
 ///
-/// On the other ranks its methods do nothing, so all may run the same code.
+/// Nothing else may be published or answered until it is sent. On the other ranks its methods do nothing, so all may
+/// run the same code.
 #[derive(Default)]
 pub struct Letter {
     unsent: Vec<u8>,
@@ -162,7 +163,7 @@ impl Letter {
             return Ok(None);
         }
         self.send_part(world)?;
-        world.publish(&[])?;
+        world.hand_over(Vec::new())?;
         Ok(world.links.agent.is_none().then_some(self.unsent))
     }
 

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use hashferry_control::{Requests, random_bytes};
+use rustix::process::{Resource, getrlimit};
 
 use crate::bounds::{REQUEST_BYTES_AT_ONCE, REQUESTS_AT_ONCE, WAITING_REQUEST_BYTES};
 use crate::mailbox;
@@ -67,9 +68,11 @@ impl Queue {
     /// Those that rank 0 is shown next, if any are waiting.
     pub fn oldest(&self) -> Option<Requests> {
         let mut bytes = self.waiting.front()?.len();
+        // They go into a memory file, which `ulimit -f` holds like any other.
+        let most_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX).min(REQUEST_BYTES_AT_ONCE as u64);
         let further = self.waiting.iter().take(REQUESTS_AT_ONCE).skip(1).take_while(|request| {
             bytes += request.len();
-            bytes <= REQUEST_BYTES_AT_ONCE
+            bytes as u64 <= most_bytes
         });
         Some((self.first_id, self.waiting.iter().take(1 + further.count()).cloned().collect()))
     }

@@ -24,7 +24,7 @@ impl World {
         if self.state.is_catching_up() { Ok(()) } else { self.hand_over(result.to_vec()) }
     }
 
-    fn hand_over(&mut self, result: Vec<u8>) -> Result<()> {
+    pub(crate) fn hand_over(&mut self, result: Vec<u8>) -> Result<()> {
         let Some(agent) = &mut self.links.agent else { return Ok(()) };
         let message = ToAgent::Publish(result);
         agent.tell(&message, &[])?;

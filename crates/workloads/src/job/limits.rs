@@ -12,13 +12,13 @@ pub const LAYERS: u64 = 1 << 24;
 /// The window of a layer is at most 2^32 wide, so a larger spread would only shift it away.
 pub const SPREAD: u64 = 32;
 
-/// Evaluations in one job file. Their results are held in memory until the end.
+/// Evaluations in one job file. The ranks hold their results between them until the end.
 pub const EVALUATIONS: u64 = 1 << 20;
 
 /// A key takes two bits a qubit, so this is 16 KiB a term.
 pub const QUBITS: u64 = 1 << 16;
 
-/// Every process holds one gradient, which is 8 MiB at this size.
+/// Every machine holds the points, and the launcher the gradients. Each takes 8 MiB at this size.
 pub const PARAMETERS: u64 = 1 << 20;
 
 /// Gradient entries over all points. The whole result travels in one control message.

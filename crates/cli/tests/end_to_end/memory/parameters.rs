@@ -109,6 +109,19 @@ fn waiting_points_keep_to_the_planned_budget() {
 }
 
 #[test]
+fn waiting_points_keep_to_a_limit_on_the_size_of_files() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", ring(120, 50_000, 1).to_string());
+    let expected = replies(&scratch, 50_000, 8, "-n 2");
+    // That is 1 or 2 MiB, by the shell's size of block.
+    let mut command = scratch.command_after("ulimit -f 2048", "solve job.json --points points -n 2 --no-commit");
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let lines = str::from_utf8(&output.stdout).unwrap().lines().skip(1);
+    assert!(lines.map(|line| serde_json::from_str::<Value>(line).unwrap()).eq(expected));
+}
+
+#[test]
 fn passes_of_several_points_leave_room_for_later_results() {
     let (scratch, job) = (Scratch::new(), ring(120, 40_000, 48));
     scratch.write("job.json", job.to_string());
