@@ -562,7 +562,9 @@ class Propagator:
     and gets the evaluations that were finished at once.
 
     The pairs are those that terms ask for at `point`. A term asks if its coefficient times the sine is larger in size
-    than `min_coefficient`. Each rule gets a block of keys, one to a row, and returns an element for each:
+    than `min_coefficient`. A gate with a parameter, if its sine is smaller than `slope_floor`, also gets the pairs that
+    its slope needs. The default is from 0.001 to 0.1, as for a job. Each rule gets a block of keys, one to a row, and
+    returns an element for each:
 
     - `is_negative(shift, keys)`: whether `key ^ shift` gains -sin, and not +sin, times the key's coefficient.
     - `worth(keys)`: what a coefficient of 1 adds to the value.
@@ -581,6 +583,7 @@ class Propagator:
         worth: Callable[[NDArray[np.uint64]], ArrayLike],
         keep: Callable[[NDArray[np.uint64]], ArrayLike] | None = None,
         min_coefficient: float | None = None,
+        slope_floor: float | None = None,
         block_terms: int | None = None,
     ) -> Propagator: ...
     def __call__(self, point: _Point) -> tuple[float, NDArray[np.float64]]:

@@ -64,7 +64,9 @@ impl PyPropagator {
 #[pymethods]
 impl PyPropagator {
     #[new]
-    #[pyo3(signature = (world, circuit, point, *, is_negative, worth, keep=None, min_coefficient=None, block_terms=None))]
+    #[pyo3(signature = (
+        world, circuit, point, *, is_negative, worth, keep=None, min_coefficient=None, slope_floor=None, block_terms=None
+    ))]
     #[allow(clippy::too_many_arguments, reason = "Python passes them by name")]
     fn new(
         world: Bound<'_, PyWorld>,
@@ -74,6 +76,7 @@ impl PyPropagator {
         worth: Py<PyAny>,
         keep: Option<Py<PyAny>>,
         min_coefficient: Option<f64>,
+        slope_floor: Option<f64>,
         block_terms: Option<u32>,
     ) -> PyResult<Self> {
         let py = world.py();
@@ -83,7 +86,10 @@ impl PyPropagator {
         let block_terms = block_terms.map_or(BLOCK_TERMS, |terms| terms as usize);
         let algebra = Callbacks { signs: is_negative, keep, worth, words: circuit.words, block_terms };
         let circuit = circuit.take()?.finish();
-        let inner = world.get().call(py, |world| Propagator::new(world, circuit, algebra, &point, min_coefficient))?;
+        let inner = world.get().call(py, |world| {
+            let mut inner = Propagator::new(world, circuit, algebra, &point, min_coefficient)?;
+            slope_floor.map_or(Ok(()), |floor| inner.set_slope_floor(floor)).map(|()| inner)
+        })?;
         Ok(Self { world: world.unbind(), inner: Mutex::new(Some(inner)) })
     }
 

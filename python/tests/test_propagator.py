@@ -102,6 +102,15 @@ def test_an_optimiser_drives_it_and_a_bad_point_does_no_harm() -> None:
             propagator([1.0])
 
 
+@pytest.mark.parametrize(("floor", "pairs"), [(None, 1), (0, 0), (1e-5, 0), (0.5, 1)])
+def test_a_small_angle_gets_its_pair_from_the_slope_floor(floor: float | None, pairs: int) -> None:
+    with hashferry.join("floor") as world:
+        propagator = one_qubit(world, min_coefficient=1e-4, slope_floor=floor, worth=lambda keys: keys[:, 0] != Z)
+        propagator.move_to([1e-6])
+        assert propagator.summary()["pairs"] == pairs
+        assert propagator([0.0])[1] == pytest.approx([pairs])
+
+
 @pytest.mark.parametrize(
     ("rule", "complaint"), [(lambda _: 1 / 0, "ZeroDivisionError"), (lambda keys: keys, "has the shape")]
 )

@@ -122,7 +122,7 @@ typedef struct hf_stats {
     uint64_t messages;
     // Rings to other ranks and to its router.
     uint64_t links;
-    // Rounds over the job's life.
+    // Rounds since the job began or was last resized.
     uint64_t rounds;
 } hf_stats;
 
@@ -872,6 +872,10 @@ hf_status hf_propagator_new(struct hf_world *world,
                             const double *point,
                             const double *min_coefficient,
                             struct hf_propagator **propagator);
+
+// Gives a gate with a parameter, if its sine is smaller in size than `floor`, the pairs that its slope needs. The
+// default is from 0.001 to 0.1, by `min_coefficient`, and 0 adds none. All ranks must do the same.
+hf_status hf_propagator_set_slope_floor(struct hf_world *world, struct hf_propagator *propagator, double floor);
 
 // Says how many evaluations are to come, for the progress display.
 hf_status hf_propagator_expect(struct hf_world *world, struct hf_propagator *propagator, uint64_t evaluations);

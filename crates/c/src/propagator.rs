@@ -129,6 +129,17 @@ pub unsafe extern "C" fn hf_propagator_new(
     })
 }
 
+/// Gives a gate with a parameter, if its sine is smaller in size than `floor`, the pairs that its slope needs. The
+/// default is from 0.001 to 0.1, by `min_coefficient`, and 0 adds none. All ranks must do the same.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_propagator_set_slope_floor(
+    world: *mut hf_world,
+    propagator: *mut hf_propagator,
+    floor: f64,
+) -> hf_status {
+    enter_propagator(world, propagator, |_, inner, _| unfinished(inner.as_mut())?.set_slope_floor(floor))
+}
+
 /// Says how many evaluations are to come, for the progress display.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_propagator_expect(

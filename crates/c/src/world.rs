@@ -152,7 +152,7 @@ pub struct hf_stats {
     pub messages: u64,
     /// Rings to other ranks and to its router.
     pub links: u64,
-    /// Rounds over the job's life.
+    /// Rounds since the job began or was last resized.
     pub rounds: u64,
 }
 

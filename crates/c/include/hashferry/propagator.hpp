@@ -117,6 +117,10 @@ public:
     // Makes later evaluations use the pairs of another point, which takes a new build.
     void move_to(Point point) { call(hf_propagator_move_to, whole(point)); }
 
+    // Gives a gate with a parameter, if its sine is smaller in size than `floor`, the pairs that its slope needs. The
+    // default is from 0.001 to 0.1, by `min_coefficient`, and 0 adds none.
+    void set_slope_floor(double floor) { call(hf_propagator_set_slope_floor, floor); }
+
     // Says how many evaluations are to come, for the progress display.
     void expect(uint64_t evaluations) { call(hf_propagator_expect, evaluations); }
 

@@ -56,6 +56,8 @@ int main(int count, char** arguments) {
     REFUSED(hf_propagator_evaluate(world, propagator, NULL, 1, values, NULL, NULL), "`points` is NULL");
     REFUSED(hf_propagator_evaluate(world, propagator, &nowhere, 1, values, NULL, NULL), "not finite");
     REFUSED(hf_propagator_move_to(world, propagator, &nowhere), "not finite");
+    REFUSED(hf_propagator_set_slope_floor(world, propagator, -1), "slope_floor");
+    OK(hf_propagator_set_slope_floor(world, propagator, 0.5));
     OK(hf_propagator_expect(world, propagator, 2));
     const hf_status status = hf_propagator_evaluate(world, propagator, points, 2, values, gradients, NULL);
     if (status != HF_OK) return hf_fail(world, status, NULL), 1;

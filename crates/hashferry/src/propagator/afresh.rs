@@ -14,7 +14,7 @@ use zerocopy::IntoBytes;
 use self::guard::Guard;
 use self::notes::Notes;
 use self::remembered::Remembered;
-use super::build::{Build, OwnTerms, Setting, Threshold};
+use super::build::{Build, OwnTerms, Setting, Threshold, is_constant};
 use super::limits::{self, BUILD_WORK};
 use super::{Algebra, Circuit, Phase, Point, Propagator, log, outgrown};
 use crate::error::require;
@@ -49,7 +49,7 @@ struct Position {
     circuit: u64,
     /// Once it has passed all gates, their [`Circuit::digest_up_to`].
     passed: Option<u64>,
-    /// The observable's sum of squares, in the circuit's unit.
+    /// The observable's sum of squares, in the circuit's unit, and without its constant.
     squares: f64,
     values: Vec<f64>,
     seconds: f64,
@@ -65,12 +65,23 @@ pub struct Afresh {
 
 impl Afresh {
     /// The results are from the last commit, at this P or at another.
-    pub fn restore(world: &mut World, words: usize) -> Result<Self> {
+    pub fn restore(world: &mut World, circuit: &Circuit) -> Result<Self> {
         let results = Remembered::restore(world)?;
-        let run = match world.saved().has("propagation")? {
-            true => world.restore_value("propagation")?.zip(Build::restore(world, words)?.map(Box::new)),
+        let mut run: Option<(Position, _)> = match world.saved().has("propagation")? {
+            true => world.restore_value("propagation")?.zip(Build::restore(world, circuit.words())?.map(Box::new)),
             false => None,
         };
+        // Release 752b25e, which had no notes, counted the constant's square too.
+        if let Some((position, _)) = &mut run
+            && !world.saved().has("notes")?
+        {
+            let mut constant = 0.0;
+            circuit.each_term(|key, coefficient| {
+                constant += coefficient * f64::from(is_constant(key));
+                Ok(())
+            })?;
+            position.squares -= (constant / circuit.unit()).powi(2);
+        }
         Ok(Self { run, results, notes: Notes::restore(world)?, guard: Guard::default() })
     }
 
@@ -153,7 +164,7 @@ impl<A: Algebra> Propagator<A> {
         let count = terms.coefficients().iter().filter(|coefficient| coefficient.abs() > least).count();
         let mut sums = read(&mut self.algebra, terms)?;
         let own = sums.len();
-        sums.extend([value(&mut self.algebra, terms)?, squares(&self.circuit, terms), count as f64]);
+        sums.extend([value(&mut self.algebra, terms)?, squares(&self.circuit, terms)?, count as f64]);
         world.all_reduce(&mut sums, |a, b| a + b)?;
         let [value, squares, count] = sums.split_off(own).try_into().expect("three were added");
         self.state.progress.largest_block = self.state.progress.largest_block.max(largest_block);
@@ -202,7 +213,7 @@ impl<A: Algebra> Propagator<A> {
         self.check_shape(&circuit)?;
         self.tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
         self.circuit = circuit;
-        Ok(())
+        self.name_build()
     }
 
     fn request(&self, point: &Point<'_>, stops: &[usize]) -> u64 {
@@ -294,7 +305,7 @@ fn start(
     world.discard_journal();
     let setting = setting(circuit, point, threshold, circuit.gate_count());
     let mut build = Box::new(Build::start(world, setting)?);
-    let mut sum = [squares(circuit, build.settle(setting)?)];
+    let mut sum = [squares(circuit, build.settle(setting)?)?];
     world.all_reduce(&mut sum, |a, b| a + b)?;
     Ok((Position { squares: sum[0], ..Position::default() }, build))
 }
@@ -315,8 +326,14 @@ fn value(algebra: &mut impl Algebra, terms: OwnTerms<'_>) -> Result<f64> {
     Ok(sum)
 }
 
-fn squares(circuit: &Circuit, terms: OwnTerms<'_>) -> f64 {
-    let unit = circuit.unit();
+/// No gate changes the constant, and a large one would round the other squares away.
+fn squares(circuit: &Circuit, terms: OwnTerms<'_>) -> Result<f64> {
+    let (unit, mut sum) = (circuit.unit(), 0.0);
     // Sums of a few at a time keep the rounding of many millions small.
-    terms.coefficients().chunks(4096).map(|some| some.iter().map(|own| (own / unit).powi(2)).sum::<f64>()).sum()
+    terms.each_batch(|keys, coefficients| {
+        let others = keys.chunks_exact(circuit.words()).zip(coefficients).filter(|(key, _)| !is_constant(key));
+        sum += others.map(|(_, own)| (own / unit).powi(2)).sum::<f64>();
+        Ok(())
+    })?;
+    Ok(sum)
 }

@@ -25,22 +25,6 @@ impl Angle {
         }
     }
 
-    /// θ in a build at a point. A gate whose sine is 0 makes no pair, and would then have no slope, so one with a
-    /// parameter is built a little further on. Each parameter takes another step, lest two gates undo each other.
-    pub fn built_at(self, point: &[f64]) -> f64 {
-        self.built_from(self.at(point))
-    }
-
-    pub(super) fn built_from(self, radians: f64) -> f64 {
-        match self {
-            Self::Parameter { index, scale } if libm::sin(radians).abs() < 1e-6 => {
-                let step = 0.1 + 0.025 * f64::from(index.wrapping_mul(0x9E37_79B9)) / f64::from(u32::MAX);
-                radians + (scale * step).clamp(-0.5, 0.5)
-            }
-            _ => radians,
-        }
-    }
-
     /// The exact sine and cosine, if the angle is fixed and within rounding of a multiple of π/2.
     pub fn quarter_turns(self) -> Option<(f64, f64)> {
         let Self::Fixed(angle) = self else { return None };

@@ -85,9 +85,10 @@ impl<A: Algebra> Propagator<A> {
         mut points: &[Point<'_>],
         mut found: impl FnMut(&mut World, &Evaluations, usize) -> Result<()>,
     ) -> Result<()> {
-        let build = self.digest();
+        let (build, released) = (self.digest(), self.released_digest());
         while let [point, rest @ ..] = points
-            && let Some(entry) = self.state.log.recall(world, || log::digest(build, point))?
+            && let Some(entry) =
+                self.state.log.recall(world, || [build, released].map(|build| log::digest(build, point)))?
         {
             self.count_evaluations(1);
             found(world, &self.state.log.entries, entry)?;

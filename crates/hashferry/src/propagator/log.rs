@@ -45,13 +45,14 @@ impl Log {
         self.entries.len() - self.asked
     }
 
-    /// The number of the next entry, if there is one and it has this digest.
-    pub fn recall(&mut self, world: &mut World, digest: impl FnOnce() -> u64) -> Result<Option<usize>> {
+    /// The number of the next entry, if there is one and it has one of these digests.
+    pub fn recall(&mut self, world: &mut World, digests: impl FnOnce() -> [u64; 2]) -> Result<Option<usize>> {
         if self.ahead() == 0 {
             return Ok(None);
         }
         let next = self.asked as u64;
-        if ![0, digest()].contains(&self.digests.read(world, next..next + 1)?[0]) {
+        let stored = self.digests.read(world, next..next + 1)?[0];
+        if stored != 0 && !digests().contains(&stored) {
             return self.resize(self.asked).map(|()| None);
         }
         self.asked += 1;

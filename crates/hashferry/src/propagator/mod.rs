@@ -122,7 +122,7 @@ impl<A: Algebra> Propagator<A> {
         self.check(&point)?;
         self.point_room.resize(point.room_bytes())?;
         self.point = point.into_owned();
-        Ok(())
+        self.name_build()
     }
 
     /// Says how many evaluations are to come, for the progress display.

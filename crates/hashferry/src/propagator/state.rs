@@ -85,7 +85,7 @@ impl State {
         if saved.is_some_and(|saved| (saved.words, saved.parameters) != (origin.words, origin.parameters)) {
             world.forget_saved_regions();
         }
-        let (log, afresh) = (Log::restore(world, origin.parameters)?, Afresh::restore(world, origin.words)?);
+        let (log, afresh) = (Log::restore(world, origin.parameters)?, Afresh::restore(world, circuit)?);
         let mut state = Self { progress: Progress::default(), origin, phase: Phase::Unbuilt, log, afresh };
         if !world.saved().has("propagator")? {
             if world.is_resumed() {

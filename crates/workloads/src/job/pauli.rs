@@ -108,12 +108,6 @@ impl PauliJob {
         self.additions.method == Method::Afresh && u64::from(self.qubits) <= limits::GROWING_QUBITS
     }
 
-    /// The room, in numbers, that a point's propagation afresh takes in an answer.
-    pub(crate) fn fresh_numbers(&self) -> usize {
-        let Additions { method, cuts, pool, .. } = &self.additions;
-        if *method == Method::Replayed { 0 } else { 16 + cuts.len() + pool.len() }
-    }
-
     /// The points to evaluate: `parameters`, then each of `evaluate_at`.
     pub fn points(&self) -> impl Iterator<Item = &[f64]> {
         std::iter::once(&self.parameters).chain(&self.evaluate_at).map(Vec::as_slice)

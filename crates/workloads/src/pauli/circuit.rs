@@ -29,9 +29,8 @@ pub struct Header {
     algebra_bytes: u32,
     readout_bytes: u32,
     pub min_coefficient: Option<f64>,
+    slope_floor: Option<f64>,
     pub method: Method,
-    /// See [`PauliJob::fresh_numbers`].
-    pub fresh_numbers: usize,
     pub mode: Mode,
 }
 
@@ -47,8 +46,8 @@ pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
         algebra_bytes: algebra.len() as u32,
         readout_bytes: readout.len() as u32,
         min_coefficient: job.min_coefficient,
+        slope_floor: job.additions.slope_floor,
         method: job.additions.method,
-        fresh_numbers: job.fresh_numbers(),
         mode,
     };
     let mut bytes = vec![0; HEADER_BYTES];
@@ -100,7 +99,11 @@ impl Payload {
 
     /// It takes up what the last commit holds.
     pub fn propagator(&self, world: &mut World) -> Result<Propagator<Strings>> {
-        Propagator::new(world, self.circuit()?, self.algebra()?, &self.point(0)?, self.header.min_coefficient)
+        let Header { min_coefficient, slope_floor, .. } = self.header;
+        let mut propagator =
+            Propagator::new(world, self.circuit()?, self.algebra()?, &self.point(0)?, min_coefficient)?;
+        slope_floor.map_or(Ok(()), |floor| propagator.set_slope_floor(floor))?;
+        Ok(propagator)
     }
 
     pub fn circuit(&self) -> Result<Circuit> {

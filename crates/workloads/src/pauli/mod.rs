@@ -17,6 +17,8 @@ mod session;
 #[cfg(test)]
 mod size_tests;
 mod sizing;
+#[cfg(test)]
+mod slope_tests;
 mod strings;
 #[cfg(test)]
 mod tests;

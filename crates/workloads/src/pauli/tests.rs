@@ -18,7 +18,7 @@ pub(super) fn solve(job: &PauliJob, processes: u32) -> Answer {
     answers.swap_remove(0).expect("it is not only counted")
 }
 
-fn results(answer: &Answer) -> (u64, u64, &[Expectation]) {
+pub(super) fn results(answer: &Answer) -> (u64, u64, &[Expectation]) {
     let Results::Pauli { pairs, evaluations } = &answer.results else { panic!("not a pauli answer") };
     (answer.terms, *pairs, evaluations)
 }
@@ -154,7 +154,7 @@ proptest! {
     }
 
     #[test]
-    fn larger_jobs_of_few_angles_match_the_reference(job in jobs_of_few_angles(8, 140), processes in 1..9u32) {
+    fn larger_jobs_of_few_angles_match_the_reference(job in jobs_of_few_angles(9, 250), processes in 1..9u32) {
         assert_matches_reference(&PauliJob { max_weight: None, ..job }, processes);
     }
 

@@ -19,7 +19,8 @@ fn operator(
     job.additions.cliffords.iter_mut().for_each(|gate| gate.after -= cut.rotations);
     job.gates.iter_mut().for_each(|gate| gate.angle = Angle::Fixed(gate.angle.at(point)));
     let job = without_cliffords(&job);
-    let circuit = Circuit::build(&job, fits)?;
+    let exact_turn = |angle: Angle| angle.quarter_turns().filter(|_| job.min_coefficient > Some(0.0));
+    let circuit = Circuit::build_with(&job, |angle| exact_turn(angle).unwrap_or(angle.at(point).sin_cos()), fits)?;
     Ok((circuit.built_terms().collect(), circuit.pairs()))
 }
 

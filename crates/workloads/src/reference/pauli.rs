@@ -139,9 +139,8 @@ pub fn worth(job: &PauliJob, string: &[Factor]) -> f64 {
     if only_z(string) { string.iter().map(sign).product() } else { 0.0 }
 }
 
-/// Applies a layer. Its transpose is the same layer at the opposite angle.
-fn rotate(values: &mut [f64], anticommuting: &[usize], pairs: &[Pair], angle: f64) {
-    let (sin, cos) = angle.sin_cos();
+/// Applies a layer, given its sine and cosine. Its transpose is the same layer at the opposite angle.
+fn rotate(values: &mut [f64], anticommuting: &[usize], pairs: &[Pair], (sin, cos): (f64, f64)) {
     let before: Vec<_> = pairs.iter().map(|pair| (values[pair.first], values[pair.second])).collect();
     anticommuting.iter().for_each(|&term| values[term] *= cos);
     for (pair, (first, second)) in pairs.iter().zip(before) {
@@ -161,6 +160,59 @@ fn mark(values: &mut [f64], anticommuting: &[usize], pairs: &[Pair], angle: Angl
     }
 }
 
+/// What each term would gain if one small gate on a path to it had its sine raised to the slope floor.
+#[derive(Default)]
+struct FirstOrders {
+    /// Over all such paths, each with its sign and with the weight of the small gate's parameter.
+    sums: Vec<f64>,
+    /// The size of the largest.
+    largest: Vec<f64>,
+}
+
+impl FirstOrders {
+    fn floor(job: &PauliJob) -> f64 {
+        let sizes = job.observable.iter().filter(|term| !term.pauli.is_empty()).map(|term| term.coefficient.abs());
+        let share = job.min_coefficient.unwrap_or(0.0) / sizes.fold(f64::MIN_POSITIVE, f64::max);
+        job.additions.slope_floor.unwrap_or((2.0 * share.sqrt()).clamp(1e-3, 0.1)).min(1.0)
+    }
+
+    /// A gate's raised sine, and the same with its weight and sign. Both are 0 unless the gate is small.
+    fn raise(job: &PauliJob, angle: Angle, floor: f64) -> (f64, f64) {
+        match angle {
+            Angle::Parameter { index, scale } if scale != 0.0 && angle.at(&job.parameters).sin().abs() < floor => {
+                let fraction = (u64::from(index) * 2_654_435_769 % (1 << 32)) as f64 / 2f64.powi(32);
+                (floor, floor * (1.0 - fraction / 2.0) * scale.signum())
+            }
+            _ => (0.0, 0.0),
+        }
+    }
+
+    /// It is 0 for all until a small gate has come.
+    fn size(&self, term: usize) -> f64 {
+        self.sums.get(term).map_or(0.0, |sum| sum.abs().max(self.largest[term]))
+    }
+
+    /// Applies a layer, given the coefficients from before it.
+    fn rotate(&mut self, values: &[f64], anticommuting: &[usize], pairs: &[Pair], turn: (f64, f64), raise: (f64, f64)) {
+        let ((sin, cos), (raised, weighted)) = (turn, raise);
+        if self.sums.is_empty() && raised == 0.0 {
+            return;
+        }
+        self.sums.resize(values.len(), 0.0);
+        self.largest.resize(values.len(), 0.0);
+        let given = |term: usize| (sin.abs() * self.largest[term]).max(raised * values[term].abs());
+        let gains: Vec<_> = pairs.iter().map(|pair| (given(pair.second), given(pair.first))).collect();
+        anticommuting.iter().for_each(|&term| self.largest[term] *= cos.abs());
+        rotate(&mut self.sums, anticommuting, pairs, turn);
+        for (&Pair { first, second, sign }, gains) in pairs.iter().zip(gains) {
+            self.largest[first] = self.largest[first].max(gains.0);
+            self.largest[second] = self.largest[second].max(gains.1);
+            self.sums[second] += sign * weighted * values[first];
+            self.sums[first] -= sign * weighted * values[second];
+        }
+    }
+}
+
 pub struct Circuit<'a> {
     job: &'a PauliJob,
     strings: Strings,
@@ -172,25 +224,40 @@ pub struct Circuit<'a> {
 impl<'a> Circuit<'a> {
     /// `fits` is shown the bytes needed so far, as they grow.
     pub fn build(job: &'a PauliJob, fits: impl Fn(u64) -> Result<(), TooLarge>) -> Result<Self, TooLarge> {
+        Self::build_with(job, |angle| angle.at(&job.parameters).sin_cos(), fits)
+    }
+
+    /// `turn` gives a gate's sine and cosine.
+    pub fn build_with(
+        job: &'a PauliJob,
+        turn: impl Fn(Angle) -> (f64, f64),
+        fits: impl Fn(u64) -> Result<(), TooLarge>,
+    ) -> Result<Self, TooLarge> {
         let mut circuit = Self { job, strings: Strings::default(), layers: Vec::new(), built: Vec::new() };
         for term in &job.observable {
             circuit.strings.number(&term.pauli);
         }
-        let (mut values, mut layer_bytes) = (circuit.observable(), 0);
+        let (mut values, mut first_orders, mut layer_bytes) = (circuit.observable(), FirstOrders::default(), 0);
+        let floor = FirstOrders::floor(job);
         if job.min_coefficient.is_none() {
             values.fill(1.0);
         }
         for (number, gate) in job.gates.iter().rev().enumerate() {
-            let angle = gate.angle.built_at(&job.parameters);
+            let (turn, raise) = (turn(gate.angle), FirstOrders::raise(job, gate.angle, floor));
             let anticommuting = circuit.strings.anticommuting(gate, values.len());
             let sine = match job.min_coefficient {
-                Some(_) => angle.sin(),
+                Some(_) => turn.0,
                 None => gate.angle.quarter_turns().map_or(1.0, |turn| turn.0),
             };
-            let pairs = circuit.find_pairs(gate, sine.abs(), &anticommuting, &values);
+            let offer =
+                |term: usize| (sine.abs().max(raise.0) * values[term].abs()).max(sine.abs() * first_orders.size(term));
+            let pairs = circuit.find_pairs(gate, &anticommuting, offer);
             values.resize(circuit.strings.by_number.len(), 0.0);
             match job.min_coefficient {
-                Some(_) => rotate(&mut values, &anticommuting, &pairs, angle),
+                Some(_) => {
+                    first_orders.rotate(&values, &anticommuting, &pairs, turn, raise);
+                    rotate(&mut values, &anticommuting, &pairs, turn);
+                }
                 None => mark(&mut values, &anticommuting, &pairs, gate.angle),
             }
             let snapshot_bytes = if number % circuit.stretch() == 0 { size_of_val(&values[..]) } else { 0 };
@@ -203,10 +270,11 @@ impl<'a> Circuit<'a> {
         Ok(Self { built: values, ..circuit })
     }
 
-    fn find_pairs(&mut self, gate: &Gate, sin: f64, anticommuting: &[usize], values: &[f64]) -> Vec<Pair> {
+    /// A term asks if its `offer` is over the threshold.
+    fn find_pairs(&mut self, gate: &Gate, anticommuting: &[usize], offer: impl Fn(usize) -> f64) -> Vec<Pair> {
         let mut pairs = Vec::new();
         for &asker in anticommuting {
-            if sin * values[asker].abs() <= self.job.min_coefficient.unwrap_or(0.0) {
+            if offer(asker) <= self.job.min_coefficient.unwrap_or(0.0) {
                 continue;
             }
             let (partner, sign) = product(&gate.pauli, &self.strings.by_number[asker]);
@@ -250,7 +318,7 @@ impl<'a> Circuit<'a> {
         values.resize(layer.terms, 0.0);
         let anticommuting = self.strings.anticommuting(layer.gate, layer.terms);
         let before = anticommuting.iter().map(|&term| values[term]).collect();
-        rotate(values, &anticommuting, &layer.pairs, layer.gate.angle.at(point));
+        rotate(values, &anticommuting, &layer.pairs, layer.gate.angle.at(point).sin_cos());
         (anticommuting, before)
     }
 
@@ -278,7 +346,7 @@ impl<'a> Circuit<'a> {
                     }));
                     gradient[index as usize].add(scale * (angle.cos() * turn - angle.sin() * shrink));
                 }
-                rotate(&mut adjoints, &anticommuting, &layer.pairs, -angle);
+                rotate(&mut adjoints, &anticommuting, &layer.pairs, (-angle).sin_cos());
             }
         }
         Expectation { value, gradient: gradient.into_iter().map(CarefulSum::total).collect() }

@@ -4,8 +4,10 @@ use multiversion::multiversion;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::classes::mix;
+use super::first_order::FirstOrder;
 use super::messages::Term;
-use super::rotations::{Rotations, Threshold};
+use super::rotations::Rotations;
+use super::threshold::Threshold;
 use crate::error::require;
 use crate::propagator::Algebra;
 use crate::propagator::data::bits::set_bits;
@@ -31,10 +33,20 @@ pub struct Cell {
     visit: u32,
 }
 
+/// A term's first order, like its cell's value.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct FirstOrderCell {
+    pub value: FirstOrder,
+    before: FirstOrder,
+}
+
 /// A stage's gates, in the forms that blocks need.
 pub struct Gates<'a> {
     rotations: &'a Rotations,
     threshold: Threshold,
+    /// Whether the terms come with them.
+    pub has_first_orders: bool,
     /// From a key to its mask and its hash.
     maps: &'a KeyMap<2>,
     /// Each gate's shift, and its images.
@@ -43,14 +55,20 @@ pub struct Gates<'a> {
 }
 
 impl<'a> Gates<'a> {
-    pub fn new(rotations: &'a Rotations, threshold: Threshold, words: usize, maps: &'a mut KeyMap<2>) -> Self {
+    pub fn new(
+        rotations: &'a Rotations,
+        threshold: Threshold,
+        has_first_orders: bool,
+        words: usize,
+        maps: &'a mut KeyMap<2>,
+    ) -> Self {
         maps.clear();
         rotations.window.tests.add_to(maps, 0);
         maps.add(1, (0..64 * words as u32).map(|bit| (bit, mix(u64::from(bit) + 1))));
         let mut shifts = vec![0; words * rotations.window.len()];
         shifts.chunks_mut(words).zip(rotations.window.shifts()).for_each(|(key, bits)| flip(key, bits));
         let images = rotations.window.shifts().map(|bits| maps.of_bits(bits)).collect();
-        Self { rotations, threshold, maps, shifts, images }
+        Self { rotations, threshold, has_first_orders, maps, shifts, images }
     }
 }
 
@@ -59,6 +77,8 @@ pub struct Block {
     words: usize,
     pub keys: Buffer<u64>,
     pub cells: Buffer<Cell>,
+    /// One for each cell, or none.
+    pub first_orders: Buffer<FirstOrderCell>,
     /// For each term, the one that arrived and that it stems from.
     pub origins: Buffer<u32>,
     /// For each 64 terms and each gate, the terms that it acts on.
@@ -81,6 +101,7 @@ impl Block {
             words,
             keys: Buffer::new(budget),
             cells: Buffer::new(budget),
+            first_orders: Buffer::new(budget),
             origins: Buffer::new(budget),
             acting: Buffer::new(budget),
             index: Buffer::new(budget),
@@ -150,20 +171,35 @@ impl Block {
             index[find(index, hash as u32, |_| false)] = term as u32;
             note_acting(acting, term, mask);
         }
+        self.first_orders.clear();
+        if gates.has_first_orders {
+            for &offset in offsets {
+                let value = Term(&arrived[offset as usize..]).first_order(words);
+                self.first_orders.push(FirstOrderCell { value, ..FirstOrderCell::default() })?;
+            }
+        }
         Ok(())
     }
 
     /// Scales the terms that a gate acts on, and lists those that are large enough to ask.
     #[inline(always)]
-    fn scale(&mut self, gate: usize, (sin, cos): (f64, f64), least: f64) -> Result<()> {
+    fn scale<const HAS_FIRST_ORDERS: bool>(&mut self, gate: usize, gates: &Gates<'_>) -> Result<()> {
+        let ((sin, cos), raised_sine) = (gates.rotations.turns[gate], gates.rotations.raised_sine(gate));
+        let (first_orders, least) = (&mut self.first_orders[..], gates.threshold.least());
         self.askers.set_len(self.cells.len() + 1)?;
         let (cells, askers, mut count) = (&mut self.cells[..], &mut self.askers[..], 0);
         for (row, acting) in self.acting.iter().enumerate() {
             for term in set_bits(acting[gate % STAGE_GATES]).map(|bit| 64 * row + bit) {
                 let cell = &mut cells[term];
                 (cell.before, cell.value) = (cell.value, cell.value * cos);
+                let mut asks = raised_sine * cell.before.abs() > least;
+                if HAS_FIRST_ORDERS {
+                    let cell = &mut first_orders[term];
+                    (cell.before, cell.value) = (cell.value, cell.value.times(cos));
+                    asks |= sin.abs() * cell.before.size() > least;
+                }
                 askers[count] = term as u32;
-                count += usize::from(sin.abs() * cell.before.abs() > least);
+                count += usize::from(asks);
             }
         }
         self.askers.truncate(count);
@@ -259,6 +295,22 @@ impl Block {
         self.pairs.truncate(pair_count);
         Ok(())
     }
+
+    /// Hands first orders along the pairs from `first` on, which are all those of one gate.
+    #[inline(always)]
+    fn pair_first_orders(&mut self, first: usize, gate: usize, rotations: &Rotations) -> Result<()> {
+        self.first_orders.resize(self.cells.len(), FirstOrderCell::default())?;
+        let (cells, visits, first_orders) = (&self.cells[..], &self.visits[..], &mut self.first_orders[..]);
+        let (sin, raise) = (rotations.turns[gate].0, rotations.raises[gate]);
+        for pair in &self.pairs[first..] {
+            let ends = [pair.from, pair.to].map(|visit| visits[visit as usize] as usize);
+            let gains = ends.map(|end| first_orders[end].before.times(sin).and(raise.times(cells[end].before)));
+            for (end, gain) in [(ends[0], gains[1].times(-1.0)), (ends[1], gains[0])] {
+                first_orders[end].value = first_orders[end].value.and(gain);
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The slot of the term that `is_wanted`, or else a vacant one.
@@ -311,8 +363,9 @@ fn run_with(
     }
     block.load(arrived, offsets, gates, words)?;
     let batch = (algebra.block_terms() / 4).max(1);
-    for (gate, &turn) in gates.rotations.turns.iter().enumerate() {
-        block.scale(gate, turn, gates.threshold.least())?;
+    for gate in 0..gates.rotations.turns.len() {
+        let first_pair = block.pairs.len();
+        if gates.has_first_orders { block.scale::<true>(gate, gates) } else { block.scale::<false>(gate, gates) }?;
         for first in (0..block.askers.len()).step_by(batch) {
             let count = batch.min(block.askers.len() - first);
             block.consult(first, count, &gates.shifts[gate * words..][..words], algebra)?;
@@ -320,6 +373,9 @@ fn run_with(
             if block.cells.len() > most_terms {
                 return Ok(false);
             }
+        }
+        if gates.has_first_orders {
+            block.pair_first_orders(first_pair, gate, gates.rotations)?;
         }
     }
     Ok(true)

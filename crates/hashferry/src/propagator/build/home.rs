@@ -1,14 +1,17 @@
 //! What a rank does for the terms whose home it is: before a stage it sends them out, and after it takes their visits in.
 //!
-//! Only *live* terms, whose coefficients are not 0, ever leave. A stage makes the others anew where it needs them.
+//! Only *live* terms, whose coefficients or first orders are not 0, ever leave. A stage makes the others anew where it
+//! needs them.
 
 use multiversion::multiversion;
 
 use super::classes::{COORDINATES, COSET, Classes, LAST_MASK, MASK};
 use super::directory::{self, Directory};
 use super::exchange::Slice;
+use super::first_order::FirstOrder;
 use super::messages::{ASKS, Outbox, Report, Whose, class_tag};
-use super::rotations::{Rotations, Threshold};
+use super::rotations::Rotations;
+use super::threshold::Threshold;
 use crate::propagator::data::bits::{Five, from_five, to_five};
 use crate::propagator::data::key::KeyMap;
 use crate::propagator::data::tables::{Max, Product, Tables};
@@ -25,6 +28,8 @@ pub struct Home {
     pub directory: Directory,
     pub live_terms: Buffer<Five>,
     pub live_values: Buffer<f64>,
+    /// One for each live term, from the first stage that has a small gate on. All ranks have them, or none has.
+    pub first_orders: Option<Buffer<FirstOrder>>,
 }
 
 /// The live terms that a stage acts on.
@@ -75,7 +80,8 @@ pub struct Sweep<'a> {
 
 impl Home {
     /// Adds a term to the live ones, with its value after the last stage.
-    pub fn wake(&mut self, term: usize, value: f64) -> Result<()> {
+    pub fn wake(&mut self, term: usize, value: f64, first_order: FirstOrder) -> Result<()> {
+        self.first_orders.iter_mut().try_for_each(|all| all.push(first_order))?;
         self.live_terms.push(to_five(term as u64 | SETTLED))?;
         self.live_values.push(value)
     }
@@ -96,16 +102,24 @@ impl Home {
     }
 
     #[inline(always)]
-    fn read_reports(&mut self, reports: Arrivals<'_>, width: usize, earlier: &mut Buffer<u32>) -> Result<()> {
+    fn read_reports<const HAS_FIRST_ORDERS: bool>(
+        &mut self,
+        reports: Arrivals<'_>,
+        width: usize,
+        earlier: &mut Buffer<u32>,
+    ) -> Result<()> {
         const STEP: usize = 64;
-        let mut rest = reports.elements::<u8>();
+        let (mut rest, mut first_orders) = (reports.elements::<u8>(), [FirstOrder::default(); STEP]);
         for lengths in reports.tags().chunks(STEP) {
             self.directory.make_room(lengths.len())?;
             // Each report takes two dependent reads of far memory, so all make the first before any makes the second.
             let mut batch = [(Report::NONE, 0); STEP];
             let batch = &mut batch[..lengths.len()];
-            for ((report, hash), &length) in batch.iter_mut().zip(lengths) {
-                *report = Report::take(&mut rest, length as usize);
+            for (((report, hash), &length), first_order) in batch.iter_mut().zip(lengths).zip(&mut first_orders) {
+                *report = Report::take(&mut rest, length as usize - usize::from(HAS_FIRST_ORDERS) * FirstOrder::BYTES);
+                if HAS_FIRST_ORDERS {
+                    (*first_order, rest) = (FirstOrder::read(rest), &rest[FirstOrder::BYTES..]);
+                }
                 match report.whose {
                     Whose::Live(place) => {
                         prefetch(&self.live_terms, place as usize);
@@ -125,10 +139,9 @@ impl Home {
                     Whose::Key(..) => self.directory.fetch_entry(hash),
                 }
             }
-            for (&(report, hash), earlier) in
-                batch.iter().zip(earlier.extend_by(width * batch.len())?.chunks_mut(width))
-            {
-                let term = self.settle(&report, hash)?;
+            let earlier = earlier.extend_by(width * batch.len())?.chunks_mut(width);
+            for ((&(report, hash), earlier), &first_order) in batch.iter().zip(earlier).zip(&first_orders) {
+                let term = self.settle(&report, HAS_FIRST_ORDERS.then_some(first_order), hash)?;
                 let visit = self.directory.visit(term, report.visit);
                 earlier[width - 1] = (visit >> 32) as u32;
                 earlier[0] = visit as u32;
@@ -139,18 +152,21 @@ impl Home {
 
     /// Gives a term the value that a report has for it, and returns the term.
     #[inline(always)]
-    fn settle(&mut self, report: &Report<'_>, hash: u64) -> Result<usize> {
+    fn settle(&mut self, report: &Report<'_>, first_order: Option<FirstOrder>, hash: u64) -> Result<usize> {
         match report.whose {
             Whose::Live(place) => {
                 let live = &mut self.live_terms[place as usize];
                 let term = from_five(*live);
                 (*live, self.live_values[place as usize]) = (to_five(term | SETTLED), report.value);
+                if let Some((own, all)) = first_order.zip(self.first_orders.as_mut()) {
+                    all[place as usize] = own;
+                }
                 Ok(term as usize)
             }
             Whose::Key(packed, length) => {
                 let term = self.directory.find_or_add(packed, length, hash)?;
-                if report.value != 0.0 {
-                    self.wake(term, report.value)?;
+                if report.value != 0.0 || first_order.is_some_and(|own| own.size() != 0.0) {
+                    self.wake(term, report.value, first_order.unwrap_or_default())?;
                 }
                 Ok(term)
             }
@@ -176,6 +192,7 @@ fn send(home: &Home, acted: &Acted, slice: Slice, outbox: &mut Outbox) -> Result
         for &(tag, place) in &chosen[..count] {
             let packed = Directory::key_in(entries, from_five(terms[place as usize]) as usize);
             outbox.push_term(tag, place, values[place as usize], packed, home.directory.words)?;
+            home.first_orders.iter().try_for_each(|all| outbox.push_first_order(all[place as usize]))?;
         }
     }
     Ok(())
@@ -183,14 +200,32 @@ fn send(home: &Home, acted: &Acted, slice: Slice, outbox: &mut Outbox) -> Result
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn receive<'a>(home: &mut Home, reports: Arrivals<'a>, width: usize, earlier: &mut Buffer<u32>) -> Result<()> {
-    home.read_reports(reports, width, earlier)
+    match home.first_orders {
+        Some(_) => home.read_reports::<true>(reports, width, earlier),
+        None => home.read_reports::<false>(reports, width, earlier),
+    }
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn sweep<'a>(home: &mut Home, by: &Sweep<'a>, acted: &mut Acted) -> Result<()> {
+    match home.first_orders {
+        Some(_) => sweep_with::<true>(home, by, acted),
+        None => sweep_with::<false>(home, by, acted),
+    }
+}
+
+/// From a mask to the largest of its gates' sizes. Numbers that are not negative are ordered as their bits are.
+#[inline(always)]
+fn largest_of(sizes: impl Iterator<Item = f64>) -> Tables<Max> {
+    Tables::new(&Vec::from_iter(sizes.map(f64::to_bits)))
+}
+
+#[inline(always)]
+fn sweep_with<const HAS_FIRST_ORDERS: bool>(home: &mut Home, by: &Sweep<'_>, acted: &mut Acted) -> Result<()> {
     let cosines = Tables::<Product<1>>::new(&Vec::from_iter(by.last.turns.iter().map(|&(_, cos)| [cos])));
-    // Numbers that are not negative are ordered as their bits are.
-    let sines = Tables::<Max>::new(&Vec::from_iter(by.next.turns.iter().map(|(sin, _)| sin.abs().to_bits())));
+    let sines = largest_of((0..by.next.turns.len()).map(|gate| by.next.raised_sine(gate)));
+    let true_sines = largest_of(by.next.turns.iter().map(|(sin, _)| sin.abs()));
+    let (first_orders, least) = (home.first_orders.as_deref_mut().unwrap_or_default(), by.threshold.least());
     let (entries, terms, values) = (&home.directory.entries[..], &mut home.live_terms[..], &mut home.live_values[..]);
     let (mut images, mut live, mut count) = ([[0; BATCH]; 4], 0, 0);
     for first in (0..terms.len()).step_by(BATCH) {
@@ -207,6 +242,11 @@ fn sweep<'a>(home: &mut Home, by: &Sweep<'a>, acted: &mut Acted) -> Result<()> {
         cosines.join(&images[LAST_MASK][..batch], values[first..first + batch].as_chunks_mut().0);
         by.classes.free.join(&images[MASK][..batch], &mut free[..batch]);
         sines.join(&images[MASK][..batch], &mut largest_sines[..batch]);
+        let (mut factors, mut largest_true_sines) = ([[1.0]; BATCH], [0; BATCH]);
+        if HAS_FIRST_ORDERS {
+            cosines.join(&images[LAST_MASK][..batch], &mut factors[..batch]);
+            true_sines.join(&images[MASK][..batch], &mut largest_true_sines[..batch]);
+        }
 
         acted.tags.set_len(count + batch)?;
         acted.places.set_len(count + batch)?;
@@ -214,10 +254,18 @@ fn sweep<'a>(home: &mut Home, by: &Sweep<'a>, acted: &mut Acted) -> Result<()> {
         for lane in 0..batch {
             let (value, sine) = (by.threshold.rounded(values[first + lane]), f64::from_bits(largest_sines[lane]));
             let class = by.classes.hash(images[COSET][lane], images[COORDINATES][lane], free[lane]);
-            (tags[count], places[count]) = (class_tag(class, value.abs() * sine > by.threshold.least()), live as u32);
+            let (mut is_live, mut asks) = (value != 0.0, value.abs() * sine > least);
+            if HAS_FIRST_ORDERS {
+                first_orders[live] =
+                    by.threshold.rounded_first_order(first_orders[first + lane].times(factors[lane][0]));
+                let size = first_orders[live].size();
+                is_live |= size != 0.0;
+                asks |= size * f64::from_bits(largest_true_sines[lane]) > least;
+            }
+            (tags[count], places[count]) = (class_tag(class, asks), live as u32);
             (terms[live], values[live]) = (to_five(from_five(terms[first + lane]) & !SETTLED), value);
-            count += usize::from((value != 0.0) & (sine != 0.0));
-            live += usize::from(value != 0.0);
+            count += usize::from(is_live & (sine != 0.0));
+            live += usize::from(is_live);
         }
     }
     acted.tags.truncate(count);
@@ -226,5 +274,9 @@ fn sweep<'a>(home: &mut Home, by: &Sweep<'a>, acted: &mut Acted) -> Result<()> {
     home.live_values.truncate(live);
     home.live_terms.shrink_to_fit();
     home.live_values.shrink_to_fit();
+    if let Some(first_orders) = &mut home.first_orders {
+        first_orders.truncate(live);
+        first_orders.shrink_to_fit();
+    }
     Ok(())
 }

@@ -17,7 +17,7 @@ pub struct OwnTerms<'a>(&'a Home);
 impl OwnTerms<'_> {
     /// Visits all of them, a batch at a time: the keys back to back, and their coefficients.
     pub fn each_batch(self, mut visit: impl FnMut(&[u64], &[f64]) -> Result<()>) -> Result<()> {
-        let Home { directory, live_terms, live_values } = self.0;
+        let Home { directory, live_terms, live_values, .. } = self.0;
         let batch = (BATCH / directory.words).max(1);
         let mut keys = vec![0; batch * directory.words];
         for (terms, values) in live_terms.chunks(batch).zip(live_values.chunks(batch)) {
@@ -42,7 +42,7 @@ impl Build {
         maps.clear();
         last.window.tests.add_to(maps, LAST_MASK);
         let classes = Classes::new(&next, setting.circuit.words(), 0, maps);
-        let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold };
+        let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold() };
         self.home.sweep(&sweep, &mut self.scratch.acted)?;
         Ok(OwnTerms(&self.home))
     }

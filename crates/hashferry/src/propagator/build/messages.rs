@@ -1,6 +1,11 @@
 //! The records of a stage's rounds: terms on their way from home, and reports of visits on their way back.
+//!
+//! Once a build has met a small gate, each record ends with its term's [`FirstOrder`].
+
+use zerocopy::IntoBytes;
 
 use super::directory;
+use super::first_order::FirstOrder;
 use crate::propagator::data::bits::{SLACK, copy_at_least, load, low_bits};
 use crate::propagator::data::key;
 use crate::{Budget, Buffer, Records, Result};
@@ -42,9 +47,15 @@ impl<'a> Term<'a> {
         &self.0[Self::HEAD_BYTES..]
     }
 
+    /// Up to the end of its key.
     #[inline(always)]
     pub fn length(self, words: usize) -> usize {
         Self::HEAD_BYTES + key::length(self.key(), words)
+    }
+
+    #[inline(always)]
+    pub fn first_order(self, words: usize) -> FirstOrder {
+        FirstOrder::read(&self.0[self.length(words)..])
     }
 }
 
@@ -135,6 +146,13 @@ impl Outbox {
         self.bytes.truncate(start + length);
         self.hashes.push(hash)?;
         self.lengths.push(length as u32)
+    }
+
+    /// Ends the last record with it.
+    #[inline(always)]
+    pub fn push_first_order(&mut self, first_order: FirstOrder) -> Result<()> {
+        *self.lengths.last_mut().expect("a record was pushed") += FirstOrder::BYTES as u32;
+        self.bytes.extend_from_slice(first_order.as_bytes())
     }
 
     #[inline(always)]

@@ -6,10 +6,13 @@ mod block;
 mod classes;
 mod directory;
 mod exchange;
+mod first_order;
 mod home;
 mod live;
 mod messages;
 mod rotations;
+mod slopes;
+mod threshold;
 mod work;
 
 use serde::{Deserialize, Serialize};
@@ -18,11 +21,13 @@ use self::block::Gates;
 use self::classes::{Classes, LAST_MASK, MASK, Reach};
 use self::directory::Directory;
 use self::exchange::{Slice, agree, excess, keep_asking_classes, slice_records};
+use self::first_order::FirstOrder;
 use self::home::{Acted, Home, Sweep};
 pub use self::live::OwnTerms;
 use self::messages::{Outbox, VISIT_BITS};
 use self::rotations::Rotations;
-pub use self::rotations::Threshold;
+pub use self::slopes::is_constant;
+pub use self::threshold::Threshold;
 use self::work::{Outcome, Sink, Work};
 use super::Point;
 use super::data::forest::Forest;
@@ -67,8 +72,12 @@ pub struct Setting<'a> {
 }
 
 impl Setting<'_> {
+    fn threshold(&self) -> Threshold {
+        if self.is_recorded { self.threshold } else { self.threshold.afresh() }
+    }
+
     fn rotations(&self, gates: std::ops::Range<usize>) -> Result<Rotations> {
-        Ok(Rotations::new(Window::load(self.circuit, gates)?, self.point, self.threshold, self.is_recorded))
+        Ok(Rotations::new(Window::load(self.circuit, gates)?, self.point, self.threshold(), self.is_recorded))
     }
 }
 
@@ -109,7 +118,8 @@ impl Build {
     pub fn start(world: &mut World, setting: Setting<'_>) -> Result<Self> {
         let (budget, words, ids) = (world.budget().clone(), setting.circuit.words(), Ids::of(world));
         let directory = Directory::new(&budget, words, Buffer::new(&budget), 0);
-        let mut home = Home { directory, live_terms: Buffer::new(&budget), live_values: Buffer::new(&budget) };
+        let (live_terms, live_values) = (Buffer::new(&budget), Buffer::new(&budget));
+        let mut home = Home { directory, live_terms, live_values, first_orders: None };
         let (mut record, mut packed) = (Record::new(world), vec![0; key::most_bytes(words)]);
         setting.circuit.each_term(|key, coefficient| {
             let length = key::pack(key, &mut packed);
@@ -135,7 +145,7 @@ impl Build {
             record.push_block(batch.len(), &[], &mut forest, |visit| &keys[visit * words..][..words])
         })?;
         for (&term, &seed) in terms.iter().zip(record.seeds.iter()) {
-            home.wake(term, if setting.threshold.only_marks() { 1.0 } else { seed })?;
+            home.wake(term, if setting.threshold.only_marks() { 1.0 } else { seed }, FirstOrder::default())?;
         }
         let (visits, links_start) = (terms.len() as u64, record.bytes.len() as u64);
         let ([all_visits], [largest_id]) = agree(world, [visits], [ids.own(visits)])?;
@@ -154,6 +164,7 @@ impl Build {
             directory: Directory::new(world.budget(), words, entries, position.own_terms),
             live_terms: world.restore("live terms")?,
             live_values: world.restore("live values")?,
+            first_orders: world.saved().has("first orders")?.then(|| world.restore("first orders")).transpose()?,
         };
         Ok(Some(Self { position, home, record: Record::restore(world)?, scratch: Scratch::new(world, words)? }))
     }
@@ -163,6 +174,9 @@ impl Build {
             .rewrite("directory", &self.home.directory.entries)
             .rewrite("live terms", &self.home.live_terms)
             .rewrite("live values", &self.home.live_values);
+        if let Some(first_orders) = &self.home.first_orders {
+            save.rewrite("first orders", first_orders);
+        }
         self.record.save(save);
     }
 
@@ -189,7 +203,7 @@ impl Build {
 
     /// Builds the next stage, or finds out that it must be shorter.
     pub fn step(&mut self, world: &mut World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<()> {
-        let (rotations, classes) = self.sweep(setting)?;
+        let (rotations, classes) = self.sweep(world, setting)?;
         let (first, gates) = (self.gates_done(), rotations.window.len());
         let (start, first_visit) = (self.record.bytes.len() as u64, self.record.visits());
         let (outcome, Bounds { limit, slice }) = self.try_stage(world, setting, &rotations, algebra)?;
@@ -229,7 +243,7 @@ impl Build {
     }
 
     /// Picks the next stage's gates, and finds the live terms that they act on.
-    fn sweep(&mut self, setting: Setting<'_>) -> Result<(Rotations, Classes)> {
+    fn sweep(&mut self, world: &World, setting: Setting<'_>) -> Result<(Rotations, Classes)> {
         let (first, circuit) = (self.gates_done(), setting.circuit);
         let last = self.take_owed(setting)?;
         let mut next = setting.rotations(first..setting.end.min(first + STAGE_GATES))?;
@@ -241,7 +255,10 @@ impl Build {
         last.window.tests.add_to(maps, LAST_MASK);
         next.window.tests.add_to(maps, MASK);
         let classes = Classes::new(&next, circuit.words(), self.record.stages.len() as u64, maps);
-        let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold };
+        if next.has_small_gate() && self.home.first_orders.is_none() {
+            self.home.first_orders = Some(Buffer::zeroed(world.budget(), self.home.live_terms.len())?);
+        }
+        let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold() };
         self.home.sweep(&sweep, &mut self.scratch.acted)?;
         if !setting.is_recorded {
             self.home.drop_dead_terms();
@@ -286,7 +303,8 @@ impl Build {
                 ([all_acted], _) = agree(world, [acted.tags.len() as u64], [0])?;
             }
         }
-        let (gates, count) = (Gates::new(rotations, setting.threshold, words, block_maps), all_acted.div_ceil(slice));
+        let gates = Gates::new(rotations, setting.threshold(), self.home.first_orders.is_some(), words, block_maps);
+        let count = all_acted.div_ceil(slice);
         let most_terms = if is_last_resort { u64::MAX } else { all_acted / count / size * 2 + 8 * limit };
         let mut sink = Sink::new(&mut self.record, reports, Ids::of(world), setting);
         let mut terms = Outbox::new(world.budget());

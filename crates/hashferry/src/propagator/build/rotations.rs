@@ -1,71 +1,56 @@
 //! A stage's gates as the build applies them.
 
-use serde::{Deserialize, Serialize};
-
-use crate::propagator::Point;
-use crate::propagator::limits::NEGLIGIBLE_IN_BUILD;
+use super::first_order::FirstOrder;
+use super::threshold::Threshold;
 use crate::propagator::window::Window;
-
-/// When a term asks for its partner.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Threshold(Option<f64>);
-
-impl Threshold {
-    pub fn new(min_coefficient: Option<f64>) -> Self {
-        Self(min_coefficient)
-    }
-
-    /// Differs between thresholds that make different builds.
-    pub fn digest(self) -> u64 {
-        self.0.map_or(u64::MAX, f64::to_bits)
-    }
-
-    /// What a sine times a coefficient must exceed.
-    #[inline(always)]
-    pub fn least(self) -> f64 {
-        self.0.unwrap_or(0.0)
-    }
-
-    /// With no threshold the pairs do not depend on the coefficients. The build then holds 1 for each term, or 0 for
-    /// one that fixed quarter turns have emptied, and its sines and cosines are likewise 1 or 0.
-    #[inline(always)]
-    pub fn only_marks(self) -> bool {
-        self.0.is_none()
-    }
-
-    #[inline(always)]
-    pub fn rounded(self, value: f64) -> f64 {
-        if value.abs() < NEGLIGIBLE_IN_BUILD * self.least() { 0.0 } else { value }
-    }
-}
+use crate::propagator::{Angle, Point};
 
 #[derive(Default)]
 pub struct Rotations {
     pub window: Window,
     /// Each gate's sine and cosine.
     pub turns: Vec<(f64, f64)>,
+    /// See [`FirstOrder::of_gate`].
+    pub raises: Vec<FirstOrder>,
 }
 
 impl Rotations {
-    /// A build that is recorded also serves other points, so it makes pairs where a sine is 0 at this one.
     pub fn new(window: Window, point: &Point<'_>, threshold: Threshold, is_recorded: bool) -> Self {
-        let turns = if threshold.only_marks() {
+        if threshold.only_marks() {
             let marks = window.angles.iter().map(|angle| angle.quarter_turns().unwrap_or((1.0, 1.0)));
-            marks.map(|(sin, cos)| (sin.abs(), cos.abs())).collect()
-        } else {
-            let radians = point.radians();
-            window.turns(|angle| if is_recorded { angle.built_from(radians(angle)) } else { radians(angle) }).collect()
-        };
-        Self { window, turns }
+            let turns = marks.map(|(sin, cos)| (sin.abs(), cos.abs())).collect();
+            return Self { turns, raises: vec![FirstOrder::default(); window.len()], window };
+        }
+        let radians = point.radians();
+        let mut turns: Vec<_> = window.turns(&radians).collect();
+        // Afresh nothing is rounded away, so a term that a quarter turn empties must come to exactly 0, or it stays.
+        if !is_recorded && threshold.least() > 0.0 {
+            for (turn, angle) in turns.iter_mut().zip(&window.angles) {
+                *turn = Angle::Fixed(radians(*angle)).quarter_turns().unwrap_or(*turn);
+            }
+        }
+        let raise = |(&angle, &(sin, _))| FirstOrder::of_gate(angle, sin, threshold.slope_floor.value());
+        Self { raises: window.angles.iter().zip(&turns).map(raise).collect(), turns, window }
     }
 
     pub fn truncate(&mut self, gates: usize) {
         self.window.truncate(gates);
         self.turns.truncate(gates);
+        self.raises.truncate(gates);
+    }
+
+    pub fn has_small_gate(&self) -> bool {
+        self.raises.iter().any(|raise| raise.size() != 0.0)
+    }
+
+    /// The size of the sine by which a coefficient asks: the floor, if the gate is small.
+    #[inline(always)]
+    pub fn raised_sine(&self, gate: usize) -> f64 {
+        self.turns[gate].0.abs().max(self.raises[gate].size())
     }
 
     /// Whether a gate can make a pair.
     pub fn can_pair(&self, gate: usize) -> bool {
-        self.turns[gate].0 != 0.0
+        self.raised_sine(gate) != 0.0
     }
 }

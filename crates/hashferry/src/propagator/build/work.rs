@@ -6,8 +6,9 @@ use multiversion::multiversion;
 
 use super::Setting;
 use super::block::{Block, Cell, Gates};
+use super::first_order::FirstOrder;
 use super::messages::{ASKS, Outbox, Term};
-use super::rotations::Threshold;
+use super::threshold::Threshold;
 use crate::propagator::Algebra;
 use crate::propagator::data::bits::width_of;
 use crate::propagator::data::forest::Forest;
@@ -36,7 +37,7 @@ pub struct Sink<'a> {
 
 impl<'a> Sink<'a> {
     pub fn new(record: &'a mut Record, reports: &'a mut Outbox, ids: Ids, setting: Setting<'_>) -> Self {
-        let Setting { threshold, is_recorded, .. } = setting;
+        let (threshold, is_recorded) = (setting.threshold(), setting.is_recorded);
         reports.clear();
         Self { record, reports, ids, threshold, is_recorded, outcome: Outcome::default() }
     }
@@ -84,7 +85,7 @@ impl Work {
     /// Takes the terms that arrived through the stage. It gives up once a class has over `limit` terms.
     pub fn run(&mut self, gates: &Gates<'_>, algebra: &mut dyn Algebra, limit: u64, sink: &mut Sink<'_>) -> Result<()> {
         let count = self.offsets.len();
-        sort(self, count)?;
+        sort(self, count, usize::from(gates.has_first_orders) * FirstOrder::BYTES)?;
         let aim = fewer_if_wide(algebra.block_terms(), self.words) as u64;
         let (mut bucket, mut start) = (0, 0);
         let (mut taken, mut grown, mut halves) = (1, 4, Vec::new());
@@ -157,9 +158,9 @@ impl Work {
     }
 }
 
-/// A counting sort, into buckets of a few dozen terms.
+/// A counting sort, into buckets of a few dozen terms. Each has `tail_bytes` after its key.
 #[multiversion(targets("x86_64+bmi1+bmi2+popcnt"))]
-fn sort(work: &mut Work, count: usize) -> Result<()> {
+fn sort(work: &mut Work, count: usize, tail_bytes: usize) -> Result<()> {
     let buckets = 1 << width_of(count as u64 / 32);
     work.bucket_ends.clear();
     work.bucket_ends.resize(buckets, 0)?;
@@ -167,7 +168,7 @@ fn sort(work: &mut Work, count: usize) -> Result<()> {
     let terms = || {
         (0..count).scan(0, |next, _| {
             let (offset, term) = (*next, Term(&arrived[*next..]));
-            *next += term.length(work.words);
+            *next += term.length(work.words) + tail_bytes;
             Some(((term.tag() as usize >> 1) & (buckets - 1), offset))
         })
     };
@@ -201,6 +202,9 @@ fn report<'a>(
         let (id, value) = (sink.ids.own(first + visit as u64), sink.threshold.rounded(cells[term as usize].value));
         let record = offsets.get(term as usize).map(|&offset| Term(&arrived[offset as usize..]));
         sink.reports.push_report(id, value, record, key_of(visit))?;
+        if let Some(first_order) = block.first_orders.get(term as usize) {
+            sink.reports.push_first_order(sink.threshold.rounded_first_order(first_order.value))?;
+        }
     }
     Ok(())
 }
