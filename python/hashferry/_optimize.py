@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import os
+import zlib
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -13,16 +14,32 @@ from numpy.typing import NDArray
 from hashferry._driver import PauliJob
 from hashferry._launcher import LOG
 
+Vector = NDArray[np.float64]
+
+# The default tolerance, as a share of the observable's largest coefficient.
+TOLERANCE = 1e-5
+
+# L-BFGS-B goes on until an iteration gains less than this share of the tolerance, since many slow ones add up.
+# The search that confirms a minimum goes further, or else rounding would decide whether it gets off a plateau.
+SEARCH_SHARE = 1e-3
+CONFIRMING_SHARE = 1e-7
+
+# The steps from which L-BFGS-B learns the curvature. SciPy's 10 stall in narrow valleys, and evaluations cost more.
+REMEMBERED_STEPS = 50
+
+# The build that confirms a minimum lies within this share of the first radius from it.
+NUDGE_SHARE = 0.02
+
 
 @dataclasses.dataclass(frozen=True)
 class Minimum:
     """What `minimize` found. Each value is that of a build at its own point."""
 
-    parameters: NDArray[np.float64]
+    parameters: Vector
     value: float
-    gradient: NDArray[np.float64]
+    gradient: Vector
     is_converged: bool
-    """False if it ran out of builds first."""
+    """False if it ran out of builds first, or if `min_coefficient` leaves no slope at all."""
     builds: int
     history: list[float]
     """The value at the start, and after each step that was taken."""
@@ -32,7 +49,7 @@ def minimize(
     job: str | os.PathLike[str] | Mapping[str, Any],
     processes: int,
     *,
-    tolerance: float = 1e-5,
+    tolerance: float | None = None,
     radius: float = 0.5,
     max_builds: int = 50,
     dir: str | os.PathLike[str] | None = None,
@@ -42,53 +59,108 @@ def minimize(
 
     A build's pairs are trusted only while no parameter moves by more than `radius`. L-BFGS-B finds the least value
     there, and a new build at that point says whether it is real. The radius shrinks if it is not, and grows if it is.
-    It ends when a step would gain no more than `tolerance`.
+
+    It ends when a step would gain no more than `tolerance`, also by the slopes of a build a little to one side. The
+    default is 1e-5 of the observable's largest coefficient, a constant term aside.
 
     One build is alive at a time. `options` are those of `PauliJob`. With a `dir`, each build is kept in a folder
     within it, and the same call after a crash builds none of them again.
     """
-    import scipy.optimize
-
-    if not (tolerance > 0 and radius > 0 and max_builds > 0):
+    if not ((tolerance is None or tolerance > 0) and radius > 0 and max_builds > 0):
         raise ValueError("tolerance, radius and max_builds must be above 0")
 
-    builds = 0
-
-    def build(source: str | os.PathLike[str] | Mapping[str, Any]) -> PauliJob:
-        nonlocal builds
-        builds += 1
-        return PauliJob(source, processes, dir=None if dir is None else Path(dir, f"build-{builds}"), **options)
-
     # The first build is of the job as it was given, so that its mistakes are named in the user's own file.
-    built = build(job)
+    built = PauliJob(job, processes, dir=None if dir is None else Path(dir, "build-1"), **options)
+    builds = 1
+
+    def build_again(parameters: Vector, without: str | None = None) -> PauliJob:
+        nonlocal builds
+        built.close()
+        builds += 1
+        # A call that takes another path, as with another radius, must not meet this one's folders.
+        name = f"build-{builds}-{zlib.crc32(parameters.tobytes()):08x}"
+        moved = {field: given for field, given in fields.items() if field != without} | {"parameters": parameters}
+        return PauliJob(moved, processes, dir=None if dir is None else Path(dir, name), **options)
+
     try:
         fields = job if isinstance(job, Mapping) else json.loads(Path(job).read_text(encoding="utf-8-sig"))
+        unit = largest_coefficient(fields)
+        tolerance = TOLERANCE * unit if tolerance is None else tolerance
         point, (value, gradient) = built.parameters, built(built.parameters)
-        history = [value]
+        nudge = NUDGE_SHARE * radius * offsets(len(point))
+        history, start, slopes, is_confirming, has_slopes = [value], point, gradient, False, True
         while True:
-            box = scipy.optimize.Bounds(point - radius, point + radius)
-            found = (
-                scipy.optimize.minimize(built, point, jac=True, method="L-BFGS-B", bounds=box) if len(point) else None
-            )
-            promise = 0.0 if found is None else value - found.fun
-            if found is None or promise <= tolerance or builds >= max_builds:
-                return Minimum(point, value, gradient, bool(promise <= tolerance), builds, history)
-            built.close()
-            built = build({**fields, "parameters": found.x})
-            fresh, fresh_gradient = built(found.x)
-            LOG.info("replays promised %.9g within %.3g, and a build there gives %.9g", found.fun, radius, fresh)
-            gain, step = value - fresh, float(np.abs(found.x - point).max())
+            least_gain = tolerance * (CONFIRMING_SHARE if is_confirming else SEARCH_SHARE)
+            trial, promise = search(built, point, slopes, start, radius, unit, least_gain)
+            is_done = promise <= tolerance and (is_confirming or not len(point))
+            if is_done or builds >= max_builds:
+                return Minimum(point, value, gradient, is_done and has_slopes, builds, history)
+            if promise <= tolerance:
+                # Where a cosine is 0 or two gates undo each other, the point's own pairs lack slopes, and it may be a
+                # saddle. Small angles lack them too if the job has turned its slope floor off.
+                start, radius, is_confirming = point + nudge, max(radius, float(np.abs(nudge).max())), True
+                built = build_again(start, without="slope_floor")
+                slopes = built(point)[1]
+                has_slopes = not fields.get("min_coefficient") or bool(built(start)[1].any())
+                continue
+            built = build_again(trial)
+            fresh, fresh_gradient = built(trial)
+            LOG.info("replays promised %.9g within %.3g, and a build there gives %.9g", value - promise, radius, fresh)
+            gain, step = value - fresh, float(np.abs(trial - point).max())
             if gain < promise / 4:
                 radius = step / 4
             elif gain > promise * 3 / 4:
                 radius = max(radius, 2 * step)
             if gain > 0:
-                point, value, gradient = found.x, fresh, fresh_gradient
+                point, value, gradient = trial, fresh, fresh_gradient
+                start, slopes, is_confirming = point, gradient, is_confirming and gain <= tolerance
                 history.append(value)
-            elif builds >= max_builds:
-                return Minimum(point, value, gradient, False, builds, history)
-            else:
-                built.close()
-                built = build({**fields, "parameters": point})
     finally:
         built.close()
+
+
+def search(
+    built: PauliJob, point: Vector, slopes: Vector, start: Vector, radius: float, unit: float, least_gain: float
+) -> tuple[Vector, float]:
+    """Where the replays are least within `radius` of `point`, and what that would gain.
+
+    The build may be that of a step which was taken back, so its replays are tilted to have `slopes` at `point`.
+    """
+    import scipy.optimize
+
+    if not len(point):
+        return point, 0.0
+    level, own_slopes = built(point)
+    tilt = slopes - own_slopes
+
+    # SciPy's first step and its tests are absolute, so it sees neither the units nor a constant.
+    def change(trial: Vector) -> tuple[float, Vector]:
+        value, gradient = built(trial)
+        return (value - level + float(np.sum(tilt * (trial - point)))) / unit, (gradient + tilt) / unit
+
+    low, high = point - radius, point + radius
+    found = scipy.optimize.minimize(
+        change,
+        np.clip(start, low, high),
+        jac=True,
+        method="L-BFGS-B",
+        bounds=scipy.optimize.Bounds(low, high),
+        options={"ftol": least_gain / unit, "gtol": 0.0, "maxcor": REMEMBERED_STEPS},
+    )
+    return found.x, -float(found.fun) * unit
+
+
+def largest_coefficient(fields: Mapping[str, Any]) -> float:
+    """In size, of the observable's terms that are not constant, or 1 if there is none."""
+    sizes = (
+        float(abs(term["coefficient"]))
+        for term in fields["observable"]
+        if len(term.get("majorana", ())) or set(term.get("pauli", "")) & set("XYZxyz")
+    )
+    return max(sizes, default=0.0) or 1.0
+
+
+def offsets(count: int) -> Vector:
+    """Numbers from 0.5 to 1 in size, of either sign, with no symmetry. They are the same in every call."""
+    draws = np.random.RandomState(0).uniform(-0.5, 0.5, count)
+    return np.asarray(draws + np.copysign(0.5, draws), dtype=np.float64)

@@ -57,4 +57,42 @@ def test_it_takes_a_file_and_a_folder_and_says_when_it_ran_out_of_builds(tmp_pat
     first, again = (hashferry.minimize(tmp_path / "job.json", 2, max_builds=2, dir=tmp_path / "kept") for _ in range(2))
     assert (first.is_converged, first.builds) == (False, 2)
     assert np.array_equal(first.parameters, again.parameters)
-    assert sorted(path.name for path in (tmp_path / "kept").iterdir()) == ["build-1", "build-2"]
+    assert sorted(path.name[:7] for path in (tmp_path / "kept").iterdir()) == ["build-1", "build-2"]
+    # Its second build is at another point.
+    assert hashferry.minimize(tmp_path / "job.json", 2, radius=0.1, max_builds=2, dir=tmp_path / "kept").builds == 2
+
+
+@pytest.mark.parametrize(("unit", "constant"), [(1e-9, 0), (1e-3, 0), (1e7, 0), (1, -3e6), (1e-3, 40)])
+def test_units_and_a_constant_change_nothing(unit: float, constant: float) -> None:
+    terms = [term | {"coefficient": unit * term["coefficient"]} for term in ring()["observable"]]
+    other = ring(observable=[*terms, {"pauli": "I", "coefficient": constant}], min_coefficient=1e-4 * unit)
+    plain, best = hashferry.minimize(ring(min_coefficient=1e-4), 1), hashferry.minimize(other, 1)
+    assert best.is_converged and best.parameters == pytest.approx(plain.parameters, abs=1e-3)
+    assert (best.value - constant) / unit == pytest.approx(plain.value, abs=1e-6)
+
+
+def one_qubit(observable: str, gates: list[dict], start: list[float], **fields: object) -> dict:
+    job = {"kind": "pauli", "qubits": 1, "observable": [{"pauli": observable, "coefficient": 1}], "gates": gates}
+    return job | {"parameters": start, "min_coefficient": 1e-4, **fields}
+
+
+TURN, TILT = {"pauli": "Y0", "parameter": 0}, {"pauli": "Y0", "angle": 1.0}
+SPINS = [{"pauli": "Z0", "parameter": 0}, {"pauli": "Z0", "parameter": 1}]
+HIDDEN_SLOPES = {
+    "an angle under the cut-off": (one_qubit("X0", [TURN], [1e-5]), -1),
+    "no floor": (one_qubit("X0", [TURN], [0], slope_floor=0), -1),
+    "a maximum": (one_qubit("Z0", [TURN], [0]), -1),
+    "a cosine of 0": (one_qubit("X0", [TILT, SPINS[0]], [np.pi / 2]), -np.sin(1)),
+    "gates that undo each other": (one_qubit("Y0", [TILT, *SPINS], [0.3, -0.3]), -np.sin(1)),
+}
+
+
+@pytest.mark.parametrize(("job", "least"), HIDDEN_SLOPES.values(), ids=HIDDEN_SLOPES)
+def test_it_goes_on_where_a_build_shows_no_slope(job: dict, least: float) -> None:
+    best = hashferry.minimize(job, 1)
+    assert best.is_converged and best.value == pytest.approx(least, abs=1e-4)
+
+
+def test_a_cut_off_that_removes_every_slope_is_no_convergence() -> None:
+    assert not hashferry.minimize(one_qubit("X0", [TURN], [0], min_coefficient=2), 1).is_converged
+    assert hashferry.minimize(one_qubit("X0", [TILT], []), 1).is_converged

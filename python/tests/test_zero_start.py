@@ -1,4 +1,4 @@
-"""A variational circuit whose parameters all start at 0, against a state vector."""
+"""A variational circuit whose parameters all start at 0 or near it, against a state vector."""
 
 from functools import reduce
 
@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 from scipy.optimize import minimize
 
+import hashferry
 from hashferry import PauliJob
+from support import exact_value
 
 QUBITS = 6
 MATRICES = {"X": [[0, 1], [1, 0]], "Y": [[0, -1j], [1j, 0]], "Z": [[1, 0], [0, -1]]}
@@ -34,16 +36,27 @@ def exact_energy(point):
     return sum(weight * np.vdot(state, matrix(string) @ state).real for string, weight in ENERGY.items())
 
 
-def built_at(start, min_coefficient):
+def exact_slopes(point):
+    step = 1e-5
+    return [
+        (exact_energy(point + step * unit) - exact_energy(point - step * unit)) / (2 * step)
+        for unit in np.eye(PARAMETERS)
+    ]
+
+
+def fields(parameters, min_coefficient):
     observable = [{"pauli": string, "coefficient": weight} for string, weight in ENERGY.items()]
     job = {"kind": "pauli", "qubits": QUBITS, "observable": observable, "gates": GATES}
-    return PauliJob(job | {"parameters": [start] * PARAMETERS, "min_coefficient": min_coefficient}, 2)
+    return job | {"parameters": parameters, "min_coefficient": min_coefficient}
+
+
+def built_at(start, min_coefficient):
+    return PauliJob(fields([start] * PARAMETERS, min_coefficient), 2)
 
 
 @pytest.mark.parametrize("min_coefficient", [1e-3, 1e-5, 1e-8])
 def test_slopes_at_zero_are_within_a_hundred_thresholds_of_the_true_ones(min_coefficient):
-    step = 1e-5
-    true = [(exact_energy(step * unit) - exact_energy(-step * unit)) / (2 * step) for unit in np.eye(PARAMETERS)]
+    true = exact_slopes(np.zeros(PARAMETERS))
     assert max(map(abs, true)) > 0.5
     with built_at(0.0, min_coefficient) as job:
         value, gradient = job(job.parameters)
@@ -52,10 +65,28 @@ def test_slopes_at_zero_are_within_a_hundred_thresholds_of_the_true_ones(min_coe
 
 
 def test_an_optimiser_gets_as_far_from_zero_as_from_a_tenth():
-    def least(start):
-        with built_at(start, 1e-12) as job:
-            return exact_energy(minimize(job, job.parameters, jac=True, method="BFGS").x)
-
-    from_zero = least(0.0)
+    with built_at(0.1, 1e-12) as job:
+        from_a_tenth = exact_energy(minimize(job, job.parameters, jac=True, method="BFGS").x)
+    from_zero = exact_energy(hashferry.minimize(fields([0.0] * PARAMETERS, 1e-12), 2).parameters)
     assert from_zero < exact_energy(np.zeros(PARAMETERS)) - 1
-    assert from_zero == pytest.approx(least(0.1), abs=1e-5)
+    assert from_zero == pytest.approx(from_a_tenth, abs=1e-5)
+
+
+STARTS = [size * np.random.default_rng(1).uniform(-1, 1, PARAMETERS) for size in (0, 1e-6, 1e-5, 1e-4, 1e-3, 1e-2, 0.1)]
+
+
+def test_slopes_at_every_size_of_start_are_within_one_bound():
+    for start in STARTS:
+        true = exact_slopes(start)
+        for min_coefficient, floor in (1e-3, 0.063), (1e-4, 0.02), (1e-8, 0.001):
+            with PauliJob(fields(start, min_coefficient), 3) as job:
+                assert job(start)[1] == pytest.approx(true, abs=20 * min_coefficient / floor)
+
+
+def test_minimize_reaches_one_energy_from_every_size_of_start():
+    chain = [gate for gate in GATES if gate.get("parameter", PARAMETERS) < len(TURNS)]
+    jobs = [fields(start[: len(TURNS)], 1e-4) | {"gates": chain} for start in STARTS]
+    exact = minimize(lambda point: exact_value(jobs[0], point), STARTS[-1][: len(TURNS)]).fun
+    for job in jobs:
+        best = hashferry.minimize(job, 1)
+        assert best.is_converged and exact_value(job, best.parameters) == pytest.approx(exact, abs=1e-4)
