@@ -46,6 +46,15 @@ pub enum Results {
         /// One for each point.
         evaluations: Vec<Fresh>,
     },
+    /// `pauli`, with no gradient, that has written its operator.
+    Written {
+        /// Pairs, over all layers.
+        pairs: u64,
+        /// What the files are stamped with.
+        operator: u64,
+        /// That of its one point.
+        evaluations: Vec<Fresh>,
+    },
 }
 
 /// One forward and backward replay of a `synthetic` job.

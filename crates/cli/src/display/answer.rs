@@ -18,6 +18,13 @@ pub struct Results {
     #[serde(flatten)]
     count: Interactions,
     evaluations: Vec<Evaluation>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    operator: Option<String>,
+}
+
+/// As its files are stamped.
+pub fn operator_name(name: u64) -> String {
+    format!("{name:016x}")
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -93,13 +100,17 @@ impl Results {
             answer::Results::Pauli { pairs, evaluations } => {
                 (Interactions::Pairs(*pairs), evaluations.iter().cloned().map(Evaluation::Pauli).collect())
             }
-            answer::Results::Fresh { pairs, evaluations } => {
+            answer::Results::Fresh { pairs, evaluations } | answer::Results::Written { pairs, evaluations, .. } => {
                 (Interactions::Pairs(*pairs), evaluations.iter().cloned().map(Outcome::Fresh).map(Into::into).collect())
             }
         };
+        let operator = match answer.results {
+            answer::Results::Written { operator, .. } => Some(operator_name(operator)),
+            _ => None,
+        };
         match evaluations.iter().position(|evaluation| !evaluation.is_finite()) {
             Some(number) => Err(failed(format!("evaluation {number} overflowed: it does not fit in a 64-bit float"))),
-            None => Ok(Self { terms: answer.terms, count, evaluations }),
+            None => Ok(Self { terms: answer.terms, count, evaluations, operator }),
         }
     }
 }
@@ -150,6 +161,7 @@ impl Report for Results {
             };
             table.row(format_args!("evaluation {number}"), text);
         }
+        self.operator.iter().for_each(|name| table.row("operator", name));
     }
 }
 

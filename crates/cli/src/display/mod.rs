@@ -10,7 +10,7 @@ use std::io::{self, Write};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Serialize;
 
-pub use answer::{Evaluation, Results, Seconds};
+pub use answer::{Evaluation, Results, Seconds, operator_name};
 pub use indicatif::HumanCount as Count;
 pub use monitor::Monitor;
 pub use usage::Usage;

@@ -203,6 +203,7 @@ fn a_full_disk_is_named_and_the_job_resumes_once_there_is_room() {
     let command = "solve job.json -n 3 --json --dir state";
     let whole = scratch.json("solve job.json -n 3");
     let right = files(&scratch, "out");
+    assert_whole(&right, 3, &whole);
     mounts.run("mount -t tmpfs -o size=4k small out");
     mounts.start(command).finish().expect(75, &["out/terms-", "No space left on device", "to resume"]);
     mounts.run("! ls out/*.npy && mount -o remount,size=64m out");

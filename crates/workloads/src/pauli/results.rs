@@ -6,11 +6,13 @@
 use hashferry::{Error, Evaluations, Gathering, Letter, Propagation, Result, Summary, World};
 use zerocopy::IntoBytes;
 
+use super::operator::OperatorName;
 use crate::answer::{Answer, Results};
 
-/// The places of two variants of [`Results`].
+/// The places of three variants of [`Results`].
 const PAULI: u32 = 2;
 const FRESH: u32 = 3;
+const WRITTEN: u32 = 4;
 
 /// Writes an [`Expectation`](crate::answer::Expectation). All ranks must call it.
 pub fn write_expectation(world: &mut World, letter: &mut Letter, from: &mut Gathering<'_>, point: usize) -> Result<()> {
@@ -44,14 +46,21 @@ type Recall<'a> = &'a dyn Fn(&mut World, usize) -> Result<Propagation>;
 pub struct Findings<'a> {
     pub points: usize,
     pub evaluations: Option<&'a Evaluations>,
-    pub propagation: Option<Recall<'a>>,
+    /// With the name of the operator, if that was written.
+    pub propagation: Option<(Recall<'a>, Option<OperatorName>)>,
 }
 
 /// Where no launcher takes the answer, rank 0 returns it. Otherwise what is returned has no evaluations.
 pub fn publish(world: &mut World, summary: Summary, findings: Findings<'_>) -> Result<Answer> {
     let (Findings { points, evaluations, propagation }, mut letter) = (findings, Letter::default());
+    let (propagation, operator) = propagation.unzip();
     let mut evaluations = evaluations.map(Evaluations::gather);
-    letter.write_value(world, &(summary.terms, propagation.map_or(PAULI, |_| FRESH), summary.pairs, points))?;
+    match operator.flatten() {
+        Some(name) => letter.write_value(world, &(summary.terms, WRITTEN, summary.pairs, name, points))?,
+        None => {
+            letter.write_value(world, &(summary.terms, propagation.map_or(PAULI, |_| FRESH), summary.pairs, points))?
+        }
+    }
     for point in 0..points {
         let (found, replayed) = (propagation.map(|of| of(world, point)).transpose()?, evaluations.as_mut());
         match (found, replayed) {

@@ -73,11 +73,11 @@ pub(super) fn solve(
     } else {
         propagator.commit_results(world)?;
     }
-    draft.map_or(Ok(()), |(draft, _)| draft.install(world))?;
+    let operator = draft.map(|(draft, name)| draft.install(world).map(|()| name)).transpose()?;
     let findings = Findings {
         points: payload.header.points,
         evaluations: is_checked.then(|| propagator.recorded()),
-        propagation: Some(&|world, number| found(world, &propagator, number)),
+        propagation: Some((&|world, number| found(world, &propagator, number), operator)),
     };
     publish(world, summary, findings)
 }

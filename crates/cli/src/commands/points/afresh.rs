@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::lines::Ahead;
 use super::{OVERFLOW, Server};
-use crate::display::{Evaluation, say};
+use crate::display::{Evaluation, operator_name, say};
 use crate::error::{failed, usage};
 
 #[derive(Serialize)]
@@ -46,13 +46,9 @@ pub struct Grown {
     pairs: u64,
 }
 
-/// As the files are stamped.
-fn operator(found: &Found) -> Option<String> {
-    found.operator.map(|name| format!("{name:016x}"))
-}
-
 fn answer(steps: usize, found: Found) -> super::Reply {
-    let (operator, Found { value, dropped, values, slopes, terms, pairs, .. }) = (operator(&found), found);
+    let (operator, Found { value, dropped, values, slopes, terms, pairs, .. }) =
+        (found.operator.map(operator_name), found);
     let evaluation = Evaluation::Afresh { value, dropped, values, slopes };
     if !evaluation.is_finite() {
         return super::Reply::Refusal { error: OVERFLOW.into() };
@@ -101,7 +97,7 @@ impl Server {
         if steps > 0 {
             say(format_args!("the job has grown by {steps} steps, which are kept with their answers"));
         }
-        let (terms, pairs, operator) = (found.terms, found.pairs, operator(&found));
+        let (terms, pairs, operator) = (found.terms, found.pairs, found.operator.map(operator_name));
         let ready = Reply::Ready { ready: true, terms, pairs, parameters, grown_steps: steps, operator, warning: loss };
         self.replies().settle(super::Reply::Afresh(ready));
     }
