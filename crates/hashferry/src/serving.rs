@@ -58,28 +58,33 @@ impl World {
     /// Waits for requests, and lets every rank read up to `most` of them from a file, until the next call. That takes
     /// none of a rank's memory, however long they are. `None` says that no more will come. All ranks must call it.
     pub fn share_requests(&mut self, most: usize) -> Result<Option<SharedRequests>> {
-        // A slow rank may still be reading the last ones.
-        self.barrier()?;
+        let Some(own) = self.links.agent.as_ref().map(|agent| agent.requests.clone()) else { return Ok(None) };
+        // This also waits for a slow rank that is still reading the last ones.
+        let mut has_other_files = [u8::from(own.is_own_to_write)];
+        self.all_reduce(&mut has_other_files, u8::max)?;
         let waiting = if self.rank() == 0 { self.await_requests()? } else { None };
-        let (Some((first_id, lengths)), Some(agent)) = (self.broadcast_value(&waiting)?, &self.links.agent) else {
-            return Ok(None);
-        };
-        let RequestFile { file, is_own_to_write } = agent.requests.clone();
+        let Some((first_id, lengths)) = self.broadcast_value(&waiting)? else { return Ok(None) };
         let places: Vec<_> = places(&lengths).take(most.max(1)).collect();
-        let end = places.last().map_or(0, |place| place.end);
+        if has_other_files == [1] {
+            self.copy_requests(&own, places.last().map_or(0, |place| place.end))?;
+        }
+        Ok(Some(SharedRequests { first_id, file: own.file, places }))
+    }
+
+    /// Copies the start of rank 0's file to those of the other machines.
+    fn copy_requests(&mut self, own: &RequestFile, bytes: u64) -> Result<()> {
         let mut part = Vec::new();
-        for start in (0..end).step_by(PART_BYTES) {
-            part.resize(PART_BYTES.min((end - start) as usize), 0);
+        for start in (0..bytes).step_by(PART_BYTES) {
+            part.resize(PART_BYTES.min((bytes - start) as usize), 0);
             if self.rank() == 0 {
-                file.read_exact_at(&mut part, start)?;
+                own.file.read_exact_at(&mut part, start)?;
             }
             self.broadcast(0, &mut part)?;
-            if is_own_to_write {
-                file.write_all_at(&part, start)?;
+            if own.is_own_to_write {
+                own.file.write_all_at(&part, start)?;
             }
         }
-        self.barrier()?;
-        Ok(Some(SharedRequests { first_id, file, places }))
+        self.barrier()
     }
 
     /// Answers a request, on rank 0. Answering again after a restart does no harm.

@@ -87,6 +87,7 @@ impl Replay {
     ) -> Result<()> {
         world.all_reduce(&mut self.sums, |a, b| a + b)?;
         let (value, slopes) = self.sums.as_chunks::<L>().0.split_first().expect("there is a value");
+        let has_share = !self.results.rows.own.is_empty();
         let mut add = |place, sums: &[f64; L]| (0..L).for_each(|lane| self.results.add(lane, place, sums[lane]));
         add(VALUE, value);
         let mut add_slope = |angle, sums| {
@@ -101,7 +102,11 @@ impl Replay {
             }
             Scaling::Keyed(_) => {
                 let gates = plan.stage(band.start).gates().start..plan.stage(band.end - 1).gates().end;
-                for (first, slopes) in gates.clone().step_by(STAGE_GATES).zip(slopes.chunks(STAGE_GATES)) {
+                let windows = gates.clone().step_by(STAGE_GATES).zip(slopes.chunks(STAGE_GATES));
+                // Reading gates is most of the time that this takes.
+                for (first, slopes) in
+                    windows.filter(|(_, slopes)| has_share && slopes.iter().any(|sums| *sums != [0.0; L]))
+                {
                     let some = circuit.gates(first..gates.end.min(first + STAGE_GATES))?;
                     some.iter().zip(slopes).for_each(|(gate, sums)| add_slope(gate.angle, sums));
                 }
