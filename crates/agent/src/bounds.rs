@@ -84,11 +84,17 @@ pub const LEAST_CHEAP_INTERVAL: Duration = Duration::from_secs(1);
 /// A smaller cut's price is that of the syncs and the messages, and says nothing of what a byte takes.
 pub const LARGE_CUT_BYTES: u64 = 1 << 20;
 
+/// Nor does that of one with under one part in so many of the largest cut's bytes.
+pub const LEAST_SHARE_PARTS: u64 = 16;
+
 /// A measured price is scaled up to so many times the bytes. A build's state grows by less between two cuts.
 pub const MOST_EXTRAPOLATION: u64 = 4;
 
 /// The next step may take so many times as long as the longest of the last ones, as stages of a growing build do.
 pub const STEP_GROWTH: u32 = 3;
+
+/// A job's word of its progress is given so long to settle, before it is taken not to end soon.
+pub const PROGRESS_SETTLING: Duration = Duration::from_secs(4);
 
 /// A waiver is given this long after the last cut, so that it reaches the ranks before they wait.
 pub const WAIVER_DUE: Duration = Duration::from_millis(8500);

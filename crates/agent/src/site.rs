@@ -110,11 +110,11 @@ impl Site {
         }
     }
 
-    /// The share of their running time that the ranks lose to the threads that make second copies. Those are two, and
-    /// a rank that loses its core holds up all.
+    /// The share of their speed that the ranks may lose while second copies travel. With no core to spare, those take
+    /// all of a machine's only one, or else half of one rank's, and that rank holds up all.
     pub fn loss_to_copying(&self, layout: &Layout) -> f64 {
         let is_full = layout.ranks_of(self.machine).len() >= self.own_cores();
-        if is_full { 1.0 / self.own_cores().min(2) as f64 } else { 0.0 }
+        f64::from(is_full) / self.own_cores().min(2) as f64
     }
 
     /// The most threads that may drain this machine's ranks.

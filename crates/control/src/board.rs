@@ -24,6 +24,7 @@ const ANY_FROM: usize = 24;
 const COMMITTED: usize = 32;
 const IDLE_NANOS: usize = 40;
 const WAIVED: usize = 48;
+const DEAR: usize = 56;
 
 // A post has two cache lines to itself, since processors fetch them in pairs.
 const POST_BYTES: usize = 128;
@@ -200,6 +201,11 @@ impl Board {
         self.wake_ranks();
     }
 
+    /// See [`Post::is_commit_dear`].
+    pub fn show_dear(&self, is_dear: bool) {
+        self.memory.word(DEAR).store(is_dear.into(), Relaxed);
+    }
+
     fn wake_ranks(&self) {
         self.memory.half_word(CHANGES).fetch_add(1, SeqCst);
         // Waiters also wake on a timer, so a failed wake only delays them.
@@ -273,6 +279,11 @@ impl Post {
     /// Whether commits are so slow that the rank is not to wait for them.
     pub fn has_waiver(&self) -> bool {
         self.orders.word(WAIVED).load(SeqCst) != 0
+    }
+
+    /// Whether a commit like the last cheap safe point would cost over a tenth of the run so far.
+    pub fn is_commit_dear(&self) -> bool {
+        self.orders.word(DEAR).load(Relaxed) != 0
     }
 
     /// Counts the releases, the commits and the waivers. Read it before looking for any.

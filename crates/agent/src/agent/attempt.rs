@@ -119,6 +119,7 @@ impl Attempt {
                 crew.committed(safe_point);
             }
             CrewOrder::Waive(is_given) => crew.show_waiver(is_given),
+            CrewOrder::ShowDear(is_dear) => crew.show_dear(is_dear),
             CrewOrder::Idled(time) => crew.show_idle_time(time),
             CrewOrder::Finish => {
                 crew.say(&ToRank::Release);
@@ -157,9 +158,9 @@ impl Attempt {
         None
     }
 
-    /// Brings the view up to date with what the cuts have cost, once some are whole.
+    /// Brings the view up to date with what the cuts have cost. That is known by the time that their record is written.
     pub fn note_cuts(&self, site: &Site, view: &mut CrewView) {
-        view.stall = self.crew.stall() + self.copier.cpu_time().mul_f64(site.loss_to_copying(&self.layout));
+        view.stall = self.crew.stall() + self.copier.shipping_time().mul_f64(site.loss_to_copying(&self.layout));
         view.cut_bytes = self.crew.cut_bytes();
     }
 

@@ -325,6 +325,9 @@ impl<'a> Agent<'a> {
                 match (done, self.attempt_of(epoch)) {
                     (Done::Surveyed(inventory), Some(attempt)) => attempt.inventory = inventory,
                     (Done::Opened(store), Some(attempt)) => attempt.store = Some(store),
+                    (Done::Recorded(_), _) => {
+                        self.current().into_iter().for_each(|(attempt, view, own)| attempt.note_cuts(&own.site, view));
+                    }
                     _ => {}
                 }
             }
@@ -342,12 +345,7 @@ impl<'a> Agent<'a> {
                     _ => {}
                 }
             }
-            Input::CutsAreReady(epoch) => {
-                self.current()
-                    .into_iter()
-                    .for_each(|(attempt, view, fixtures)| attempt.note_cuts(&fixtures.site, view));
-                self.node.cuts_are_ready(epoch);
-            }
+            Input::CutsAreReady(epoch) => self.node.cuts_are_ready(epoch),
             Input::Fetched(epoch, from) => self.node.fetched(epoch, from),
             Input::CopyFailed(epoch, machine, error) if self.attempt_of(epoch).is_some() => {
                 self.suffer(&error, machine)

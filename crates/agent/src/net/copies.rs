@@ -6,10 +6,9 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hashferry_control::wire;
-use rustix::time::{ClockId, clock_gettime};
 
 use super::flow::{Heartbeat, Inflow, Outflow, Timed};
 use super::handshake::{Endpoint, Purpose};
@@ -35,7 +34,7 @@ pub struct Copier {
     /// To be shut when the attempt ends, which wakes the threads. `None` from then on.
     open: Mutex<Option<Vec<TcpStream>>>,
     heartbeats: Mutex<Vec<Heartbeat>>,
-    cpu_nanos: AtomicU64,
+    shipping_nanos: AtomicU64,
 }
 
 impl Copier {
@@ -46,19 +45,12 @@ impl Copier {
         tell: impl Fn(CopyNews) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (tell, open) = (Box::new(tell), Mutex::new(Some(Vec::new())));
-        Arc::new(Self { endpoint, epoch, tell, beat, open, heartbeats: Mutex::default(), cpu_nanos: 0.into() })
+        Arc::new(Self { endpoint, epoch, tell, beat, open, heartbeats: Mutex::default(), shipping_nanos: 0.into() })
     }
 
-    /// What sending and storing second copies has taken.
-    pub fn cpu_time(&self) -> Duration {
-        Duration::from_nanos(self.cpu_nanos.load(Relaxed))
-    }
-
-    fn counting_cpu<T>(&self, work: impl FnOnce() -> T) -> T {
-        let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let (before, result) = (now(), work());
-        self.cpu_nanos.fetch_add(now().saturating_sub(before).as_nanos() as u64, Relaxed);
-        result
+    /// How long second copies have been on their way out.
+    pub fn shipping_time(&self) -> Duration {
+        Duration::from_nanos(self.shipping_nanos.load(Relaxed))
     }
 
     pub fn cancel(&self) {
@@ -103,10 +95,11 @@ impl Copier {
         self.spawn("ship", buddy, move |copier| {
             let (mut to, mut buffer) = (copier.outflow(copier.call(buddy, Purpose::Ship(copier.epoch))?), Vec::new());
             while let Ok(first) = parcels.recv() {
-                [first]
-                    .into_iter()
-                    .chain(parcels.try_iter())
-                    .try_for_each(|parcel| copier.counting_cpu(|| parcel.send(&mut to, &mut buffer)))?;
+                for parcel in [first].into_iter().chain(parcels.try_iter()) {
+                    let began = Instant::now();
+                    parcel.send(&mut to, &mut buffer)?;
+                    copier.shipping_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+                }
                 to.flush()?;
             }
             Ok(())
@@ -120,8 +113,7 @@ impl Copier {
             let stream = copier.timed(copier.keep_track(stream)?, from, "second copies");
             let (mut stream, mut buffer) = (Inflow::new(stream), Vec::new());
             loop {
-                let parcel = copier.counting_cpu(|| Parcel::receive(&mut stream, &store, &mut buffer))?;
-                if store.add_cut(epoch, parcel)? {
+                if store.add_cut(epoch, Parcel::receive(&mut stream, &store, &mut buffer)?)? {
                     (copier.tell)(CopyNews::CutsAreReady(epoch));
                 }
             }

@@ -44,6 +44,7 @@ struct Attempt {
     proposed: Option<Point>,
     committed: Option<Point>,
     is_waived: bool,
+    is_dear: bool,
     idle_time: Duration,
 }
 
@@ -126,6 +127,7 @@ impl Member {
             proposed: None,
             committed: None,
             is_waived: false,
+            is_dear: false,
             idle_time: Duration::ZERO,
         });
     }
@@ -296,6 +298,9 @@ impl Attempt {
         }
         if std::mem::replace(&mut self.is_waived, commits.is_waived) != commits.is_waived {
             actions.push(Action::Crew(CrewOrder::Waive(commits.is_waived)));
+        }
+        if std::mem::replace(&mut self.is_dear, commits.is_dear) != commits.is_dear {
+            actions.push(Action::Crew(CrewOrder::ShowDear(commits.is_dear)));
         }
         if std::mem::replace(&mut self.idle_time, commits.idle_time) != commits.idle_time {
             actions.push(Action::Crew(CrewOrder::Idled(commits.idle_time)));

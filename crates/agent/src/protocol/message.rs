@@ -145,6 +145,8 @@ pub struct Commits {
     pub held_time: Duration,
     /// Holding them back has become too dear.
     pub is_waived: bool,
+    /// Even a cut at a cheap safe point would cost over a tenth of the attempt so far.
+    pub is_dear: bool,
     /// How long the attempt has waited for requests, as of the last beat.
     pub idle_time: Duration,
 }

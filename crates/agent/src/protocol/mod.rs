@@ -140,6 +140,8 @@ pub enum CrewOrder {
     Committed(u64),
     /// Whether the ranks are free not to wait for late commits.
     Waive(bool),
+    /// Whether a commit would cost over a tenth of the run.
+    ShowDear(bool),
     /// The attempt has waited for requests for so long.
     Idled(Duration),
     /// Every rank of the job is done.

@@ -10,7 +10,7 @@ use super::steps::Steps;
 use super::waiver::Waiver;
 use crate::bounds::{
     ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT, LEAST_CHEAP_INTERVAL, LOSS_TARGET,
-    RUN_PER_EARLY_STALL, RUN_PER_STALL, STEP_GROWTH, WAIVER_DUE, beat,
+    PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL, STEP_GROWTH, WAIVER_DUE, beat,
 };
 use crate::{Pace, Progress};
 
@@ -59,6 +59,10 @@ pub struct Pacer {
     first_interval: Option<Duration>,
     has_failed: bool,
     waiver: Waiver,
+    /// Since the last commit, a cut that was due has had to wait for credit.
+    was_put_off: bool,
+    /// The bound has been waived until the next commit, on the word of the prices.
+    has_foreseen_waiver: bool,
 }
 
 /// Adds up the time for which something has been so.
@@ -108,6 +112,8 @@ impl Pacer {
             first_interval: None,
             has_failed: false,
             waiver: Waiver::default(),
+            was_put_off: false,
+            has_foreseen_waiver: false,
         }
     }
 
@@ -166,7 +172,9 @@ impl Pacer {
         let Some([(first, since), (last, until)]) = self.progress.filter(|_| is_fresh) else { return false };
         let (done, left) = (last.work_done - first.work_done, last.work_total.saturating_sub(last.work_done));
         let left = Duration::try_from_secs_f64((until - since).as_secs_f64() * left as f64 / done as f64);
-        left.is_ok_and(|left| until.saturating_add(left).max(now) - self.safe_since < LOSS_TARGET - self.lead())
+        let (age, may_end_soon) =
+            (now - self.safe_since, left.is_ok_and(|left| until.saturating_add(left) < self.safe_since + LOSS_TARGET));
+        (may_end_soon || (last.work_total > 0 && age < PROGRESS_SETTLING)) && age + self.lead() < LOSS_TARGET
     }
 
     /// How long an order may wait for a safe point.
@@ -181,6 +189,12 @@ impl Pacer {
         let guess = Duration::from_secs_f64(grown_bytes as f64 / ASSUMED_BYTES_PER_SECOND);
         let latency = self.latency.max(self.forced_latency).max(self.price.latency).max(guess);
         LOSS_TARGET.saturating_sub(latency).max(LOSS_TARGET / 4).saturating_sub(self.lead())
+    }
+
+    /// A cheap safe point that has not been seen yet is taken to have half the bytes of an ordinary one.
+    fn cheap_price(&self, Forecast { any_cut_bytes, cheap_cut_bytes, .. }: Forecast) -> Price {
+        let any_bytes = any_cut_bytes.or(cheap_cut_bytes).unwrap_or(0);
+        self.prices.of(cheap_cut_bytes.map_or(any_bytes / 2, |bytes| bytes.min(any_bytes)))
     }
 
     /// Whether it is time for a cut at any safe point, and whether for one at a cheap safe point.
@@ -203,10 +217,9 @@ impl Pacer {
 
         let is_due = (age >= interval || is_hurried) && is_affordable(self.price);
         let any = is_due || is_worth_any_cost || (forecast.is_near_budget && is_slight(self.price));
-        let cheap_bytes = forecast.cheap_cut_bytes.map(|bytes| bytes.min(forecast.any_cut_bytes.unwrap_or(bytes)));
-        let cheap_price = cheap_bytes.map_or(self.price, |bytes| self.prices.of(bytes));
+        let cheap_price = self.cheap_price(forecast);
         let is_near = age >= interval / if self.was_forced { 4 } else { 2 } && is_affordable(cheap_price);
-        let is_early = cheap_bytes.is_some() && age >= LEAST_CHEAP_INTERVAL && is_slight(cheap_price);
+        let is_early = forecast.cheap_cut_bytes.is_some() && age >= LEAST_CHEAP_INTERVAL && is_slight(cheap_price);
         (any, any || is_near || is_early)
     }
 
@@ -214,8 +227,7 @@ impl Pacer {
     fn foresees_waiver(&self, now: Duration) -> bool {
         // One cut is under way at a time, so two commits must fit in the bound.
         let is_slow = 2 * self.price.latency > MAX_EXPOSURE;
-        let is_dear = self.credit < self.price.cost;
-        self.pace == Pace::Timed && now - self.running_since >= WAIVER_DUE && (is_slow || is_dear)
+        self.pace == Pace::Timed && now - self.running_since >= WAIVER_DUE && (is_slow || self.was_put_off)
     }
 
     /// Holds and releases the boards.
@@ -285,6 +297,7 @@ impl Pacer {
         }
         // What was saved up for a dear cut goes with the work that this one has made safe.
         self.credit = self.credit.min(FIRST_WAIT);
+        (self.was_put_off, self.has_foreseen_waiver) = (false, false);
         self.steps.note_commit();
         self.waiver.note_commit(self.latency, self.stall);
     }
@@ -302,7 +315,11 @@ impl Pacer {
         }
         let cost = self.stall_so_far + self.held.total.saturating_sub(self.excused.total);
         self.waiver.weigh(cost, now - self.began, self.held.since.is_some() && self.excused.since.is_none());
-        commits.is_waived = self.waiver.is_given || self.foresees_waiver(now);
+        let is_due = now - self.safe_since >= self.interval(crews).max(LOSS_TARGET / 4);
+        self.was_put_off |= is_due && !self.is_cutting() && self.credit < self.price.cost;
+        self.has_foreseen_waiver |= self.foresees_waiver(now);
+        commits.is_dear = self.cheap_price(forecast(crews)).cost > LOSS_TARGET.max(now - self.began) / RUN_PER_STALL;
+        commits.is_waived = self.waiver.is_given || self.has_foreseen_waiver;
         if let Some(new) = crews.iter().filter_map(|crew| crew.progress).reduce(Progress::merge) {
             self.progress = match self.progress.filter(|[first, _]| first.0.work_total == new.work_total) {
                 Some([first, last]) => Some([first, if new.work_done > last.0.work_done { (new, now) } else { last }]),

@@ -109,12 +109,14 @@ fn saving_a_growing_state_takes_a_tenth_at_most_and_is_waived_only_if_dear() {
 #[test]
 fn evaluations_whose_cuts_are_dear_are_committed_only_between_them() {
     let mut steps: Vec<_> = (1..=400).map(|number| step(2, 4 * MB * number)).collect();
+    // The pruning writes only the plan.
+    steps.extend((1..=100).map(|number| step(2, 4 * MB * number)));
     let built = steps.len();
     for _ in 0..4 {
         steps.extend([step(2, 1600 * MB); 125]);
         steps.push(Step { is_cheap: true, ..step(1, 1000) });
     }
-    steps.insert(built, Step { is_cheap: true, ..step(1, 10 * MB) });
+    steps.insert(built, Step { is_cheap: true, ..step(1, 400 * MB) });
     let run = undisturbed(&steps);
     let later: Vec<_> = run.cuts.iter().filter(|cut| **cut > built).collect();
     assert!(later.len() == 4 && later.iter().all(|cut| steps[**cut].is_cheap) && run.most_at_risk <= 100, "{run:?}");

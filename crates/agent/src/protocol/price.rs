@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{ASSUMED_BYTES_PER_SECOND, LARGE_CUT_BYTES, MOST_EXTRAPOLATION};
+use crate::bounds::{ASSUMED_BYTES_PER_SECOND, LARGE_CUT_BYTES, LEAST_SHARE_PARTS, MOST_EXTRAPOLATION};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Price {
@@ -18,13 +18,23 @@ pub struct Price {
 pub struct Prices {
     /// The cost of the last small cut. Its latency is left out, since one late commit says nothing of the next.
     small_cost: Duration,
-    /// The last large cut, with its bytes.
+    /// The bytes of the largest cut, and what they would take now.
     large: Option<(u64, Price)>,
 }
 
 impl Prices {
     pub fn note(&mut self, bytes: u64, price: Price) {
-        if bytes < LARGE_CUT_BYTES { self.small_cost = price.cost } else { self.large = Some((bytes, price)) }
+        let (known_bytes, known) = self.large.unwrap_or_default();
+        if bytes < LARGE_CUT_BYTES {
+            self.small_cost = price.cost;
+        } else if bytes >= known_bytes {
+            self.large = Some((bytes, price));
+        } else if bytes >= known_bytes / LEAST_SHARE_PARTS {
+            // The new cut stands for as many of the known bytes as it had.
+            let rest = 1.0 - bytes as f64 / known_bytes as f64;
+            let (cost, latency) = (price.cost + known.cost.mul_f64(rest), price.latency + known.latency.mul_f64(rest));
+            self.large = Some((known_bytes, Price { cost, latency }));
+        }
     }
 
     /// Bytes that no measurement speaks for are taken to be stored at the best speed. A price that is too low is
@@ -58,5 +68,8 @@ mod tests {
         assert_eq!(prices.of(0), price(10, 0));
         assert_eq!(prices.of(200_000_000), price(1010, 2000));
         assert_eq!(prices.of(2_400_000_000), price(3010, 5000));
+        prices.note(2_000_000, price(300, 300));
+        prices.note(50_000_000, price(45, 100));
+        assert_eq!(prices.of(100_000_000), price(300, 600));
     }
 }

@@ -167,6 +167,10 @@ impl Crew {
         self.shared.board.show_waiver(is_given);
     }
 
+    pub fn show_dear(&self, is_dear: bool) {
+        self.shared.board.show_dear(is_dear);
+    }
+
     pub fn show_idle_time(&self, time: Duration) {
         self.shared.board.show_idle_time(time);
     }

@@ -285,7 +285,7 @@ impl Commits {
             }
             self.streams.set(stream, (len > 0).then_some(len));
         }
-        (self.last_cut_round, self.inherited) = (round, None);
+        (self.last_cut_round, self.last_cut_safe_point, self.inherited) = (round, self.safe_point, None);
         agent.tell(
             &ToAgent::Cut(Cut { safe_point: self.safe_point, round, edits, awaited, obeyed: self.obeyed_order }),
             &raw,

@@ -5,8 +5,8 @@ use std::time::Instant;
 use super::cut::Occasion;
 use super::save::Region;
 use super::{Save, blocks};
-use crate::World;
 use crate::limits::{CHECKED_PER_WRITTEN, FORECAST_INTERVAL, RUN_PER_FORECAST};
+use crate::{Result, World};
 
 /// When the next forecast is due, for ordinary safe points and for cheap ones.
 pub(super) struct Forecasts([Instant; 2]);
@@ -23,6 +23,15 @@ impl Forecasts {
 }
 
 impl World {
+    /// Whether the state of a safe point has yet to be saved, and would cost over a tenth of the run. All ranks must
+    /// call it.
+    pub(crate) fn is_too_dear_to_save(&mut self, safe_point: u64) -> Result<bool> {
+        if self.commits.last_cut_safe_point >= safe_point || self.commits.every_rounds.is_some() {
+            return Ok(false);
+        }
+        self.broadcast_value(&self.links.agent.as_ref().is_some_and(|agent| agent.post.is_commit_dear()))
+    }
+
     /// `began` is when the solver was asked for its regions, which may take it long.
     pub(super) fn forecast(&mut self, save: &Save<'_>, occasion: Occasion, began: Instant) {
         let changed_bytes = |(stream, region): &(String, Region<'_>)| {

@@ -9,11 +9,16 @@ impl World {
     /// Only rank 0's first counts. Without one, the log names the regions that rank 0 has read.
     pub fn report_kept(&mut self, what: &str) -> Result<()> {
         let Some(old_size) = self.inherited_size().filter(|_| self.rank() == 0) else { return Ok(()) };
-        let notice = ToAgent::Notice(format!("resized from {old_size} to {} processes, and kept {what}", self.size()));
-        match (std::mem::replace(&mut self.commits.has_reported_kept, true), &mut self.links.agent) {
-            (false, Some(agent)) => agent.tell(&notice, &[]),
-            _ => Ok(()),
+        if std::mem::replace(&mut self.commits.has_reported_kept, true) {
+            return Ok(());
         }
+        self.notify(&format!("resized from {old_size} to {} processes, and kept {what}", self.size()))
+    }
+
+    /// Puts rank 0's sentence into the job's log.
+    pub(crate) fn notify(&mut self, notice: &str) -> Result<()> {
+        let agent = self.links.agent.as_mut().filter(|_| self.links.rank == 0);
+        agent.map_or(Ok(()), |agent| agent.tell(&ToAgent::Notice(notice.into()), &[]))
     }
 
     /// Says what a solver that has said nothing itself has taken from the old ranks.

@@ -58,6 +58,8 @@ pub(crate) struct Commits {
     rehearsal: Option<Rehearsal>,
     pub safe_point: u64,
     last_cut_round: u64,
+    /// In this attempt, or 0.
+    last_cut_safe_point: u64,
     obeyed_order: u64,
     exposure: Exposure,
     forecasts: Forecasts,
@@ -92,6 +94,7 @@ impl Commits {
             earlier_peak: Peak::default(),
             safe_point: resume.map_or(0, |resume| resume.safe_point),
             last_cut_round: resume.map_or(0, |resume| resume.round),
+            last_cut_safe_point: 0,
             inherited: welcome.and_then(|welcome| welcome.inherited.clone()),
             inherited_names: Vec::new(),
             has_moved_layers: false,

@@ -77,6 +77,8 @@ pub struct Propagator<A> {
     threshold: Threshold,
     state: State,
     pace: Pace,
+    /// The safe point at which this attempt finished a build, or 0.
+    built_at: u64,
     /// Since when the progress's seconds have not been brought up to date.
     clock: Instant,
     /// The evaluations that this run has made, and those that it says are to come.
@@ -108,6 +110,7 @@ impl<A: Algebra> Propagator<A> {
             threshold,
             state,
             pace: Pace::default(),
+            built_at: 0,
             clock,
             evaluations: [0; 2],
             tables,
@@ -188,6 +191,7 @@ impl<A: Algebra> Propagator<A> {
         }
         self.show(world, work);
         world.cheap_safe_point(|save| self.state.save(save))?;
+        self.built_at = world.commits.safe_point;
         let seconds = self.clock.elapsed().as_secs_f64();
         self.state.progress.summary.iter_mut().for_each(|summary| summary.seconds += seconds);
         Ok(())
@@ -198,7 +202,8 @@ impl<A: Algebra> Propagator<A> {
         world.commit(|save| self.state.save(save))
     }
 
-    /// Like [`commit`](Self::commit), but leaves the build out unless the job's folder is kept.
+    /// Like [`commit`](Self::commit), but leaves the build out unless the job's folder is kept and saving the build
+    /// costs at most a tenth of the run.
     pub fn finish(mut self, world: &mut World) -> Result<()> {
         self.commit_results(world)
     }
@@ -207,7 +212,12 @@ impl<A: Algebra> Propagator<A> {
     /// [remembered](Self::remembered).
     pub fn commit_results(&mut self, world: &mut World) -> Result<()> {
         if world.folder_is_kept() {
-            return self.commit(world);
+            if !world.is_too_dear_to_save(self.built_at)? {
+                return self.commit(world);
+            }
+            world.notify(
+                "the folder keeps the results but not the build, which would take over a tenth of the run to save",
+            )?;
         }
         world.commit(|save| self.state.save_results(save.omit_layers()))
     }

@@ -77,7 +77,10 @@ impl<A: Algebra> Propagator<A> {
     /// Like [`measure`](Self::measure), for whatever has been built and [propagated](Self::propagate) so far.
     pub fn measure_so_far(&mut self, world: &mut World) -> Result<Size> {
         let (budget, progress) = (world.budget(), self.state.progress);
-        let own_bytes = budget.peak_bytes().max(budget.used_bytes() + progress.round_bytes) - world.floor.bytes();
+        // A resumed rank's peak has in it what the margin for resuming stands for.
+        let peak_bytes = budget.peak_bytes().saturating_sub(world.floor.bytes());
+        let peak_bytes = peak_bytes - u64::from(world.is_resumed()) * peak_bytes / (RESUME_PARTS + 1);
+        let own_bytes = peak_bytes.max(budget.used_bytes() + progress.round_bytes - world.floor.bytes());
         // Results that were kept are the solver's to allow for, like those to come.
         let own_bytes = own_bytes - self.state.log.charged_bytes();
         // A cut within an evaluation holds most of what is in use once the plan is ready.
@@ -98,10 +101,13 @@ impl<A: Algebra> Propagator<A> {
     pub fn accept(&mut self, world: &mut World, need_bytes: u64) -> Result<()> {
         let mut fits = [u8::from(world.has_room_for(need_bytes))];
         world.all_reduce(&mut fits, u8::min)?;
+        // A count that was resumed has no margin left for building again from another commit.
+        if fits == [0] || (world.is_resumed() && self.built_at > 0) {
+            self.commit(world)?;
+        }
         if fits == [1] {
             return world.admit(need_bytes);
         }
-        self.commit(world)?;
         // Rank 0 refuses first, so that what it has told the launcher arrives before any failure does.
         for is_turn in [world.rank() == 0, true] {
             if is_turn && !world.has_room_for(need_bytes) {
