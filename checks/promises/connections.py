@@ -4,7 +4,7 @@ import contextlib
 import re
 import subprocess
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from signal import SIGKILL
 
 from faults import announce, filtering, on_machines, suspended, until_named
@@ -71,7 +71,9 @@ def fault_new_ones(trial: Trial, is_fetching: bool) -> None:
     rules = "".join(f"ip saddr 127.0.0.{x + 1} ip daddr 127.0.0.{y + 1} {how} drop\n" for x, y in ((a, b), (b, a)))
     name, third = f"drop {how} on new connections of {a} and {b}", on_machines(trial, c)
     name += f", and {'freeze machine' if is_fetching else 'kill a rank of'} {c}"
-    announce(trial, name, on_machines(trial, a, b, c), ["cut off", "dead", "stopped"])
+    # The frozen machine's ranks may move to either end, and be cut off there.
+    moved = [replace(process, machine=end) for process in third for end in (a, b)] * is_fetching
+    announce(trial, name, on_machines(trial, a, b, c) + moved, ["cut off", "dead", "stopped"])
     ends = re.compile(rf"(on machine-[{a}{b}] is cut off)")
     with filtering(spared + rules), contextlib.ExitStack() as stack:
         with until_named(trial):
