@@ -18,7 +18,12 @@ fn a_rank_holds_little_code_however_it_is_linked() {
     // The plan allows for more code on a kernel that maps it in blocks, as those before Linux 6.7 do.
     let job = format!("{CRATE}/../../examples/jobs/three-qubits.json");
     let plan = json(&succeed(command("hashferry").args(["plan", &job, "-n", "1", "--json"])));
-    let most_code_kib = if plan["peak_rss_bytes"].as_u64().unwrap() < 4 << 20 { 1024 } else { 2048 };
+    let most_code_kib = if plan["peak_rss_bytes"].as_u64().unwrap() < 4 << 20 {
+        1024
+    } else {
+        hashferry_testing::skip("the tightest limit on a rank's code, since this kernel maps it in blocks");
+        2048
+    };
     for kind in kinds {
         let report = json(&succeed(
             command("hashferry").args(["run", "-n", "2", "--json", "--"]).arg(project.path().join(kind)),

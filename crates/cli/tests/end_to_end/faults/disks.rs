@@ -102,5 +102,9 @@ fn a_commit_for_every_round_writes_what_has_moved_and_not_the_state() {
     let result = scratch.json("solve sparse.json -n 17 --commit-every 1");
     // The values are 3.2 MB, so an image for each of the 2,000 rounds that replay a layer would write 6.4 GB.
     assert!(result["rounds"].as_u64() >= Some(3000), "{result}");
-    assert!(result["disk_bytes_written"].as_u64().unwrap() < 100 << 20, "{result}");
+    // With the same traffic in even layers, they travel in waves.
+    scratch.vary("sparse.json", "waves.json", serde_json::json!({"one_in": 1000, "spread": 0}));
+    for result in [result, scratch.json("solve waves.json -n 17 --commit-every 1")] {
+        assert!(result["disk_bytes_written"].as_u64().unwrap() < 100 << 20, "{result}");
+    }
 }

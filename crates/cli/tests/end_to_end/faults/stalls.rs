@@ -121,7 +121,10 @@ fn assert_is_left_out(machine: usize, [own, others]: [&str; 2]) {
     let mut hosts = start_hosts(&network, 4, TIMEOUT);
     filter(&network, &format!("ip {own} {host} ip {others} != {host} meta length > 1200 drop;"));
     wait_for_attempt(&mut hosts[1], 2);
-    hosts[if own == "daddr" { machine } else { 1 }].wait_for_log(":7431, but no large ones");
+    let other = usize::from(machine == 0);
+    let [deaf, source] = if own == "daddr" { [machine, other] } else { [1, machine] };
+    let [here, there] = [deaf, source].map(|machine| format!("127.0.0.{}", machine + 1));
+    hosts[deaf].wait_for_log(&format!("{here} gets small packets from {there} at {there}:7431, but no large ones"));
     let finished = hosts.swap_remove(1).finish().expect(0, &[&format!("take over the ranks of {host}")]);
     Log(&finished.stderr).assert_blames_only(&format!("rank {} on {host} is cut off", 2 * machine));
     assert_unharmed(finished);
