@@ -51,6 +51,18 @@ def with_cliffords(job: Json) -> Json:
     return job | {"gates": [*before, *job["gates"][:40], *between, *job["gates"][40:]], "initial_state": [0, 3]}
 
 
+def with_idle_parameters(job: Json, spacing: int) -> Json:
+    """Only one parameter in `spacing` has gates."""
+    gates = [
+        gate | {"parameter": spacing * gate["parameter"]} if "parameter" in gate else gate for gate in job["gates"]
+    ]
+    first, *others = (
+        [number for angle in point for number in [angle] + [0] * (spacing - 1)]
+        for point in [job["parameters"], *job["evaluate_at"]]
+    )
+    return job | {"gates": gates, "parameters": first, "evaluate_at": others}
+
+
 def synthetic(pattern: str, values: str) -> Json:
     sizes = {"terms": 800, "layers": 200, "one_in": 64, "evaluations": 3}
     return {"kind": "synthetic", "pattern": pattern, "values": values, **sizes}
@@ -64,6 +76,7 @@ JOBS = {
     # Only its last stage is.
     "spread": ring(6, 12, ANGLES, max_weight=5, min_coefficient=1e-3),
     "angles": ring(7, 10, [0.3 + 0.0625 * index for index in range(12)]),
+    "parameters": with_idle_parameters(ring(7, 10, [0.3 + 0.0625 * index for index in range(12)]), 750),
     "zero": ring(7, 10, [0.6, 0.9, 0.0, 0.8]),
     "clifford": with_cliffords(ring(7, 10, ANGLES)),
     "majorana": ring(7, 10, ANGLES, max_weight=None, max_length=8),
@@ -88,6 +101,7 @@ BUNDLED: list[tuple[str, str, dict[str, Stop]]] = [
     ("spread", "-n 3", {"pruning": ("pruning", 0, 0.7), "evaluating": BACKWARD}),
     ("spread", JOURNAL, {"journal-evaluating": ("replay", 0, 0.5)}),
     ("angles", "-n 3", {"pruning": PRUNING, "evaluating": BACKWARD}),
+    ("parameters", "-n 3", {"evaluating": BACKWARD}),
     ("zero", "-n 2", {"building": BUILDING, "between": BETWEEN, "finished": None}),
     ("clifford", "-n 3", {"building": BUILDING, "between": BETWEEN}),
     ("majorana", "-n 2", {"evaluating": FORWARD}),

@@ -120,8 +120,8 @@ fn is_of(jobs: &[&str]) -> impl Fn(&str) -> bool {
 
 #[test]
 fn folders_from_every_pass_of_the_stages_resume() {
-    let jobs = ["gathered", "spread", "angles", "clifford", "majorana"];
-    resume_each("752b25e", 16, is_of(&jobs), matches_the_reference_and_the_release);
+    let jobs = ["gathered", "spread", "angles", "parameters", "clifford", "majorana"];
+    resume_each("752b25e", 17, is_of(&jobs), matches_the_reference_and_the_release);
 }
 
 #[test]
