@@ -205,7 +205,10 @@ fn a_full_disk_is_named_and_the_job_resumes_once_there_is_room() {
     let right = files(&scratch, "out");
     assert_whole(&right, 3, &whole);
     mounts.run("mount -t tmpfs -o size=4k small out");
-    mounts.start(command).finish().expect(75, &["out/terms-", "No space left on device", "to resume"]);
+    // Which rank finds it full first is a race.
+    for _ in 0..8 {
+        mounts.start(command).finish().expect(75, &["out/terms-", "No space left on device", "to resume"]);
+    }
     mounts.run("! ls out/*.npy && mount -o remount,size=64m out");
     assert_eq!(mounts.start(command).finish().json()["evaluations"], whole["evaluations"]);
     assert!(files(&scratch, mounts.path("out").to_str().unwrap()) == right);

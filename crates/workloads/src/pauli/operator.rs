@@ -64,7 +64,7 @@ impl Draft {
 
     /// Replaces the folder's operator, durably. All ranks must call it, after a commit that follows [`seal`](Self::seal).
     pub fn install(self, world: &mut World) -> Result<()> {
-        self.drafts.install(world, &file_name(world))
+        self.drafts.install(world)
     }
 }
 
@@ -94,8 +94,9 @@ impl OperatorFiles {
 
     /// An empty one. All ranks must call it.
     pub fn draft(&self, world: &mut World) -> Result<Draft> {
-        let (drafts, name) = (Drafts::open(world, self.folder())?, file_name(world));
-        let (file, path) = (File::create(drafts.path_of(&name)), self.folder().join(name));
+        let name = file_name(world);
+        let drafts = Drafts::open(world, self.folder(), &name)?;
+        let (file, path) = (File::create(drafts.own_path()), self.folder().join(name));
         Ok(Draft { file: file.map_err(|error| unwritable(&path, &error))?, drafts, path, digest: 0 })
     }
 

@@ -95,7 +95,10 @@ impl Server {
     fn announce(&self, Standing { steps, found, loss }: Standing, parameters: Vec<f64>) {
         loss.into_iter().for_each(say);
         if steps > 0 {
-            say(format_args!("the job has grown by {steps} steps, which are kept with their answers"));
+            say(format_args!(
+                "the job has grown by {steps} steps. The same lines get the same answers; to add more such steps, send \
+                 {{\"steps\": {steps}}} first"
+            ));
         }
         let (terms, pairs, operator) = (found.terms, found.pairs, found.operator.map(operator_name));
         let ready = Reply::Ready { ready: true, terms, pairs, parameters, grown_steps: steps, operator, warning: loss };

@@ -50,13 +50,15 @@ pub fn make_folder(folder: &Path) -> Result<()> {
 pub struct Drafts {
     folder: PathBuf,
     path: PathBuf,
+    /// That of this rank's file.
+    name: String,
     /// Of the ranks that see one folder, the one that made the drafts' folder. It tidies up for all of them.
     is_keeper: bool,
 }
 
 impl Drafts {
     /// All ranks must call it.
-    pub fn open(world: &mut World, folder: &Path) -> Result<Self> {
+    pub fn open(world: &mut World, folder: &Path, name: &str) -> Result<Self> {
         let token = world.broadcast_value(&RandomState::new().hash_one(std::time::SystemTime::now()))?;
         let path = folder.join(format!("{PREFIX}{token:016x}{DRAFT_END}"));
         make_folder(folder)?;
@@ -64,7 +66,7 @@ impl Drafts {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(unwritable(folder, &error)),
             made => made.is_ok(),
         };
-        let drafts = Self { folder: folder.into(), path, is_keeper };
+        let drafts = Self { folder: folder.into(), path, name: name.into(), is_keeper };
         let mut earlier = Vec::new();
         drafts.keep(|| drafts.list(|name| name.ends_with(DRAFT_END)).map(|names| earlier = names))?;
         // An attempt that has ended gets no further, so the drafts that were listed are not of a later one.
@@ -73,18 +75,22 @@ impl Drafts {
         Ok(drafts)
     }
 
-    pub fn path_of(&self, name: &str) -> PathBuf {
-        self.path.join(name)
+    pub fn own_path(&self) -> PathBuf {
+        self.path.join(&self.name)
     }
 
     /// The old files all go before a new one comes, so that no crash leaves some of each.
-    pub fn install(&self, world: &mut World, name: &str) -> Result<()> {
+    pub fn install(&self, world: &mut World) -> Result<()> {
         self.keep(|| self.remove(&self.list(is_operator_file)?).and_then(|()| sync(&self.folder)))?;
         world.barrier()?;
-        let path = self.folder.join(name);
-        fs::rename(self.path_of(name), &path).map_err(|error| unwritable(&path, &error))?;
+        let path = self.folder.join(&self.name);
+        fs::rename(self.own_path(), &path).map_err(|error| unwritable(&path, &error))?;
         world.barrier()?;
-        self.keep(|| sync(&self.folder))?;
+        self.keep(|| {
+            // The next writing removes what this cannot.
+            let _ = fs::remove_dir_all(&self.path);
+            sync(&self.folder)
+        })?;
         world.barrier()
     }
 
@@ -118,12 +124,10 @@ impl Drafts {
     }
 }
 
+/// The folder stays, since a rank that missed it would blame that, and not what made this one give up.
 impl Drop for Drafts {
     fn drop(&mut self) {
-        if self.is_keeper {
-            // The next writing removes what this cannot.
-            let _ = fs::remove_dir_all(&self.path);
-        }
+        let _ = fs::remove_file(self.own_path());
     }
 }
 
