@@ -1,5 +1,6 @@
 """`pauli` jobs that are cut in each pass, or that get the least memory that they are said to need, or less."""
 
+import itertools
 import json
 import re
 import shutil
@@ -9,7 +10,7 @@ from signal import SIGKILL
 from case import Case
 from faults import suspended
 from launch import Launch, send
-from record import of_kind, reached
+from record import COMMIT, RESUME, logged, of_kind, reached
 from talk import Talk
 
 CUTS = 12
@@ -74,7 +75,11 @@ def stages(case: Case) -> None:
 
 
 def squeeze(case: Case, counted_at: int | None, kills: int) -> None:
-    """Whatever count a launch is given, its verdict must be that of a count at its own P."""
+    """Whatever count a launch is given, its verdict must be that of a count at its own P.
+
+    A count that is resumed is judged on what it has left to build, so less may do then. Each budget that is too
+    small is therefore tried undisturbed too.
+    """
     least = least_budget(case, "")
     budgets = [least, least - 4096, int(least * case.random.uniform(0.6, 1))]
     if counted_at:
@@ -84,18 +89,23 @@ def squeeze(case: Case, counted_at: int | None, kills: int) -> None:
         plan = case.output(f"plan job.json -n {case.processes} {pace} --count count")
         case.recorder.add("estimate", plan=plan, least=least)
         budgets += [plan["peak_rss_bytes"]] * (plan["peak_rss_bytes"] != least)
-    for number, budget in enumerate(budgets):
+    launches = [(budget, kills) for budget in budgets] + [(budget, 0) for budget in budgets if kills and budget < least]
+    for number, (budget, faults) in enumerate(launches):
         if counted_at:
             shutil.copy(case.folder / "first-count", case.folder / "count")
+        seen = len(case.recorder.events)
         case.recorder.add("afresh")
         launch = case.start(f"--dir state-{number} --memory {budget}" + " --count count" * bool(counted_at))
         case.recorder.add("budget", launch=launch.launcher.pid, bytes=budget, least=least)
         # A restore must fit the budget too.
-        for round_ in any_rounds(case, kills):
+        for round_ in any_rounds(case, faults):
             if creep(case, launch, round_) and (ranks := launch.ranks()):
                 case.recorder.add("fault", name="kill a rank")
                 send([case.random.choice(ranks).pid], SIGKILL)
-        case.finish([launch], 0 if budget >= least else 3)
+        case.wait("the launcher's exit", launch.has_ended)
+        count = itertools.takewhile(lambda event: not logged([event], COMMIT), case.recorder.events[seen:])
+        may_fit = bool(logged(list(count), RESUME)) and launch.launcher.returncode == 0
+        launch.finish(0 if budget >= least or may_fit else 3)
 
 
 def tight(case: Case) -> None:

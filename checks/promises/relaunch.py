@@ -171,10 +171,9 @@ def lossy(case: Case) -> None:
         case.finish([case.start(f"--dir state --machines {case.random.randint(2, 4)} --tcp")])
 
 
-def wall_in(case: Case, names: list[str], verdict: str) -> None:
-    """One host's wall admits nothing. With a restart left, two or more others take over."""
-    walled = case.random.choice(names[1:])
-    name = f"a firewall on {walled} of {names}: {verdict}"
+def wall_in(case: Case, names: list[str], walled: str, verdict: str) -> str:
+    """One host's wall admits nothing. Returns the options for the folders that the stopped job has left."""
+    name, label = f"a firewall on {walled} of {names}: {verdict}", len(case.launches)
     named, never = rf"on {walled} is cut off", ["is dead", rf"rank \d+ on (?!{walled} )\S+ is "]
 
     def start(options: str) -> list[Launch]:
@@ -182,24 +181,29 @@ def wall_in(case: Case, names: list[str], verdict: str) -> None:
         return [case.start_host(names, k, options.format(k)) for k in range(len(names))]
 
     with filtering(f"ip daddr {walled} tcp flags syn / syn,ack {verdict}\n"):
-        with case.recorder.expecting(10, name, [f"error: .*{named}"], never):
-            case.finish(start(f"--dir host-{{}} --max-restarts {int(len(names) == 2)}"), 75)
+        # With a restart left, two or more others take over.
         if len(names) > 2:
             with case.recorder.expecting(10, name, [named], never):
-                case.finish(start(f"--dir {verdict[:4]}-{{}}"))
+                case.finish(start(f"--dir carried-{label}-{{}}"))
             case.recorder.add("afresh")
+        with case.recorder.expecting(10, name, [f"error: .*{named}"], never):
+            case.finish(start(f"--dir stopped-{label}-{{}} --max-restarts {int(len(names) == 2)}"), 75)
+    return f"--dir stopped-{label}-{{}}"
 
 
 def firewall(case: Case) -> None:
-    """First a wall drops all calls, then one rejects them, and then all hosts admit only the agents' port."""
-    names, verdicts = case.any_hosts(), ["drop", case.random.choice(["reject", "reject with tcp reset"])]
-    for verdict in verdicts:
-        wall_in(case, names, verdict)
+    """A wall drops all calls, then one rejects them on each host but the first, and then all admit only one port."""
+    names = [f"127.0.0.{number}" for number in case.random.sample(range(1, 20), case.random.randint(3, 4))]
+    verdicts = ["drop", "reject", "reject with tcp reset"]
+    wall_in(case, names[:2], names[1], case.random.choice(verdicts))
+    wall_in(case, names, case.random.choice(names[1:]), "drop")
+    for walled in names[1:]:
+        options = wall_in(case, names, walled, case.random.choice(verdicts[1:]))
     with (
         filtering(f"tcp flags syn / syn,ack tcp dport != 7431 {case.random.choice(verdicts)}\n"),
         case.recorder.expecting(12, "firewalls that admit one port", never=[RESTART.pattern]),
     ):
-        case.finish([case.start_host(names, k, f"--dir host-{k}") for k in range(len(names))])
+        case.finish([case.start_host(names, k, options.format(k)) for k in range(len(names))])
 
 
 def frames(case: Case) -> None:
