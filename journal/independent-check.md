@@ -136,7 +136,7 @@ launch is now bound by what was reported before its own start or restart, and by
 
 All four were mended, and their trials now pass unchanged. SIGTERM with a hung disk takes 11.5 to 11.8 s, close to the limit of 12.
 
-**One failure stands.** In `builds-11004-0`, on one core of a host with a load average near 100, a staged build had 11.4 s between
+**One failure stood** until [the fifth check](#the-failure-that-stood). In `builds-11004-0`, on one core of a host with a load average near 100, a staged build had 11.4 s between
 two commits, with no wait and no waiver in its log. Its safe points are far apart, so that is within the manual's "9.5 s and up to
 four steps", but it breaks statement 24, which was not loosened. Nothing was mended for it. Three later runs stayed under 9.2 s.
 
@@ -184,3 +184,74 @@ All 73 trials passed in 429 s, with 812 faults, and 224 of 224 forgeries were ca
 | the hot key, 8 to 14 MiB | Outdated: a frame of about 3 MiB is now charged three times. | Yes. The 37 MiB or more that arrive still cannot be held at once. |
 | a machine's memory up to 1,000 processes | The test is unchanged. The figure that it reads was wrong. | Yes. At 250, 500 and 1,000 processes, `RssAnon` read from outside peaked at a median of 996, 608 and 436 KiB. The reported means were 991, 602 and 432. |
 | the kills of the C++ and Python propagators | Yes: the job could end before the kill. | Yes. Both still demand a restart and the same bits. |
+
+## The fifth check
+
+The release had kept "a committed job never stops for memory" by storing nothing in a first build, and the fourth check had
+been changed to agree. This one undid that, and added statements 40 to 47 and 19 kinds of trial. It read the release's
+pace of evaluations and its operator writer, and after a failure the code that might have caused it.
+
+### Trials that had been fitted to the system
+
+Every change to `checks/` from 0d72736 to 752b25e was read again. These are for a second reader.
+
+| trial | what had been given up | now |
+| --- | --- | --- |
+| `builds` | The `pauli` build got a saved count. | It runs with none, as at first, and then with one. The limit is the same, and `count saved` counts as a report. A second launch must resume from the last report. |
+| `sizes` | A `pauli` job was refused only with a count. | It is also refused with none: status 3, the word "budget", and no `committed round`. "Makes no folder" is withdrawn for that case. In its place the folder must serve, within `plan`'s budget. |
+| `points` | One late answer excused a cut that was never named. | Each point is also propagated afresh, which takes every link, and every cut must be named as at first. The old job runs on as `replays`, with its excuse. |
+| `firewall` | Two hosts, so no bystander; always the last one walled. | Also 3 or 4, with each host but the first walled in turn, with and without a take-over. No bystander may be named, and nobody as dead. |
+| `tight` | No reason was asked for. With a count from another P, any budget might pass. | The reason is asked for, and the verdict must be that of a count at the job's own P. |
+| `tight`, again | | **Looser in one case.** A job that resumes its count is judged on what is left, so it may end with a little less than `plan` asks for, if within that budget. Each such budget is also tried undisturbed, and must be refused. |
+| statement 2 across hosts | A late line from another host passes. | Kept, since that is no step back. `started` now counts as round 0, which had let a restart from nothing pass if its next commit was far enough. |
+| tolerances | A missing gradient passed if the reference had none either. | It is demanded unless the job has none. Time values are compared too. |
+| `frames`, `passes` | Which connection is spared; which region names a pass. | Unchanged. Neither touches a limit or a judge. |
+| `openings` | Nothing. It was wrong: a frozen machine's rank moved to an end of the cut, and was rightly named there. | Those ranks may be named on either end. |
+
+**The fitted `firewall` had hidden a fault.** With three or more hosts, one that rejected calls was named as dead while
+its heartbeats were heard. It takes a host in the middle of the list, and five seeds that drew the walled host all missed
+it. Hence each host in turn.
+
+### The failure that stood
+
+`builds-11004-0` is `ising-10m` with 13 million terms at P = 4 on one core. On the release, with a count, busy programs on
+that core and a load average of 70 to 150:
+
+| busy programs | seconds between commits |
+| --: | --- |
+| 0 | 9.4, 10.9, 10.2, 10.6, 9.5, 9.7 |
+| 2 | 14.0, 12.9, 10.1, 10.9, 10.4, 10.1 |
+| 4 | 11.7, 18.3, 13.0, 9.0, 9.2 |
+| 8 | 11.3, 13.9, 11.9, 12.5, and only then a waiver |
+
+The steps that end at rounds 168, 175, 178, 183, 186 and 191 take 0.5, 1.8, 0.7, 1.5, 0.9 and 1.6 s of user time, and two to
+three times that by the clock. So the last step says little of the next, and a cut that is ordered at 9 s comes too late.
+`loaded` now makes that load itself.
+
+### Choices
+
+- **Kills by CPU time.** A gap by the clock gives a job less work between kills on a busy host, until none could pass. The
+  gap is a share of the CPU time of the undisturbed run.
+- **The cost of saving is the time in which all ranks sleep.** Comparing with `--no-commit` was no use on a busy host, where
+  one run can take twice as long as the next. On one machine, ranks that all sleep wait for the agent.
+- **Forgeries only of records that pass.** A failed record often lacks what a forgery spoils, and the judge then crashed
+  before it had printed the failure.
+- **Long evaluations.** A ring that turns back, with 2 million terms, took 0.1 s an evaluation. Nine qubits with no cut-off
+  take 1.5 s, but the reference takes 74 s on them, so a run on one process stands in.
+
+**Wrong guesses.** `durable_points` passes on the release, which already held answers back until they were committed. What it
+lost was the gates behind them, so `durable_steps` fails there. And `ten_million` was to catch the lost pairs of the fourth check.
+With that fault put back, `ising-10m` still gave the known counts at P = 341, 499 and 501. It fails on the release only because
+its first build never ends, and is shown to catch one lost pair only by a forgery.
+
+### Runs
+
+All were on 5 cores of a host with 32, at a load average of 30 to 690.
+
+| commit | run | failed |
+| --- | --- | --- |
+| 752b25e | the 19 new kinds, and the restored ones, seed 1 | all new kinds but `durable_points` and `replays`; `builds-11004-0` (22.1 s with no count, 13.3 s with one); `firewall-1-0` and `-2-0`. `sizes` and `points` passed |
+| 80f08d2 | 22 trials of those kinds, seed 1, with `builds-11004-0` (9.2 s) | `late_point`: three finished points were lost when the fourth ran out. `queue`: its mend had not landed |
+| 8206b12 | the whole check, seed 12001, 87 trials | `queue` still; the wrong `openings`; `tight`, as above. `hasty`: a cut after 1.9 s. `overwritten`: a full disk was called a missing file. `tenth`: the last commit took 11.8 s of 36.5 |
+| 776949c | `late_point` three times, `queue` twice, `points` four times, `openings` | none |
+| 735ab84 | those that had failed, `firewall` twice, and more of `tight` | `hasty`: a cut after 8.0 s. `tenth`: the first cut took 6.6 s of 30.4. `tight-2-0`: refused at `plan`'s own figure after kills |
