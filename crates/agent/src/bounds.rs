@@ -93,6 +93,9 @@ pub const MOST_EXTRAPOLATION: u64 = 4;
 /// The next step may take so many times as long as the longest of the last ones, as stages of a growing build do.
 pub const STEP_GROWTH: u32 = 3;
 
+/// A job that says that it will end soon is believed up to the target, unless a step could outlast the rest of 10 s.
+pub const LONG_STEP: Duration = Duration::from_secs(1);
+
 /// A job's word of its progress is given so long to settle, before it is taken not to end soon.
 pub const PROGRESS_SETTLING: Duration = Duration::from_secs(4);
 
@@ -218,6 +221,9 @@ pub const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How often an idle disk thread looks for data to flush early.
 pub const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How often it looks at the disk's free space. On shared storage, every machine asks the same server.
+pub const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Threads that start ranks. That is mostly waiting for a core, but more only wait for each other in the kernel.
 pub const MAX_STARTERS: usize = 16;

@@ -39,6 +39,7 @@ const THREAD: usize = 56;
 const ANY_CUT_BYTES: usize = 64;
 const CHEAP_CUT_BYTES: usize = 72;
 const NEAR_BUDGET: usize = 80;
+const BUILDING: usize = 88;
 
 /// Where to cut: once, at the first safe point that meets either bound.
 ///
@@ -105,6 +106,8 @@ pub struct Forecast {
     pub cheap_cut_bytes: Option<u64>,
     /// The job is not known to fit, and may soon run out of memory.
     pub is_near_budget: bool,
+    /// The state is that of a build, which is larger than what it leaves. The job can do without its cuts.
+    pub is_building: bool,
 }
 
 impl Forecast {
@@ -115,6 +118,7 @@ impl Forecast {
             any_cut_bytes: both(self.any_cut_bytes, other.any_cut_bytes),
             cheap_cut_bytes: both(self.cheap_cut_bytes, other.cheap_cut_bytes),
             is_near_budget: self.is_near_budget || other.is_near_budget,
+            is_building: self.is_building || other.is_building,
         }
     }
 }
@@ -228,6 +232,7 @@ impl Board {
                 any_cut_bytes: field(ANY_CUT_BYTES).checked_sub(1),
                 cheap_cut_bytes: field(CHEAP_CUT_BYTES).checked_sub(1),
                 is_near_budget: field(NEAR_BUDGET) != 0,
+                is_building: field(BUILDING) != 0,
             },
         }
     }
@@ -326,6 +331,11 @@ impl Post {
     /// See [`Forecast::is_near_budget`].
     pub fn show_near_budget(&self, is_near: bool) {
         self.show(NEAR_BUDGET, is_near.into());
+    }
+
+    /// See [`Forecast::is_building`].
+    pub fn show_building(&self, is_building: bool) {
+        self.show(BUILDING, is_building.into());
     }
 
     fn show(&self, field: usize, value: u64) {

@@ -19,7 +19,8 @@ pub(crate) struct Admission {
     is_known_to_fit: AtomicBool,
     /// The solver is finding out.
     is_on_trial: bool,
-    /// The most that a safe point of the trial has named, with the layers.
+    /// What the last safe point of the trial has named, with the layers, and the most that any has.
+    pub last_image_bytes: u64,
     pub largest_image_bytes: u64,
     /// What it was accepted on.
     need_bytes: AtomicU64,

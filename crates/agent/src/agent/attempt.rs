@@ -165,7 +165,7 @@ impl Attempt {
     }
 
     /// Brings the view up to date with what no thread reports.
-    pub fn refresh(&mut self, view: &mut CrewView, is_beat: bool, now: Duration) {
+    pub fn refresh(&mut self, fixtures: &Fixtures, view: &mut CrewView, is_beat: bool, now: Duration) {
         view.last_cut = self.crew.last_cut();
         if self.crew.ranks().is_empty() {
             view.stage = view.stage.max(CrewStage::Done);
@@ -173,7 +173,17 @@ impl Attempt {
         if is_beat {
             self.routes.look();
             self.tally.look(&self.crew, view, now);
+            view.lacks_disk = view.forecast.is_building && !self.has_room_to_spare(fixtures, view);
         }
+    }
+
+    /// Whether the folder would take at most half of its share of the disk after an ordinary cut.
+    fn has_room_to_spare(&self, Fixtures { site, free_bytes, .. }: &Fixtures, view: &CrewView) -> bool {
+        let copies = 1 + u64::from(self.layout.buddy(site.machine).is_some());
+        let sharers = if site.launch.shared_storage || site.shares_launcher() { site.hosts.len() } else { 1 };
+        let cut_bytes = copies * self.crew.io_threads() * view.forecast.any_cut_bytes.unwrap_or(0);
+        let stored_bytes = self.store.as_ref().map_or(0, |store| store.live_bytes());
+        stored_bytes + 2 * cut_bytes <= free_bytes.load(Relaxed) / sharers as u64
     }
 
     pub fn end(self, reason: String) -> Teardown {

@@ -3,13 +3,14 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
 use super::fixtures::Fixtures;
 use super::input::Input;
-use crate::bounds::{FLUSH_INTERVAL, stop_patience};
+use crate::bounds::{FLUSH_INTERVAL, FREE_SPACE_INTERVAL, stop_patience};
 use crate::launcher_messages::ToLauncher;
 use crate::site::Site;
 use crate::sources::{Guard, GuardSettings, Watch};
@@ -68,6 +69,18 @@ impl DiskThread {
         let (watch, host) = (guard.watch.clone(), site.hosts[usize::from(site.machine)].clone());
         let stall_detector = StallDetector::new(folder.calls.clone());
         let (outbox, mut not_shared) = (fixtures.outbox.clone(), not_shared_warning(site));
+        let (dir, free_bytes, mut next_look) = (
+            site.dir.as_ref().map(|dir| Folder::path_of(dir, site.machine)),
+            fixtures.free_bytes.clone(),
+            Instant::now(),
+        );
+        let mut look_at_space = move || {
+            if Instant::now() >= next_look {
+                let disk = dir.as_deref().and_then(|dir| rustix::fs::statvfs(dir).ok());
+                free_bytes.store(disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize)), Relaxed);
+                next_look = Instant::now() + FREE_SPACE_INTERVAL;
+            }
+        };
         let mut work = move || -> io::Result<()> {
             // Here it takes place while the ranks start.
             folder.sync_name()?;
@@ -98,6 +111,7 @@ impl DiskThread {
                     let _ = outbox.send(ToLauncher::Event(Event::Notice(format!("on {host}, {notice}"))));
                 }
                 runner.look_after()?;
+                look_at_space();
             }
         };
         let (inbox, (present, presence)) = (fixtures.inbox.clone(), channel());

@@ -129,7 +129,7 @@ impl<'a> Agent<'a> {
             arrivals.into_iter().flatten().for_each(|arrival| self.receive(arrival, now));
             self.current()
                 .into_iter()
-                .for_each(|(attempt, view, _)| attempt.refresh(view, std::mem::take(&mut is_beat), now));
+                .for_each(|(attempt, view, own)| attempt.refresh(own, view, std::mem::take(&mut is_beat), now));
             let actions = self.node.step(now);
             has_more = actions.iter().any(|action| matches!(action, Action::Crew(_)));
             actions.into_iter().for_each(|action| self.act(action));

@@ -29,6 +29,8 @@ pub struct Fixtures {
     pub outbox: std::sync::mpsc::Sender<ToLauncher>,
     pub payload: Arc<std::fs::File>,
     pub written_bytes: Arc<AtomicU64>,
+    /// Of the disk that holds the folder, as of a moment ago.
+    pub free_bytes: Arc<AtomicU64>,
     pub result: Option<Arc<Vec<u8>>>,
     pub last_answered: Option<u64>,
     pub crews_made: u64,

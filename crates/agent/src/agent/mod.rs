@@ -65,6 +65,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             outbox,
             payload,
             written_bytes,
+            free_bytes: Arc::new(u64::MAX.into()),
             result: None,
             last_answered: None,
             crews_made: 0,

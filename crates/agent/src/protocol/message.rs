@@ -252,6 +252,8 @@ pub struct CrewView {
     /// What those cuts came to. Here and in the forecast, bytes are for each thread that drains the ranks.
     pub cut_bytes: u64,
     pub forecast: Forecast,
+    /// A cut of the build would take the room on the disk that later commits need.
+    pub lacks_disk: bool,
     /// The memory of all its ranks, going by the last sample.
     pub private_bytes: u64,
     /// Rank 0 waits for a request, and there is none.

@@ -9,8 +9,8 @@ use super::price::{Price, Prices};
 use super::steps::Steps;
 use super::waiver::Waiver;
 use crate::bounds::{
-    ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT, LEAST_CHEAP_INTERVAL, LOSS_TARGET,
-    PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL, STEP_GROWTH, WAIVER_DUE, beat,
+    ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT, LEAST_CHEAP_INTERVAL, LONG_STEP,
+    LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL, STEP_GROWTH, WAIVER_DUE, beat,
 };
 use crate::{Pace, Progress};
 
@@ -59,7 +59,7 @@ pub struct Pacer {
     first_interval: Option<Duration>,
     has_failed: bool,
     waiver: Waiver,
-    /// Since the last commit, a cut that was due has had to wait for credit.
+    /// Since the last commit, a cut that was due has had to wait for credit, or for room on a disk.
     was_put_off: bool,
     /// The bound has been waived until the next commit, on the word of the prices.
     has_foreseen_waiver: bool,
@@ -174,7 +174,8 @@ impl Pacer {
         let left = Duration::try_from_secs_f64((until - since).as_secs_f64() * left as f64 / done as f64);
         let (age, may_end_soon) =
             (now - self.safe_since, left.is_ok_and(|left| until.saturating_add(left) < self.safe_since + LOSS_TARGET));
-        (may_end_soon || (last.work_total > 0 && age < PROGRESS_SETTLING)) && age + self.lead() < LOSS_TARGET
+        let lead = if self.steps.longest() > LONG_STEP { self.lead() } else { Duration::ZERO };
+        (may_end_soon || (last.work_total > 0 && age < PROGRESS_SETTLING)) && age + lead < LOSS_TARGET
     }
 
     /// How long an order may wait for a safe point.
@@ -217,6 +218,7 @@ impl Pacer {
 
         let is_due = (age >= interval || is_hurried) && is_affordable(self.price);
         let any = is_due || is_worth_any_cost || (forecast.is_near_budget && is_slight(self.price));
+        let any = any && !lacks_disk(crews);
         let cheap_price = self.cheap_price(forecast);
         let is_near = age >= interval / if self.was_forced { 4 } else { 2 } && is_affordable(cheap_price);
         let is_early = forecast.cheap_cut_bytes.is_some() && age >= LEAST_CHEAP_INTERVAL && is_slight(cheap_price);
@@ -316,7 +318,7 @@ impl Pacer {
         let cost = self.stall_so_far + self.held.total.saturating_sub(self.excused.total);
         self.waiver.weigh(cost, now - self.began, self.held.since.is_some() && self.excused.since.is_none());
         let is_due = now - self.safe_since >= self.interval(crews).max(LOSS_TARGET / 4);
-        self.was_put_off |= is_due && !self.is_cutting() && self.credit < self.price.cost;
+        self.was_put_off |= is_due && !self.is_cutting() && (self.credit < self.price.cost || lacks_disk(crews));
         self.has_foreseen_waiver |= self.foresees_waiver(now);
         commits.is_dear = self.cheap_price(forecast(crews)).cost > LOSS_TARGET.max(now - self.began) / RUN_PER_STALL;
         commits.is_waived = self.waiver.is_given || self.has_foreseen_waiver;
@@ -334,6 +336,10 @@ impl Pacer {
 
 fn forecast(crews: &[&CrewView]) -> Forecast {
     crews.iter().fold(Forecast::default(), |all, crew| all.merge(crew.forecast, u64::max))
+}
+
+fn lacks_disk(crews: &[&CrewView]) -> bool {
+    crews.iter().any(|crew| crew.lacks_disk)
 }
 
 pub fn fullest_bytes(crews: &[&CrewView]) -> u64 {

@@ -193,6 +193,10 @@ impl Crew {
         Duration::from_nanos(self.shared.stall_nanos.load(Relaxed) / self.shared.ranks.len().max(1) as u64)
     }
 
+    pub fn io_threads(&self) -> u64 {
+        self.shared.io_threads
+    }
+
     /// What the cuts so far have come to, for each thread that drains them.
     pub fn cut_bytes(&self) -> u64 {
         self.shared.cut_bytes.load(Relaxed) / self.shared.io_threads

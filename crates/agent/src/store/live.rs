@@ -240,6 +240,11 @@ impl Store {
         }
     }
 
+    /// What the streams of the newest commit take.
+    pub fn live_bytes(&self) -> u64 {
+        self.state().live_bytes
+    }
+
     /// The P of the starting commit, if it was another.
     pub fn old_processes(&self) -> Option<u32> {
         self.started_from.map(|commit| commit.processes).filter(|old| *old != self.processes)

@@ -72,6 +72,7 @@ impl World {
         self.commits.note_kept(&save)?;
         if self.is_on_trial() {
             let image_bytes = (save.given_bytes() + self.arena.image_bytes()) as u64;
+            self.admission.last_image_bytes = image_bytes;
             self.admission.largest_image_bytes = self.admission.largest_image_bytes.max(image_bytes);
         }
         if self.wants_forecast(occasion, now) {

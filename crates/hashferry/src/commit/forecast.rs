@@ -23,6 +23,11 @@ impl Forecasts {
 }
 
 impl World {
+    /// While this is so, no cut is ordered that would take the room on the disk which later commits need.
+    pub(crate) fn show_building(&self, is_building: bool) {
+        self.links.agent.iter().for_each(|agent| agent.post.show_building(is_building));
+    }
+
     /// Whether the state of a safe point has yet to be saved, and would cost over a tenth of the run. All ranks must
     /// call it.
     pub(crate) fn is_too_dear_to_save(&mut self, safe_point: u64) -> Result<bool> {

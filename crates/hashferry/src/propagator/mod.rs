@@ -186,6 +186,7 @@ impl<A: Algebra> Propagator<A> {
 
     /// The plan alone is less than any later cut within an evaluation. Saving it counts toward the build's time.
     fn pass_in_build(&mut self, world: &mut World, work: f64) -> Result<()> {
+        world.show_building(!self.is_built());
         if !self.is_built() {
             return self.pass(world, work);
         }

@@ -26,7 +26,7 @@ pub struct Size {
     mean_bytes: u64,
     /// The part of that which a rank holds however many there are.
     fixed_bytes: u64,
-    /// The largest commit, over all ranks.
+    /// Half of what its commits need on a disk, over all ranks.
     commit_bytes: u64,
 }
 
@@ -83,9 +83,13 @@ impl<A: Algebra> Propagator<A> {
         let own_bytes = peak_bytes.max(budget.used_bytes() + progress.round_bytes - world.floor.bytes());
         // Results that were kept are the solver's to allow for, like those to come.
         let own_bytes = own_bytes - self.state.log.charged_bytes();
-        // A cut within an evaluation holds most of what is in use once the plan is ready.
-        let ready_bytes = if self.is_built() { budget.used_bytes() - world.floor.bytes() } else { 0 };
-        let commit_bytes = world.admission.largest_image_bytes.max(ready_bytes);
+        // A disk holds two commits. A build's cuts are left out if they do not fit, and two cuts within an evaluation
+        // share the plan, beside which they hold most of what is in use.
+        let (plan_bytes, used_bytes) = (world.admission.last_image_bytes, budget.used_bytes() - world.floor.bytes());
+        let commit_bytes = match self.is_built() {
+            true => plan_bytes.max(used_bytes.saturating_sub(plan_bytes / 2)),
+            false => world.admission.largest_image_bytes,
+        };
         let mut all = [[own_bytes, progress.largest_block, own_bytes, commit_bytes]];
         world.all_reduce(&mut all, |a, b| [a[0].max(b[0]), a[1].max(b[1]), a[2] + b[2], a[3] + b[3]])?;
         let [[fullest_bytes, largest_block, total_bytes, commit_bytes]] = all;

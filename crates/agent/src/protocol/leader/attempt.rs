@@ -410,12 +410,8 @@ impl Attempt {
             let bytes = RESTART_PASSES * fullest_bytes(&crews) as f64;
             self.restore_time = Duration::from_secs_f64(bytes / ASSUMED_BYTES_PER_SECOND);
         }
-        const WAIVING: &str = "commits are slow, and keeping up with them would cost over a tenth of the run";
-        if directive.commits.is_waived && !directive.notices.iter().any(|notice| notice.starts_with(WAIVING)) {
-            let seconds = self.pacer.unbounded_loss(now).as_secs_f64().ceil();
-            directive
-                .notices
-                .push(format!("{WAIVING}; while that lasts, a crash may lose {seconds} s of work or more"));
+        if directive.commits.is_waived {
+            self.explain_waiver(works, &mut directive.notices, now);
         }
         if crews.iter().all(|crew| crew.stage >= CrewStage::Done) {
             return Ok(Phase::Finish);
@@ -428,6 +424,28 @@ impl Attempt {
             true if directive.commits.committed == committed_before => Turn::Regroup,
             _ => Turn::Stay,
         })
+    }
+
+    /// Says each reason once.
+    fn explain_waiver(&self, works: &Works<'_>, notices: &mut Vec<String>, now: Duration) {
+        const SLOW: &str = "commits are slow, and keeping up with them would cost over a tenth of the run";
+        const FULL: &str = "there is too little disk to save the build as it goes";
+        let full = works.iter().find(|(_, work)| work.crew.lacks_disk);
+        if notices.iter().any(|notice| notice.starts_with(if full.is_some() { FULL } else { SLOW })) {
+            return;
+        }
+        notices.push(match full {
+            Some((report, _)) => {
+                format!(
+                    "{FULL} in {}; a crash loses what was built since the last commit",
+                    self.config.name_folder(report.from.machine)
+                )
+            }
+            None => {
+                let seconds = self.pacer.unbounded_loss(now).as_secs_f64().ceil();
+                format!("{SLOW}; while that lasts, a crash may lose {seconds} s of work or more")
+            }
+        });
     }
 
     /// A cut is proposed once it is durable on every member, and committed once its record is.

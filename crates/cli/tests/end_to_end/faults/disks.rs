@@ -3,12 +3,14 @@
 use std::fs::{self, File};
 use std::io;
 
+use rustix::process::Signal;
+
 use super::namespace::Namespace;
 use super::{
     LOAD, Log, assert_resumed, assert_unharmed, copy_folder, damage, flip_bits, kill_everything, scratch, start_load,
     wait_for_commit,
 };
-use crate::support::Finished;
+use crate::support::{Finished, result_bits};
 
 #[test]
 fn a_full_disk_is_named_and_the_previous_commit_resumes() {
@@ -30,6 +32,26 @@ fn a_full_disk_is_named_and_the_previous_commit_resumes() {
     mounts.start(&command).finish().expect(75, &told);
     file.set_len(0).unwrap();
     assert_resumed(mounts.start(&command).finish(), Log(&log).committed_round());
+}
+
+#[test]
+fn a_first_build_asks_for_the_disk_that_it_uses_and_finishes_on_that() {
+    let scratch = scratch();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    scratch.write("job.json", scratch.run("example ising-1m").stdout);
+    let asked_bytes = scratch.json("plan job.json -n 2 --count count")["disk_bytes"].as_u64().unwrap();
+    mounts.run(&format!("mkdir state && mount -t tmpfs -o size={} small state", asked_bytes + (64 << 10)));
+    let whole = scratch.json("solve job.json -n 2");
+    for (folder, options) in [("state/counted", "--count count"), ("state/first", "")] {
+        let mut run = mounts.start(&format!("solve job.json -n 2 --dir {folder} --json {options}"));
+        // After a failure, cuts come soon and often.
+        run.wait_for_log("started");
+        run.rank(1).signal(Signal::KILL);
+        assert_eq!(result_bits(&run.finish().json()), result_bits(&whole));
+        let used_bytes = mounts.start(&format!("status --dir {folder} --json")).finish().json()["disk_bytes"].as_u64();
+        assert!(asked_bytes <= 3 * used_bytes.unwrap(), "it asked for {asked_bytes}, and kept {used_bytes:?}");
+        mounts.run(&format!("rm -r {folder}"));
+    }
 }
 
 /// Kills a job, and resumes it once for each way to spoil each kind of file on machine 0.
