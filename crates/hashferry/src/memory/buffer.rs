@@ -9,7 +9,7 @@ use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::pages::Pages;
-use super::{Budget, Reservation};
+use super::{Budget, Reservation, peak};
 use crate::limits::{HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES};
 use crate::{Error, Result};
 
@@ -161,6 +161,7 @@ impl<T: Plain> Buffer<T> {
         if mapped >= HUGE_PAGE_BYTES && (mapped > old || huge != self.huge) {
             self.pages.advise_huge(huge);
         }
+        peak::note_growth();
         self.huge = huge;
         self.paid_len = need / size_of::<T>();
         Ok(())

@@ -38,7 +38,7 @@ impl Pages {
             *self = Self::none();
             return Ok(());
         }
-        if self.bytes > 0 {
+        if bytes < self.bytes {
             peak::before_unmapping();
         }
         // SAFETY: `&mut self` rules out borrows of the old mapping, and the kernel picks a free address.

@@ -11,7 +11,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use rustix::param::page_size;
 
@@ -20,8 +20,10 @@ use super::process::{self, Resident};
 /// The largest exact readings: of all that is resident, and of the private part.
 static READ_BYTES: AtomicU64 = AtomicU64::new(0);
 static PRIVATE_BYTES: AtomicU64 = AtomicU64::new(0);
-/// The most that the kernel's counter has shown when the library unmapped pages.
+/// The most that the kernel's counter has shown at an exact reading.
 static COUNTED_BYTES: AtomicU64 = AtomicU64::new(0);
+/// Whether an array has grown since the counter was last looked at.
+static HAS_GROWN: AtomicBool = AtomicBool::new(false);
 /// `VmHWM` at the first reading. Most of that was code.
 static STARTING_BYTES: OnceLock<u64> = OnceLock::new();
 
@@ -31,7 +33,7 @@ pub(super) fn read() -> io::Result<Resident> {
     let raise = |most: &AtomicU64, bytes: u64| most.fetch_max(bytes, Relaxed).max(bytes);
     let read_bytes = raise(&READ_BYTES, now.now_bytes);
     let known_bytes = read_bytes.max(*STARTING_BYTES.get_or_init(|| now.peak_bytes));
-    let overstated_bytes = COUNTED_BYTES.load(Relaxed).saturating_sub(read_bytes);
+    let overstated_bytes = raise(&COUNTED_BYTES, counted_bytes().unwrap_or(0)).saturating_sub(read_bytes);
     // A peak that came and went between two readings was the solver's own memory.
     let unread_bytes = now.peak_bytes.saturating_sub(overstated_bytes + known_bytes);
     Ok(Resident {
@@ -46,13 +48,15 @@ pub(super) fn note(bytes: u64) {
     READ_BYTES.fetch_max(bytes, Relaxed);
 }
 
-/// Must come just before pages are unmapped or moved. It takes about 5 µs.
+pub(super) fn note_growth() {
+    HAS_GROWN.store(true, Relaxed);
+}
+
+/// Must come just before pages are unmapped. A look takes 5 µs, so of several arrays in a row only the first has one.
 pub(super) fn before_unmapping() {
-    // A reading that fails here fails again, and is reported, when the statistics are taken.
-    if let Some(bytes) = counted_bytes().filter(|&bytes| bytes > COUNTED_BYTES.load(Relaxed))
-        && read().is_ok()
-    {
-        COUNTED_BYTES.fetch_max(bytes, Relaxed);
+    if HAS_GROWN.swap(false, Relaxed) && counted_bytes() > Some(COUNTED_BYTES.load(Relaxed)) {
+        // A reading that fails here fails again, and is reported, when the statistics are taken.
+        let _ = read();
     }
 }
 
