@@ -90,7 +90,7 @@ impl Random {
         }
         let mut job = pauli(40, "", gates, 0.0);
         let term = |_| json!({"pauli": all_z(self.two_of(0..40).into_iter()), "coefficient": 0.1});
-        job["observable"] = (0..300).map(term).collect();
+        (job["observable"], job["slope_floor"]) = ((0..300).map(term).collect(), 0.into());
         (job["parameters"], job["min_coefficient"]) = (self.point(excitations, 10, 100), min_coefficient.into());
         job
     }
