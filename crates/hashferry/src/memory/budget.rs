@@ -84,7 +84,14 @@ impl Budget {
 
     /// Sheds unused code, on a kernel where it builds up. The peak is read first, so that it hides nothing.
     pub(crate) fn shed_code(&self) {
-        if code::builds_up() && self.resident().is_ok() {
+        if code::builds_up() {
+            self.shed_finished_code();
+        }
+    }
+
+    /// Sheds a rank's code on any kernel, when a phase has ended whose code the next one does not run.
+    pub(crate) fn shed_finished_code(&self) {
+        if code::is_trimmed() && self.resident().is_ok() {
             code::shed();
         }
     }

@@ -51,6 +51,11 @@ pub(super) fn trim() -> u64 {
     TRIMMED.get_or_init(trim).shed_bytes
 }
 
+/// Whether this is a rank.
+pub(super) fn is_trimmed() -> bool {
+    TRIMMED.get().is_some()
+}
+
 /// Whether this is a rank whose unused code builds up, so that it should [`shed`] it now and then.
 pub(super) fn builds_up() -> bool {
     TRIMMED.get().is_some_and(|trimmed| trimmed.tracker.is_none())

@@ -256,6 +256,7 @@ impl<A: Algebra> Propagator<A> {
         let gates = circuit.gate_count();
         let setting = Setting { circuit, point: &self.point, threshold: self.threshold, is_recorded: true, end: gates };
         let phase = std::mem::replace(&mut self.state.phase, Phase::Unbuilt);
+        let earlier_phase = std::mem::discriminant(&phase);
         self.state.phase = match phase {
             Phase::Unbuilt => {
                 (progress.first_layer, progress.seconds) = (world.arena.handles().next().0, 0.0);
@@ -289,6 +290,9 @@ impl<A: Algebra> Propagator<A> {
             }
             ready => ready,
         };
+        if std::mem::discriminant(&self.state.phase) != earlier_phase {
+            world.budget().shed_finished_code();
+        }
         let share = |done: usize| done as f64 / gates.max(1) as f64;
         Ok(match &self.state.phase {
             Phase::Building(build) => BUILD_WORK * share(build.gates_done()),

@@ -92,6 +92,7 @@ impl Compiler {
 
     pub fn release_scratch(&mut self, budget: &Budget) {
         (self.arranger, self.groups) = (Arranger::new(budget, self.words), Groups::new(budget, self.words));
+        self.counter = Counter::new(budget);
         self.valued_keys.release();
     }
 }
