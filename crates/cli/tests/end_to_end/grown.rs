@@ -188,3 +188,14 @@ fn a_step_that_outgrows_the_budget_loses_nothing_and_goes_on_with_more() {
     assert_eq!((&ready["grown_steps"], &replies[..2]), (&json!(2), &stopped[1..]));
     assert_eq!((&replies, &replies[2]["terms"]), (&unharmed(&scratch, &steps), &json!(1 << 20)));
 }
+
+#[test]
+fn a_constant_in_the_observable_leaves_the_dropped_norm_alone_through_a_relaunch() {
+    let (scratch, steps) = ring();
+    let observable = json!([{"pauli": "Z0", "coefficient": 1}, {"pauli": "I", "coefficient": 3}]);
+    scratch.vary("job.json", "job.json", json!({"observable": observable, "min_coefficient": 0.01}));
+    let right = unharmed(&scratch, &steps);
+    assert!(right.last().unwrap()["dropped"].as_f64().unwrap() > 1e-3);
+    crash_after(&scratch, &steps[..2]);
+    assert_eq!(served(&scratch, &steps, SERVE).1, right);
+}

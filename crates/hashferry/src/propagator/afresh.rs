@@ -73,7 +73,7 @@ impl Afresh {
         };
         // Release 752b25e, which had no notes, counted the constant's square too.
         if let Some((position, _)) = &mut run
-            && !world.saved().has("notes")?
+            && !Notes::are_stored(world)?
         {
             let mut constant = 0.0;
             circuit.each_term(|key, coefficient| {

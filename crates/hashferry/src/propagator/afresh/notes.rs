@@ -27,6 +27,11 @@ impl Notes {
         Ok(Self { earlier_circuit: world.broadcast_value(&digest)?, bytes: Dealt::restore(world, [BYTES; 2])? })
     }
 
+    /// Whether the last commit has them. It does if it has terms, unless an earlier version made it.
+    pub fn are_stored(world: &mut World) -> Result<bool> {
+        world.saved().has(EARLIER_CIRCUIT)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.bytes.len() == 0 && self.earlier_circuit.is_none()
     }
