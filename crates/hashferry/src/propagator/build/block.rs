@@ -172,13 +172,21 @@ impl Block {
             note_acting(acting, term, mask);
         }
         self.first_orders.clear();
-        if gates.has_first_orders {
-            for &offset in offsets {
-                let value = Term(&arrived[offset as usize..]).first_order(words);
-                self.first_orders.push(FirstOrderCell { value, ..FirstOrderCell::default() })?;
-            }
-        }
-        Ok(())
+        if gates.has_first_orders { self.load_first_orders(arrived, offsets) } else { Ok(()) }
+    }
+
+    /// Like all code for first orders it is out of line, so that other jobs never bring it into memory.
+    #[inline(never)]
+    fn load_first_orders(&mut self, arrived: &[u8], offsets: &[u64]) -> Result<()> {
+        offsets.iter().try_for_each(|&offset| {
+            let value = Term(&arrived[offset as usize..]).first_order(self.words);
+            self.first_orders.push(FirstOrderCell { value, ..FirstOrderCell::default() })
+        })
+    }
+
+    #[inline(never)]
+    fn scale_with_first_orders(&mut self, gate: usize, gates: &Gates<'_>) -> Result<()> {
+        self.scale::<true>(gate, gates)
     }
 
     /// Scales the terms that a gate acts on, and lists those that are large enough to ask.
@@ -297,7 +305,7 @@ impl Block {
     }
 
     /// Hands first orders along the pairs from `first` on, which are all those of one gate.
-    #[inline(always)]
+    #[inline(never)]
     fn pair_first_orders(&mut self, first: usize, gate: usize, rotations: &Rotations) -> Result<()> {
         self.first_orders.resize(self.cells.len(), FirstOrderCell::default())?;
         let (cells, visits, first_orders) = (&self.cells[..], &self.visits[..], &mut self.first_orders[..]);
@@ -365,7 +373,11 @@ fn run_with(
     let batch = (algebra.block_terms() / 4).max(1);
     for gate in 0..gates.rotations.turns.len() {
         let first_pair = block.pairs.len();
-        if gates.has_first_orders { block.scale::<true>(gate, gates) } else { block.scale::<false>(gate, gates) }?;
+        if gates.has_first_orders {
+            block.scale_with_first_orders(gate, gates)
+        } else {
+            block.scale::<false>(gate, gates)
+        }?;
         for first in (0..block.askers.len()).step_by(batch) {
             let count = batch.min(block.askers.len() - first);
             block.consult(first, count, &gates.shifts[gate * words..][..words], algebra)?;

@@ -88,7 +88,7 @@ impl Home {
 
     /// Applies the last stage's cosines, drops the terms that are now 0, and finds the classes of the rest.
     pub fn sweep(&mut self, by: &Sweep<'_>, acted: &mut Acted) -> Result<()> {
-        sweep(self, by, acted)
+        if self.first_orders.is_some() { sweep_with_first_orders(self, by, acted) } else { sweep(self, by, acted) }
     }
 
     /// Writes a record for each of the terms in a slice.
@@ -98,7 +98,10 @@ impl Home {
 
     /// Takes reports in, and gives for each the term's visit before that one, in `width` halves of a word.
     pub fn receive(&mut self, reports: Arrivals<'_>, width: usize, earlier: &mut Buffer<u32>) -> Result<()> {
-        receive(self, reports, width, earlier)
+        match self.first_orders {
+            Some(_) => receive_with_first_orders(self, reports, width, earlier),
+            None => receive(self, reports, width, earlier),
+        }
     }
 
     #[inline(always)]
@@ -200,18 +203,17 @@ fn send(home: &Home, acted: &Acted, slice: Slice, outbox: &mut Outbox) -> Result
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn receive<'a>(home: &mut Home, reports: Arrivals<'a>, width: usize, earlier: &mut Buffer<u32>) -> Result<()> {
-    match home.first_orders {
-        Some(_) => home.read_reports::<true>(reports, width, earlier),
-        None => home.read_reports::<false>(reports, width, earlier),
-    }
+    home.read_reports::<false>(reports, width, earlier)
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn sweep<'a>(home: &mut Home, by: &Sweep<'a>, acted: &mut Acted) -> Result<()> {
-    match home.first_orders {
-        Some(_) => sweep_with::<true>(home, by, acted),
-        None => sweep_with::<false>(home, by, acted),
-    }
+fn receive_with_first_orders<'a>(
+    home: &mut Home,
+    reports: Arrivals<'a>,
+    width: usize,
+    earlier: &mut Buffer<u32>,
+) -> Result<()> {
+    home.read_reports::<true>(reports, width, earlier)
 }
 
 /// From a mask to the largest of its gates' sizes. Numbers that are not negative are ordered as their bits are.
@@ -220,11 +222,22 @@ fn largest_of(sizes: impl Iterator<Item = f64>) -> Tables<Max> {
     Tables::new(&Vec::from_iter(sizes.map(f64::to_bits)))
 }
 
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn sweep<'a>(home: &mut Home, by: &Sweep<'a>, acted: &mut Acted) -> Result<()> {
+    sweep_terms::<false>(home, by, acted)
+}
+
+/// A function of its own, so that other jobs bring neither its code nor its stack into memory.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn sweep_with_first_orders<'a>(home: &mut Home, by: &Sweep<'a>, acted: &mut Acted) -> Result<()> {
+    sweep_terms::<true>(home, by, acted)
+}
+
 #[inline(always)]
-fn sweep_with<const HAS_FIRST_ORDERS: bool>(home: &mut Home, by: &Sweep<'_>, acted: &mut Acted) -> Result<()> {
+fn sweep_terms<const HAS_FIRST_ORDERS: bool>(home: &mut Home, by: &Sweep<'_>, acted: &mut Acted) -> Result<()> {
     let cosines = Tables::<Product<1>>::new(&Vec::from_iter(by.last.turns.iter().map(|&(_, cos)| [cos])));
     let sines = largest_of((0..by.next.turns.len()).map(|gate| by.next.raised_sine(gate)));
-    let true_sines = largest_of(by.next.turns.iter().map(|(sin, _)| sin.abs()));
+    let true_sines = HAS_FIRST_ORDERS.then(|| largest_of(by.next.turns.iter().map(|(sin, _)| sin.abs())));
     let (first_orders, least) = (home.first_orders.as_deref_mut().unwrap_or_default(), by.threshold.least());
     let (entries, terms, values) = (&home.directory.entries[..], &mut home.live_terms[..], &mut home.live_values[..]);
     let (mut images, mut live, mut count) = ([[0; BATCH]; 4], 0, 0);
@@ -243,7 +256,7 @@ fn sweep_with<const HAS_FIRST_ORDERS: bool>(home: &mut Home, by: &Sweep<'_>, act
         by.classes.free.join(&images[MASK][..batch], &mut free[..batch]);
         sines.join(&images[MASK][..batch], &mut largest_sines[..batch]);
         let (mut factors, mut largest_true_sines) = ([[1.0]; BATCH], [0; BATCH]);
-        if HAS_FIRST_ORDERS {
+        if let Some(true_sines) = &true_sines {
             cosines.join(&images[LAST_MASK][..batch], &mut factors[..batch]);
             true_sines.join(&images[MASK][..batch], &mut largest_true_sines[..batch]);
         }
