@@ -8,6 +8,7 @@ use proptest::sample::select;
 use proptest::test_runner::RngSeed;
 
 use super::circuit_tests::circuits;
+use super::layout::Layout;
 use super::tests::{assert_matches_reference, doubling_job, jobs, results, solve, string};
 use crate::job::{Angle, Axis, Factor, Gate, PauliJob, Term};
 
@@ -159,6 +160,23 @@ fn a_floor_of_zero_leaves_only_the_pairs_that_coefficients_ask_for() {
     for (angle, pairs) in [(0.0, 0), (1e-7, 0), (9e-5, 0), (2e-4, 1)] {
         assert_eq!(results(&solve(&with_floor(one_turn(angle), 0.0), 1)).1, pairs, "at {angle}");
     }
+}
+
+#[test]
+fn another_floor_takes_a_new_build() {
+    let job = one_turn(1e-5);
+    let slopes = hashferry::local::run(2, |world| {
+        let (circuit, algebra) = (Layout::new(&job).circuit().0.finish(), Layout::new(&job).algebra());
+        let mut propagator = hashferry::Propagator::new(world, circuit, algebra, &job.parameters, job.min_coefficient)?;
+        let mut slopes = vec![propagator.evaluate(world, &[0.0])?.gradient[0]];
+        for floor in [0.0, 0.5] {
+            propagator.set_slope_floor(floor)?;
+            slopes.push(propagator.evaluate(world, &[0.0])?.gradient[0]);
+        }
+        assert!(propagator.set_slope_floor(f64::NAN).is_err());
+        Ok(slopes)
+    });
+    assert_eq!(slopes.unwrap()[0], [1.0, 0.0, 1.0]);
 }
 
 #[test]
