@@ -271,7 +271,8 @@ impl<A: Algebra> Propagator<A> {
         loop {
             let (position, build) = self.state.afresh.run.as_mut().expect("it was started");
             let stop = stops.get(position.values.len()).copied();
-            let setting = setting(circuit, point, self.threshold, stop.unwrap_or(gates));
+            let setting =
+                Setting { is_part: part.is_some(), ..setting(circuit, point, self.threshold, stop.unwrap_or(gates)) };
             if build.gates_done() < setting.end {
                 let pairs = build.pairs();
                 build.step(world, setting, &mut self.algebra)?;
@@ -312,7 +313,14 @@ fn start(
 
 /// With no threshold, every term that is not 0 asks.
 fn setting<'a>(circuit: &'a Circuit, point: &'a Point<'a>, threshold: Threshold, end: usize) -> Setting<'a> {
-    Setting { circuit, point, threshold: Threshold::new(Some(threshold.least())), is_recorded: false, end }
+    Setting {
+        circuit,
+        point,
+        threshold: Threshold::new(Some(threshold.least())),
+        is_recorded: false,
+        end,
+        is_part: false,
+    }
 }
 
 fn value(algebra: &mut impl Algebra, terms: OwnTerms<'_>) -> Result<f64> {

@@ -254,7 +254,14 @@ impl<A: Algebra> Propagator<A> {
     fn step(&mut self, world: &mut World) -> Result<f64> {
         let (circuit, algebra, progress) = (&self.circuit, &mut self.algebra, &mut self.state.progress);
         let gates = circuit.gate_count();
-        let setting = Setting { circuit, point: &self.point, threshold: self.threshold, is_recorded: true, end: gates };
+        let setting = Setting {
+            circuit,
+            point: &self.point,
+            threshold: self.threshold,
+            is_recorded: true,
+            end: gates,
+            is_part: false,
+        };
         let phase = std::mem::replace(&mut self.state.phase, Phase::Unbuilt);
         let earlier_phase = std::mem::discriminant(&phase);
         self.state.phase = match phase {

@@ -69,6 +69,8 @@ pub struct Setting<'a> {
     pub is_recorded: bool,
     /// No stage goes past this gate.
     pub end: usize,
+    /// The circuit is one of many, so even its first stage may have as many terms as any.
+    pub is_part: bool,
 }
 
 impl Setting<'_> {
@@ -274,7 +276,8 @@ impl Build {
         rotations: &Rotations,
         algebra: &mut dyn Algebra,
     ) -> Result<(Option<Outcome>, Bounds)> {
-        let progress = self.gates_done() as f64 / setting.circuit.gate_count() as f64;
+        let progress =
+            if setting.is_part { 1.0 } else { self.gates_done() as f64 / setting.circuit.gate_count() as f64 };
         let Scratch { block_maps, acted, reports, work, most_records, .. } = &mut self.scratch;
         let (words, size) = (setting.circuit.words(), u64::from(world.size()));
         let own_terms = if setting.is_recorded { self.home.directory.terms } else { self.home.live_terms.len() };
