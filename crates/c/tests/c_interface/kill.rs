@@ -18,12 +18,14 @@ pub fn with_pid_files(words: &str, folder: &Path, program: &Path, arguments: &st
 
 /// Kills rank 1 once the log has a line with `cue`, and returns the output of the job, which must resume and succeed.
 pub fn kill_once(job: &mut Command, folder: &Path, cue: &str) -> String {
-    let mut job = job.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // A pipe would fill while the log is read. For a user with many pipes open, that takes only 8 KiB.
+    let output = tempfile::NamedTempFile::new().unwrap();
+    let mut job = job.stdout(output.reopen().unwrap()).stderr(Stdio::piped()).spawn().unwrap();
     let mut log = BufReader::new(job.stderr.take().unwrap()).lines().map(Result::unwrap);
     log.find(|line| line.contains(cue)).expect("it gets that far");
     let pid = fs::read_to_string(folder.join("pid-1")).unwrap();
     kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
-    let (log, ended) = (log.collect::<Vec<_>>().join("\n"), job.wait_with_output().unwrap());
-    assert!(ended.status.success() && log.contains("restart 1: rank 1"), "{log}");
-    String::from_utf8(ended.stdout).unwrap()
+    let (log, status) = (log.collect::<Vec<_>>().join("\n"), job.wait().unwrap());
+    assert!(status.success() && log.contains("restart 1: rank 1"), "{log}");
+    fs::read_to_string(output).unwrap()
 }
