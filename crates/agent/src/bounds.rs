@@ -84,11 +84,14 @@ pub const LEAST_CHEAP_INTERVAL: Duration = Duration::from_secs(1);
 /// A smaller cut's price is that of the syncs and the messages, and says nothing of what a byte takes.
 pub const LARGE_CUT_BYTES: u64 = 1 << 20;
 
-/// Nor does that of one with under one part in so many of the largest cut's bytes.
+/// A cut of this size is well past that, and takes even a slow disk a fraction of a second.
+pub const SAMPLE_CUT_BYTES: u64 = 8 * LARGE_CUT_BYTES;
+
+/// A cut with under one part in so many of the largest one's bytes does not change that one's price.
 pub const LEAST_SHARE_PARTS: u64 = 16;
 
 /// A measured price is scaled up to so many times the bytes. A build's state grows by less between two cuts.
-pub const MOST_EXTRAPOLATION: u64 = 4;
+pub const MOST_EXTRAPOLATION: u64 = 16;
 
 /// The next step may take so many times as long as the longest of the last ones, as stages of a growing build do.
 pub const STEP_GROWTH: u32 = 3;

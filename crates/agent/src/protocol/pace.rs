@@ -10,7 +10,8 @@ use super::steps::Steps;
 use super::waiver::Waiver;
 use crate::bounds::{
     ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT, LEAST_CHEAP_INTERVAL, LONG_STEP,
-    LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL, STEP_GROWTH, WAIVER_DUE, beat,
+    LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL, SAMPLE_CUT_BYTES, STEP_GROWTH, WAIVER_DUE,
+    beat,
 };
 use crate::{Pace, Progress};
 
@@ -217,7 +218,9 @@ impl Pacer {
         let is_slight = |price: Price| has_run && age >= RUN_PER_EARLY_STALL * price.cost;
 
         let is_due = (age >= interval || is_hurried) && is_affordable(self.price);
-        let any = is_due || is_worth_any_cost || (forecast.is_near_budget && is_slight(self.price));
+        // The first large cut has no price, so it is made while the state is still small.
+        let is_sample = !self.prices.is_measured() && forecast.any_cut_bytes >= Some(SAMPLE_CUT_BYTES);
+        let any = is_due || is_worth_any_cost || ((forecast.is_near_budget || is_sample) && is_slight(self.price));
         let any = any && !lacks_disk(crews);
         let cheap_price = self.cheap_price(forecast);
         let is_near = age >= interval / if self.was_forced { 4 } else { 2 } && is_affordable(cheap_price);

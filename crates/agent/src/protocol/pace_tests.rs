@@ -123,6 +123,13 @@ fn evaluations_whose_cuts_are_dear_are_committed_only_between_them() {
 }
 
 #[test]
+fn a_state_that_grows_fast_is_priced_before_it_is_dear() {
+    let steps: Vec<_> = (1..=100).map(|number| step(2, 20 * MB * number)).collect();
+    let run = undisturbed(&steps);
+    assert!(10 * run.lost_tenths <= work_tenths(&steps) && run.most_at_risk <= 100, "{run:?}");
+}
+
+#[test]
 fn steps_that_triple_do_not_carry_a_cut_past_the_bound() {
     for short_steps in 20..100 {
         let mut steps = vec![step(2, MB); short_steps];

@@ -37,6 +37,11 @@ impl Prices {
         }
     }
 
+    /// Whether any cut has shown what a byte takes.
+    pub fn is_measured(&self) -> bool {
+        self.large.is_some()
+    }
+
     /// Bytes that no measurement speaks for are taken to be stored at the best speed. A price that is too low is
     /// corrected by the cut itself, and one that is too high would put off the cut that could correct it.
     pub fn of(&self, bytes: u64) -> Price {
@@ -67,7 +72,7 @@ mod tests {
         prices.note(100_000_000, price(510, 1000));
         assert_eq!(prices.of(0), price(10, 0));
         assert_eq!(prices.of(200_000_000), price(1010, 2000));
-        assert_eq!(prices.of(2_400_000_000), price(3010, 5000));
+        assert_eq!(prices.of(2_400_000_000), price(8410, 16_400));
         prices.note(2_000_000, price(300, 300));
         prices.note(50_000_000, price(45, 100));
         assert_eq!(prices.of(100_000_000), price(300, 600));

@@ -65,7 +65,7 @@ pub(super) fn round_bytes(world: &mut World, own_entries: u64, point: &Point<'_>
 }
 
 impl<A: Algebra> Propagator<A> {
-    /// Builds, unless that is done, and says what the job needs. A resumed job is measured from its last commit on.
+    /// Builds, unless that is done, and says what the job needs. For a resumed job, that is only its evaluations.
     ///
     /// [`build`](Self::build) does this and judges the result by itself. A solver that has needs of its own to add
     /// [begins the trial](World::begin_trial), calls this, and then [`accept`](Self::accept).
@@ -77,12 +77,14 @@ impl<A: Algebra> Propagator<A> {
     /// Like [`measure`](Self::measure), for whatever has been built and [propagated](Self::propagate) so far.
     pub fn measure_so_far(&mut self, world: &mut World) -> Result<Size> {
         let (budget, progress) = (world.budget(), self.state.progress);
-        // A resumed rank's peak has in it what the margin for resuming stands for.
-        let peak_bytes = budget.peak_bytes().saturating_sub(world.floor.bytes());
-        let peak_bytes = peak_bytes - u64::from(world.is_resumed()) * peak_bytes / (RESUME_PARTS + 1);
-        let own_bytes = peak_bytes.max(budget.used_bytes() + progress.round_bytes - world.floor.bytes());
+        let evaluation_bytes = budget.used_bytes() + progress.round_bytes - world.floor.bytes();
+        // A resumed job has been through its build, and has in its account what the margin for resuming stands for.
+        let own_bytes = match world.is_resumed() {
+            true => evaluation_bytes - evaluation_bytes / (RESUME_PARTS + 1),
+            false => evaluation_bytes.max(budget.peak_bytes().saturating_sub(world.floor.bytes())),
+        };
         // Results that were kept are the solver's to allow for, like those to come.
-        let own_bytes = own_bytes - self.state.log.charged_bytes();
+        let own_bytes = own_bytes.saturating_sub(self.state.log.charged_bytes());
         // A disk holds two commits. A build's cuts are left out if they do not fit, and two cuts within an evaluation
         // share the plan, beside which they hold most of what is in use.
         let (plan_bytes, used_bytes) = (world.admission.last_image_bytes, budget.used_bytes() - world.floor.bytes());
@@ -105,8 +107,8 @@ impl<A: Algebra> Propagator<A> {
     pub fn accept(&mut self, world: &mut World, need_bytes: u64) -> Result<()> {
         let mut fits = [u8::from(world.has_room_for(need_bytes))];
         world.all_reduce(&mut fits, u8::min)?;
-        // A count that was resumed has no margin left for building again from another commit.
-        if fits == [0] || (world.is_resumed() && self.built_at > 0) {
+        // The need of a resumed job leaves out its build, so that must never be made again.
+        if fits == [0] || (world.is_resumed() && world.admission.last_image_bytes > 0) {
             self.commit(world)?;
         }
         if fits == [1] {

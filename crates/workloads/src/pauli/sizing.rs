@@ -66,7 +66,7 @@ pub fn try_out(
         reader.propagate_all(world, payload, propagator)?;
     }
     let count = propagator.measure_so_far(world)?;
-    // A resumed job was measured only from its last commit on, and one that serves only at its first point. Neither is a
+    // A resumed job was measured only for its evaluations, and one that serves only at its first point. Neither is a
     // count for another launch.
     let skips_points = header.mode.serve && header.method != Method::Replayed && header.points > 1;
     if world.rank() == 0 && !world.is_resumed() && !skips_points {
