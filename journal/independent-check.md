@@ -188,7 +188,7 @@ All 73 trials passed in 429 s, with 812 faults, and 224 of 224 forgeries were ca
 ## The fifth check
 
 The release had kept "a committed job never stops for memory" by storing nothing in a first build, and the fourth check had
-been changed to agree. This one undid that, and added statements 40 to 47 and 19 kinds of trial. It read the release's
+been changed to agree. This one undid that, and added statements 40 to 47 and 20 kinds of trial. It read the release's
 pace of evaluations and its operator writer, and after a failure the code that might have caused it.
 
 ### Trials that had been fitted to the system
@@ -241,7 +241,7 @@ three times that by the clock. So the last step says little of the next, and a c
 
 **Wrong guesses.** `durable_points` passes on the release, which already held answers back until they were committed. What it
 lost was the gates behind them, so `durable_steps` fails there. And `ten_million` was to catch the lost pairs of the fourth check.
-With that fault put back, `ising-10m` still gave the known counts at P = 341, 499 and 501. It fails on the release only because
+With that fault put back, `ising-10m` still gave the known counts at P = 341, 383, 457, 499 and 501. It fails on the release only because
 its first build never ends, and is shown to catch one lost pair only by a forgery.
 
 ### Runs
@@ -250,7 +250,7 @@ All were on 5 cores of a host with 32, at a load average of 30 to 690.
 
 | commit | run | failed |
 | --- | --- | --- |
-| 752b25e | the 19 new kinds, and the restored ones, seed 1 | all new kinds but `durable_points` and `replays`; `builds-11004-0` (22.1 s with no count, 13.3 s with one); `firewall-1-0` and `-2-0`. `sizes` and `points` passed |
+| 752b25e | the 20 new kinds, and the restored ones, seed 1 | all new kinds but `durable_points` and `replays`; `builds-11004-0` (22.1 s with no count, 13.3 s with one); `firewall-1-0` and `-2-0`. `sizes` and `points` passed |
 | 80f08d2 | 22 trials of those kinds, seed 1, with `builds-11004-0` (9.2 s) | `late_point`: three finished points were lost when the fourth ran out. `queue`: its mend had not landed |
 | 8206b12 | the whole check, seed 12001, 87 trials | `queue` still; the wrong `openings`; `tight`, as above. `hasty`: a cut after 1.9 s. `overwritten`: a full disk was called a missing file. `tenth`: the last commit took 11.8 s of 36.5 |
 | 776949c | `late_point` three times, `queue` twice, `points` four times, `openings` | none |
