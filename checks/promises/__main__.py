@@ -41,7 +41,8 @@ RUNNERS = {
 # These judge how soon a fault is named, so they run with no other trial beside them.
 ALONE = ("frames", "timed", "takeover")
 # With these short trials, `--quick` takes a minute or two on two cores. None judges how soon a fault is named.
-QUICK, QUICK_S = ("edited", "points", "stages", "tight", "backups", "circuits", "steps", "grown", "short_memory"), 6.0
+QUICK = ("edited", "points", "replays", "stages", "tight", "backups", "circuits", "steps", "grown", "short_memory")
+QUICK_S = 6.0
 
 
 def perform(name: str, folder: Path, binaries: Path, seconds: float) -> None:
