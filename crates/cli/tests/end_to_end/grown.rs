@@ -163,6 +163,21 @@ fn equal_steps_that_stop_short_of_the_folders_are_not_passed_off_as_new_ones() {
 }
 
 #[test]
+fn a_line_of_steps_is_read_as_job_files_are_and_a_bad_one_leaves_nothing_to_a_guess() {
+    let (scratch, steps) = ring();
+    let (step, right) = (&steps[0][..], unharmed(&scratch, &[&steps[0]; 3]));
+    crash_after(&scratch, &[step]);
+    for bad in ["{\"step\": 1}", "{steps: 1}", "{\"steps\": \"1\"}", "{\"steps\": 1, \"grow\": []}"] {
+        let replies = lines_of(&serve(&scratch, &[bad, step, step], SERVE).expect(2, &["{\"steps\": N}"]));
+        assert!(replies.len() == 4 && replies[1..].iter().all(|reply| reply["error"].is_string()), "{replies:?}");
+    }
+    assert_eq!(served(&scratch, &["{\"grow\": 1}", step], SERVE).1[1], right[0]);
+    for (count, line) in [(1, "\u{feff}{\"steps\": 1}\r"), (2, "{\"steps\": 2.0}")] {
+        assert_eq!(served(&scratch, &[line, step], SERVE).1, [json!({"steps": count}), right[count].clone()]);
+    }
+}
+
+#[test]
 fn a_launch_without_points_answers_for_the_job_file_and_leaves_the_steps() {
     let (scratch, steps) = ring();
     let right = unharmed(&scratch, &steps);

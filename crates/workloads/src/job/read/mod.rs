@@ -107,6 +107,15 @@ impl PauliJob {
         readout::step(self, Node::root(text(bytes)?)?)
     }
 
+    /// Reads `{"steps": N}`. It is `None` if the text has no such field.
+    pub fn parse_step_count(bytes: &[u8]) -> Result<Option<u64>, JobError> {
+        let root = Node::root(text(bytes)?)?;
+        let object = root.object()?;
+        let Some(count) = object.optional("steps") else { return Ok(None) };
+        object.only(&["steps"])?;
+        count.whole(0..=u64::MAX).map(Some)
+    }
+
     /// Reads a JSON list of parameters, and checks it as if it were in `evaluate_at`.
     pub fn parse_point(&self, bytes: &[u8]) -> Result<Vec<f64>, JobError> {
         pauli::point(Node::root(text(bytes)?)?, &pauli::largest_scales(&self.gates, self.parameters.len()))

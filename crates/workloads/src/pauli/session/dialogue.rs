@@ -1,7 +1,5 @@
 //! The launcher's side of a job with no gradient that serves: a reply for each line of its input.
 
-use serde::Deserialize;
-
 use super::orders::{Found, NOTES_AT_ONCE, Order, Part, Report};
 use super::parts::{Grown, digest};
 use super::place::Place;
@@ -43,12 +41,6 @@ pub enum Reply {
     Place(usize),
     /// To a bad line.
     Refusal(JobError),
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct PlaceLine {
-    steps: serde_json::Value,
 }
 
 /// Why a line has no answer.
@@ -127,18 +119,18 @@ impl<'a> Dialogue<'a> {
         Ok(())
     }
 
-    /// Whether a line is no point, and so may move the input to another step.
+    /// Whether a line is an object, such as `grow` or `steps`, and not a point.
     pub fn moves(line: &[u8]) -> bool {
         line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii_start().starts_with(b"{")
     }
 
-    /// Whether it would help to [`foresee`](Self::foresee) the input.
+    /// Whether an earlier launch grew the job. Only then does [`foresee`](Self::foresee) change anything.
     pub fn is_resumed(&self) -> bool {
         self.grown.count() > 0 || self.has_lost_steps
     }
 
-    /// Before the first line, is shown the first that [`moves`](Self::moves), and how many come before it. If the
-    /// earlier input began so too, those points are of the job's own circuit, as they were then.
+    /// Call before the first reply, with the first line that [`moves`](Self::moves) and the number of points before it.
+    /// If the earlier input began the same way, this is a rerun, and those points see the circuit before it grew.
     pub fn foresee(&mut self, earlier_lines: u64, line: &[u8]) {
         let Ok(step) = self.grown.job().parse_step(line) else { return };
         if self.has_lost_steps || (earlier_lines == self.leading_points && self.grown.steps().next() == Some(&step)) {
@@ -148,11 +140,7 @@ impl<'a> Dialogue<'a> {
 
     /// `next` is the line after this one, if that has come already.
     pub fn reply(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Broken> {
-        let reply = match Self::moves(line).then(|| serde_json::from_slice(line)) {
-            Some(Ok(PlaceLine { steps })) => self.go_to(&steps),
-            Some(Err(_)) => self.grow(line, next),
-            None => self.evaluate(line, next),
-        };
+        let reply = if Self::moves(line) { self.change_place(line, next) } else { self.evaluate(line, next) };
         match reply {
             Ok(reply) => Ok(reply),
             Err(Stop::Refused(error)) => Ok(Reply::Refusal(error)),
@@ -165,13 +153,29 @@ impl<'a> Dialogue<'a> {
         self.place.doubt(&self.grown)
     }
 
-    fn go_to(&mut self, steps: &serde_json::Value) -> Result<Reply, Stop> {
+    /// Takes a line of `grow` or of `steps`.
+    fn change_place(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Stop> {
+        let error = match self.grown.job().parse_step(line) {
+            Ok(step) => return self.grow(step, next),
+            Err(error) if error.path.starts_with("grow") => return Err(error.into()),
+            Err(error) => error,
+        };
+        match PauliJob::parse_step_count(line) {
+            Ok(Some(steps)) => self.go_to(steps),
+            other => {
+                self.place.note_bad_line(&self.grown);
+                Err(other.err().unwrap_or(error).into())
+            }
+        }
+    }
+
+    fn go_to(&mut self, steps: u64) -> Result<Reply, Stop> {
         let count = self.grown.count();
-        let Some(steps) = steps.as_u64().filter(|&steps| steps <= count as u64) else {
+        if steps > count as u64 {
             let why = format!("the job cannot go on from {steps} steps, since it has grown by {count}");
             self.place = Place::Unknown(why.clone());
             return Err(why.into());
-        };
+        }
         (self.place, self.has_lost_steps) = (Place::said(steps as usize), false);
         Ok(Reply::Place(steps as usize))
     }
@@ -190,8 +194,7 @@ impl<'a> Dialogue<'a> {
         Ok(Reply::Found(steps, self.answer(steps, &point, next)?))
     }
 
-    fn grow(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Stop> {
-        let step = self.grown.job().parse_step(line)?;
+    fn grow(&mut self, step: Step, next: Option<&[u8]>) -> Result<Reply, Stop> {
         let (number, place) =
             self.place.of_step(&self.grown, &step).inspect_err(|why| self.place = Place::Unknown(why.clone()))?;
         let point = self.grown.job().parameters.clone();
@@ -223,7 +226,7 @@ impl<'a> Dialogue<'a> {
         }
     }
 
-    /// Whether a line that follows so many steps has a recorded answer.
+    /// Whether `line` has a recorded answer, if it comes after step `steps`.
     fn is_known(&self, steps: usize, line: &[u8]) -> bool {
         let job = self.grown.job();
         if Self::moves(line) {
@@ -248,7 +251,7 @@ impl<'a> Dialogue<'a> {
         }
     }
 
-    /// Takes the terms from wherever they are to the end of so many steps.
+    /// Takes the terms from wherever they are to the end of step `steps`. Also returns the length of the ranks' notes.
     fn read(&mut self, steps: usize, point: &[f64]) -> Result<(Found, u64), Stop> {
         let mut parts: Vec<Option<Part>> = match (steps > 0).then(|| self.grown.last_parts(steps, point)) {
             None => vec![None],

@@ -9,7 +9,7 @@ use super::orders::{After, Part};
 use crate::job::{Additions, Clifford, PauliJob, Step, limits};
 use crate::pauli::layout::Layout;
 
-/// A part ends once its gates name so many bits, with a few more for each gate. It is then 20 to 40 KiB.
+/// A part ends once its gates name this many bits, with a few more for each gate. It is then 20 to 40 KiB.
 const PART_BITS: usize = 16 << 10;
 const BITS_PER_GATE: usize = 4;
 
@@ -90,7 +90,7 @@ impl Grown {
         self.sequel = None;
     }
 
-    /// The parts of the last of so many steps, if they can be had without cutting those before it again.
+    /// The parts of step `steps` alone. `None` if the steps before it must be cut again too.
     pub fn last_parts(&mut self, steps: usize, point: &[f64]) -> Option<Vec<Part>> {
         let follows = |&mut (last, _): &mut (usize, _)| last + 1 == steps && self.links[steps].frame < steps;
         let (_, writer) = self.sequel.take_if(follows)?;
@@ -98,7 +98,7 @@ impl Grown {
         Some(self.cut(&Layout::new(&job), steps..=steps, writer, point))
     }
 
-    /// All parts of the circuit with so many steps, of which there is at least one.
+    /// All parts of the circuit up to the end of step `steps`, which is at least 1.
     pub fn all_parts(&mut self, steps: usize, point: &[f64]) -> Result<Vec<Part>, String> {
         let job = self.job_of(0..=steps).ok_or_else(too_large)?;
         let layout = Layout::new(&job);

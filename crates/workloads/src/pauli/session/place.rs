@@ -8,9 +8,10 @@ use crate::job::Step;
 
 #[derive(Clone)]
 pub enum Place {
-    /// After all steps, unless the first `grow` line shows otherwise.
+    /// After all steps, unless the first `grow` line shows otherwise. `has_seen_all` is set once a point has been
+    /// answered for all of them.
     Open { has_seen_all: bool },
-    /// After so many steps. It is a guess if only their gates have said so.
+    /// After step `steps`. It is a guess if no `steps` line has said so, and the gates only matched those stored.
     After { steps: usize, is_guess: bool },
     /// Every line is refused, and this is why.
     Unknown(String),
@@ -21,6 +22,10 @@ fn remedy(steps: usize) -> String {
         "first send {{\"steps\": N}}, or call `continue_from(N)` in Python, to go on from N steps: 0 to repeat all, and \
          {steps} to add more. Another circuit needs another --dir"
     )
+}
+
+fn refusal(steps: usize, why: &str) -> String {
+    format!("the job has grown by {steps} steps already, and {why}; {}", remedy(steps))
 }
 
 fn differs_only_in_angles(one: &Step, other: &Step) -> bool {
@@ -35,6 +40,13 @@ impl Place {
 
     pub fn said(steps: usize) -> Self {
         Self::After { steps, is_guess: false }
+    }
+
+    /// A bad line may have been meant to say where the input goes on from, so later lines must not be left to a guess.
+    pub fn note_bad_line(&mut self, grown: &Grown) {
+        if matches!(self, Self::Open { .. }) {
+            *self = Self::Unknown(refusal(grown.count(), "a bad line may have said where to go on from"));
+        }
     }
 
     /// The steps that a point follows.
@@ -52,8 +64,7 @@ impl Place {
     /// Which step this is, counted from 1, and the place after it.
     pub fn of_step(&self, grown: &Grown, step: &Step) -> Result<(usize, Self), String> {
         let count = grown.count();
-        let refuse =
-            |why: &str| Err(format!("the job has grown by {count} steps already, and {why}; {}", remedy(count)));
+        let refuse = |why: &str| Err(refusal(count, why));
         let (number, is_guess) = match *self {
             Self::Unknown(ref why) => return Err(why.clone()),
             Self::After { steps, .. } if steps < count && grown.step(steps + 1) != step => {
@@ -72,8 +83,8 @@ impl Place {
         Ok((number, Self::After { steps: number, is_guess }))
     }
 
-    /// What is in doubt, if the input ends here. Where the first step recurs, one that stops short of the folder's last
-    /// may have been meant to go on from there.
+    /// Why the answers are in doubt, if the input ends here. If the folder's steps repeat the first, an input that stops
+    /// short of the last may have meant its lines as further steps.
     pub fn doubt(&self, grown: &Grown) -> Option<String> {
         let count = grown.count();
         match *self {
