@@ -88,7 +88,8 @@ class PauliJob:
         self.parameters = np.array(ready["parameters"], dtype=np.float64)
         self.operator = ready.get("operator")
         self._steps: int = ready.get("grown_steps", 0)
-        # Whether it is yet to be seen where this driver goes on from, and whether it has asked for the steps by then.
+        # A job that has steps is open until a call shows whether this driver repeats them or adds to them.
+        # One that reads `steps` before that probably means to add.
         self._is_open, self._has_asked = self._steps > 0, False
         if "warning" in ready:
             warnings.warn(ready["warning"], stacklevel=2)
@@ -134,14 +135,20 @@ class PauliJob:
             # This driver may be going on, so the job must not take equal gates for its first step.
             self.evaluate()
         (reply,) = self._ask([request])
-        if self._is_open and not self._has_asked and reply["steps"] > 1:
+        if self._is_open and reply["steps"] == 1:
+            LOG.warning(
+                "these gates are taken as the first of the %d steps that the job's dir holds, and not as a new step. "
+                "To add steps, call `continue_from(job.steps)` first",
+                self._steps,
+            )
+        elif self._is_open and not self._has_asked:
             LOG.warning("these gates go on from the %d steps that the job's dir holds", self._steps)
         self.terms, self.pairs = reply["terms"], reply["pairs"]
         self._steps, self._is_open = max(self._steps, reply["steps"]), False
         return self._result(reply)
 
     def continue_from(self, steps: int) -> None:
-        """Makes later calls follow so many of the steps that the job has: 0 to repeat them, `job.steps` to add more."""
+        """Makes later calls follow the job's first `steps` steps: 0 to repeat them, `job.steps` to add more."""
         self._ask([{"steps": int(steps)}])
         self._is_open = False
 
@@ -186,13 +193,27 @@ def launch(job: str | os.PathLike[str] | Mapping[str, Any], arguments: Sequence[
         return Launcher([*arguments, "--", os.fspath(job)], [])
     # A file with no name leaves nothing behind, however this process ends.
     with open(os.memfd_create("job.json"), "w", encoding="utf-8") as file:
-        json.dump(dict(job), file, default=plain)
+        json.dump(with_real_observable(job), file, default=plain)
         file.flush()
         path = f"/dev/fd/{file.fileno()}"
         try:
             return Launcher([*arguments, path], [file.fileno()])
         except InputError as error:
             raise InputError(str(error).replace(path, "the job")) from None
+
+
+def with_real_observable(job: Mapping[str, Any]) -> dict[str, Any]:
+    """Measures imaginary parts against the largest coefficient, so that small units hide none."""
+    try:
+        coefficients = [complex(term["coefficient"]) for term in job["observable"]]
+    except (KeyError, TypeError, ValueError, OverflowError):
+        # The launcher names the mistake.
+        return dict(job)
+    largest, terms = max(map(abs, coefficients), default=0.0), [dict(term) for term in job["observable"]]
+    for term, coefficient in zip(terms, coefficients, strict=True):
+        if isinstance(term["coefficient"], complex | np.complexfloating):
+            term["coefficient"] = real(coefficient, largest)
+    return {**job, "observable": terms}
 
 
 def plain(value: object) -> object:

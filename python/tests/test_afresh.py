@@ -117,7 +117,9 @@ def test_the_command_line_prints_what_the_reference_does_and_plan_writes_no_oper
         hashferry.operator_parts(folder)
 
 
-def test_a_script_that_is_run_again_gets_its_steps_and_one_that_goes_on_must_say_so(tmp_path: Path) -> None:
+def test_a_script_that_is_run_again_gets_its_steps_and_one_that_goes_on_must_say_so(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
     fields, exact = ring(0, gradient=False), [exact_value(ring(steps), [0.6, 0.9]) for steps in range(1, 7)]
     with PauliJob(fields, 2, dir=tmp_path) as job:
         first = [job.grow(STEP) for _ in range(3)]
@@ -127,7 +129,7 @@ def test_a_script_that_is_run_again_gets_its_steps_and_one_that_goes_on_must_say
         assert (job.steps, job.terms, job.evaluate()) == (3, whole.terms, first[2])
     with PauliJob(fields, 2, dir=tmp_path) as job:
         again = [job.grow(STEP) for _ in range(4)]
-    assert again[:3] == first
+    assert again[:3] == first and caplog.text.count("taken as the first of the 3 steps") == 1
 
     with PauliJob(fields, 2, dir=tmp_path) as job:
         missing = 6 - job.steps

@@ -56,6 +56,9 @@ def test_a_complex_coefficient_is_taken_if_it_is_real() -> None:
             assert job([0.0])[0] == 2
     with pytest.raises(hashferry.InputError, match=r"holds \(2\+1j\), but its numbers must be real"):
         job_with(2 + 1j)
+    for in_joules in [4e-18j, np.complex64(4e-18 + 1e-18j)]:
+        with pytest.raises(hashferry.InputError, match="must be real"):
+            job_with(in_joules)
 
 
 def test_killed_ranks_change_no_iterate() -> None:
