@@ -13,9 +13,9 @@ fn assert_kills_change_nothing(changes: Value, written: &[&str]) {
     let whole = scratch.json("solve job.json -n 3 --count count");
     let take = |name: &&str| (fs::read(scratch.path(name)).unwrap(), fs::remove_file(scratch.path(name)).unwrap());
     let files: Vec<_> = written.iter().map(take).collect();
-    for fifths in 1..4 {
+    for (fifths, count) in (1..4).flat_map(|fifths| [(fifths, ""), (fifths, "--count count")]) {
         let round = whole["rounds"].as_u64().unwrap() * fifths / 5;
-        let mut run = scratch.start("solve job.json -n 3 --count count --commit-every 3 --json");
+        let mut run = scratch.start(&format!("solve job.json -n 3 {count} --commit-every 3 --json"));
         run.hold_after_commit(round).signal(Signal::KILL);
         let resumed = run.finish().json();
         assert_eq!((result_bits(&resumed), &resumed["restarts"]), (result_bits(&whole), &json!(1)));

@@ -98,8 +98,12 @@ fn a_stopped_or_finished_job_carries_on_at_another_process_count() {
         let mut run = scratch.start(&format!("solve {job} -n 8 --dir stopped-{job} --commit-every 4"));
         run.hold_after_commit(1);
         run.kill_all();
+        // A `pauli` job's first commits are those of its count. This stop comes after them.
+        let mut run = scratch.start(&format!("solve {job} -n 8 --dir admitted-{job} --commit-every 4"));
+        run.hold_once_admitted();
+        run.kill_all();
         scratch.json(&format!("solve {job} -n 8 --dir finished-{job}"));
-        for state in ["stopped", "finished"] {
+        for state in ["stopped", "admitted", "finished"] {
             let result = scratch.json(&format!("solve {job} -n {processes} --dir {state}-{job} --resize"));
             assert_close(&scratch.read_json(job), &known(job), &result);
             assert!(result["processes"] == processes && result["resumed_from_round"] != 0, "{state}: {result}");

@@ -67,6 +67,7 @@ fn start(line: &str) -> Option<u64> {
     if line == "started" { Some(0) } else { line.strip_prefix("resumed from round ")?.parse().ok() }
 }
 
+/// A saved count is a commit too, so that faults land in a first build, and must not lose it.
 fn commit(line: &str) -> Option<u64> {
-    line.strip_prefix("committed round ")?.parse().ok()
+    line.strip_prefix("committed round ").or(line.strip_prefix("count saved at round "))?.parse().ok()
 }

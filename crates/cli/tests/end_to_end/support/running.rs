@@ -113,13 +113,24 @@ impl Running {
     /// Returns rank 1, suspended, just after a commit that covers a round.
     #[track_caller]
     pub fn hold_after_commit(&mut self, round: u64) -> Process {
+        self.hold_until(|run| run.committed_round() >= round)
+    }
+
+    /// The same, just after the first commit of a job that is known to fit.
+    #[track_caller]
+    pub fn hold_once_admitted(&mut self) -> Process {
+        self.hold_until(|run| run.stderr().contains("] committed round "))
+    }
+
+    #[track_caller]
+    fn hold_until(&mut self, has_committed: impl Fn(&Self) -> bool) -> Process {
         let rank = self.rank(1);
         // A rank that runs only in short bursts holds the others back, so the job cannot race far past the round.
         self.wait_for("the commit", |run| {
             rank.signal(Signal::CONT);
             std::thread::sleep(std::time::Duration::from_micros(100));
             rank.signal(Signal::STOP);
-            (run.committed_round() >= round).then_some(rank)
+            has_committed(run).then_some(rank)
         })
     }
 
