@@ -70,7 +70,9 @@ A build at zeros was feared to be too linear to steer by. It has all the cosines
 the step gives -7.879 of the final -7.882.
 
 The floor does nothing for a cosine of 0, or for large angles that undo each other, and the `ising` jobs must keep their counts. So convergence
-is confirmed from a build a little to one side, which also gets off a maximum. That costs one build, or two. A step that is taken back no longer costs one,
+is confirmed from a build a little to one side, which also gets off a maximum. That build first had the default floor, which was wrong: ten weak terms of 0.004
+beside one of 1 had no slope from zeros at a cut-off of 1e-4, and 0.04 was left behind. It has a floor of 0.1, which also takes H6 at that cut-off
+to -3.2350 (the table above is from before). It costs one build, or two. A step that is taken back no longer costs one,
 since the rejected build serves as the model, tilted to the slopes of the current point.
 
 ## Old folders

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from hashferry._driver import PauliJob
 from hashferry._launcher import LOG
+from hashferry._native import BudgetError
 
 Vector = NDArray[np.float64]
 
@@ -30,6 +31,9 @@ REMEMBERED_STEPS = 50
 # The build that confirms a minimum lies within this share of the first radius from it.
 NUDGE_SHARE = 0.02
 
+# Its least slope floor. It then sees what a start from angles of this size would, such as the slopes of weak terms.
+CONFIRMING_FLOOR = 0.1
+
 
 @dataclasses.dataclass(frozen=True)
 class Minimum:
@@ -39,7 +43,7 @@ class Minimum:
     value: float
     gradient: Vector
     is_converged: bool
-    """False if it ran out of builds first, or if `min_coefficient` leaves no slope at all."""
+    """False if it ran out of builds, had no room to confirm the minimum, or has a cut-off that leaves no slope."""
     builds: int
     history: list[float]
     """The value at the start, and after each step that was taken."""
@@ -73,13 +77,13 @@ def minimize(
     built = PauliJob(job, processes, dir=None if dir is None else Path(dir, "build-1"), **options)
     builds = 1
 
-    def build_again(parameters: Vector, without: str | None = None) -> PauliJob:
+    def build_again(parameters: Vector, **changed: float) -> PauliJob:
         nonlocal builds
         built.close()
         builds += 1
         # A call that takes another path, as with another radius, must not meet this one's folders.
         name = f"build-{builds}-{zlib.crc32(parameters.tobytes()):08x}"
-        moved = {field: given for field, given in fields.items() if field != without} | {"parameters": parameters}
+        moved = {**fields, **changed, "parameters": parameters}
         return PauliJob(moved, processes, dir=None if dir is None else Path(dir, name), **options)
 
     try:
@@ -97,9 +101,13 @@ def minimize(
                 return Minimum(point, value, gradient, is_done and has_slopes, builds, history)
             if promise <= tolerance:
                 # Where a cosine is 0 or two gates undo each other, the point's own pairs lack slopes, and it may be a
-                # saddle. Small angles lack them too if the job has turned its slope floor off.
+                # saddle. Small angles lack those that are too weak for the job's own slope floor.
                 start, radius, is_confirming = point + nudge, max(radius, float(np.abs(nudge).max())), True
-                built = build_again(start, without="slope_floor")
+                try:
+                    built = build_again(start, slope_floor=max(fields.get("slope_floor") or 0, CONFIRMING_FLOOR))
+                except BudgetError as error:
+                    LOG.warning("the build that would confirm the minimum does not fit: %s", error)
+                    return Minimum(point, value, gradient, False, builds, history)
                 slopes = built(point)[1]
                 has_slopes = not fields.get("min_coefficient") or bool(built(start)[1].any())
                 continue

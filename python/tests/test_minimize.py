@@ -96,3 +96,39 @@ def test_it_goes_on_where_a_build_shows_no_slope(job: dict, least: float) -> Non
 def test_a_cut_off_that_removes_every_slope_is_no_convergence() -> None:
     assert not hashferry.minimize(one_qubit("X0", [TURN], [0], min_coefficient=2), 1).is_converged
     assert hashferry.minimize(one_qubit("X0", [TILT], []), 1).is_converged
+
+
+def weak_fields(start: float) -> dict:
+    """One strong term, and weak ones whose slopes at a small angle are under those that the default floor keeps."""
+    qubits = 11
+    weak = [{"pauli": f"X{qubit}", "coefficient": 0.004} for qubit in range(1, qubits)]
+    return {
+        "kind": "pauli",
+        "qubits": qubits,
+        "observable": [{"pauli": "Z0", "coefficient": -1}, *weak],
+        "gates": [{"pauli": f"Y{qubit}", "parameter": qubit} for qubit in range(qubits)],
+        "parameters": [start] * qubits,
+        "min_coefficient": 1e-4,
+    }
+
+
+@pytest.mark.parametrize("start", [0, 1e-3, 0.1])
+def test_weak_terms_are_minimised_from_every_size_of_start(start: float) -> None:
+    best = hashferry.minimize(weak_fields(start), 1)
+    assert best.is_converged and best.value == pytest.approx(-1.04, abs=1e-4)
+
+
+def test_a_minimum_that_there_is_no_room_to_confirm_is_returned_unconverged() -> None:
+    # Only a floor gives the term a partner at the small gate, and the other gates then make 2^18 terms of that.
+    spreading = [{"pauli": f"Z1 X{site}", "angle": np.pi / 4} for site in range(2, 20)]
+    job = {
+        "kind": "pauli",
+        "qubits": 20,
+        "observable": [{"pauli": "Z0", "coefficient": -1}],
+        "gates": [*spreading, {"pauli": "Y0 X1", "parameter": 0}],
+        "parameters": [0.0],
+        "min_coefficient": 1e-5,
+        "slope_floor": 0,
+    }
+    best = hashferry.minimize(job, 1, memory="8MiB")
+    assert (best.is_converged, best.value, best.builds) == (False, -1, 2)
