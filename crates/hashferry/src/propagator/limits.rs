@@ -67,10 +67,10 @@ pub const LARGEST_LOT_BYTES: u64 = 32 * SMALL_STAGE;
 /// A rank holds a small stage about four times over as it arrives, and then keeps a third of it, or all if keys are wide.
 pub const LEAST_TURN_BYTES: u64 = 256 << 10;
 
-/// The bytes of small stages that a rank takes before the next one does, after a build of so many terms. The build has
-/// just freed more than this for each.
+/// The bytes of small stages that a rank takes before the next one does, after a build of so many terms. What it keeps of
+/// them is less than its share of those terms took, which it has just freed.
 pub fn turn_bytes(terms: u64, processes: u32) -> u64 {
-    (16 * terms / u64::from(processes)).max(LEAST_TURN_BYTES)
+    (64 * terms / u64::from(processes)).max(LEAST_TURN_BYTES)
 }
 
 /// A rank with more pieces of a stage than this frees the scratch of each step in pruning it.
