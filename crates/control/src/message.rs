@@ -197,7 +197,7 @@ pub enum Failure {
 /// What a rank measured about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stats {
-    /// `VmHWM`.
+    /// The largest resident size.
     pub peak_rss_bytes: u64,
     /// The most private memory that it held.
     pub private_bytes: u64,
