@@ -57,3 +57,6 @@ pages are shared, so the machine's total gains nothing.
 | 4,096 | 4.0 | 3.41 | 3.38 |
 
 With each rank held on one core, P = 2,048 gives 4.48 too. At 4,096 the median is 2.83. The worst rank seems to be one that prunes a class of nearly the largest size.
+
+The rise at P = 16 looks like chance, since classes are now dealt out otherwise. What `ising-10m` charges moved by +1.1%,
+-1.1%, -0.3%, +0.3%, +0.1% and -0.3% at P = 2, 3, 4, 6, 8 and 16.
