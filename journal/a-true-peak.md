@@ -40,7 +40,10 @@ The same binary and job, with each rank held on one core from outside, gave 4.60
 A look takes 5 µs. At every unmapping, that was 5% of a deep circuit's CPU time at P = 16 on four cores. Arrays are freed
 in bursts, so now only the first after some growth has one.
 
-`VmHWM` as read from outside is as rough as before. A peak that `malloc` alone unmaps can still carry the error.
+The corrected figure first replaced `peak_rss_bytes`. But that field is promised to be `VmHWM`, and a number that falls because its
+definition has changed is no gain. So it keeps its meaning, and the figures below are those of a new field, `exact_peak_rss_bytes`.
+
+`VmHWM` is as rough as before. A peak that `malloc` alone unmaps can still carry the error.
 
 ## Code that had built up
 

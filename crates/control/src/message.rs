@@ -197,8 +197,10 @@ pub enum Failure {
 /// What a rank measured about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stats {
-    /// The largest resident size.
+    /// `VmHWM`, or the exact peak if that is more.
     pub peak_rss_bytes: u64,
+    /// The largest resident size, without the error of the kernel's counter.
+    pub exact_peak_rss_bytes: u64,
     /// The most private memory that it held.
     pub private_bytes: u64,
     /// `RssShmem` at the end.

@@ -142,6 +142,7 @@ impl World {
         let (resident, peak) = (self.budget.resident()?, self.peak()?);
         Ok(Stats {
             peak_rss_bytes: peak.resident_bytes,
+            exact_peak_rss_bytes: peak.exact_bytes,
             private_bytes: peak.private_bytes,
             shared_bytes: resident.shared_bytes,
             routing_bytes,

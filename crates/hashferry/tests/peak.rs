@@ -18,9 +18,9 @@ fn touched(world: &World, pages: usize) -> Result<Buffer<u8>> {
     buffer.resize(pages * page_size(), 1).map(|()| buffer)
 }
 
-fn resident_bytes() -> u64 {
+fn status_bytes(name: &str) -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let kib = status.split_once("VmRSS:").unwrap().1.split_whitespace().next().unwrap();
+    let kib = status.split_once(name).unwrap().1.split_whitespace().next().unwrap();
     kib.parse::<u64>().unwrap() << 10
 }
 
@@ -41,17 +41,19 @@ fn the_peak_has_no_pages_that_other_cores_freed_but_has_those_that_were_never_re
         // Each size leaves the last core another share of a batch to report.
         for pages in (4096..4096 + 4 * LEAST_BATCH_PAGES).step_by(8) {
             let _held = touched(world, pages)?;
-            most_bytes = resident_bytes();
+            most_bytes = status_bytes("VmRSS:");
         }
-        let peak_bytes = world.stats()?.peak_rss_bytes;
+        let peak_bytes = world.stats()?.exact_peak_rss_bytes;
         assert!(peak_bytes.abs_diff(most_bytes) <= 64 << 10, "{peak_bytes} for {most_bytes}");
+        let high_water_bytes = status_bytes("VmHWM:");
+        assert!(world.stats()?.peak_rss_bytes >= high_water_bytes);
 
         // The solver's own memory counts, whether or not the library frees something while it is held.
         for (mebibytes, frees) in [(64, false), (128, true)] {
             let own = std::hint::black_box(vec![1u8; mebibytes << 20]);
             frees.then(|| touched(world, 1)).transpose()?;
             drop(own);
-            assert!(world.stats()?.peak_rss_bytes > (mebibytes as u64 - 16) << 20);
+            assert!(world.stats()?.exact_peak_rss_bytes > (mebibytes as u64 - 16) << 20);
         }
         Ok(())
     });

@@ -12,6 +12,7 @@ pub struct Usage {
     processes: u32,
     machines: u32,
     peak_rss_bytes: Spread,
+    exact_peak_rss_bytes: Spread,
     routing_bytes: Spread,
     local_bytes: Spread,
     traffic_bytes: Spread,
@@ -53,6 +54,7 @@ impl Usage {
             processes,
             machines,
             peak_rss_bytes: spread(|stats| stats.peak_rss_bytes),
+            exact_peak_rss_bytes: spread(|stats| stats.exact_peak_rss_bytes),
             routing_bytes: spread(|stats| stats.routing_bytes),
             local_bytes: spread(|stats| stats.local_bytes),
             traffic_bytes: spread(|stats| stats.traffic_bytes),
@@ -79,7 +81,7 @@ impl Report for Usage {
         let Self { processes, machines, restarts, resumed_from_round, .. } = *self;
         let plural = if machines == 1 { "" } else { "s" };
         table.row("processes", format_args!("{processes} on {machines} machine{plural}"));
-        let (max, median) = (ByteSize(self.peak_rss_bytes.max), ByteSize(self.peak_rss_bytes.median));
+        let (max, median) = (ByteSize(self.exact_peak_rss_bytes.max), ByteSize(self.exact_peak_rss_bytes.median));
         table.row("peak memory", format_args!("{max} in the worst process, {median} in the median one"));
         let (routing, traffic) = (ByteSize(self.routing_bytes.max), ByteSize(self.traffic_bytes.max));
         table.row("routing", format_args!("at most {routing} a process, for {traffic} of traffic"));

@@ -9,6 +9,7 @@ use crate::{Result, World};
 #[repr(C)]
 pub(crate) struct Peak {
     pub resident_bytes: u64,
+    pub exact_bytes: u64,
     pub private_bytes: u64,
 }
 
@@ -17,7 +18,8 @@ impl World {
     pub(crate) fn peak(&self) -> Result<Peak> {
         let (earlier, now) = (self.commits.earlier_peak, self.budget.resident()?);
         Ok(Peak {
-            resident_bytes: earlier.resident_bytes.max(now.peak_bytes),
+            resident_bytes: earlier.resident_bytes.max(now.peak_bytes).max(now.high_water_bytes),
+            exact_bytes: earlier.exact_bytes.max(now.peak_bytes),
             private_bytes: earlier.private_bytes.max(now.private_bytes),
         })
     }

@@ -6,6 +6,8 @@ use std::{fs, io};
 pub struct Resident {
     pub now_bytes: u64,
     pub peak_bytes: u64,
+    /// `VmHWM`, which is also the peak until that is corrected.
+    pub high_water_bytes: u64,
     pub private_bytes: u64,
     pub file_bytes: u64,
     pub shared_bytes: u64,
@@ -21,6 +23,7 @@ pub fn resident() -> io::Result<Resident> {
     Ok(Resident {
         now_bytes: bytes("VmRSS:")?,
         peak_bytes: bytes("VmHWM:")?,
+        high_water_bytes: bytes("VmHWM:")?,
         private_bytes: bytes("RssAnon:")?,
         file_bytes: bytes("RssFile:")?,
         shared_bytes: bytes("RssShmem:")?,

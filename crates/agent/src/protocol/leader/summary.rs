@@ -56,6 +56,7 @@ pub fn outcome(works: &[(&Report, &Work)], restarts: u32, resumed_from_round: u6
         };
         Stats {
             peak_rss_bytes: field(|stats| stats.peak_rss_bytes),
+            exact_peak_rss_bytes: field(|stats| stats.exact_peak_rss_bytes),
             private_bytes: field(|stats| stats.private_bytes),
             shared_bytes: field(|stats| stats.shared_bytes),
             routing_bytes: field(|stats| stats.routing_bytes),

@@ -18,6 +18,11 @@ fn peak_bytes(result: &Value) -> u64 {
     result["peak_rss_bytes"]["max"].as_u64().unwrap()
 }
 
+/// For comparing two peaks, each of which the kernel may have overstated.
+fn exact_peak_bytes(result: &Value) -> u64 {
+    result["exact_peak_rss_bytes"]["max"].as_u64().unwrap()
+}
+
 fn solve(job: &Value, options: &str) -> Value {
     let scratch = Scratch::new();
     scratch.write("job.json", job.to_string());

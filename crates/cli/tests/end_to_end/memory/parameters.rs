@@ -8,7 +8,7 @@ use hashferry_agent::{Event, Launch};
 use hashferry_control::{REHEARSAL_STOP, env};
 use serde_json::{Value, json};
 
-use super::{peak_bytes, solve};
+use super::{exact_peak_bytes, solve};
 use crate::support::{Scratch, assert_close, result_bits};
 
 /// Numbers that differ from one parameter to the next, and from one `seed` to the next.
@@ -51,11 +51,15 @@ fn assert_excess_falls(job: &Value, small: &Value, result_bytes: u64) {
         let budget_bytes = planned_bytes(&scratch, &options);
         let result = scratch.json(&format!("solve job.json {options} --memory {budget_bytes}"));
         assert_close(job, &right, &result);
-        let floor_bytes = peak_bytes(&solve(small, &options));
+        let floor_bytes = exact_peak_bytes(&solve(small, &options));
         // Long messages reach all of the rings between ranks, which a small job hardly touches.
         let ring_bytes = Prediction::floor_bytes(processes) - Prediction::floor_bytes(1);
         let most_bytes = floor_bytes + ring_bytes + result_bytes / u64::from(processes) + (512 << 10);
-        assert!(peak_bytes(&result) <= most_bytes, "{} bytes at P = {processes}, of {most_bytes}", peak_bytes(&result));
+        assert!(
+            exact_peak_bytes(&result) <= most_bytes,
+            "{} bytes at P = {processes}, of {most_bytes}",
+            exact_peak_bytes(&result)
+        );
         assert!(budget_bytes <= most_bytes + (2 << 20), "{budget_bytes} bytes are asked for at P = {processes}");
     }
 }

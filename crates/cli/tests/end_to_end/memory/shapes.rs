@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use super::jobs::{Random, doubling};
-use super::{peak_bytes, solve};
+use super::{exact_peak_bytes, peak_bytes, solve};
 use crate::support::{Scratch, assert_close};
 
 /// What one rank may hold beyond a bare process however many there are: a class at work, and the tables of a stage.
@@ -39,8 +39,9 @@ fn assert_promises(seeds: std::ops::Range<u8>, undivided_bytes: u64, draw: impl 
         let processes = [1, random.between(4, 5), random.between(20, 24)];
         let results = processes.map(|processes| solve_as_planned(&job, processes));
         results.iter().for_each(|result| assert_close(&job, &results[0], result));
-        let floors = processes.map(|processes| peak_bytes(&solve(&doubling(8), &format!("-n {processes}"))));
-        let above = [0, 1, 2].map(|at| peak_bytes(&results[at]).saturating_sub(floors[at] + undivided_bytes) >> 10);
+        let floors = processes.map(|processes| exact_peak_bytes(&solve(&doubling(8), &format!("-n {processes}"))));
+        let above =
+            [0, 1, 2].map(|at| exact_peak_bytes(&results[at]).saturating_sub(floors[at] + undivided_bytes) >> 10);
         let report = format!("seed {seed}: at P = {processes:?}, the worst rank is {above:?} KiB above the floor");
         println!("{report}");
         assert!(above[0] > 4 << 10, "the job is too small to tell; {report}");
@@ -86,7 +87,7 @@ fn a_replay_that_is_small_after_pruning() {
 #[test]
 fn a_small_replay_is_shared_by_a_few_ranks_and_the_others_take_no_part() {
     let result = solve(&Random::new(11).coupled_cluster(300, 1.5e-4), "-n 96 --no-commit");
-    let (peaks, routing) = (&result["peak_rss_bytes"], &result["routing_bytes"]);
-    assert!(peak_bytes(&result) <= peaks["median"].as_u64().unwrap() + (768 << 10), "{peaks}");
+    let (peaks, routing) = (&result["exact_peak_rss_bytes"], &result["routing_bytes"]);
+    assert!(exact_peak_bytes(&result) <= peaks["median"].as_u64().unwrap() + (768 << 10), "{peaks}");
     assert!(routing["max"].as_u64() > Some(0) && routing["median"] == 0, "{routing}");
 }

@@ -115,11 +115,7 @@ fn a_folder_keeps_its_count() {
 fn a_job_is_counted_once_in_a_launch_that_restarts() {
     let scratch = Scratch::new();
     let mut run = scratch.start("solve ising-ring.json -n 2 --commit-every 4 --json");
-    let mut rank = run.hold_after_commit(1);
-    while !run.stderr().contains("committed round") {
-        rank = run.hold_after_commit(run.committed_round() + 1);
-    }
-    rank.signal(Signal::KILL);
+    run.hold_once_admitted().signal(Signal::KILL);
     let finished = run.finish().expect(0, &["restart 1"]);
     assert_eq!(finished.stderr.matches(ON_TRIAL).count(), 1, "{}", finished.stderr);
     assert_eq!(result_bits(&finished.json()), result_bits(&scratch.json("solve ising-ring.json -n 2")));
