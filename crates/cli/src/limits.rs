@@ -32,5 +32,6 @@ pub const COMMITS_ON_DISK: u64 = 2;
 /// How often `--points -` checks that somebody still reads its output.
 pub const DRIVER_CHECK: Duration = Duration::from_millis(500);
 
-/// Up to this P, `plan` counts a job for several hosts at its own P, which gives an exact figure and takes little longer than on fewer.
+/// Up to this P, `plan` counts a job for several hosts at its own P, which gives an exact figure and takes little
+/// longer than on fewer.
 pub const EXACT_COUNT_PROCESSES: u32 = 256;

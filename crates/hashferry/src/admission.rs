@@ -19,7 +19,7 @@ pub(crate) struct Admission {
     is_known_to_fit: AtomicBool,
     /// The solver is finding out.
     is_on_trial: bool,
-    /// What the last safe point of the trial has named, with the layers, and the most that any has.
+    /// What the last safe point of the trial has named, with the layers, and the most that any has since the build.
     pub last_image_bytes: u64,
     pub largest_image_bytes: u64,
     /// What it was accepted on.

@@ -55,7 +55,7 @@ impl Fit {
             Some(_) => Certainty::Estimate,
             None => Certainty::LowerBound,
         };
-        let need = |processes| setting.as_launched(sizer.need(count, processes)).with_libraries();
+        let need = |processes| setting.need(sizer, count, processes).with_libraries();
         let (prediction, budget_bytes) = (need(setting.processes), setting.budget_bytes());
         let smallest_within = |budget_bytes: &dyn Fn(u32) -> u64| {
             let search =

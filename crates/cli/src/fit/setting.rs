@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use hashferry::Prediction;
 use hashferry_agent::Room;
+use hashferry_workloads::{Count, Sizer};
 
 use crate::args::Options;
 use crate::cluster::Cluster;
@@ -59,9 +60,12 @@ impl Setting {
         }
     }
 
-    /// A job's need, with a journal if the launch keeps one.
-    pub(super) fn as_launched(&self, need: Prediction) -> Prediction {
-        if self.has_journal { need.with_journal() } else { need }
+    /// A job's need. `--commit-every` adds a journal, and commits of the build whether or not there is room to spare.
+    pub(super) fn need(&self, sizer: &Sizer, count: Option<&Count>, processes: u32) -> Prediction {
+        match self.has_journal {
+            true => sizer.need(count.map(|count| count.with_build_commits()).as_ref(), processes).with_journal(),
+            false => sizer.need(count, processes),
+        }
     }
 
     fn ranks_here(&self, processes: u32) -> u64 {

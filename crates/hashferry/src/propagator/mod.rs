@@ -79,6 +79,8 @@ pub struct Propagator<A> {
     pace: Pace,
     /// The safe point at which this attempt finished a build, or 0.
     built_at: u64,
+    /// The most that a safe point has named while a trial was building.
+    build_image_bytes: u64,
     /// Since when the progress's seconds have not been brought up to date.
     clock: Instant,
     /// The evaluations that this run has made, and those that it says are to come.
@@ -111,6 +113,7 @@ impl<A: Algebra> Propagator<A> {
             state,
             pace: Pace::default(),
             built_at: 0,
+            build_image_bytes: 0,
             clock,
             evaluations: [0; 2],
             tables,
@@ -191,6 +194,7 @@ impl<A: Algebra> Propagator<A> {
             return self.pass(world, work);
         }
         self.show(world, work);
+        self.build_image_bytes = std::mem::take(&mut world.admission.largest_image_bytes);
         world.cheap_safe_point(|save| self.state.save(save))?;
         self.built_at = world.commits.safe_point;
         let seconds = self.clock.elapsed().as_secs_f64();

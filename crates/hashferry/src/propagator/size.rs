@@ -28,6 +28,8 @@ pub struct Size {
     fixed_bytes: u64,
     /// Half of what its commits need on a disk, over all ranks.
     commit_bytes: u64,
+    /// The same while it builds. The default pace leaves those commits out where they do not fit.
+    build_commit_bytes: u64,
 }
 
 impl Size {
@@ -44,6 +46,11 @@ impl Size {
         need.parts.retain(|part| part.1 > 0);
         need.parts.extend((bytes > 0).then(|| ("terms and stages".to_owned(), bytes + bytes / RESUME_PARTS)));
         Prediction { disk_bytes: self.commit_bytes, ..need }
+    }
+
+    /// The size of the same job under `--commit-every`, whose disk must hold the commits of the build too.
+    pub fn with_build_commits(self) -> Self {
+        Self { commit_bytes: self.commit_bytes.max(self.build_commit_bytes), ..self }
     }
 
     /// A rank's share goes as 1/P, and what chance adds to the fullest as the root of that.
@@ -85,22 +92,22 @@ impl<A: Algebra> Propagator<A> {
         };
         // Results that were kept are the solver's to allow for, like those to come.
         let own_bytes = own_bytes.saturating_sub(self.state.log.charged_bytes());
-        // A disk holds two commits. A build's cuts are left out if they do not fit, and two cuts within an evaluation
-        // share the plan, beside which they hold most of what is in use.
+        // A disk holds two commits. Two cuts within an evaluation share the plan, beside which they hold most of what
+        // is in use. Those within a propagation afresh are the largest since the build.
         let (plan_bytes, used_bytes) = (world.admission.last_image_bytes, budget.used_bytes() - world.floor.bytes());
-        let commit_bytes = match self.is_built() {
-            true => plan_bytes.max(used_bytes.saturating_sub(plan_bytes / 2)),
-            false => world.admission.largest_image_bytes,
-        };
-        let mut all = [[own_bytes, progress.largest_block, own_bytes, commit_bytes]];
-        world.all_reduce(&mut all, |a, b| [a[0].max(b[0]), a[1].max(b[1]), a[2] + b[2], a[3] + b[3]])?;
-        let [[fullest_bytes, largest_block, total_bytes, commit_bytes]] = all;
+        let evaluation_cut_bytes = if self.is_built() { used_bytes.saturating_sub(plan_bytes / 2) } else { 0 };
+        let commit_bytes = world.admission.largest_image_bytes.max(evaluation_cut_bytes);
+        let mut most = [own_bytes, progress.largest_block];
+        let mut sums = [own_bytes, commit_bytes, self.build_image_bytes];
+        world.all_reduce(&mut most, u64::max)?;
+        world.all_reduce(&mut sums, |a, b| a + b)?;
+        let ([fullest_bytes, largest_block], [total_bytes, commit_bytes, build_commit_bytes]) = (most, sums);
         let fixed_bytes = self.tables.bytes()
             + self.point_room.bytes()
             + Prediction::page_ends_bytes(BUFFERS / 2)
             + BLOCK_ITEM_BYTES * largest_block;
         let (processes, mean_bytes) = (world.size(), total_bytes / u64::from(world.size()));
-        Ok(Size { processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes })
+        Ok(Size { processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes })
     }
 
     /// Ends a trial with [`World::admit`]. A job that does not fit first saves its work, for a launch with more memory.

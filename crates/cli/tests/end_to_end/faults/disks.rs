@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io;
 
 use rustix::process::Signal;
+use serde_json::json;
 
 use super::namespace::Namespace;
 use super::{
@@ -54,6 +55,28 @@ fn a_first_build_asks_for_the_disk_that_it_uses_and_finishes_on_that() {
     }
 }
 
+#[test]
+fn a_job_asks_for_the_disk_of_every_cut_that_it_cannot_leave_out() {
+    let scratch = scratch();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    // Of its 2^16 terms, one reaches the value. So its plan is next to nothing beside its build.
+    let kicks: Vec<_> = (0..16).map(|qubit| json!({"pauli": format!("X{qubit}"), "parameter": 0})).collect();
+    let all_z: Vec<_> = (0..16).map(|qubit| format!("Z{qubit}")).collect();
+    let observable = json!([{"pauli": all_z.join(" "), "coefficient": 1.0}]);
+    let job = json!({"kind": "pauli", "qubits": 16, "observable": observable, "gates": kicks, "parameters": [0.4]});
+    scratch.write("job.json", job.to_string());
+    scratch.vary("job.json", "checked.json", json!({"check": true}));
+    scratch.vary("job.json", "afresh.json", json!({"gradient": false}));
+    let asked_bytes = |job: &str| scratch.json(&format!("plan {job} -n 2"))["disk_bytes"].as_u64().unwrap();
+    let (plan_bytes, terms_bytes) = (asked_bytes("job.json --count count"), asked_bytes("afresh.json"));
+    assert!(2 * plan_bytes < terms_bytes && terms_bytes <= asked_bytes("checked.json"), "{plan_bytes}, {terms_bytes}");
+
+    mounts.run(&format!("mkdir state && mount -t tmpfs -o size={} small state", 2 * plan_bytes));
+    let solve = |options: &str| mounts.start(&format!("solve job.json -n 2 --count count {options}")).finish();
+    solve("--dir state/often --commit-every 1").expect(3, &["too little disk"]);
+    solve("--dir state/paced").expect(0, &[]);
+}
+
 /// Kills a job, and resumes it once for each way to spoil each kind of file on machine 0.
 fn resume_spoilt(machines: u16, check: impl Fn(Finished, u64, &str)) {
     let scratch = scratch();
@@ -92,7 +115,7 @@ fn spoilt_files_without_a_second_copy_cost_nothing_or_are_named() {
 #[test]
 fn the_folder_does_not_grow_with_the_evaluations() {
     let scratch = scratch();
-    scratch.vary("load.json", "long.json", serde_json::json!({"terms": 4000, "layers": 20, "evaluations": 1500}));
+    scratch.vary("load.json", "long.json", json!({"terms": 4000, "layers": 20, "evaluations": 1500}));
     for pace in [1, 30] {
         let mut run = scratch.start(&format!("solve long.json -n 2 --json --dir state-{pace} --commit-every {pace}"));
         let (folder, mut peak_bytes) = (scratch.path(&format!("state-{pace}/machine-0")), 0);
@@ -118,14 +141,14 @@ fn a_folder_that_vanishes_under_its_agent_is_made_good() {
 #[test]
 fn a_commit_for_every_round_writes_what_has_moved_and_not_the_state() {
     let scratch = scratch();
-    let job = serde_json::json!({"terms": 400_000, "layers": 1000, "one_in": 63, "spread": 31, "evaluations": 1});
+    let job = json!({"terms": 400_000, "layers": 1000, "one_in": 63, "spread": 31, "evaluations": 1});
     scratch.vary("load.json", "sparse.json", job);
     // One term in 1,000 sends in the mean layer. Past 16 processes, each of these layers is a round of its own.
     let result = scratch.json("solve sparse.json -n 17 --commit-every 1");
     // The values are 3.2 MB, so an image for each of the 2,000 rounds that replay a layer would write 6.4 GB.
     assert!(result["rounds"].as_u64() >= Some(3000), "{result}");
     // With the same traffic in even layers, they travel in waves.
-    scratch.vary("sparse.json", "waves.json", serde_json::json!({"one_in": 1000, "spread": 0}));
+    scratch.vary("sparse.json", "waves.json", json!({"one_in": 1000, "spread": 0}));
     for result in [result, scratch.json("solve waves.json -n 17 --commit-every 1")] {
         assert!(result["disk_bytes_written"].as_u64().unwrap() < 100 << 20, "{result}");
     }
