@@ -126,7 +126,8 @@ fn another_circuit_in_the_same_folder_is_built_anew() {
     };
     // Distinct angles, words and parameters. Each differs from the one before in one of them.
     let shapes = ["1 1 1", "2 1 1", "12 1 1", "1 1 1", "1 2 1", "1 2 3", "1 2 1", "1 1 1"];
-    for shape in shapes {
+    // A build that is made again after a change of circuit is not that of the first one.
+    for shape in shapes.into_iter().chain(["1 1 1 12"; 3]) {
         assert_eq!(answer(shape, "-n 2 --dir state"), answer(shape, "-n 2"), "{shape}");
     }
     assert_eq!(answer("1 2 2", "-n 3 --dir state --resize"), answer("1 2 2", "-n 3"));

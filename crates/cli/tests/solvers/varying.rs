@@ -1,8 +1,9 @@
 //! A propagator whose circuit comes from `SHAPE` in the environment, of which the state folder knows nothing.
 //!
-//! That gives the number of distinct angles, the words of a key and the parameters.
+//! That gives the number of distinct angles, the words of a key and the parameters. A fourth number is the distinct
+//! angles of a circuit that it changes to before it builds.
 
-use hashferry::{Algebra, Angle, CircuitWriter, Gate, Propagator, Result};
+use hashferry::{Algebra, Angle, Circuit, CircuitWriter, Gate, Propagator, Result};
 
 const MODES: u32 = 8;
 
@@ -25,20 +26,28 @@ impl Algebra for Chain {
     }
 }
 
+fn circuit(angles: usize, words: usize, parameters: usize) -> Result<Circuit> {
+    let mut circuit = CircuitWriter::new(words, parameters);
+    circuit.term(&[0, 1], 1.0)?;
+    for gate in 0..30 {
+        let modes = vec![1 + gate % (MODES - 2), 2 + gate % (MODES - 2)];
+        let angle = Angle::Parameter { index: 0, scale: 1.0 + f64::from(gate % angles as u32) / 8.0 };
+        circuit.gate(&Gate { shift: modes.clone(), test: modes, angle })?;
+    }
+    Ok(circuit.finish())
+}
+
 fn main() -> std::process::ExitCode {
     let shape = std::env::var("SHAPE").unwrap();
     let shape: Vec<usize> = shape.split(' ').map(|number| number.parse().unwrap()).collect();
-    let (angles, words, parameters) = (shape[0] as u32, shape[1], shape[2]);
+    let (angles, words, parameters) = (shape[0], shape[1], shape[2]);
     hashferry::run("varying", |world| {
-        let mut circuit = CircuitWriter::new(words, parameters);
-        circuit.term(&[0, 1], 1.0)?;
-        for gate in 0..30 {
-            let modes = vec![1 + gate % (MODES - 2), 2 + gate % (MODES - 2)];
-            let angle = Angle::Parameter { index: 0, scale: 1.0 + f64::from(gate % angles) / 8.0 };
-            circuit.gate(&Gate { shift: modes.clone(), test: modes, angle })?;
-        }
         let point = vec![0.9; parameters];
-        let mut propagator = Propagator::new(world, circuit.finish(), Chain(words), &point, None)?;
+        let mut propagator = Propagator::new(world, circuit(angles, words, parameters)?, Chain(words), &point, None)?;
+        if let Some(&angles) = shape.get(3) {
+            propagator.grow(world, circuit(angles, words, parameters)?)?;
+        }
+        propagator.build(world)?;
         let evaluation = propagator.evaluate(world, &point)?;
         propagator.finish(world)?;
         if world.rank() == 0 {

@@ -251,7 +251,6 @@ impl<A: Algebra> Propagator<A> {
         }
         (self.state.phase, self.state.progress) =
             (Phase::Unbuilt, Progress { build: self.digest(), ..Progress::default() });
-        self.state.origin = Origin::of(&self.circuit);
     }
 
     /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
@@ -270,6 +269,7 @@ impl<A: Algebra> Propagator<A> {
         let earlier_phase = std::mem::discriminant(&phase);
         self.state.phase = match phase {
             Phase::Unbuilt => {
+                self.state.origin = Origin::of(circuit);
                 (progress.first_layer, progress.seconds) = (world.arena.handles().next().0, 0.0);
                 Phase::Building(Box::new(Build::start(world, setting)?))
             }
