@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Algebra, Point, Propagator};
+use super::{Algebra, Phase, Point, Propagator};
 use crate::{Prediction, Result, Sizes, World};
 
 /// The buffers that a rank holds at one time, each of which leaves half of its last page unused.
@@ -84,7 +84,9 @@ impl<A: Algebra> Propagator<A> {
     /// Like [`measure`](Self::measure), for whatever has been built and [propagated](Self::propagate) so far.
     pub fn measure_so_far(&mut self, world: &mut World) -> Result<Size> {
         let (budget, progress) = (world.budget(), self.state.progress);
-        let evaluation_bytes = budget.used_bytes() + progress.round_bytes - world.floor.bytes();
+        let cut_pass_bytes = if let Phase::Ready(_, replay) = &self.state.phase { replay.restored_bytes } else { 0 };
+        let used_bytes = budget.used_bytes() - world.floor.bytes() - cut_pass_bytes;
+        let evaluation_bytes = used_bytes + progress.round_bytes;
         // A resumed job has been through its build, and has in its account what the margin for resuming stands for.
         let own_bytes = match world.is_resumed() {
             true => evaluation_bytes - evaluation_bytes / (RESUME_PARTS + 1),
@@ -94,7 +96,7 @@ impl<A: Algebra> Propagator<A> {
         let own_bytes = own_bytes.saturating_sub(self.state.log.charged_bytes());
         // A disk holds two commits. Two cuts within an evaluation share the plan, beside which they hold most of what
         // is in use. Those within a propagation afresh are the largest since the build.
-        let (plan_bytes, used_bytes) = (world.admission.last_image_bytes, budget.used_bytes() - world.floor.bytes());
+        let plan_bytes = world.admission.last_image_bytes;
         let evaluation_cut_bytes = if self.is_built() { used_bytes.saturating_sub(plan_bytes / 2) } else { 0 };
         let commit_bytes = world.admission.largest_image_bytes.max(evaluation_cut_bytes);
         let mut most = [own_bytes, progress.largest_block];

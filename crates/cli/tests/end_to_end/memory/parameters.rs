@@ -136,19 +136,33 @@ fn passes_of_several_points_leave_room_for_later_results() {
     assert_eq!(result_bits(&result), result_bits(&solve(&job, "-n 1")));
 }
 
+/// Solves `job.json`, and stops after so many safe points. Returns the result if it has ended before.
+fn rehearse(scratch: &Scratch, options: &str, folder: &str, every: usize) -> Option<Value> {
+    let traces = scratch.path(&format!("{folder}-traces"));
+    fs::create_dir_all(&traces).unwrap();
+    let mut command = scratch.command(&format!("solve job.json {options} --dir {folder} --json"));
+    let output = command.env(env::REHEARSAL, format!("{every} {}", traces.display())).output().unwrap();
+    let is_stopped = fs::remove_file(traces.join(REHEARSAL_STOP)).is_ok();
+    assert!(is_stopped || output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    (!is_stopped).then(|| serde_json::from_slice(&output.stdout).unwrap())
+}
+
+#[test]
+fn a_count_that_is_resumed_in_a_pass_of_several_points_needs_only_the_room_of_one() {
+    let (scratch, job) = (Scratch::new(), ring(120, 20_000, 48));
+    scratch.write("job.json", job.to_string());
+    let options = format!("-n 1 --memory {}", planned_bytes(&scratch, "-n 1"));
+    // A stop within the first build leaves no count, so every later launch is a trial.
+    let trace = || fs::read_to_string(scratch.path("state-traces/0")).unwrap();
+    while rehearse(&scratch, &options, "state", 1).is_none() && !trace().contains("replay inputs") {}
+    assert_eq!(result_bits(&rehearse(&scratch, &options, "state", 0).unwrap()), result_bits(&solve(&job, "-n 1")));
+}
+
 #[test]
 fn slopes_by_bands_are_right_and_keep_their_bits_through_cuts() {
     let (scratch, job) = (Scratch::new(), ring(9000, 10_000, 4));
     scratch.write("job.json", job.to_string());
-    let rehearse = |folder: &str, every: usize| {
-        let traces = scratch.path(&format!("{folder}-traces"));
-        fs::create_dir_all(&traces).unwrap();
-        let mut command = scratch.command(&format!("solve job.json -n 3 --count count --dir {folder} --json"));
-        let output = command.env(env::REHEARSAL, format!("{every} {}", traces.display())).output().unwrap();
-        let is_stopped = fs::remove_file(traces.join(REHEARSAL_STOP)).is_ok();
-        assert!(is_stopped || output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        (!is_stopped).then(|| serde_json::from_slice::<Value>(&output.stdout).unwrap())
-    };
+    let rehearse = |folder, every| rehearse(&scratch, "-n 3 --count count", folder, every);
     scratch.json("plan job.json -n 3 --count count");
     let whole = rehearse("whole", 0).unwrap();
     assert_close(&job, &scratch.json("reference job.json"), &whole);

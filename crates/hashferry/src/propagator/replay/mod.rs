@@ -65,6 +65,8 @@ pub struct Replay {
     widest: usize,
     /// The most that a rank holds of one point's results.
     row_bytes: u64,
+    /// What it took to restore a pass that was cut, beyond the room of one point.
+    pub restored_bytes: u64,
 }
 
 impl Replay {
@@ -124,6 +126,7 @@ impl Replay {
             scaling,
             widest: 1,
             row_bytes: 8 * held_results as u64,
+            restored_bytes: 0,
         })
     }
 

@@ -36,6 +36,7 @@ impl Replay {
     /// Takes up the evaluation that the last commit cut, if it cut one.
     pub fn restore(&mut self, world: &mut World) -> Result<()> {
         let Some(position) = world.saved().optional_value::<Position>("stage replay")? else { return Ok(()) };
+        let used_bytes = world.budget().used_bytes();
         self.begin(position)?;
         self.digests = restore_digests(world, position.lanes, self.results.parameters())?;
         refill(world, "replay inputs", &mut self.inputs)?;
@@ -45,6 +46,7 @@ impl Replay {
             refill(world, "far flows", keyed.far_flows_mut())?;
             refill(world, "replay results", &mut self.results.rows.own)?;
         }
+        self.restored_bytes = world.budget().used_bytes().saturating_sub(used_bytes);
         Ok(())
     }
 }
