@@ -51,14 +51,18 @@ pub struct Pacer {
     idle: Stopwatch,
     /// The holds of the boards since the last commit.
     ordering: Stopwatch,
-    /// A rank or a machine has been at fault since then, so the next one says nothing of prices.
+    /// A rank or a machine has been at fault since then, or the leader suspended, so the next one says nothing of prices.
     was_at_fault: bool,
     /// The part of the ranks' waiting that was for a rank or a machine, and says nothing of what commits cost.
     excused: Stopwatch,
     began: Duration,
+    /// When the ranks were first seen at a safe point, and so had restored their state.
+    restored: Option<Duration>,
     /// After a failure, how soon the first cut is due.
     first_interval: Option<Duration>,
     has_failed: bool,
+    /// A cut has been ordered that was forecast to be large enough for a price. It may have written far less.
+    has_sampled: bool,
     waiver: Waiver,
     /// Since the last commit, a cut that was due has had to wait for credit, or for room on a disk.
     was_put_off: bool,
@@ -110,8 +114,10 @@ impl Pacer {
             was_at_fault: false,
             excused: Stopwatch::default(),
             began: now,
+            restored: None,
             first_interval: None,
             has_failed: false,
+            has_sampled: false,
             waiver: Waiver::default(),
             was_put_off: false,
             has_foreseen_waiver: false,
@@ -209,7 +215,8 @@ impl Pacer {
         if self.pace != Pace::Timed || self.is_cutting() || is_short_job {
             return (false, false);
         }
-        let hurried = self.first_interval.map(|first| first.max(self.safe_since - self.began));
+        let saved_time = self.restored.map_or(Duration::ZERO, |restored| self.safe_since.saturating_sub(restored));
+        let hurried = self.first_interval.map(|first| first.max(saved_time));
         let is_hurried = hurried.is_some_and(|hurried| age >= hurried);
         let is_worth_any_cost = is_hurried && (self.has_failed || self.committed == 0);
         // If the ranks will wait anyway, they first run all that they may.
@@ -219,7 +226,7 @@ impl Pacer {
 
         let is_due = (age >= interval || is_hurried) && is_affordable(self.price);
         // The first large cut has no price, so it is made while the state is still small.
-        let is_sample = !self.prices.is_measured() && forecast.any_cut_bytes >= Some(SAMPLE_CUT_BYTES);
+        let is_sample = !self.prices.is_measured() && !self.has_sampled && would_sample(forecast);
         let any = is_due || is_worth_any_cost || ((forecast.is_near_budget || is_sample) && is_slight(self.price));
         let any = any && !lacks_disk(crews);
         let cheap_price = self.cheap_price(forecast);
@@ -258,6 +265,7 @@ impl Pacer {
             }
             if wants_any {
                 order.any_from = order.any_from.min(next);
+                self.has_sampled |= would_sample(forecast(crews));
             }
             self.urgent_from = self.urgent_from.or(is_urgent.then_some(next));
             commits.turn += 1;
@@ -271,12 +279,17 @@ impl Pacer {
         self.held.look(crews.iter().any(|crew| !crew.held_back.is_empty()), now);
         self.idle.look(crews.iter().any(|crew| crew.is_idle), now);
         let (held, idle) = (self.held.total - held_before, self.idle.total - idle_before);
-        let running = (now - std::mem::replace(&mut self.last_look, now)).saturating_sub(held + idle);
+        let gap = now - std::mem::replace(&mut self.last_look, now);
+        let running = gap.saturating_sub(held + idle);
+        self.was_at_fault |= gap > LOSS_TARGET;
         // A crash loses nothing of a wait for requests.
         self.safe_since = now.min(self.safe_since + idle);
         self.running_since = now.min(self.running_since + idle);
         self.credit = (self.credit + running / RUN_PER_STALL).min(FIRST_WAIT.max(self.price.cost));
         let rearmost = crews.iter().filter_map(|crew| crew.rearmost).min().map(|(safe_point, _)| safe_point);
+        if rearmost > Some(0) || crews.iter().any(|crew| crew.last_cut > 0) {
+            self.restored.get_or_insert(now);
+        }
         self.steps.look(rearmost, if self.was_at_fault { Duration::ZERO } else { running });
     }
 
@@ -339,6 +352,10 @@ impl Pacer {
 
 fn forecast(crews: &[&CrewView]) -> Forecast {
     crews.iter().fold(Forecast::default(), |all, crew| all.merge(crew.forecast, u64::max))
+}
+
+fn would_sample(forecast: Forecast) -> bool {
+    forecast.any_cut_bytes >= Some(SAMPLE_CUT_BYTES)
 }
 
 fn lacks_disk(crews: &[&CrewView]) -> bool {

@@ -17,11 +17,15 @@ struct Step {
     tenths: u64,
     /// What a cut at its end writes.
     bytes: u64,
+    /// What its forecast adds for checksums.
+    checked_bytes: u64,
+    /// For how long the whole job is suspended in the middle of that cut.
+    suspended_tenths: u64,
     is_cheap: bool,
 }
 
 fn step(tenths: u64, bytes: u64) -> Step {
-    Step { tenths, bytes, is_cheap: false }
+    Step { tenths, bytes, checked_bytes: 0, suspended_tenths: 0, is_cheap: false }
 }
 
 /// A tenth of a second hands over so many bytes, and commits half as many.
@@ -48,7 +52,9 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
     let (mut run, mut exposure, mut obeyed) = (Run::default(), Exposure::default(), 0);
     let (mut passed, mut step_tenths, mut work, mut safe_work, mut busy_until) = (0, 0, 0, 0, 0);
     let mut cut: Option<(u64, Point, u64)> = None;
-    for now in 1.. {
+    let (mut now, mut suspended_tenths) = (0, 0);
+    loop {
+        now += 1 + std::mem::take(&mut suspended_tenths);
         let Some(step) = steps.get(passed) else { break };
         if let Some((_, point, covered)) = cut.take_if(|(due, ..)| *due <= now) {
             (commits.committed, safe_work) = (Some(point), covered);
@@ -66,11 +72,13 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
         crew.held_back = Arc::new(Vec::from_iter(waits.then_some(HeldBack { rank: 0, safe_point, age: time(0) })));
         if has_arrived && !waits {
             let Forecast { any_cut_bytes, cheap_cut_bytes, .. } = &mut crew.forecast;
-            *(if step.is_cheap { cheap_cut_bytes } else { any_cut_bytes }) = Some(step.bytes);
+            *(if step.is_cheap { cheap_cut_bytes } else { any_cut_bytes }) = Some(step.bytes + step.checked_bytes);
             if order.number > obeyed && safe_point >= if step.is_cheap { order.cheap_from } else { order.any_from } {
                 let tenths = step.bytes / BYTES_PER_TENTH;
                 (obeyed, crew.last_cut, busy_until) = (order.number, safe_point, now + 1 + tenths);
-                (crew.stall, crew.cut_bytes) = (crew.stall + time(tenths), crew.cut_bytes + step.bytes);
+                suspended_tenths = step.suspended_tenths;
+                (crew.stall, crew.cut_bytes) =
+                    (crew.stall + time(tenths + suspended_tenths), crew.cut_bytes + step.bytes);
                 cut = Some((now + 1 + 2 * tenths, Point { safe_point, round: 0, obeyed }, work));
                 exposure.note_cut(safe_point);
                 run.cuts.push(passed);
@@ -160,4 +168,26 @@ fn after_failures_with_no_progress_a_cut_comes_sooner_whatever_it_costs() {
         run(pacer, &[step(1, 20_000 * MB); 100], false).cuts[0]
     };
     assert_eq!([1, 2, 3, 4, 6].map(first_cut), [40, 20, 10, 5, 1]);
+}
+
+#[test]
+fn cuts_after_a_failure_are_spaced_by_the_running_time_and_not_by_the_restoring() {
+    let mut pacer = Pacer::new(Pace::Timed, Duration::ZERO);
+    pacer.hurry(9, Duration::ZERO);
+    let steps = [&[step(30, MB)][..], &[step(1, MB); 20]].concat();
+    assert!(run(pacer, &steps, false).cuts.iter().any(|cut| (5..20).contains(cut)));
+}
+
+#[test]
+fn a_large_state_that_hardly_changes_is_sampled_once() {
+    let run = undisturbed(&[Step { checked_bytes: 10 * MB, ..step(1, 1000) }; 80]);
+    assert_eq!(run.cuts.len(), 1, "{run:?}");
+}
+
+#[test]
+fn a_job_that_is_suspended_during_a_cut_goes_on_committing() {
+    let mut steps = [step(1, 2 * MB); 600];
+    steps[..200].iter_mut().for_each(|step| step.suspended_tenths = 6000);
+    let run = undisturbed(&steps);
+    assert!(run.cuts.iter().filter(|cut| **cut >= 200).count() >= 4, "{run:?}");
 }

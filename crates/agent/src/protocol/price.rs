@@ -25,6 +25,8 @@ pub struct Prices {
 impl Prices {
     pub fn note(&mut self, bytes: u64, price: Price) {
         let (known_bytes, known) = self.large.unwrap_or_default();
+        // A small cut costs no more than a large one, and there may never be another to show it.
+        self.small_cost = self.small_cost.min(price.cost);
         if bytes < LARGE_CUT_BYTES {
             self.small_cost = price.cost;
         } else if bytes >= known_bytes {
@@ -76,5 +78,13 @@ mod tests {
         prices.note(2_000_000, price(300, 300));
         prices.note(50_000_000, price(45, 100));
         assert_eq!(prices.of(100_000_000), price(300, 600));
+    }
+
+    #[test]
+    fn a_slow_small_cut_does_not_outweigh_the_large_ones_after_it() {
+        let mut prices = Prices::default();
+        prices.note(1000, price(5000, 5000));
+        prices.note(100_000_000, price(100, 200));
+        assert_eq!(prices.of(100_000_000), price(100, 200));
     }
 }
