@@ -19,15 +19,20 @@ def await_refusal(case: Case, launch: Launch, lacks: str, statuses: tuple[int, .
 
 
 def short_memory(case: Case) -> None:
-    """Twice too little: the first time it runs out on the way, and the second only at its peak or its verdict."""
-    least, options = least_budget(case, ""), f"--dir state --machines {case.any_machines()}"
-    for budget in (int(least * case.random.uniform(0.7, 0.95)), least - 4096):
-        launch = case.start(f"{options} --memory {budget}")
+    """A new job runs out on the way, or only at its peak or its verdict. Once it has resumed, a little less may do."""
+    least, machines = least_budget(case, ""), case.any_machines()
+
+    def start(folder: str, budget: int) -> Launch:
+        launch = case.start(f"--dir {folder} --machines {machines} --memory {budget}")
         case.recorder.add("budget", launch=launch.launcher.pid, bytes=budget, least=least)
-        await_refusal(case, launch, "memory", (3,), keeps=1)
-    launch = case.start(f"{options} --memory {least}")
-    case.recorder.add("budget", launch=launch.launcher.pid, bytes=least, least=least)
-    case.finish([launch])
+        return launch
+
+    for folder, budget in (("early", int(least * case.random.uniform(0.7, 0.95))), ("late", least - 4096)):
+        case.recorder.add("afresh")
+        await_refusal(case, start(folder, budget), "memory", (3,), keeps=1)
+        if folder == "early":
+            await_refusal(case, start(folder, least - 4096), "memory", (3, 0), keeps=1)
+        case.finish([start(folder, least)])
 
 
 def short_disk(case: Case) -> None:
