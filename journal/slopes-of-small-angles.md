@@ -80,7 +80,7 @@ since the rejected build serves as the model, tilted to the slopes of the curren
 The floor is in a build's digest only if some gate is small, so other builds keep their names. A build of `752b25e` that has all its pairs
 is renamed and used as it is, since its counts and its finished evaluations belong together. One that was still making pairs starts again.
 
-## Afresh, nothing is rounded
+## Afresh, the value is not rounded
 
 The build rounds a coefficient to 0 under 9e-16 of the cut-off, so that a Clifford angle frees its term. Afresh, that coefficient may be the answer.
 
@@ -88,9 +88,18 @@ The build rounds a coefficient to 0 under 9e-16 of the cut-off, so that a Cliffo
 | --- | --: | --: |
 | rounding | 142 | 1.1 |
 | none | 439 | |
-| **none, and quarter turns are exact** | 142 | 3.1 |
+| none, and quarter turns are exact | 142 | 3.1 |
 
-`ising-10m` takes 5% longer. A long evolution pays more, since a term that has decayed now stays until it underflows. Rounding against the observable's smallest
-coefficient would cost nothing, but would still turn a value that decays by cosines into 0.
+That last rule was tried first. A long evolution paid for it, since a term that had decayed stayed until it underflowed. Rounding against the
+observable's smallest coefficient would cost nothing, but would still turn a value that decays by cosines into 0.
+
+So **before each stage, faded terms are rounded unless they are worth something**. A term has faded under 9e-16 of the cut-off or of the observable's
+largest coefficient, whichever is less. It can then ask for no pair, and adds less than rounding to one that its partner asks for. Few terms have a
+worth, so the sweeps are as short as with rounding. These are CPU seconds on one rank, the best of three, for `ising-200k`'s circuit repeated, with a cut-off of 2e-4:
+
+| steps and angles | rounding | none | only terms of no worth |
+| --- | --: | --: | --: |
+| 100, at 0.3 and 0.9 | 1.05 to 1.19 | 1.61 | 1.11 |
+| 400, at 0.5 and 0.9 | 2.66 to 2.89 | 10.4 | 2.78 |
 
 `dropped` is a difference of two sums of squares, so a constant of 1e6 hid all that was under 0.01. The constant is now left out of both.

@@ -15,7 +15,7 @@ use self::guard::Guard;
 use self::notes::Notes;
 use self::remembered::Remembered;
 use super::build::{Build, OwnTerms, Setting, Threshold, is_constant};
-use super::limits::{self, BUILD_WORK};
+use super::limits::{self, BUILD_WORK, NEGLIGIBLE_IN_BUILD};
 use super::{Algebra, Circuit, Phase, Point, Propagator, log, outgrown};
 use crate::error::require;
 use crate::{Error, Result, Save, World};
@@ -268,6 +268,7 @@ impl<A: Algebra> Propagator<A> {
     ) -> Result<()> {
         let circuit = part.unwrap_or(&self.circuit);
         let gates = circuit.gate_count();
+        let negligible = NEGLIGIBLE_IN_BUILD * self.threshold.least().min(self.circuit.unit());
         loop {
             let (position, build) = self.state.afresh.run.as_mut().expect("it was started");
             let stop = stops.get(position.values.len()).copied();
@@ -275,6 +276,7 @@ impl<A: Algebra> Propagator<A> {
                 Setting { is_part: part.is_some(), ..setting(circuit, point, self.threshold, stop.unwrap_or(gates)) };
             if build.gates_done() < setting.end {
                 let pairs = build.pairs();
+                build.drop_faded_terms(negligible, &mut self.algebra)?;
                 build.step(world, setting, &mut self.algebra)?;
                 position.seconds += std::mem::replace(&mut self.clock, Instant::now()).elapsed().as_secs_f64();
                 world.show_progress(build.own_terms() as u64, build.gates_done() as u64, gates as u64);

@@ -91,3 +91,28 @@ fn a_lattice_has_the_value_of_its_build_in_less_memory_and_grows_without_startin
     assert!((value - 0.2612893789176823).abs() < 1e-13, "{value} is not monoprop's");
     assert!(afresh_bytes < built_bytes, "{afresh_bytes} bytes, against {built_bytes}");
 }
+
+#[test]
+fn a_faded_term_is_dropped_unless_it_adds_to_the_value() {
+    let gates = vec![r#"{"pauli": "Y0", "angle": 1}"#; 200].join(",");
+    let text = format!(
+        r#"{{"kind": "pauli", "qubits": 2, "gates": [{gates}], "min_coefficient": 2, "gradient": false,
+            "observable": [{{"pauli": "Z0", "coefficient": 1}}, {{"pauli": "X0 X1", "coefficient": 1}}]}}"#
+    );
+    let Job::Pauli(job) = Job::parse(text.as_bytes()).unwrap() else { unreachable!() };
+    let ranks = local::run(3, |world| {
+        let (circuit, algebra) = (Layout::new(&job).circuit().0.finish(), Layout::new(&job).algebra());
+        let mut propagator = hashferry::Propagator::new(world, circuit, algebra, &job.parameters, job.min_coefficient)?;
+        propagator.propagate(world, &job.parameters, &[], |_, terms| {
+            let mut count = 0;
+            terms.each_batch(|_, coefficients| {
+                count += coefficients.len();
+                Ok(())
+            })?;
+            Ok(vec![count as f64])
+        })
+    });
+    let found = &ranks.unwrap()[0];
+    assert_eq!(found.sums, [1.0]);
+    assert!((found.value / 1f64.cos().powi(200) - 1.0).abs() < 1e-12, "{}", found.value);
+}

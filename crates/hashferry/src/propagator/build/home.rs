@@ -19,7 +19,7 @@ use crate::propagator::limits::BATCH;
 use crate::{Arrivals, Budget, Buffer, Result, prefetch};
 
 /// On a live term: its value is that after the last stage. Any other is still due that stage's cosines.
-const SETTLED: u64 = 1 << 39;
+pub const SETTLED: u64 = 1 << 39;
 
 /// How far ahead entries are fetched.
 const AHEAD: usize = 16;

@@ -2,10 +2,11 @@
 
 use super::classes::{Classes, LAST_MASK};
 use super::directory::Directory;
-use super::home::{Home, Sweep};
+use super::home::{Home, SETTLED, Sweep};
 use super::rotations::Rotations;
 use super::{Build, Setting};
 use crate::Result;
+use crate::propagator::Algebra;
 use crate::propagator::data::bits::{from_five, to_five};
 use crate::propagator::data::key;
 use crate::propagator::limits::BATCH;
@@ -45,6 +46,31 @@ impl Build {
         let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold() };
         self.home.sweep(&sweep, &mut self.scratch.acted)?;
         Ok(OwnTerms(&self.home))
+    }
+
+    /// Rounds to 0 the coefficients under `negligible`, but for those that add to the value. Each gate that acts on a
+    /// term shrinks it, so without this a long circuit's stages would mostly sweep terms that can no longer matter.
+    pub fn drop_faded_terms(&mut self, negligible: f64, algebra: &mut dyn Algebra) -> Result<()> {
+        let Home { directory, live_terms, live_values, .. } = &mut self.home;
+        let (batch, mut next) = ((BATCH / directory.words).max(1), 0);
+        let (mut places, mut keys, mut worths) = (Vec::new(), Vec::new(), Vec::new());
+        loop {
+            let faded = live_values[next..].iter().zip(next..).filter(|(value, _)| value.abs() < negligible);
+            places.clear();
+            places.extend(faded.map(|(_, place)| place).take(batch));
+            let Some(last) = places.last() else { return Ok(()) };
+            next = last + 1;
+            keys.resize(places.len() * directory.words, 0);
+            for (key, &place) in keys.chunks_exact_mut(directory.words).zip(&places) {
+                let term = from_five(live_terms[place]) & !SETTLED;
+                key::unpack(Directory::key_in(&directory.entries, term as usize), key);
+            }
+            worths.resize(places.len(), 0.0);
+            algebra.worth(&keys, &mut worths)?;
+            for (&place, _) in places.iter().zip(&worths).filter(|(_, worth)| **worth == 0.0) {
+                live_values[place] = 0.0;
+            }
+        }
     }
 
     /// Makes the terms, once settled, those that another circuit's first gate meets.

@@ -23,7 +23,7 @@ impl Rotations {
         }
         let radians = point.radians();
         let mut turns: Vec<_> = window.turns(&radians).collect();
-        // Afresh nothing is rounded away, so a term that a quarter turn empties must come to exactly 0, or it stays.
+        // Afresh a stage rounds nothing away, so a term that a quarter turn empties must come to exactly 0.
         if !is_recorded && threshold.least() > 0.0 {
             for (turn, angle) in turns.iter_mut().zip(&window.angles) {
                 *turn = Angle::Fixed(radians(*angle)).quarter_turns().unwrap_or(*turn);

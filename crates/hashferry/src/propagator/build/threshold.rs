@@ -20,7 +20,7 @@ impl Threshold {
         Self { min_coefficient, slope_floor: SlopeFloor::default(), negligible }
     }
 
-    /// For a build whose coefficients are the answer. It has no slopes, and rounds nothing away.
+    /// For a build whose coefficients are the answer. It has no slopes, and its stages round nothing away.
     pub(super) fn afresh(self) -> Self {
         Self { slope_floor: SlopeFloor::default(), negligible: 0.0, ..self }
     }
