@@ -313,16 +313,8 @@ fn start(
     Ok((Position { squares: sum[0], ..Position::default() }, build))
 }
 
-/// With no threshold, every term that is not 0 asks.
 fn setting<'a>(circuit: &'a Circuit, point: &'a Point<'a>, threshold: Threshold, end: usize) -> Setting<'a> {
-    Setting {
-        circuit,
-        point,
-        threshold: Threshold::new(Some(threshold.least())),
-        is_recorded: false,
-        end,
-        is_part: false,
-    }
+    Setting { circuit, point, threshold: threshold.afresh(), is_recorded: false, end, is_part: false }
 }
 
 fn value(algebra: &mut impl Algebra, terms: OwnTerms<'_>) -> Result<f64> {

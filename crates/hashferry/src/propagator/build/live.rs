@@ -43,7 +43,7 @@ impl Build {
         maps.clear();
         last.window.tests.add_to(maps, LAST_MASK);
         let classes = Classes::new(&next, setting.circuit.words(), 0, maps);
-        let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold() };
+        let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold };
         self.home.sweep(&sweep, &mut self.scratch.acted)?;
         Ok(OwnTerms(&self.home))
     }

@@ -74,12 +74,8 @@ pub struct Setting<'a> {
 }
 
 impl Setting<'_> {
-    fn threshold(&self) -> Threshold {
-        if self.is_recorded { self.threshold } else { self.threshold.afresh() }
-    }
-
     fn rotations(&self, gates: std::ops::Range<usize>) -> Result<Rotations> {
-        Ok(Rotations::new(Window::load(self.circuit, gates)?, self.point, self.threshold(), self.is_recorded))
+        Ok(Rotations::new(Window::load(self.circuit, gates)?, self.point, self.threshold, self.is_recorded))
     }
 }
 
@@ -260,7 +256,7 @@ impl Build {
         if next.has_small_gate() && self.home.first_orders.is_none() {
             self.home.first_orders = Some(Buffer::zeroed(world.budget(), self.home.live_terms.len())?);
         }
-        let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold() };
+        let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold };
         self.home.sweep(&sweep, &mut self.scratch.acted)?;
         if !setting.is_recorded {
             self.home.drop_dead_terms();
@@ -306,7 +302,7 @@ impl Build {
                 ([all_acted], _) = agree(world, [acted.tags.len() as u64], [0])?;
             }
         }
-        let gates = Gates::new(rotations, setting.threshold(), self.home.first_orders.is_some(), words, block_maps);
+        let gates = Gates::new(rotations, setting.threshold, self.home.first_orders.is_some(), words, block_maps);
         let count = all_acted.div_ceil(slice);
         let most_terms = if is_last_resort { u64::MAX } else { all_acted / count / size * 2 + 8 * limit };
         let mut sink = Sink::new(&mut self.record, reports, Ids::of(world), setting);

@@ -20,9 +20,10 @@ impl Threshold {
         Self { min_coefficient, slope_floor: SlopeFloor::default(), negligible }
     }
 
-    /// For a build whose coefficients are the answer. It has no slopes, and its stages round nothing away.
-    pub(super) fn afresh(self) -> Self {
-        Self { slope_floor: SlopeFloor::default(), negligible: 0.0, ..self }
+    /// For a build whose coefficients are the answer. It has no slopes, and its stages round nothing away. With no
+    /// `min_coefficient`, every term that is not 0 asks.
+    pub fn afresh(self) -> Self {
+        Self { negligible: 0.0, ..Self::new(Some(self.least())) }
     }
 
     /// Differs between thresholds that make different builds.

@@ -37,7 +37,7 @@ pub struct Sink<'a> {
 
 impl<'a> Sink<'a> {
     pub fn new(record: &'a mut Record, reports: &'a mut Outbox, ids: Ids, setting: Setting<'_>) -> Self {
-        let (threshold, is_recorded) = (setting.threshold(), setting.is_recorded);
+        let Setting { threshold, is_recorded, .. } = setting;
         reports.clear();
         Self { record, reports, ids, threshold, is_recorded, outcome: Outcome::default() }
     }
