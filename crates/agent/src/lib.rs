@@ -30,7 +30,7 @@ mod system;
 pub use bounds::open_files_needed;
 pub use folder::{glance, status};
 pub use launch::{Hosts, Launch, Pace, Placement};
-pub use launcher::{run, serve_child};
+pub use launcher::{exit_on_early_signals, run, serve_child};
 pub use net::is_own;
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
 pub use room::Room;

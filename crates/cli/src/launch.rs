@@ -1,8 +1,6 @@
 //! From the options to a running job.
 
 use std::ffi::OsString;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 
 use hashferry_agent::{Event, Launch, Outcome, Pace, Placement};
@@ -18,19 +16,6 @@ pub fn own_command(role: &str) -> Result<Vec<OsString>> {
     Ok(vec![binary.into(), role.into()])
 }
 
-/// Sizing a job can take minutes, and a batch system's signal may come then. While the flag is set there is nothing
-/// to commit, so the process exits at once as a resumable job does. Afterwards the agent handles these signals.
-fn stop_on_signals() -> Result<Arc<AtomicBool>> {
-    const RESUMABLE: i32 = 75;
-    let flag = Arc::new(AtomicBool::new(true));
-    hashferry_agent::prepare_for_limits();
-    for signal in hashferry_agent::stop_signals() {
-        signal_hook::flag::register_conditional_shutdown(signal, RESUMABLE, flag.clone())
-            .map_err(|error| failed(format!("cannot handle signals: {error}")))?;
-    }
-    Ok(flag)
-}
-
 /// A launch, and this host's part in telling the user about it.
 pub struct Launcher {
     pub launch: Launch,
@@ -38,7 +23,6 @@ pub struct Launcher {
     pub machine: u16,
     shares_log: bool,
     json: bool,
-    is_preparing: Arc<AtomicBool>,
 }
 
 impl Launcher {
@@ -62,20 +46,15 @@ impl Launcher {
             ..defaults
         };
         let machine = if let Placement::Hosts(hosts) = &launch.placement { hosts.machine } else { 0 };
-        Ok(Self {
-            launch,
-            machine,
-            shares_log: cluster.shares_log(),
-            json: options.json,
-            is_preparing: stop_on_signals()?,
-        })
+        hashferry_agent::prepare_for_limits();
+        hashferry_agent::exit_on_early_signals().map_err(|error| failed(format!("cannot handle signals: {error}")))?;
+        Ok(Self { launch, machine, shares_log: cluster.shares_log(), json: options.json })
     }
 
     /// Runs the job and shows its progress. Returns `None` on a host that leaves the result to another.
     pub fn run(self, requests: Option<Receiver<Vec<u8>>>, mut observe: impl FnMut(&Event)) -> Result<Option<Outcome>> {
         let place_in_log = if self.shares_log { self.machine } else { 0 };
         let mut monitor = Monitor::new(place_in_log, self.json || requests.is_some());
-        self.is_preparing.store(false, Ordering::SeqCst);
         let dir_is_temporary = self.launch.dir.is_none();
         let ended = hashferry_agent::run(self.launch, requests, |event| {
             monitor.show(&event);

@@ -2,7 +2,8 @@
 //! the resolver or a lock, and its agent on a disk. What is committed is safe, and the ranks die with the process.
 
 use std::io::{self, Write};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use signal_hook::iterator::Signals;
@@ -23,6 +24,18 @@ fn state() -> MutexGuard<'static, State> {
     STATE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// Set until [`arm`] listens for signals, so that none falls between the two.
+static IS_EARLY: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
+
+/// Until a launch has begun there is nothing to commit, so a stop signal ends the process at once, with the status of
+/// a job that can be resumed. It starts no thread.
+pub fn exit_on_early_signals() -> io::Result<()> {
+    let status = Error::new(ErrorKind::Resumable, "").exit_status().into();
+    system::stop_signals().into_iter().try_for_each(|signal| {
+        signal_hook::flag::register_conditional_shutdown(signal, status, IS_EARLY.clone()).map(drop)
+    })
+}
+
 /// Watches from now until the process ends, since a signal that has had a handler never gets its default back.
 pub fn arm(timeout: Duration) -> io::Result<()> {
     let mut state = state();
@@ -31,6 +44,7 @@ pub fn arm(timeout: Duration) -> io::Result<()> {
         return Ok(());
     }
     let mut signals = Signals::new(system::stop_signals())?;
+    IS_EARLY.store(false, Ordering::SeqCst);
     mailbox::spawn("last-resort", move || {
         if signals.forever().next().is_some() {
             exit_once_stuck(Instant::now())

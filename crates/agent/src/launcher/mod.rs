@@ -17,6 +17,7 @@ use std::sync::mpsc::Receiver;
 
 pub use agent_process::serve_child;
 use hashferry_control::MAX_PROCESSES;
+pub use last_resort::exit_on_early_signals;
 use listen::listen;
 use run_site::{run_site, usage};
 

@@ -53,3 +53,21 @@ fn a_signal_to_every_process_commits_and_the_same_command_resumes() {
     commits_and_resumes(Signal::TERM, "--machines 3", true);
     commits_and_resumes(Signal::USR1, "", true);
 }
+
+/// The thread that reads the points starts just before the launch takes over the handling of signals.
+#[test]
+fn a_signal_while_the_launch_begins_is_not_lost() {
+    let scratch = scratch();
+    for (number, signal) in (0..20).zip([Signal::TERM, Signal::INT].into_iter().cycle()) {
+        let mut run = scratch.start("solve three-qubits.json -n 2 --no-commit --points -");
+        let threads = format!("/proc/{}/task", run.launcher().pid);
+        while std::fs::read_dir(&threads).unwrap().count() < 2 {
+            assert!(!run.has_ended(), "{}", run.stderr());
+        }
+        std::thread::sleep(std::time::Duration::from_micros(200 * number));
+        run.launcher().signal(signal);
+        // Its input stays open, so only the signal can end it.
+        crate::support::eventually("the signal to end the job", || run.has_ended().then_some(()));
+        run.finish().expect(75, &[]);
+    }
+}
