@@ -203,6 +203,7 @@ Every change to `checks/` from 0d72736 to 752b25e was read again. These are for 
 | `firewall` | Two hosts, so no bystander; always the last one walled. | Also 3 or 4, with each host but the first walled in turn, with and without a take-over. No bystander may be named, and nobody as dead. |
 | `tight` | No reason was asked for. With a count from another P, any budget might pass. | The reason is asked for, and the verdict must be that of a count at the job's own P. |
 | `tight`, again | | **Looser in one case.** A job that resumes its count is judged on what is left, so it may end with a little less than `plan` asks for, if within that budget. Each such budget is also tried undisturbed, and must be refused. |
+| `short_memory` | It is new, and at first demanded a second refusal, 4 KiB short, of a job that had resumed. | **Looser in that same case.** That budget now also goes to a new folder, which must be refused and keep its work. |
 | statement 2 across hosts | A late line from another host passes. | Kept, since that is no step back. `started` now counts as round 0, which had let a restart from nothing pass if its next commit was far enough. |
 | tolerances | A missing gradient passed if the reference had none either. | It is demanded unless the job has none. Time values are compared too. |
 | `frames`, `passes` | Which connection is spared; which region names a pass. | Unchanged. Neither touches a limit or a judge. |
@@ -255,3 +256,19 @@ All were on 5 cores of a host with 32, at a load average of 30 to 690.
 | 8206b12 | the whole check, seed 12001, 87 trials | `queue` still; the wrong `openings`; `tight`, as above. `hasty`: a cut after 1.9 s. `overwritten`: a full disk was called a missing file. `tenth`: the last commit took 11.8 s of 36.5 |
 | 776949c | `late_point` three times, `queue` twice, `points` four times, `openings` | none |
 | 735ab84 | those that had failed, `firewall` twice, and more of `tight` | `hasty`: a cut after 8.0 s. `tenth`: the first cut took 6.6 s of 30.4. `tight-2-0`: refused at `plan`'s own figure after kills |
+| e298625 | `--quick` on two cores, in 49 s; the whole check, seed 12002, 87 trials | `hasty`: a cut after 7.9 s. `evaluations`: not finished after 100 kills |
+| 115ecaf | `builds-11004-0` (8.6 s), `hasty`, `tenth`, `evaluations`, two of `tight`, and its failed job three times | none |
+| 115ecaf | the whole check, seed 12002, 87 trials, with 358 of 358 forgeries caught | `builds-12002-0`: 10.5 and 15.4 s. `short_memory`, as above |
+| 39945c2 | at a load of 30 to 40: `--quick`, `builds-11004-0` (8.6 s), `builds-12002-0`, `tenth`, `evaluations`, `short_memory`, `short_disk` | `short_disk-1-0` |
+
+The failures of `late_point`, `queue`, `overwritten`, `hasty`, `tenth` and `tight-2-0` were mended, and their trials pass unchanged.
+
+**Three failures stand,** and no trial was changed for them.
+
+- `short_disk-1-0`: after stops on smaller disks, three jobs of four filled the very room that `plan` asks for, and stopped with 75.
+- `builds-12002-0`: on a healthy disk and a shared core, two builds gave a waiver at 8.5 s, which statement 24 does not accept. The
+  cuts of the first took about 7% of its time, so it needed none. The later pass was at a lower load, and shows no mend.
+- `evaluations-12002-0`: with a kill after each 0.37 s of CPU time, restoring included, the job gained about one round an attempt, though its
+  ranks ran 25 to 30. No promise names a rate, and the 100 kills are the trial's own limit. It passed twice later, with no mend for it.
+
+**Statement 43 is weaker than its promise.** It allows the manual's 3 s beyond the tenth, which in phases of 25 s is another 12%.
