@@ -32,7 +32,8 @@ pub struct Pacer {
     pub prices: Prices,
     /// Of a cut at an ordinary safe point, as things stand.
     price: Price,
-    /// What cuts may still cost. It grows by a tenth of the running time.
+    /// What cuts may still cost. It grows by a tenth of the running time, and one interval's worth is given in advance,
+    /// since a cut also serves the interval after it.
     credit: Duration,
     steps: Steps,
     last_look: Duration,
@@ -99,7 +100,7 @@ impl Pacer {
             cut_bytes_so_far: 0,
             prices: Prices::default(),
             price: Price::default(),
-            credit: Duration::ZERO,
+            credit: LOSS_TARGET / RUN_PER_STALL,
             steps: Steps::default(),
             last_look: now,
             saved_bytes: 0,
@@ -287,10 +288,11 @@ impl Pacer {
         self.running_since = now.min(self.running_since + idle);
         self.credit = (self.credit + running / RUN_PER_STALL).min(FIRST_WAIT.max(self.price.cost));
         let rearmost = crews.iter().filter_map(|crew| crew.rearmost).min().map(|(safe_point, _)| safe_point);
-        if rearmost > Some(0) || crews.iter().any(|crew| crew.last_cut > 0) {
+        let last_cut = crews.iter().map(|crew| crew.last_cut).max().unwrap_or(0);
+        if rearmost > Some(0) || last_cut > 0 {
             self.restored.get_or_insert(now);
         }
-        self.steps.look(rearmost, if self.was_at_fault { Duration::ZERO } else { running });
+        self.steps.look(rearmost, last_cut, if self.was_at_fault { Duration::ZERO } else { running });
     }
 
     fn note_commit(&mut self, commits: &mut Commits, crews: &[&CrewView], now: Duration) {
@@ -316,7 +318,7 @@ impl Pacer {
         // What was saved up for a dear cut goes with the work that this one has made safe.
         self.credit = self.credit.min(FIRST_WAIT);
         (self.was_put_off, self.has_foreseen_waiver) = (false, false);
-        self.steps.note_commit();
+        self.steps.note_commit(self.stall);
         self.waiver.note_commit(self.latency, self.stall);
     }
 

@@ -138,6 +138,12 @@ fn a_state_that_grows_fast_is_priced_before_it_is_dear() {
 }
 
 #[test]
+fn cuts_that_cost_just_under_a_tenth_bring_no_waiver() {
+    let run = undisturbed(&[&[step(2, MB); 20][..], &[step(2, 140 * MB); 180]].concat());
+    assert!(!run.was_waived && run.most_at_risk <= 100 && run.cuts.len() <= 6, "{run:?}");
+}
+
+#[test]
 fn steps_that_triple_do_not_carry_a_cut_past_the_bound() {
     for short_steps in 20..100 {
         let mut steps = vec![step(2, MB); short_steps];
