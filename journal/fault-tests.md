@@ -125,3 +125,56 @@ authors kept and from the diff. It planted no faults this time. Changes that onl
 | a resized job keeps its evaluations; two examples keep their bits through a kill | One serves a point, and the others use a finer threshold. | Upheld. The old jobs no longer built, or could end before the kill. No assertion changed. |
 | a machine's memory falls up to 1,000 processes | The test is the same, but private memory is now read and not inferred from the peak. | Upheld. The inference counted shed code as private. |
 | far buddies in the simulation | It opens the links that the real mesh opens. | Upheld. No limit changed. |
+
+## A fourth check of changed tests
+
+A model that had written none of them read every change since `752b25e` to a test, a trial of the independent check or a
+benchmark's figure. It took them from the diff, and not only from their authors' lists. It planted no faults. Changes that only
+add a case, or follow a renamed field, are left out.
+
+### Weaker, and mended
+
+| test | what it had lost | now |
+| --- | --- | --- |
+| random schedules | Their log knew only `committed round`. So no fault was aimed at a first build, and a lost count passed. | A saved count is a commit there too. Seeds 0 to 63 pass, 16 of them on a `pauli` job. |
+| a stopped job at another P | `hold_after_commit` now stops at the first saved count, so no job was resized after it had been admitted. | It has both stops. |
+| kills in a propagation afresh | They always had a saved count, without which the release stored nothing. | With a count and without. |
+| `points`, among the quick trials | Its job became a checked one, so CI no longer hit the server of replays. | `replays` is a quick trial too. |
+
+### Different, because the promise changed
+
+| test | change | what holds the new promise |
+| --- | --- | --- |
+| a job that is refused | It may leave a folder and a saved count. | It never says `committed round`, and goes on from exactly the saved round with the same bits. Only a folder with nothing saved is free to take another P. |
+| a count from another P | Its figure may be half of the peak, where it was never less. Its ceiling falls from 5 times to 2, and toward a smaller P it gains one. | It admits no job: at each other P, with an exact or an ample budget, the job must be counted again. At its own P the limits are as before. |
+| an optimiser from zeros | It goes through `minimize`, where it ran BFGS on one build. | The same energy within the same limit. **The old test fails:** one build at zeros now reports -6.908 at a point whose energy is -6.162, where the release reached -6.767. The changelog has the upgrade step. |
+| `tight`, `short_memory` | A job that has resumed its count may end with less than `plan` asks for. | It must then stay within that budget and never stop after `committed round`. A new job must be refused at the same budget. So `plan` and `solve` agree to the byte only where nothing fails. |
+| a program that never joins | Status 2 for 0. | The checks of its output, its child and its environment are the same. |
+| two sets of operator files | A writing removes the older set. | An old file is put back, and must give the same error. |
+| measurements and resets in Qiskit | Each circuit gains a gate, since the old ones are now valid. | The same assertions. |
+
+### As strict, or stricter
+
+| test | change |
+| --- | --- |
+| `openings` | A frozen machine's ranks may be named where they moved. The test was wrong, and the machines that may be named are the same. |
+| hung and slow disks in the check | They wait until `strace` has attached, so that the fault lands. No limit changed. |
+| `builds`, `sizes`, `firewall`, tolerances, statement 2 | Stricter. `builds-11004-0` draws the same jobs, cores and P as before. |
+| stored folders of 0.1.0 | Exact numbers of folders, and whole answers. |
+| a job that is counted once | The kill still comes after the job is admitted. |
+| `minimize`'s folders; the kills of C programs; `Table::find` | Names end in a hash; output goes to a file; the other lookup is gone. |
+| `benchmarks/memory.json` | Only predictions changed, and all fell. The peaks that a new test holds them against are the release's. |
+| the race with monoprop | It sets `slope_floor` to 0, so that both make the same pairs. |
+
+[The tests that had been fitted to the system](tests-made-strict-again.md) were held against their state before `56d92ea`,
+`5dc623f`, `1080918`, `1deacce`, `148454c` and `1b2e3a2`. Each is as strict as it was, with two exceptions. A refused job may now
+have a folder, as above. And kernels before Linux 6.7 keep looser limits on a rank's size, as skips that fail CI. The agent's own
+test still raises SIGUSR1, and the one that stands in for it sends SIGTERM to real ranks in every pass.
+
+### New tests
+
+None asserts a time, or nothing. Of 29 that were run with the release's binary, 27 fail. The other two guard code that it
+does not have. Among the 27, six fail for a field that the release does not know, and one for its protocol. Three of those six
+are of memory, and were run again without `slope_floor`: `many_waiting_points` and `a_replay_that_is_small_after_pruning` then
+pass on the release. Their faults are caught by `waiting_points_keep_to_the_planned_budget` and
+`a_small_replay_is_shared_by_a_few_ranks_and_the_others_take_no_part`.

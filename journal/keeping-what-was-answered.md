@@ -77,3 +77,19 @@ with status 0.
 Besides the tests, 80 seeded inputs of steps, points and Clifford gates were each launched six times, with ranks and launchers
 killed at random, at P from 1 to 5, with and without journals, three machines and an operator. Every line and every file had
 the bits of a run with no fault.
+
+A second model then read the code and drew about 800 more jobs, at P up to 67. They had Clifford gates, pools, operators and
+constants, and met killed ranks, agents and launchers, frozen machines, small budgets and resizes. Inputs were sent again or
+went on, from the command line and from Python. Each answer was held against `reference`, and against an undisturbed run's bits.
+
+| found | cause | fix |
+| --- | --- | --- |
+| `dropped` was wrong after any restart if the observable had a constant | Terms of the release were told by a region that had since been renamed, so the constant's square was taken off twice. | One function knows the region's name. |
+| `{"steps": 2}` with a byte-order mark or a typo was refused, and the lines after it were answered as a rerun, with status 0 | That line had a parser of its own, and a bad line left the place to a guess. | The job's parser reads it, and a bad one leaves all later lines refused. |
+| Ctrl-C in Python just after the launch waited for ever | The command stopped listening for signals before the launcher began to. Under `--points` a growing table of files made that gap milliseconds long: the release lost 5 of 7 signals sent within 4 ms once it had handlers. | The launcher itself ends the early handling, once it listens. It lost none of 395. |
+
+Three inputs began with a point and were sent again from the top, after a driver that went on had made their first step. That
+point saw all steps, as the manual says, and by the same rules the step after it is refused.
+
+Points of `evaluate_at` are still not all kept when a later one runs out of memory. Of 200 that grew slowly, the last commit had
+2,237 of their 2,289 rounds. Of 50 tiny ones before a jump within one stage, it had none. That is within the bound on lost work.
