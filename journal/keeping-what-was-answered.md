@@ -78,7 +78,7 @@ Besides the tests, 80 seeded inputs of steps, points and Clifford gates were eac
 killed at random, at P from 1 to 5, with and without journals, three machines and an operator. Every line and every file had
 the bits of a run with no fault.
 
-A second model then read the code and drew about 800 more jobs, at P up to 67. They had Clifford gates, pools, operators and
+A second model then read the code and drew about 800 more jobs, at P up to 257. They had Clifford gates, pools, operators and
 constants, and met killed ranks, agents and launchers, frozen machines, small budgets and resizes. Inputs were sent again or
 went on, from the command line and from Python. Each answer was held against `reference`, and against an undisturbed run's bits.
 
