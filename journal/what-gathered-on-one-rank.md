@@ -61,6 +61,9 @@ now count keys of 8 words, and fewer of wider ones. The job that showed it went 
 to 10.7, 9.0 and 6.5. The guess had been that rank 0's stages were the cause there. They were not: half of the ranks had
 the same peak at P = 16.
 
+A replay's blocks were first cut by the same rule. That made evaluations 1.2 to 1.6 times as slow on a chain of 1,600 qubits, since each
+block makes its own tables. They now shrink only beyond 32 words, which gave the time back and left the peaks of both jobs as they were.
+
 What is left is a class that is too large. It is refused only once it has arrived, in three copies. That is bounded, by eight
 times the limit, but it is the floor of such a job. Counting classes by their tags before any key is sent would remove it.
 

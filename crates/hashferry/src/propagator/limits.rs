@@ -42,6 +42,12 @@ pub fn fewer_if_wide(count: usize, words: usize) -> usize {
     (count * NARROW_WORDS / words.max(NARROW_WORDS)).max(1)
 }
 
+/// The visits of a replay's block. Each block makes tables that grow with the words, so it shrinks only for keys four
+/// times as wide.
+pub fn block_visits(words: usize) -> usize {
+    fewer_if_wide(BLOCK_VISITS, words.div_ceil(4))
+}
+
 /// The terms that a class may hold, in a build that has so many. One gate makes classes of two.
 pub fn class_limit(terms: u64, words: usize) -> u64 {
     (terms / CLASS_SHARE).clamp(fewer_if_wide(LEAST_CLASS_LIMIT as usize, words).max(16) as u64, MOST_CLASS_LIMIT)

@@ -8,7 +8,7 @@ use super::arrange::Arranger;
 use super::count::Counter;
 use super::piece::{Piece, Pieces, Requests, User};
 use super::segments::SegmentMap;
-use crate::propagator::limits::{BLOCK_VISITS, fewer_if_wide};
+use crate::propagator::limits::{block_visits, fewer_if_wide};
 use crate::propagator::plan::counts::DistinctAngles;
 use crate::propagator::plan::masks::{Groups, Lookups, Planes};
 use crate::propagator::plan::turns::{Course, TurnCache, Turns};
@@ -112,7 +112,7 @@ fn find_worths(
 
 /// The pieces of each block.
 fn batches(pieces: &Pieces, words: usize) -> impl Iterator<Item = Vec<Piece<'_>>> {
-    let (mut pieces, most_visits) = (pieces.iter().peekable(), fewer_if_wide(BLOCK_VISITS, words));
+    let (mut pieces, most_visits) = (pieces.iter().peekable(), block_visits(words));
     std::iter::from_fn(move || {
         let mut batch = vec![pieces.next()?];
         let mut visits = batch[0].visits.len();
