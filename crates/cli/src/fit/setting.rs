@@ -60,10 +60,10 @@ impl Setting {
         }
     }
 
-    /// A job's need. `--commit-every` adds a journal, and commits of the build whether or not there is room to spare.
+    /// A job's need. `--commit-every` adds a journal, and takes more disk.
     pub(super) fn need(&self, sizer: &Sizer, count: Option<&Count>, processes: u32) -> Prediction {
         match self.has_journal {
-            true => sizer.need(count.map(|count| count.with_build_commits()).as_ref(), processes).with_journal(),
+            true => sizer.need(count.map(|count| count.with_frequent_commits()).as_ref(), processes).with_journal(),
             false => sizer.need(count, processes),
         }
     }

@@ -77,6 +77,17 @@ fn a_job_asks_for_the_disk_of_every_cut_that_it_cannot_leave_out() {
     solve("--dir state/paced").expect(0, &[]);
 }
 
+#[test]
+fn a_job_that_commits_every_few_rounds_finishes_on_the_disk_that_it_asks_for() {
+    let scratch = scratch();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    scratch.write("job.json", scratch.run("example ising-200k").stdout);
+    let job = "job.json -n 2 --commit-every 40";
+    let asked_bytes = scratch.json(&format!("plan {job}"))["disk_bytes"].as_u64().unwrap();
+    mounts.run(&format!("mkdir state && mount -t tmpfs -o size={asked_bytes} small state"));
+    mounts.start(&format!("solve {job} --dir state/first")).finish().expect(0, &[]);
+}
+
 /// Kills a job, and resumes it once for each way to spoil each kind of file on machine 0.
 fn resume_spoilt(machines: u16, check: impl Fn(Finished, u64, &str)) {
     let scratch = scratch();
