@@ -87,6 +87,9 @@ pub const LARGE_CUT_BYTES: u64 = 1 << 20;
 /// A cut of this size is well past that, and takes even a slow disk a fraction of a second.
 pub const SAMPLE_CUT_BYTES: u64 = 8 * LARGE_CUT_BYTES;
 
+/// A forecast may be most of a second old when its cut is made. In that time, a build adds about this much on a core.
+pub const UNFORESEEN_CUT_BYTES: u64 = 32 << 20;
+
 /// A cut with under one part in so many of the largest one's bytes does not change that one's price.
 pub const LEAST_SHARE_PARTS: u64 = 16;
 

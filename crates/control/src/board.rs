@@ -106,8 +106,6 @@ pub struct Forecast {
     pub cheap_cut_bytes: Option<u64>,
     /// The job is not known to fit, and may soon run out of memory.
     pub is_near_budget: bool,
-    /// The state is that of a build, which is larger than what it leaves. The job can do without its cuts.
-    pub is_building: bool,
 }
 
 impl Forecast {
@@ -118,7 +116,6 @@ impl Forecast {
             any_cut_bytes: both(self.any_cut_bytes, other.any_cut_bytes),
             cheap_cut_bytes: both(self.cheap_cut_bytes, other.cheap_cut_bytes),
             is_near_budget: self.is_near_budget || other.is_near_budget,
-            is_building: self.is_building || other.is_building,
         }
     }
 }
@@ -210,6 +207,11 @@ impl Board {
         self.memory.word(DEAR).store(is_dear.into(), Relaxed);
     }
 
+    /// See [`Post::show_building`].
+    pub fn is_building(&self, post: u32) -> bool {
+        self.memory.word(post_offset(post) + BUILDING).load(Relaxed) != 0
+    }
+
     fn wake_ranks(&self) {
         self.memory.half_word(CHANGES).fetch_add(1, SeqCst);
         // Waiters also wake on a timer, so a failed wake only delays them.
@@ -232,7 +234,6 @@ impl Board {
                 any_cut_bytes: field(ANY_CUT_BYTES).checked_sub(1),
                 cheap_cut_bytes: field(CHEAP_CUT_BYTES).checked_sub(1),
                 is_near_budget: field(NEAR_BUDGET) != 0,
-                is_building: field(BUILDING) != 0,
             },
         }
     }
@@ -333,7 +334,7 @@ impl Post {
         self.show(NEAR_BUDGET, is_near.into());
     }
 
-    /// See [`Forecast::is_building`].
+    /// Shows whether the state is that of a build, which is larger than what it leaves. The job can do without its cuts.
     pub fn show_building(&self, is_building: bool) {
         self.show(BUILDING, is_building.into());
     }

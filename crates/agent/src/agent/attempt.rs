@@ -13,7 +13,7 @@ use mio::{Interest, Registry, Token};
 
 use super::fixtures::Fixtures;
 use super::input::Input;
-use crate::bounds::open_files_needed;
+use crate::bounds::{UNFORESEEN_CUT_BYTES, open_files_needed};
 use crate::launcher_messages::ToLauncher;
 use crate::net::{Copier, Endpoint, Routes};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
@@ -173,15 +173,17 @@ impl Attempt {
         if is_beat {
             self.routes.look();
             self.tally.look(&self.crew, view, now);
-            view.lacks_disk = view.forecast.is_building && !self.has_room_to_spare(fixtures, view);
         }
+        // After a failure, cuts may come before the first beat.
+        view.lacks_disk = self.crew.is_building() && !self.has_room_to_spare(fixtures, view);
     }
 
     /// Whether the folder would take at most half of its share of the disk after an ordinary cut.
     fn has_room_to_spare(&self, Fixtures { site, free_bytes, .. }: &Fixtures, view: &CrewView) -> bool {
         let copies = 1 + u64::from(self.layout.buddy(site.machine).is_some());
         let sharers = if site.launch.shared_storage || site.shares_launcher() { site.hosts.len() } else { 1 };
-        let cut_bytes = copies * self.crew.io_threads() * view.forecast.any_cut_bytes.unwrap_or(0);
+        let thread_bytes = view.forecast.any_cut_bytes.unwrap_or(0) + UNFORESEEN_CUT_BYTES;
+        let cut_bytes = copies * self.crew.io_threads() * thread_bytes;
         let stored_bytes = self.store.as_ref().map_or(0, |store| store.live_bytes());
         stored_bytes + 2 * cut_bytes <= free_bytes.load(Relaxed) / sharers as u64
     }

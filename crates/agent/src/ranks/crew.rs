@@ -193,6 +193,11 @@ impl Crew {
         Duration::from_nanos(self.shared.stall_nanos.load(Relaxed) / self.shared.ranks.len().max(1) as u64)
     }
 
+    /// See [`Post::show_building`](hashferry_control::Post::show_building). The ranks keep in step, so one speaks for all.
+    pub fn is_building(&self) -> bool {
+        !self.shared.ranks.is_empty() && self.shared.board.is_building(0)
+    }
+
     pub fn io_threads(&self) -> u64 {
         self.shared.io_threads
     }

@@ -35,6 +35,7 @@ impl Sizer {
         let mut need = count.need(processes);
         let recorded_bytes = Evaluations::recorded_bytes(self.points as u64, self.parameters, processes);
         need.parts.push(("results".to_owned(), recorded_bytes + Letter::MOST_BYTES));
+        need.disk_bytes += 8 * self.points as u64 * self.parameters as u64;
         need
     }
 }

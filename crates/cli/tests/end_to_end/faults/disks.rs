@@ -11,7 +11,7 @@ use super::{
     LOAD, Log, assert_resumed, assert_unharmed, copy_folder, damage, flip_bits, kill_everything, scratch, start_load,
     wait_for_commit,
 };
-use crate::support::{Finished, result_bits};
+use crate::support::{Finished, rehearse, result_bits};
 
 #[test]
 fn a_full_disk_is_named_and_the_previous_commit_resumes() {
@@ -42,15 +42,19 @@ fn a_first_build_asks_for_the_disk_that_it_uses_and_finishes_on_that() {
     scratch.write("job.json", scratch.run("example ising-1m").stdout);
     let asked_bytes = scratch.json("plan job.json -n 2 --count count")["disk_bytes"].as_u64().unwrap();
     mounts.run(&format!("mkdir state && mount -t tmpfs -o size={} small state", asked_bytes + (64 << 10)));
-    let whole = scratch.json("solve job.json -n 2");
+    let whole = rehearse(&scratch, "-n 2", "whole", 0).unwrap();
+    // It asks for no more than two commits from within an evaluation.
+    let trace = fs::read_to_string(scratch.path("whole-traces/0")).unwrap();
+    let in_evaluation = trace.lines().position(|line| line.contains("replay inputs")).unwrap();
+    assert!(rehearse(&scratch, "-n 2", "cut", in_evaluation + 1).is_none());
+    let commit_bytes = scratch.json("status --dir cut")["disk_bytes"].as_u64().unwrap();
+    assert!(asked_bytes <= 2 * commit_bytes, "it asked for {asked_bytes}, and a commit has {commit_bytes}");
     for (folder, options) in [("state/counted", "--count count"), ("state/first", "")] {
         let mut run = mounts.start(&format!("solve job.json -n 2 --dir {folder} --json {options}"));
         // After a failure, cuts come soon and often.
         run.wait_for_log("started");
         run.rank(1).signal(Signal::KILL);
         assert_eq!(result_bits(&run.finish().json()), result_bits(&whole));
-        let used_bytes = mounts.start(&format!("status --dir {folder} --json")).finish().json()["disk_bytes"].as_u64();
-        assert!(asked_bytes <= 3 * used_bytes.unwrap(), "it asked for {asked_bytes}, and kept {used_bytes:?}");
         mounts.run(&format!("rm -r {folder}"));
     }
 }

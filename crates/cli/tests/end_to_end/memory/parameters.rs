@@ -5,11 +5,11 @@ use std::sync::mpsc::channel;
 
 use hashferry::Prediction;
 use hashferry_agent::{Event, Launch};
-use hashferry_control::{REHEARSAL_STOP, env};
+use hashferry_control::env;
 use serde_json::{Value, json};
 
 use super::{exact_peak_bytes, solve};
-use crate::support::{Scratch, assert_close, result_bits};
+use crate::support::{Scratch, assert_close, rehearse, result_bits};
 
 /// Numbers that differ from one parameter to the next, and from one `seed` to the next.
 fn point(parameters: usize, seed: usize) -> Vec<f64> {
@@ -77,6 +77,15 @@ fn a_rank_holds_only_its_share_of_many_results() {
 }
 
 #[test]
+fn the_disk_that_a_job_asks_for_holds_its_results() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", ring(120, 500, 400).to_string());
+    scratch.json("solve job.json -n 2 --dir state");
+    let disk_bytes = |command| scratch.json(command)["disk_bytes"].as_u64().unwrap();
+    assert!(disk_bytes("status --dir state") <= disk_bytes("plan job.json -n 2"));
+}
+
+#[test]
 fn a_rank_holds_only_its_share_of_many_propagations() {
     let (candidates, points) = (1000, 200);
     let job = with(ring(24, 2, points), "gradient", false.into());
@@ -134,17 +143,6 @@ fn passes_of_several_points_leave_room_for_later_results() {
     let seconds = &result["seconds"]["evaluations"];
     assert!(seconds[0] == seconds[3] && seconds[46] != seconds[47], "only the first points should share passes");
     assert_eq!(result_bits(&result), result_bits(&solve(&job, "-n 1")));
-}
-
-/// Solves `job.json`, and stops after so many safe points. Returns the result if it has ended before.
-fn rehearse(scratch: &Scratch, options: &str, folder: &str, every: usize) -> Option<Value> {
-    let traces = scratch.path(&format!("{folder}-traces"));
-    fs::create_dir_all(&traces).unwrap();
-    let mut command = scratch.command(&format!("solve job.json {options} --dir {folder} --json"));
-    let output = command.env(env::REHEARSAL, format!("{every} {}", traces.display())).output().unwrap();
-    let is_stopped = fs::remove_file(traces.join(REHEARSAL_STOP)).is_ok();
-    assert!(is_stopped || output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    (!is_stopped).then(|| serde_json::from_slice(&output.stdout).unwrap())
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod answers;
 mod port;
 mod processes;
+mod rehearsal;
 mod running;
 
 use std::fs;
@@ -16,6 +17,7 @@ use tempfile::TempDir;
 pub use answers::{assert_close, result_bits};
 pub use port::Port;
 pub use processes::Process;
+pub use rehearsal::rehearse;
 pub use running::{Finished, Running, committed_round};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_hashferry");
