@@ -28,7 +28,7 @@ from record import (
 from witness_log import Applied, RankLog
 
 Forgery = Callable[[Record], object]
-STREAMS = ("reader", "queue", "peaks", "grown", "one_folder", "own_folders")
+STREAMS = ("reader", "queue", "peaks", "grown", "carried", "one_folder", "own_folders", "synced")
 FORGERIES: dict[str, list[tuple[int, Forgery]]] = {}
 
 
@@ -431,12 +431,12 @@ def refusal_with_no_reason(record: Record) -> None:
     reword(record, "budget", "")
 
 
-@forges(1, "ten_million")
+@forges(1, "ten_million", "parted_class")
 def pair_lost(record: Record) -> None:
     of_kind(record.events, "calm")[0]["result"]["pairs"] -= 1
 
 
-@forges(40, "first_build", "no_gradient", "evaluations", "ten_million")
+@forges(40, "first_build", "no_gradient", "evaluations", "ten_million", "parted_class")
 def same_round_over_and_over(record: Record) -> None:
     record.events += [line("resumed from round 1000000000", 0)] * 10
 
@@ -471,7 +471,7 @@ def estimate_called_a_bound(record: Record) -> None:
     estimate["plan"] |= {"basis": "upper_bound", "peak_rss_bytes": estimate["least"] - 1}
 
 
-@forges(45, "grown")
+@forges(45, "grown", "carried")
 def step_forgotten(record: Record) -> None:
     look = of_kind(record.events, "look")[-1]
     look["reply"] = of_kind(record.events, "case")[-1]["reference"]["evaluations"][0]
@@ -494,6 +494,23 @@ def file_of_another_answer(record: Record) -> None:
 def file_missing_at_the_end(record: Record) -> None:
     last = of_kind(record.events, "files")[-1]
     last["folders"] = [{name: file for name, file in each.items() if "-0-" not in name} for each in last["folders"]]
+
+
+@forges(48, "synced")
+def folder_synced_after_the_answer(record: Record) -> None:
+    for sync in of_kind(record.events, "sync"):
+        sync["until"] += 1000 * sync["paths"][0].endswith("/out")
+
+
+@forges(48, "synced")
+def file_never_synced(record: Record) -> None:
+    for sync in of_kind(record.events, "sync"):
+        sync["paths"] = [path for path in sync["paths"] if "/terms-0-" not in path]
+
+
+@forges(49, "advice")
+def refusal_names_no_budget(record: Record) -> None:
+    reword(record, "would do: --memory", "would do: not known")
 
 
 @forges(17, "queue")

@@ -96,6 +96,19 @@ def grown(case: Case) -> None:
         case.recorder.add("afresh")
 
 
+def carried(case: Case) -> None:
+    """After each step everything is killed, and the next launch has another P. Only the tolerance holds then."""
+    script, options = Script(case), "--dir state --points - --resize"
+    for steps in range(STEPS):
+        talk, place = script.resume(options, steps), script.places[steps + 1] - 1
+        talk.ask({"steps": steps})
+        case.recorder.add("look", places=[place], reply=talk.ask(script.lines[place]))
+        case.kill("kill everything", [talk.launch])
+        case.processes = case.random.choice([each for each in (1, 2, 3, 5, 8, 13) if each != case.processes])
+        case.recorder.add("resize")
+    script.look(options, STEPS, STEPS)
+
+
 @contextlib.contextmanager
 def unsynced(case: Case, launch: Launch, what: str) -> Iterator[None]:
     """One machine's syncs hang from before the block until the ranks have long run out of work."""

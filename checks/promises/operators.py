@@ -4,6 +4,7 @@ import ast
 import contextlib
 import functools
 import json
+import re
 import shutil
 import time
 import zlib
@@ -14,8 +15,10 @@ from faults import small_disk, suspended
 from growth import draw_steps
 from launch import Launch
 from talk import Talk
+from tampering import SYNCS
 
 STEPS, HOSTS = 8, [f"127.0.0.{k + 1}" for k in range(3)]
+TRACED = re.compile(r"^([\d.]+) (\w+)\((.*)\) += 0 .*<([\d.]+)>$", re.MULTILINE)
 
 
 @functools.lru_cache(256)
@@ -125,3 +128,23 @@ def overwritten(case: Case) -> None:
             reader.read([0], must_be_whole=True)
             if processes:
                 case.output(f"solve other.json -n {processes} --no-commit")
+
+
+def synced(case: Case) -> None:
+    """Every sync and rename is traced. Each sync starts late, so an answer that does not wait for it comes first."""
+    steps, out = calm_steps(case), (case.folder / "out").resolve()
+    calls = f"-e trace={SYNCS},/^rename -e inject={SYNCS}:delay_enter=50ms"
+    case.wrapper = f"strace -qq -ff -o trace -ttt -T -y --seccomp-bpf {calls}".split()
+    talk = Talk(case, case.start(f"--dir state --points - --machines {case.any_machines()}"))
+    talk.hear()
+    for step in steps:
+        talk.ask(step)
+    talk.end()
+    for trace in case.folder.glob("trace.*"):
+        for since, call, arguments, seconds in TRACED.findall(trace.read_text()):
+            span = {"since": float(since), "until": float(since) + float(seconds)}
+            names = re.findall(r'"(.*?)"' if "rename" in call else r"<(.*)>", arguments)
+            paths = [str((case.folder / name).resolve()) for name in names]
+            if Path(paths[-1]).is_relative_to(out):
+                case.recorder.add("rename" if "rename" in call else "sync", paths=paths, **span)
+    case.recorder.add("traced", launch=talk.launch.launcher.pid, folder=str(out), processes=case.processes)

@@ -1,11 +1,15 @@
-"""Jobs with no count that run short of memory or disk, and are then given more."""
+"""Jobs that run short of memory or disk, and are then given more."""
 
 import json
+import re
 
 from budgets import least_budget
 from case import Case
 from faults import small_disk
 from launch import Launch
+from record import BEGUN, logged
+
+ADVICE = re.compile(r"the smallest (?:budget|P) that would do: (?:--memory )?(\d+\w*)$")
 
 
 def await_refusal(case: Case, launch: Launch, lacks: str, statuses: tuple[int, ...], keeps: int) -> bool:
@@ -46,6 +50,28 @@ def short_disk(case: Case) -> None:
         else:
             resize(asked)
             case.finish([case.start("--dir disk/state")])
+
+
+def advice(case: Case) -> None:
+    """A job of known size is refused before it starts, and then gets just what the refusal names."""
+    options = "--count count" if case.job["kind"] == "pauli" else ""
+    plan = case.output(f"plan job.json -n {case.processes} --commit-every {case.pace} {options}")
+    short, seen = int(plan["peak_rss_bytes"] * case.random.uniform(0.7, 0.99)), len(case.recorder.events)
+    with case.recorder.expecting(49, "too little memory", says=[r"would do: --memory \d"], never=[BEGUN.pattern]):
+        case.finish([case.start(f"--dir state --memory {short} {options}")], 3)
+    figures = [figure for _, figure in logged(case.recorder.events[seen:], ADVICE)]
+    with small_disk(case.folder / "disk") as resize:
+        resize(int(plan["disk_bytes"] * case.random.uniform(0.3, 0.95)))
+        with case.recorder.expecting(49, "too little disk", says=["too little disk"], never=[BEGUN.pattern]):
+            case.finish([case.start(f"--dir disk/state {options}")], 3)
+        resize(plan["disk_bytes"] + 4096)
+        case.finish([case.start(f"--dir disk/state {options}")])
+    for figure in figures:
+        if figure.isdigit():
+            case.processes = int(figure)
+            case.run_calmly(case.processes)
+        case.recorder.add("afresh")
+        case.finish([case.start(f"--dir state-{figure} --memory {short if figure.isdigit() else figure} {options}")])
 
 
 def late_point(case: Case) -> None:

@@ -314,6 +314,8 @@ SCENARIOS = {
     "no_gradient": (shapes.no_gradient, hounding.from_the_start),
     "evaluations": (shapes.slow_replays, hounding.in_evaluations),
     "ten_million": (shapes.ten_million, hounding.on_machines),
+    "parted_class": (shapes.parted_class, hounding.on_machines),
+    "advice": (shapes.of_known_size, refusals.advice),
     "short_memory": (shapes.sizeable, refusals.short_memory),
     "short_disk": (shapes.sizeable, refusals.short_disk),
     "late_point": (shapes.last_is_largest, refusals.late_point),
@@ -324,8 +326,10 @@ SCENARIOS = {
     "queue": (shapes.many_parameters, budgets.queue),
     "peaks": (shapes.million, budgets.peaks),
     "grown": (shapes.growing, growth.grown),
+    "carried": (shapes.growing, growth.carried),
     "one_folder": (shapes.with_operator, operators.one_folder),
     "own_folders": (shapes.with_operator, operators.own_folders),
+    "synced": (shapes.with_operator, operators.synced),
     "overwritten": (shapes.with_operator, operators.overwritten),
 }
 

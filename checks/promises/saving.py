@@ -105,6 +105,29 @@ def operator_files(case: list[Event]) -> Violations:
             yield 46, f"answer {event['answers']} was given, and its files are no whole set: {event['folders']}"
 
 
+def operator_syncs(case: list[Event]) -> Violations:
+    """Each answer's files are synced as drafts and renamed, and then their folder is synced."""
+
+    def is_synced(path: str, start: float, end: float) -> bool:
+        syncs = [each for each in of_kind(case, "sync") if each["paths"] == [path]]
+        return any(start <= each["since"] and each["until"] <= end for each in syncs)
+
+    for mark in of_kind(case, "traced"):
+        folder, count = mark["folder"], mark["processes"]
+        times = [event["time"] for event in of_kind(of_launch(case, mark), "stdout") if '"operator"' in event["line"]]
+        if not times:
+            yield 48, "no answer named an operator, so the trial showed nothing"
+        for answer, (start, end) in enumerate(itertools.pairwise([0, *times])):
+            moves = {each["paths"][1]: each for each in of_kind(case, "rename") if start < each["until"] < end}
+            for path in (f"{folder}/terms-{rank}-of-{count}.npy" for rank in range(count)):
+                if not (move := moves.get(path)):
+                    yield 48, f"answer {answer} came before {path}"
+                elif not is_synced(move["paths"][0], start, move["since"]):
+                    yield 48, f"for answer {answer}, {path} was put in place before it was synced"
+                elif not is_synced(folder, move["until"], end):
+                    yield 48, f"answer {answer} came before the folder was synced with {path}"
+
+
 def peaks(case: list[Event]) -> Violations:
     for seen in of_kind(case, "peak"):
         reported = [result["peak_rss_bytes"]["max"] for result in printed(of_launch(case, seen), "peak_rss_bytes")]
@@ -114,5 +137,5 @@ def peaks(case: list[Event]) -> Violations:
 
 def violations(events: list[Event]) -> Violations:
     for case in periods(events, "case"):
-        for judge in (progress, refusals, durability, costs, replies, operator_files, peaks):
+        for judge in (progress, refusals, durability, costs, replies, operator_files, operator_syncs, peaks):
             yield from ((statement, f"{case[0]['name']}: {what}") for statement, what in judge(case))

@@ -269,6 +269,12 @@ def ten_million(draw: Random) -> Shape:
     return known("ising-10m", draw.randrange(301, 512, 2), is_on_one_core=False)
 
 
+def parted_class(draw: Random) -> Shape:
+    """At this P, a class that matters lies where a hash's lowest bit parts two ranks. Few jobs and few P have one."""
+    job = example("ising-10m") | {"parameters": [math.pi / 4, 1.3], "min_coefficient": 1.45e-4}
+    return Shape(job, 391, None, LONG_TIMEOUT_S, json.loads(KNOWN_ANSWERS.read_text())["parted_class"])
+
+
 def no_gradient(draw: Random) -> Shape:
     """One long propagation with time values, or several short ones."""
     long, short = example("ising-1m"), example("ising-200k")
@@ -292,6 +298,11 @@ def sizeable(draw: Random) -> Shape:
     """Its terms far outweigh a bare process."""
     job = draw.choice([example("ising-200k"), with_points(draw, narrow_circuit(draw, 7, 700), 2)])
     return Shape(job, draw.randint(1, 3), draw.choice([3, 10]), LONG_TIMEOUT_S)
+
+
+def of_known_size(draw: Random) -> Shape:
+    job = synthetic(draw, draw.choice([8, 64]), evaluations=2)
+    return draw.choice([sizeable(draw), Shape(job, draw.randint(1, 3), draw.choice([20, 300]), LONG_TIMEOUT_S)])
 
 
 def last_is_largest(draw: Random) -> Shape:
