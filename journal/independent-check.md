@@ -243,7 +243,7 @@ three times that by the clock. So the last step says little of the next, and a c
 **Wrong guesses.** `durable_points` passes on the release, which already held answers back until they were committed. What it
 lost was the gates behind them, so `durable_steps` fails there. And `ten_million` was to catch the lost pairs of the fourth check.
 With that fault put back, `ising-10m` still gave the known counts at P = 341, 383, 457, 499 and 501. It fails on the release only because
-its first build never ends, and is shown to catch one lost pair only by a forgery.
+its first build never ends, and is shown to catch one lost pair only by a forgery. [Another job](#a-job-that-shows-the-lost-pairs) does catch them.
 
 ### Runs
 
@@ -263,7 +263,7 @@ All were on 5 cores of a host with 32, at a load average of 30 to 690.
 
 The failures of `late_point`, `queue`, `overwritten`, `hasty`, `tenth` and `tight-2-0` were mended, and their trials pass unchanged.
 
-**Three failures stand,** and no trial was changed for them.
+**Three failures stood** until [the next run](#after-the-last-fixes), and no trial was changed for them.
 
 - `short_disk-1-0`: after stops on smaller disks, three jobs of four filled the very room that `plan` asks for, and stopped with 75.
 - `builds-12002-0`: on a healthy disk and a shared core, two builds gave a waiver at 8.5 s, which statement 24 does not accept. The
@@ -272,3 +272,48 @@ The failures of `late_point`, `queue`, `overwritten`, `hasty`, `tenth` and `tigh
   ranks ran 25 to 30. No promise names a rate, and the 100 kills are the trial's own limit. It passed twice later, with no mend for it.
 
 **Statement 43 is weaker than its promise.** It allows the manual's 3 s beyond the tenth, which in phases of 25 s is another 12%.
+
+## After the last fixes
+
+A model that wrote none of the product held the statements against the manual again, and added four kinds of trial. It changed no
+existing one. It read the build's exchange and the operator's writer, to put faults into a copy, and after a failure the disk's formula.
+
+| trial | what was promised and unchecked | shown to fail by |
+| --- | --- | --- |
+| `parted_class` | the right pairs at ten million terms and an odd P | undoing 51c1930 |
+| `synced` | the operator's files and folder are synced before the answer | leaving out the folder's last sync |
+| `advice` | what a refusal names is enough, and a job of known size that lacks disk never starts | the product, below |
+| `carried` | grown steps survive `--resize` | a forgery only |
+
+`preparation`, pools and the bound on small slopes are still unchecked here, and the check's README now says so.
+
+### A job that shows the lost pairs
+
+Trying P at random is slow. So a copy of the build wrote down the class of each term that is kept only because another
+asks, and those were matched against the odd first hashes of every odd P. The fault was then put back, and run at P that matched.
+
+| job | such terms | P tried | wrong |
+| --- | --: | --: | --- |
+| `ising-10m` | 3 million | 18, from 129 to 617 | none. Four of them were compared only by their counts and first value |
+| the same with couplings of 1.3 and a cut-off of 1.45e-4: 9,845,313 terms | 64 million | 11, from 129 to 589 | 269: values, by 4e-9. 567: 6 pairs. 589: 16 terms and 2,069 pairs. 391: 79 terms, 2,712 pairs, and values by 6e-4 |
+
+The wrong guess was that a parted class is enough, so that a larger P would do. Mostly its terms would not have been paired, or do
+not matter. `parted_class` is the second job at P = 391, with monoprop's answer. That P depends on today's hash of a class: if the hash or
+the stages change, the trial still checks the answer, but needs a new search to show this fault.
+
+### Runs
+
+Release builds, with `--lanes 9` on 28 cores that other work shared. The load average was 28 to 89, and fell to 6 in the last trials, which run alone.
+
+| commit | run | passed | faults | forgeries caught | failed |
+| --- | --- | --: | --: | --: | --- |
+| f3956bf | `advice-1-0` and `-2-0`, when they were new | 0 of 2 | | | three `pauli` jobs filled `plan`'s disk, as in `short_disk-1-0` |
+| fd21729 | the whole check, seed 13001, in 497 s | 96 of 97 | 1,423 | 381 of 381 | `advice-13001-0` |
+| fd21729 | meanwhile, once each: `builds-11004-0` (8.7 s), `builds-12002-0` (8.2 s), `short_disk-1-0`, `evaluations-12002-0`, `tenth-12001-0`, `tight-2-0`, `hasty-12001-0`, `advice-1-0` and `-2-0` | 8 of 9 | 88 | 46 of 46 | `advice-1-0` |
+
+The three failures that stood had each had [a mend](faults-in-the-pace-and-the-disk.md). `builds-12002-0` and `evaluations-12002-0` had also passed
+without it at such a load, so their passing here does not prove it. `tenth-12001-0` waited for 3.3 s of a build of 26.9, which is within statement 43 and over a tenth.
+
+**What it found.** Under `--commit-every`, a `synthetic` job was accepted on the disk that `plan` asks for, committed, and stopped with 75.
+The room for cuts that overlap had been added for counted jobs, and not for a formula. One such job failed 10 times of 10 at a pace of 20, and
+at a pace of 1 it took between 1.5 and 2 times that disk. No answer was wrong, and no commit was lost.
