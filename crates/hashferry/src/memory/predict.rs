@@ -140,7 +140,11 @@ impl Prediction {
     }
 
     /// The need of the same job under `--commit-every`, which buffers what arrives between two cuts.
+    ///
+    /// Its cuts do not wait for each other, so a disk holds four at once in place of two: one that is being deleted,
+    /// the last commit, one that is being synced and one that is being written.
     pub fn with_journal(mut self) -> Self {
+        self.disk_bytes = self.disk_bytes.saturating_mul(2);
         let bytes = std::mem::take(&mut self.journal_bytes).max(JOURNAL_CHUNK_BYTES as u64);
         self.parts.push(("journal".to_owned(), Self::grown(bytes)));
         self

@@ -49,11 +49,8 @@ impl Size {
     }
 
     /// The size of the same job under `--commit-every`, whose disk must hold the commits of the build too.
-    ///
-    /// Its cuts do not wait for each other, so there are four at once in place of two: one that is being deleted, the
-    /// last commit, one that is being synced and one that is being written.
     pub fn with_frequent_commits(self) -> Self {
-        Self { commit_bytes: 2 * self.commit_bytes.max(self.build_commit_bytes), ..self }
+        Self { commit_bytes: self.commit_bytes.max(self.build_commit_bytes), ..self }
     }
 
     /// A rank's share goes as 1/P, and what chance adds to the fullest as the root of that.
