@@ -49,6 +49,12 @@ A slope `s` is worth about `s² / 2c` to an optimiser, and its angle will end ne
 gain is under the cut-off, and whose pairs the plain rule would not keep at the minimum either. The linear rule has better numbers on the molecules, but
 makes a job with ordinary small angles eight times as large.
 
+The root was first held under 0.1. At a cut-off of 1e-3 that made sines of 0.024 and 0.048 small, and so changed the counts and the gradient of
+`random-25k`, a job with nothing unusual about it. It is now held under 0.02, which is what the root gives at 1e-4. That also spares the small `chemistry`
+shape its 15 times more terms. But with 0.02 alone, `minimize` on a ring with a cut-off of 3e-3 ended 0.0217 from the true value, where its test allows 0.02.
+So a very coarse cut-off takes ten times itself, which keeps a missing path under a tenth of `c`. No test's limit was changed. H6 at 1e-4 was measured with
+the earlier default of 0.046.
+
 "Only first-order pairs" was expected to bring LiH back to about 14,000 terms. It cannot. At a minimum the other angles are not 0, and a
 parameter that is 0 has its slope from their products too. What the floor adds there buys nothing, since slopes are off by 2.4e-3 either way: the error is that
 of the gates just above the floor. The floor is for starts.

@@ -78,9 +78,9 @@ STARTS = [size * np.random.default_rng(1).uniform(-1, 1, PARAMETERS) for size in
 def test_slopes_at_every_size_of_start_are_within_one_bound():
     for start in STARTS:
         true = exact_slopes(start)
-        for min_coefficient, floor in (1e-3, 0.063), (1e-4, 0.02), (1e-8, 0.001):
+        for min_coefficient, most_error in (1e-3, 0.317), (1e-4, 0.1), (1e-8, 2e-4):
             with PauliJob(fields(start, min_coefficient), 3) as job:
-                assert job(start)[1] == pytest.approx(true, abs=20 * min_coefficient / floor)
+                assert job(start)[1] == pytest.approx(true, abs=most_error)
 
 
 def test_minimize_reaches_one_energy_from_every_size_of_start():

@@ -121,6 +121,7 @@ proptest! {
     #[test]
     fn slopes_at_mixed_angles_are_those_of_a_state_vector(job in mixed_jobs(), processes in 1..6u32) {
         let least = job.min_coefficient.unwrap();
+        // At a coarse cut-off, this is less than the default floor promises.
         let (error, path) = (slope_error(&job, processes), least / (2.0 * least.sqrt()).clamp(1e-3, 0.1));
         prop_assert!(error <= 5.0 * path, "{error}, where a path adds {path}");
         assert_matches_reference(&job, processes);

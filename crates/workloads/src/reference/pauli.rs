@@ -173,7 +173,10 @@ impl FirstOrders {
     fn floor(job: &PauliJob) -> f64 {
         let sizes = job.observable.iter().filter(|term| !term.pauli.is_empty()).map(|term| term.coefficient.abs());
         let share = job.min_coefficient.unwrap_or(0.0) / sizes.fold(f64::MIN_POSITIVE, f64::max);
-        job.additions.slope_floor.unwrap_or((2.0 * share.sqrt()).clamp(1e-3, 0.1)).min(1.0)
+        job.additions
+            .slope_floor
+            .unwrap_or((2.0 * share.sqrt()).clamp(1e-3, 0.02).max((10.0 * share).min(0.1)))
+            .min(1.0)
     }
 
     /// A gate's raised sine, and the same with its weight and sign. Both are 0 unless the gate is small.

@@ -8,6 +8,11 @@ use crate::propagator::{Algebra, Circuit, Phase, Point, Propagator, build_digest
 
 /// Within these bounds of the default, slopes still sharpen with a fine cut-off, and a coarse one leaves ordinary angles alone.
 const LEAST_DEFAULT_FLOOR: f64 = 1e-3;
+const MOST_USUAL_FLOOR: f64 = 0.02;
+
+/// A very coarse cut-off takes a floor of so many times itself, or a slope could lack a path of over a tenth of the
+/// largest coefficient.
+const FLOOR_PER_CUT_OFF: f64 = 10.0;
 const MOST_DEFAULT_FLOOR: f64 = 0.1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -33,8 +38,9 @@ impl<A: Algebra> Propagator<A> {
     /// Gives a gate with a parameter, if its sine is smaller in size than `floor`, the pairs that its slope needs.
     ///
     /// That slope then lacks only paths that would each add less than `min_coefficient / floor` to it. With 0, only
-    /// coefficients ask for pairs. The default is `2 sqrt(min_coefficient / c)`, held between 0.001 and 0.1, where `c`
-    /// is the size of the observable's largest coefficient but for its constant.
+    /// coefficients ask for pairs. The default is `2 sqrt(min_coefficient / c)`, held between 0.001 and 0.02, where `c`
+    /// is the size of the observable's largest coefficient but for its constant. A very coarse cut-off takes
+    /// `10 min_coefficient / c` if that is more, up to 0.1.
     ///
     /// Another floor may take a new build. All ranks must do the same.
     pub fn set_slope_floor(&mut self, floor: f64) -> Result<()> {
@@ -75,7 +81,7 @@ pub fn is_constant(key: &[u64]) -> bool {
     key.iter().all(|&word| word == 0)
 }
 
-/// A slope `s` is worth about `s² / 2c` to an optimiser, so one that this floor leaves out is worth less than the cut-off.
+/// A slope `s` is worth about `s² / 2c` to an optimiser, so one that the root leaves out is worth less than the cut-off.
 fn default_floor(circuit: &Circuit, min_coefficient: f64) -> Result<f64> {
     let mut largest = f64::MIN_POSITIVE;
     circuit.each_term(|key, coefficient| {
@@ -84,7 +90,9 @@ fn default_floor(circuit: &Circuit, min_coefficient: f64) -> Result<f64> {
         }
         Ok(())
     })?;
-    Ok((2.0 * (min_coefficient / largest).sqrt()).clamp(LEAST_DEFAULT_FLOOR, MOST_DEFAULT_FLOOR))
+    let share = min_coefficient / largest;
+    let usual = (2.0 * share.sqrt()).clamp(LEAST_DEFAULT_FLOOR, MOST_USUAL_FLOOR);
+    Ok((FLOOR_PER_CUT_OFF * share).clamp(usual, MOST_DEFAULT_FLOOR))
 }
 
 fn has_small_gate(circuit: &Circuit, point: &Point<'_>, floor: f64) -> Result<bool> {
