@@ -303,17 +303,39 @@ the stages change, the trial still checks the answer, but needs a new search to 
 
 ### Runs
 
-Release builds, with `--lanes 9` on 28 cores that other work shared. The load average was 28 to 89, and fell to 6 in the last trials, which run alone.
+Release builds, with `--lanes 9` on 28 cores. The load average was 28 to 89 at fd21729, where other work shared them, and 2 to 85 at 60a6050.
+Both times it fell to about 5 in the last trials, which run alone.
 
 | commit | run | passed | faults | forgeries caught | failed |
 | --- | --- | --: | --: | --: | --- |
 | f3956bf | `advice-1-0` and `-2-0`, when they were new | 0 of 2 | | | three `pauli` jobs filled `plan`'s disk, as in `short_disk-1-0` |
 | fd21729 | the whole check, seed 13001, in 497 s | 96 of 97 | 1,423 | 381 of 381 | `advice-13001-0` |
 | fd21729 | meanwhile, once each: `builds-11004-0` (8.7 s), `builds-12002-0` (8.2 s), `short_disk-1-0`, `evaluations-12002-0`, `tenth-12001-0`, `tight-2-0`, `hasty-12001-0`, `advice-1-0` and `-2-0` | 8 of 9 | 88 | 46 of 46 | `advice-1-0` |
+| 60a6050 | the whole check, seed 13001, in 471 s | 97 of 97 | 1,496 | 388 of 388 | none |
+| 60a6050 | meanwhile, the same nine, once each | 9 of 9 | 146 | 53 of 53 | none |
 
 The three failures that stood had each had [a mend](faults-in-the-pace-and-the-disk.md). `builds-12002-0` and `evaluations-12002-0` had also passed
-without it at such a load, so their passing here does not prove it. `tenth-12001-0` waited for 3.3 s of a build of 26.9, which is within statement 43 and over a tenth.
+without it at such a load, so their passing here does not prove it.
 
 **What it found.** Under `--commit-every`, a `synthetic` job was accepted on the disk that `plan` asks for, committed, and stopped with 75.
 The room for cuts that overlap had been added for counted jobs, and not for a formula. One such job failed 10 times of 10 at a pace of 20, and
-at a pace of 1 it took between 1.5 and 2 times that disk. No answer was wrong, and no commit was lost.
+at a pace of 1 it took between 1.5 and 2 times that disk. No answer was wrong, and no commit was lost. d716974 mended it, and the trials pass unchanged.
+
+**What passed narrowly.**
+
+- On a slow disk, the ranks waited for 3.3 s of a build of 26.9, 3.2 of 25.1, 3.9 of 21.8 and 4.6 of 20.0. That is 12% to 23%: within
+  statement 43's tenth and 3 s, and never within a tenth. Evaluations waited for 4% to 6%.
+- `evaluations-12002-0` ended after 6 kills at fd21729 and after 68 at 60a6050, of the 100 that it allows. So a job that is hit that often still
+  crawls at times. At most 4 attempts in a row began at one round.
+
+### A second reading of the last changed tests
+
+These were read, and not run.
+
+| test | verdict |
+| --- | --- |
+| `a_first_build_asks_for_the_disk_that_it_uses_and_finishes_on_that` | Upheld, though it is another limit, and by the mend's own figures about 6% more bytes. Three times the finished folder counted whatever garbage was left. Twice a commit within an evaluation is what the manual gives, and a chosen safe point fixes it. The disk, the kill and the bits are unchanged. |
+| the fault tests' `Log` | Stricter: a saved count may not be lost either. A wait for a commit can now end within the count, so a test that needs a later fault must ask for one. |
+| `a_stopped_or_finished_job_carries_on_at_another_process_count`, and the kills in `afresh.rs` | Stricter: each keeps its cases and gains one. `hold_after_commit` does what it did. |
+| `test_afresh.py`, `test_driver.py` | Stricter: each gains an assertion. |
+| `test_slopes_at_every_size_of_start_are_within_one_bound` | As strict: 0.317, 0.1 and 2e-4 are the old limits, the first rounded down. They were not widened for the lower default floor. |
