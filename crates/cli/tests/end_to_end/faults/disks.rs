@@ -92,6 +92,14 @@ fn a_job_that_commits_every_few_rounds_finishes_on_the_disk_that_it_asks_for() {
     mounts.start(&format!("solve {job} --dir state/first")).finish().expect(0, &[]);
 }
 
+#[test]
+fn a_job_whose_size_is_a_formula_also_asks_for_more_disk_when_it_commits_every_few_rounds() {
+    let scratch = scratch();
+    let asked_bytes =
+        |options| scratch.json(&format!("plan scatter.json -n 3 {options}"))["disk_bytes"].as_u64().unwrap();
+    assert_eq!(asked_bytes("--commit-every 20"), 2 * asked_bytes(""));
+}
+
 /// Kills a job, and resumes it once for each way to spoil each kind of file on machine 0.
 fn resume_spoilt(machines: u16, check: impl Fn(Finished, u64, &str)) {
     let scratch = scratch();
