@@ -78,8 +78,22 @@ where a run used 2.2. A build's cuts are something that the job can do without, 
 only while that leaves half of the disk. Leaving out *any* cut that does not fit was the other option. It would let a solver with a full disk run on for hours unsaved,
 where today it stops with 75.
 
+## On the finished code
+
+`ising-91m` at P = 512 on 32 machines, three runs of each in turn. Each cell has the build and the mean evaluation, in seconds.
+
+| | first | second | third | written, GB |
+| --- | --- | --- | --- | --: |
+| `752b25e` | 45.9, 4.8 | 46.6, 4.9 | 44.3, 4.2 | 3.9 |
+| now | 46.4, 4.7 | 48.9, 5.2 | 49.8, 5.6 | 10 to 15 |
+| now, with `--no-commit` | 46.6, 4.4 | 45.3, 4.4 | 43.9, 4.4 | |
+
+By the medians, saving takes 7% of the build, and 12% in the worst pair. It takes 8% to 21% of the two evaluations, which is over the tenth. The likely cause is that the
+plan's copies still travel during the first; that was not traced. With kills every 15 s, the job took 101 s.
+
 ## Left
 
-- A first build now writes 14 to 15 GB where it wrote 3.9, because the directory of terms changes everywhere in every stage.
+- A first build now writes 10 to 25 GB where it wrote 4, because the directory of terms changes everywhere in every stage.
+- On a disk of 40 MB/s, a build waits for a tenth of its time and up to 3 s more: 23% of one of 20 s.
 - A commit that releases an answer under `--points` is not priced, and the first writes the plan.
 - On 32 slow machines the bound is waived for most of the build, and 20 to 30 s are at risk.
