@@ -57,7 +57,7 @@ pub use propagator::{
     Algebra, Angle, BLOCK_TERMS, Circuit, CircuitWriter, Evaluation, Evaluations, Gate, Gathering, MOST_POINTS,
     OwnTerms, Point, Propagation, Propagator, Size, Summary,
 };
-pub use round::{Arrivals, Combine, Direction, Records, RoundKind, Route, Value};
+pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Value};
 pub use serving::{Letter, SharedRequests};
 pub use state::{Cells, Column, Declared, Keys, Part, Replicated, Section, Variable};
 pub use table::Table;

@@ -47,6 +47,25 @@ pub fn quota_units(processes: u32) -> usize {
 /// What a rank admits at a time of the lanes that exceed the quota. An even pass of wide records fits.
 pub const WINDOW_UNITS: usize = PASS_UNITS + PASS_UNITS / 4;
 
+/// Up to this many processes, the lanes of a post travel as frames of their own. Beyond it, routers merge them.
+pub const MAX_DIRECT_POST_PROCESSES: u32 = 32;
+
+/// The largest post of one rank. The offsets of its lanes then fit 32 bits.
+pub const MAX_POST_BYTES: usize = 1 << 31;
+
+/// A smaller post is given the room of one of this size, so that small traffic takes one exchange however uneven it is.
+const LEAST_POST_BYTES: usize = 256 << 10;
+
+/// What one rank may send to one other at once in a post: a little over twice an even share.
+pub fn post_quota_bytes(post_bytes: usize, processes: u32) -> usize {
+    512 + 2 * post_bytes.max(LEAST_POST_BYTES) / processes as usize
+}
+
+/// What a rank admits at a time of the lanes that exceed that quota, given the largest post of any rank.
+pub fn post_window_bytes(post_bytes: usize) -> usize {
+    post_bytes.max(LEAST_POST_BYTES) / 4 * 5
+}
+
 /// A spread's records are handed to the solver once so many bytes have come together, while they are in the cache.
 pub const ARRIVING_BYTES: usize = 32 << 10;
 

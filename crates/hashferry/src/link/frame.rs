@@ -22,6 +22,7 @@ pub(crate) enum Purpose {
     Broadcast,
     /// Flags that come back only to be compared.
     Check,
+    Post,
 }
 
 /// What both ends of a frame must agree on. A difference is a bug in the solver, and would be a wrong answer.
@@ -43,7 +44,7 @@ impl Label {
 
     /// Reductions, broadcasts and checks carry no contributions, so a journal leaves them out.
     pub fn is_collective(&self) -> bool {
-        self.purpose >= Purpose::Reduce as u32
+        (Purpose::Reduce as u32..=Purpose::Check as u32).contains(&self.purpose)
     }
 }
 
@@ -65,6 +66,7 @@ impl fmt::Display for Label {
         match (Purpose::Forward as u32..=Purpose::Both as u32).contains(&purpose) {
             true if subject == 0 => write!(f, "moving {width}-byte values {name} along a route"),
             true => write!(f, "replaying layer {subject} {name} with {width}-byte values"),
+            false if purpose == Purpose::Post as u32 => write!(f, "sending a post"),
             false => write!(f, "{name} of {width}-byte records (setting {subject:#x})"),
         }
     }

@@ -38,7 +38,7 @@ impl World {
                 if !pass.direct {
                     after.push(self.mover.behind.to_vec());
                 }
-                self.mover.news.lanes = chosen(first).min(hop.outbound.len()) as u32;
+                self.mover.news.load = chosen(first).min(hop.outbound.len()) as u32;
                 self.mover.depart(&mut self.links, hop, Direction::Backward, false)?;
                 self.mover.arrive(&mut self.links, hop, Direction::Backward, false)?;
             }
@@ -53,7 +53,7 @@ impl World {
                     Way::Narrow => narrow(hop, before, after, &mut kept)?,
                     Way::Pairwise => narrow_wide(hop, before, after, Way::Pairwise, &mut kept),
                     Way::Spread(windows) => {
-                        narrow_wide(hop, before, after, Way::of_spread(self.mover.news.lanes, windows), &mut kept)
+                        narrow_wide(hop, before, after, Way::of_spread(self.mover.news.load, windows), &mut kept)
                     }
                 }
                 before = after;

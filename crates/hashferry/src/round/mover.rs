@@ -265,7 +265,7 @@ impl Mover {
             if !is_sound {
                 return Err(segments::malformed());
             }
-            self.news = segments::expect_end(arrived).map(|()| news)?;
+            self.news = arrived.expect_end().map(|()| news)?;
         }
         Ok(())
     }

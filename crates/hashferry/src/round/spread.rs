@@ -1,14 +1,14 @@
 //! Open rounds in one hop: every record goes straight to its owner, by whatever way the routers choose.
 //!
-//! A lane within the quota travels at once, so even traffic takes one spread for each pass. A larger lane is *late*:
-//! its sender only announces it, and its owner answers with the *window* in which it has room for it. So what a rank or
-//! its router holds is bounded in bytes, however wide or skewed the records, and all of it follows from the data and P.
+//! A lane within the quota travels at once, so even traffic takes one spread for each pass. A larger lane is
+//! [late](super::late). All of it follows from the data and P.
 
-use hashferry_router::wire::{MAX_NUMBER_BYTES, Segments, number_bytes, put_number, take_number};
+use hashferry_router::wire::{MAX_NUMBER_BYTES, number_bytes, put_number, take_number};
 
 use super::build::{BuildScratch, Receiver};
+use super::late::{self, Windows};
 use super::route::{Lane, Way};
-use super::segments::{self, FrameWriter, News, malformed};
+use super::segments::{Arrived, Carrier, FrameWriter, News, malformed};
 use super::{Records, Route};
 use crate::limits::{PASS_UNITS, UNIT_BYTES, WINDOW_UNITS, quota_units, units};
 use crate::link::Label;
@@ -86,7 +86,7 @@ impl Dealer<'_> {
     /// A segment has its count and whether it is late, and then its size or its bytes.
     fn offer(&mut self, lanes: &[Lane], has_more: bool, frame: &mut Buffer<u8>) -> Result<usize> {
         self.measure(lanes);
-        let mut news = News { has_more_passes: has_more.into(), lanes: lanes.len() as u32, ..News::default() };
+        let mut news = News { has_more_passes: has_more.into(), load: lanes.len() as u32, ..News::default() };
         let mut bytes = 0;
         for lane in lanes {
             news.has_late_lanes |= u32::from(self.is_late(lane));
@@ -157,21 +157,17 @@ impl<'a> Offer<'a> {
     }
 }
 
-/// Lists the inbound lanes, each late one with the window that has room for it. Returns the number of windows.
-fn admit(mut offers: Segments<'_>, lanes: &mut Vec<Lane>) -> Result<u32> {
-    let (mut windows, mut load) = (0, 0usize);
+/// Lists the inbound lanes, each late one with the window that has room for it. Returns the late ones, and the number
+/// of windows.
+fn admit(mut offers: Arrived<'_>, lanes: &mut Vec<Lane>) -> Result<(Vec<Lane>, u32)> {
+    let (mut late, mut windows) = (Vec::new(), Windows::new(WINDOW_UNITS));
     for (rank, bytes) in &mut offers {
-        let (Offer { count, body }, mut window) = (Offer::read(bytes)?, 0);
-        if let Err(bytes) = body {
-            load = load.saturating_add(lane_units(count, bytes));
-            if windows == 0 || load > WINDOW_UNITS {
-                (windows, load) = (windows + 1, lane_units(count, bytes));
-            }
-            window = windows - 1;
-        }
-        lanes.push(Lane { rank, window, count });
+        let Offer { count, body } = Offer::read(bytes)?;
+        let lane = Lane { rank, window: body.err().map_or(0, |bytes| windows.admit(lane_units(count, bytes))), count };
+        lanes.push(lane);
+        late.extend(body.is_err().then_some(lane));
     }
-    segments::expect_end(offers).map(|()| windows)
+    offers.expect_end().map(|()| (late, windows.count))
 }
 
 impl World {
@@ -213,47 +209,34 @@ impl World {
         let mut dealer = Dealer { records, rank, size, cursors: by_owner };
 
         let end = dealer.offer(&route.lanes[lanes_from..], has_more, &mut mover.outgoing)?;
-        let (news, offers) = segments::exchange(links, label, &mover.outgoing[..end], &mut mover.incoming)?;
+        let (news, offers) = Carrier::Spread.exchange(links, label, &mover.outgoing[..end], &mut mover.incoming)?;
         let staying = route.lanes.get(lanes_from).filter(|lane| lane.rank == rank).map_or(0, |lane| lane.count);
         held.clear();
         held.pass_on(staying, &mover.outgoing[end..], &records, receive)?;
-        route.lanes.reserve_exact(offers.count());
-        let mut windows = admit(offers, &mut route.lanes)?;
+        route.lanes.reserve_exact(offers.clone().count());
+        let (awaited, mut windows) = admit(offers.clone(), &mut route.lanes)?;
         let (outbound, inbound) = route.lanes[lanes_from..].split_at_mut(ways);
         if news.has_late_lanes != 0 {
-            mover.outgoing.clear();
-            let mut grants =
-                FrameWriter::new(&mut mover.outgoing, News { windows, ..news }, inbound.len(), 4 * inbound.len())?;
-            for (lane, (_, bytes)) in inbound.iter().zip(offers) {
-                if Offer::read(bytes)?.body.is_err() {
-                    grants.add(lane.rank, &lane.window.to_le_bytes());
-                }
-            }
-            grants.finish();
-            let (news, mut grants) = segments::exchange(links, label, &mover.outgoing, &mut mover.ahead)?;
-            for (owner, window) in &mut grants {
-                let leaving = usize::from(staying > 0);
-                let at = outbound[leaving..].binary_search_by_key(&owner, |lane| lane.rank).map_err(|_| malformed())?;
-                outbound[leaving + at].window = u32::from_le_bytes(window.try_into().map_err(|_| malformed())?);
-            }
-            windows = segments::expect_end(grants).map(|()| news.windows)?;
+            let lanes = (&awaited[..], &mut outbound[usize::from(staying > 0)..]);
+            let buffers = [&mut mover.outgoing, &mut mover.ahead];
+            windows = late::grant(links, (label, Carrier::Spread), News { windows, ..news }, lanes, buffers)?;
         }
 
         let mut arriving = inbound.iter().zip(offers).peekable();
         for window in 0..windows.max(1) {
-            let mut late = Segments::new(&[], size);
+            let mut late = Arrived::none();
             if windows > 0 {
                 dealer.follow_up(outbound, window, &mut mover.outgoing)?;
-                late = segments::exchange(links, label, &mover.outgoing, &mut mover.ahead)?.1;
+                late = Carrier::Spread.exchange(links, label, &mover.outgoing, &mut mover.ahead)?.1;
             }
             while let Some((lane, (_, bytes))) = arriving.next_if(|(lane, _)| lane.window <= window) {
-                let body = Offer::read(bytes)?.body.or_else(|_| segments::expect(&mut late, lane.rank))?;
+                let body = Offer::read(bytes)?.body.or_else(|_| late.expect(lane.rank))?;
                 held.pass_on(lane.count, body, &records, receive)?;
             }
-            segments::expect_end(late)?;
+            late.expect_end()?;
         }
         held.hand_to(receive, &records)?;
-        route.claim_wide_hop(ways, Way::of_spread(news.lanes, windows));
+        route.claim_wide_hop(ways, Way::of_spread(news.load, windows));
         route.end_pass(records.len(), false)?;
         Ok(news.has_more_passes != 0)
     }

@@ -5,6 +5,7 @@ mod layers;
 mod mismatches;
 mod model;
 mod pair_tape;
+mod posts;
 mod prior_faults;
 mod rounds;
 mod spreads;
