@@ -2,6 +2,7 @@
 
 mod answer;
 mod monitor;
+mod time_left;
 mod usage;
 
 use std::fmt::Display;

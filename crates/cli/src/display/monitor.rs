@@ -1,18 +1,24 @@
 //! A running job: a progress bar on a terminal, and plain lines in a log.
 
 use std::io::{self, Write};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use hashferry_agent::{Culprit, Event, Progress};
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 
+use super::time_left::{self, Course};
 use super::{Count, print_bytes, say};
 use crate::limits;
 
-/// Too little to judge the pace by.
-const SETTLING_TIME: Duration = Duration::from_secs(2);
 const BAR_STEPS: u64 = 1000;
+
+/// The bar drops its time left once the job has been silent for so long.
+const SILENCE: Duration = Duration::from_secs(2);
+
+/// The time left as the bar shows it, and when that was last true.
+type Estimate = Arc<Mutex<Option<(String, Instant)>>>;
 
 pub struct Monitor {
     /// Hidden unless standard error is a terminal.
@@ -23,24 +29,31 @@ pub struct Monitor {
     stdout_is_taken: bool,
     launched: Instant,
     last_line: Instant,
-    /// The first sight of this attempt's progress, from which its pace is measured.
-    pace_from: Option<(Instant, Progress)>,
+    course: Course,
+    estimate: Estimate,
     last_progress: Progress,
     holdup: Option<u32>,
 }
 
 impl Monitor {
     pub fn new(place_in_log: u16, stdout_is_taken: bool) -> Self {
-        let style = ProgressStyle::with_template("[{bar:12}] {wide_msg}").expect("the template is valid");
+        let estimate = Estimate::default();
+        let shown = estimate.clone();
+        let write_left = move |_: &ProgressState, line: &mut dyn std::fmt::Write| {
+            let shown = shown.lock().unwrap_or_else(PoisonError::into_inner);
+            shown.iter().filter(|(_, since)| since.elapsed() < SILENCE).for_each(|(text, _)| _ = line.write_str(text));
+        };
+        let style = ProgressStyle::with_template("[{bar:12}] {left}{wide_msg}").expect("the template is valid");
         let bar = if place_in_log == 0 { ProgressBar::new(BAR_STEPS) } else { ProgressBar::hidden() };
         let now = Instant::now();
         Self {
-            bar: bar.with_style(style.progress_chars("=> ")).with_message("starting"),
+            bar: bar.with_style(style.with_key("left", write_left).progress_chars("=> ")).with_message("starting"),
             place_in_log,
             stdout_is_taken,
             launched: now,
             last_line: now,
-            pace_from: None,
+            course: Course::default(),
+            estimate,
             last_progress: Progress::default(),
             holdup: None,
         }
@@ -64,7 +77,7 @@ impl Monitor {
             _ if self.place_in_log > 0 => {}
             Event::Started { round } => {
                 // The ranks have yet to say where they are.
-                (self.pace_from, self.holdup, self.last_line) = (None, None, Instant::now());
+                (self.course, self.holdup, self.last_line) = (Course::default(), None, Instant::now());
                 match round {
                     0 => self.log("started".into()),
                     _ => self.line(format!("resumed from round {round}")),
@@ -108,26 +121,24 @@ impl Monitor {
             self.holdup = None;
         }
         let mut text = position(&progress);
-        match (self.holdup, self.time_left(progress)) {
-            (Some(rank), _) => text += &format!(", waiting for rank {rank}"),
-            (None, Some(left)) => text += &format!(", {:#} left", indicatif::HumanDuration(left)),
-            (None, None) => {}
+        self.course.note(self.launched.elapsed(), &progress);
+        if let Some(rank) = self.holdup {
+            text += &format!(", waiting for rank {rank}");
         }
+        let left = self.course.time_left().filter(|_| self.holdup.is_none());
+        let left = left.map(|range| format!("{} left, ", time_left::text(&range)));
         if self.last_line.elapsed() >= limits::LOG_PERIOD {
             self.last_line = Instant::now();
-            self.log(format!("{:.0}%, {text}", 100.0 * share_done(&progress)));
+            self.log(format!("{:.0}%, {}{text}", 100.0 * share_done(&progress), left.as_deref().unwrap_or_default()));
+        }
+        let has_estimate = left.is_some();
+        let latest = left.map(|text| (text, Instant::now()));
+        let earlier = std::mem::replace(&mut *self.estimate.lock().unwrap_or_else(PoisonError::into_inner), latest);
+        if has_estimate && earlier.is_none() && !self.bar.is_hidden() {
+            self.bar.enable_steady_tick(SILENCE / 8);
         }
         self.bar.set_position((share_done(&progress) * BAR_STEPS as f64) as u64);
         self.bar.set_message(text);
-    }
-
-    fn time_left(&mut self, now: Progress) -> Option<Duration> {
-        let same_work =
-            |(_, first): &(Instant, Progress)| first.work_total == now.work_total && first.work_done <= now.work_done;
-        let (since, first) = *self.pace_from.insert(self.pace_from.filter(same_work).unwrap_or((Instant::now(), now)));
-        let (done, left) = (now.work_done - first.work_done, now.work_total.checked_sub(now.work_done)?);
-        let seconds = since.elapsed().as_secs_f64() * left as f64 / done as f64;
-        Duration::try_from_secs_f64(seconds).ok().filter(|_| since.elapsed() >= SETTLING_TIME && left > 0)
     }
 }
 
