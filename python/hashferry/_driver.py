@@ -14,9 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from hashferry._launcher import LOG, Launcher
 from hashferry._native import InputError, UsageError
-
-# Libraries keep coefficients as complex numbers, and their arithmetic leaves imaginary parts up to about this size.
-ROUNDING = 1e-14
+from hashferry._strings import real
 
 
 @dataclasses.dataclass(frozen=True)
@@ -223,10 +221,3 @@ def plain(value: object) -> object:
     if isinstance(value, complex):
         return real(value)
     raise TypeError(f"a job cannot hold a {type(value).__name__}")
-
-
-def real(value: complex, unit: float = 1.0) -> float:
-    """A number whose imaginary part is only rounding, beside itself or beside `unit`."""
-    if not abs(value.imag) <= ROUNDING * max(unit, abs(value.real)):
-        raise InputError(f"the job holds {value}, but its numbers must be real, as a Hermitian observable's are")
-    return float(value.real)

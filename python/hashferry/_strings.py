@@ -17,14 +17,19 @@ def string(letters: Iterable[str], qubits: Iterable[int]) -> str:
     return " ".join(f"{letter}{qubit}" for letter, qubit in zip(letters, qubits, strict=True))
 
 
+def real(number: complex, unit: float = 1.0) -> float:
+    """A number whose imaginary part is only rounding, beside itself or beside `unit`."""
+    if not abs(number.imag) <= ROUNDING * max(unit, abs(number.real)):
+        raise InputError(f"the job holds {number}, but its numbers must be real, or an operator is not Hermitian")
+    return float(number.real)
+
+
 def real_parts(coefficients: Sequence[complex], largest: float) -> list[float]:
     """The coefficients of Hermitian strings. `largest` is the size of the largest number that went into them."""
     for number in coefficients:
         if not cmath.isfinite(number):
             raise InputError(f"the operator has the coefficient {number}")
-        if abs(number.imag) > ROUNDING * largest:
-            raise InputError(f"the operator is not Hermitian: its coefficients must be real, and one is {number}")
-    return [float(number.real) for number in coefficients]
+    return [real(number, largest) for number in coefficients]
 
 
 def first_clash(entries: Sequence[Mapping[str, Any]]) -> str | None:

@@ -14,12 +14,11 @@ from qiskit import qasm2
 from qiskit.circuit import Parameter, ParameterExpression, QuantumCircuit
 from qiskit.quantum_info import Clifford, PauliList, SparsePauliOp
 
-from hashferry._driver import real
 from hashferry._native import InputError
 from hashferry._qiskit_steps import CLIFFORDS as CLIFFORDS
 from hashferry._qiskit_steps import Named, Rotation, Step, steps
 from hashferry._qiskit_terms import Observable, paulis, terms
-from hashferry._strings import string
+from hashferry._strings import real, string
 
 __all__ = ["gates", "job", "load", "operator", "terms"]
 
