@@ -1,27 +1,28 @@
 #!/usr/bin/env python3
 """Times what the `pauli` solver and monoprop both do, on the same cores, and checks that their values agree.
 
-usage: circuits.py HASHFERRY PROCESSES [JOB...]       (pip install monoprop==0.9.2)
-
-A job is a name that `hashferry example` knows, or one of HUBBARD. Each line gives the seconds of each side, the memory
-of all of its processes, and how many times faster hashferry is. Its seconds include reading the job and starting the
-ranks, and it commits as usual. Those of monoprop leave out making its gates.
+It needs `pip install monoprop==0.9.2`. Each line gives the median seconds of each side, the memory of all of its
+processes, and how many times faster hashferry is. Its seconds include reading the job and starting the ranks, and it
+commits as usual. Those of monoprop leave out making its gates. `slope_floor` is 0, so that both make the same pairs.
 """
 
+import argparse
 import itertools
 import json
 import multiprocessing
 import os
 import resource
+import statistics
 import subprocess
-import sys
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
 
-Job = dict[str, Any]
+import shapes
+from shapes import Job
 
 # The side of the lattice, the steps, `max_length` and `min_coefficient`.
 HUBBARD = {"hubbard-small": (3, 10, 4, 1e-8), "hubbard-10m": (6, 10, 8, 2e-5)}
@@ -71,7 +72,7 @@ def with_hashferry(command: list[str], job: Job, feature: str, steps: int) -> Ti
         if feature == "steps":
             fields["gates"], lines, options = [], (json.dumps({"grow": step}) + "\n") * steps, ["--points=-"]
         path = Path(folder, "job.json")
-        path.write_text(json.dumps(job | fields))
+        path.write_text(json.dumps(job | fields | {"slope_floor": 0}))
         run = subprocess.run([*command, str(path), *options], input=lines, capture_output=True, text=True, check=True)
     *replies, result = map(json.loads, run.stdout.splitlines())
     took = result["seconds"]
@@ -80,25 +81,36 @@ def with_hashferry(command: list[str], job: Job, feature: str, steps: int) -> Ti
     return Timing(value, result["terms"], seconds, result["peak_rss_bytes"]["median"] * result["processes"])
 
 
-def with_monoprop(job: Job, feature: str, steps: int) -> Timing:
+def monoprop_parts(job: Job) -> tuple[list[Any], Callable[[], Any]]:
+    """A job's gates for monoprop, and what makes a propagator of its observable."""
     import monoprop
 
-    modes, ones, is_fermionic = job["qubits"], job.get("initial_state", []), "max_length" in job
+    modes, is_fermionic = job["qubits"], "majorana" in job["gates"][0]
 
     def operator(entries: list[tuple[Job, float]]) -> Any:
         if is_fermionic:
             strings = [(tuple(entry["majorana"]), number) for entry, number in entries]
             return monoprop.MajoranaOperator({s: n * 1j ** (len(s) * (len(s) - 1) // 2) for s, n in strings}, modes)
-        factors = [(entry["pauli"].split(), number) for entry, number in entries]
+        factors = [(sorted(entry["pauli"].split(), key=lambda f: int(f[1:])), number) for entry, number in entries]
         paulis = [(monoprop.Pauli("".join(f[0] for f in s), [int(f[1:]) for f in s]), n) for s, n in factors]
         return monoprop.PauliOperator(dict(paulis), modes)
 
     gates = [monoprop.ExpGate(operator([(g, -g.get("scale", 1) / 2)]), g["parameter"]) for g in job["gates"]]
-    repeats = steps if feature == "steps" else 1
-    circuit = monoprop.Circuit(gates[: len(gates) // repeats], modes, job["parameters"], ones)
     kind: Any = monoprop.MajoranaPropagator if is_fermionic else monoprop.PauliPropagator
     observable = operator([(term, term["coefficient"]) for term in job["observable"]])
-    peer = kind(observable, ones, cutoff=job.get("max_length") or job["max_weight"], lower_atol=job["min_coefficient"])
+    cutoff = job.get("max_length", 2 * modes) if is_fermionic else job.get("max_weight", modes)
+    rules = {"cutoff": cutoff, "lower_atol": job.get("min_coefficient")}
+    return gates, lambda: kind(observable, job.get("initial_state", []), **rules)
+
+
+def with_monoprop(job: Job, feature: str, steps: int) -> Timing:
+    import monoprop
+
+    gates, new_propagator = monoprop_parts(job)
+    repeats = steps if feature == "steps" else 1
+    step = gates[: len(gates) // repeats]
+    circuit = monoprop.Circuit(step, job["qubits"], job["parameters"], job.get("initial_state", []))
+    peer = new_propagator()
 
     laps = [time.perf_counter()]
     if feature == "gradient":
@@ -116,23 +128,51 @@ def with_monoprop(job: Job, feature: str, steps: int) -> Timing:
     return Timing(value, peer.size(), seconds, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10)
 
 
-def main(binary: str, processes: str, *names: str) -> None:
-    os.environ["monoprop_NUM_THREADS"] = processes  # noqa: SIM112
-    for name in names or ["ising-200k", "ising-10m", *HUBBARD]:
-        example = [binary, "example", name]
-        job = hubbard_quench(*HUBBARD[name]) if name in HUBBARD else json.loads(subprocess.check_output(example))
-        steps = STEPS[name.partition("-")[0]]
-        for feature in FEATURES:
-            ours = with_hashferry([binary, "solve", "--json", "-n", processes], job, feature, steps)
-            with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
-                peer = process.submit(with_monoprop, job, feature, steps).result()
-            if abs(ours.value - peer.value) > 1e-10:
-                print(f"{name} {feature}: the values differ: {ours.value} and {peer.value}")
-            labels = [f"build of {ours.terms:,} terms", feature] if feature == "gradient" else [feature]
-            for label, own, other in zip(labels, ours.seconds, peer.seconds, strict=True):
-                memory = f"{ours.memory_bytes >> 20} and {peer.memory_bytes >> 20} MiB"
-                print(f"{name} {label}: {own:.3f} and {other:.3f} s, {memory}, {other / own:.2f}x", flush=True)
+def named_job(name: str, binary: str, seed: int) -> Job:
+    if name in HUBBARD:
+        return hubbard_quench(*HUBBARD[name])
+    job: Job = shapes.draw(seed).get(name) or json.loads(subprocess.check_output([binary, "example", name]))
+    return job
+
+
+def compare(name: str, job: Job, feature: str, command: list[str], repeats: int) -> bool:
+    """Runs the two in turn, and returns whether their values agree."""
+    steps, runs = STEPS.get(name.partition("-")[0], 1), []
+    for _ in range(repeats):
+        ours = with_hashferry(command, job, feature, steps)
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+            peer = process.submit(with_monoprop, job, feature, steps).result()
+        runs.append((ours, peer))
+    labels = [f"build of {ours.terms:,} terms", feature] if feature == "gradient" else [feature]
+    for lap, label in enumerate(labels):
+        own, other = (statistics.median(run[side].seconds[lap] for run in runs) for side in (0, 1))
+        memory = f"{ours.memory_bytes >> 20} and {peer.memory_bytes >> 20} MiB"
+        print(f"{name} {label}: {own:.3f} and {other:.3f} s, {memory}, {other / own:.2f}x", flush=True)
+    if not (agree := abs(ours.value - peer.value) <= 1e-10):
+        print(f"{name} {feature}: the values differ: {ours.value} and {peer.value}")
+    return agree
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("hashferry")
+    parser.add_argument("processes")
+    names = f"of `hashferry example`, pauli shapes such as lattice-large, or {' and '.join(HUBBARD)}"
+    parser.add_argument("jobs", nargs="*", default=["ising-200k", "ising-10m", *HUBBARD], help=names)
+    parser.add_argument("--only", nargs="+", choices=FEATURES, default=FEATURES, help="gradient times the build too")
+    parser.add_argument("--seed", type=int, default=907, help="of the shapes")
+    parser.add_argument("--repeats", type=int, default=1)
+    given = parser.parse_args()
+    os.environ["monoprop_NUM_THREADS"] = given.processes  # noqa: SIM112
+    command, agree = [given.hashferry, "solve", "--json", "-n", given.processes], True
+    for name in given.jobs:
+        job = named_job(name, given.hashferry, given.seed)
+        # Only the Ising circuits and the quenches are made of equal steps.
+        known = FEATURES if name.partition("-")[0] in STEPS else ["gradient", "value"]
+        for feature in (feature for feature in given.only if feature in known):
+            agree &= compare(name, job, feature, command, given.repeats)
+    raise SystemExit(0 if agree else 1)
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()
