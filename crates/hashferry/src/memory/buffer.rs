@@ -128,6 +128,14 @@ impl<T: Plain> Buffer<T> {
         }
     }
 
+    /// Returns the pages that it has not reached since the last call. Scratch that is aged now and then keeps what it
+    /// uses again and again, which spares the faults of taking that anew.
+    pub(crate) fn age(&mut self) {
+        let len = std::mem::replace(&mut self.len, self.paid_len);
+        self.shrink_to_fit();
+        (self.len, self.paid_len) = (len, len);
+    }
+
     /// Empties the buffer, and returns all of its memory.
     pub fn release(&mut self) {
         self.clear();
@@ -153,7 +161,13 @@ impl<T: Plain> Buffer<T> {
         let huge = huge && page_size() * (page_size() / 8) == HUGE_PAGE_BYTES;
         // The huge page that holds the last element may reach well past it. That is charged whatever room the mapping
         // has, so that a buffer that was restored never comes to charge more than one that grew from nothing.
-        self.charge.resize((need + if huge && old > 0 { HUGE_PAGE_BYTES } else { 0 }) as u64)?;
+        let charge = (need + if huge && old > 0 { HUGE_PAGE_BYTES } else { 0 }) as u64;
+        if charge < self.charge.bytes() {
+            // It has aged, and still has the pages.
+            self.paid_len = need / size_of::<T>();
+            return Ok(());
+        }
+        self.charge.resize(charge)?;
         if mapped > old {
             self.pages.resize(mapped).map_err(|error| unmappable(mapped, error))?;
         }

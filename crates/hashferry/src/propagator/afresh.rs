@@ -68,7 +68,9 @@ impl Afresh {
     pub fn restore(world: &mut World, circuit: &Circuit) -> Result<Self> {
         let results = Remembered::restore(world)?;
         let mut run: Option<(Position, _)> = match world.saved().has("propagation")? {
-            true => world.restore_value("propagation")?.zip(Build::restore(world, circuit.words())?.map(Box::new)),
+            true => {
+                world.restore_value("propagation")?.zip(Build::restore_afresh(world, circuit.words())?.map(Box::new))
+            }
             false => None,
         };
         // Release 752b25e, which had no notes, counted the constant's square too.
@@ -160,8 +162,8 @@ impl<A: Algebra> Propagator<A> {
         // They are settled, so this needs no gate.
         let setting = setting(&self.circuit, &self.point, self.threshold, 0);
         let (pairs, largest_block) = (build.pairs(), build.largest_block() as u64);
-        let (terms, least) = (build.settle(setting)?, self.threshold.least());
-        let count = terms.coefficients().iter().filter(|coefficient| coefficient.abs() > least).count();
+        let (terms, least) = (build.settle(setting, &mut self.algebra)?, self.threshold.least());
+        let count = terms.coefficients().filter(|coefficient| coefficient.abs() > least).count();
         let mut sums = read(&mut self.algebra, terms)?;
         let own = sums.len();
         sums.extend([value(&mut self.algebra, terms)?, squares(&self.circuit, terms)?, count as f64]);
@@ -251,7 +253,7 @@ impl<A: Algebra> Propagator<A> {
             }
             _ => {
                 *run = None;
-                let (position, build) = start(world, circuit, point, self.threshold)?;
+                let (position, build) = start(world, circuit, point, self.threshold, &mut self.algebra)?;
                 *run = Some((Position { request, circuit: circuit.digest(), ..position }, build));
             }
         }
@@ -268,15 +270,13 @@ impl<A: Algebra> Propagator<A> {
     ) -> Result<()> {
         let circuit = part.unwrap_or(&self.circuit);
         let gates = circuit.gate_count();
-        let negligible = NEGLIGIBLE_IN_BUILD * self.threshold.least().min(self.circuit.unit());
+        let fades_under = NEGLIGIBLE_IN_BUILD * self.threshold.least().min(self.circuit.unit());
         loop {
             let (position, build) = self.state.afresh.run.as_mut().expect("it was started");
             let stop = stops.get(position.values.len()).copied();
-            let setting =
-                Setting { is_part: part.is_some(), ..setting(circuit, point, self.threshold, stop.unwrap_or(gates)) };
+            let setting = Setting { fades_under, ..setting(circuit, point, self.threshold, stop.unwrap_or(gates)) };
             if build.gates_done() < setting.end {
                 let pairs = build.pairs();
-                build.drop_faded_terms(negligible, &mut self.algebra)?;
                 build.step(world, setting, &mut self.algebra)?;
                 position.seconds += std::mem::replace(&mut self.clock, Instant::now()).elapsed().as_secs_f64();
                 world.show_progress(build.own_terms() as u64, build.gates_done() as u64, gates as u64);
@@ -286,12 +286,13 @@ impl<A: Algebra> Propagator<A> {
                     world.safe_point(|save| self.state.save(save))?;
                 }
             } else if stop.is_some() {
-                let mut sum = [value(&mut self.algebra, build.settle(setting)?)?];
+                let terms = build.settle(setting, &mut self.algebra)?;
+                let mut sum = [value(&mut self.algebra, terms)?];
                 world.all_reduce(&mut sum, |a, b| a + b)?;
                 position.values.push(sum[0]);
                 world.cheap_safe_point(|save| self.state.save(save))?;
             } else {
-                return build.settle(setting).map(drop);
+                return build.settle(setting, &mut self.algebra).map(drop);
             }
         }
     }
@@ -303,18 +304,19 @@ fn start(
     circuit: &Circuit,
     point: &Point<'_>,
     threshold: Threshold,
+    algebra: &mut dyn Algebra,
 ) -> Result<(Position, Box<Build>)> {
     // Another launch may ask for another point, so no journal may reach back past here.
     world.discard_journal();
     let setting = setting(circuit, point, threshold, circuit.gate_count());
     let mut build = Box::new(Build::start(world, setting)?);
-    let mut sum = [squares(circuit, build.settle(setting)?)?];
+    let mut sum = [squares(circuit, build.settle(setting, algebra)?)?];
     world.all_reduce(&mut sum, |a, b| a + b)?;
     Ok((Position { squares: sum[0], ..Position::default() }, build))
 }
 
 fn setting<'a>(circuit: &'a Circuit, point: &'a Point<'a>, threshold: Threshold, end: usize) -> Setting<'a> {
-    Setting { circuit, point, threshold: threshold.afresh(), is_recorded: false, end, is_part: false }
+    Setting { circuit, point, threshold: threshold.afresh(), is_recorded: false, end, fades_under: 0.0 }
 }
 
 fn value(algebra: &mut impl Algebra, terms: OwnTerms<'_>) -> Result<f64> {

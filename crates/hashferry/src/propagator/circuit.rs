@@ -179,6 +179,11 @@ impl Circuit {
         self.header.parameters
     }
 
+    /// The observable's, as they were written.
+    pub(super) fn term_count(&self) -> usize {
+        self.header.terms
+    }
+
     /// The gates that might act on a term.
     pub fn gate_count(&self) -> usize {
         self.header.gates

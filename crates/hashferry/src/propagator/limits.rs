@@ -26,10 +26,31 @@ pub const MOST_DISTINCT_ANGLES: usize = 8;
 const CLASS_SHARE: u64 = 8 * 4096;
 const LEAST_CLASS_LIMIT: u64 = 5120;
 
-/// A record takes about 100 bytes on its way, so a large stage's rounds go in slices: of this share of all terms, and
-/// of no fewer records for each rank than the least below.
-pub const LEAST_SLICE_SHARE: f64 = 1.0 / 8.0;
-pub const LEAST_SLICE_RECORDS: u64 = 2048;
+/// A stage is cut short before its terms are sent, if a sample shows a class of so many times that limit.
+pub const FLOOD_CLASSES: f64 = 4.0;
+
+/// Terms that are 0 are filed from the first stage at which they are one row in so many. Until then they cost less as rows
+/// than the questions about every new term would.
+pub const FILED_ONE_IN: u64 = 8;
+
+/// A sweep looks at keys by planes only if they have at most so many words, and if the rank has rows enough to pay for the
+/// tables. Either way gives the same bits.
+pub const MOST_PLANED_WORDS: usize = 8;
+pub const LEAST_PLANED_ROWS: usize = 8192;
+
+/// Every so many stages, a rank frees the scratch that they have not used. Freeing it after each would cost a fifth of a
+/// build's time in page faults.
+pub const AGING_STAGES: usize = 4;
+
+/// What a rank with so many terms sends in a pass. It holds that about three times over.
+pub fn pass_bytes(own_terms: u64) -> usize {
+    (4 * own_terms).clamp(128 << 10, 1 << 20) as usize
+}
+
+/// The terms that a block should come to, if the algebra asks for so many, on a rank with so many of its own.
+pub fn block_terms(asked: usize, own_terms: u64, words: usize) -> usize {
+    fewer_if_wide(asked.max((own_terms as usize / 256).min(2 * BLOCK_TERMS)), words)
+}
 
 /// Two slots of a block are read as one number.
 const MOST_CLASS_LIMIT: u64 = 1 << 24;

@@ -19,6 +19,7 @@ pub(crate) mod data;
 mod dealt;
 mod evaluation;
 mod limits;
+mod links;
 mod log;
 mod pace;
 mod plan;
@@ -263,7 +264,7 @@ impl<A: Algebra> Propagator<A> {
             threshold: self.threshold,
             is_recorded: true,
             end: gates,
-            is_part: false,
+            fades_under: 0.0,
         };
         let phase = std::mem::replace(&mut self.state.phase, Phase::Unbuilt);
         let earlier_phase = std::mem::discriminant(&phase);

@@ -9,6 +9,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::data::bits::{self, Reader, width_of};
 use super::data::forest::{Forest, Pair};
 use super::data::key;
+use super::links::Links;
 use super::plan::outline::Outline;
 use crate::{Budget, Buffer, Result, Save, World};
 
@@ -106,6 +107,7 @@ impl Ids {
 pub struct Record {
     pub stages: Stages,
     pub bytes: Buffer<u8>,
+    pub links: Links,
     /// The coefficients of this rank's visits in stage 0.
     pub seeds: Buffer<f64>,
     /// The most visits and pairs that were pushed at once.
@@ -115,16 +117,28 @@ pub struct Record {
 impl Record {
     pub fn new(world: &World) -> Self {
         let budget = world.budget();
-        Self { stages: Stages::new(budget), bytes: Buffer::new(budget), seeds: Buffer::new(budget), largest_block: 0 }
+        Self {
+            stages: Stages::new(budget),
+            bytes: Buffer::new(budget),
+            links: Links::new(budget),
+            seeds: Buffer::new(budget),
+            largest_block: 0,
+        }
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {
         Ok(Self {
             stages: Stages::restore(world)?,
             bytes: world.restore("recorded blocks")?,
+            links: Links::restore(world)?,
             seeds: world.restore("recorded seeds")?,
             largest_block: 0,
         })
+    }
+
+    /// Only its stages, which is all that a propagation afresh needs.
+    pub fn restore_outline(world: &mut World) -> Result<Self> {
+        Ok(Self { stages: Stages::restore(world)?, ..Self::new(world) })
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
@@ -132,6 +146,7 @@ impl Record {
             .append("own recorded stages", &self.stages.rows)
             .append("recorded blocks", &self.bytes)
             .append("recorded seeds", &self.seeds);
+        self.links.save(save);
     }
 
     /// The latest stage.
@@ -189,20 +204,6 @@ impl Record {
         Ok(())
     }
 
-    /// Appends each visit's earlier one, given in `width` halves of a word.
-    pub fn push_links(&mut self, earlier: &[u32], width: usize) -> Result<()> {
-        if earlier.is_empty() {
-            return Ok(());
-        }
-        let ids = || earlier.chunks_exact(width).map(|id| id.iter().rfold(0, |id, &half| id << 32 | u64::from(half)));
-        let id_bits = width_of(ids().fold(0, |all, id| all | id));
-        let linked = ids().filter(|&id| id != 0).count();
-        bits::append(&mut self.bytes, 8 + earlier.len() + linked * id_bits as usize, |writer| {
-            writer.put(id_bits.into(), 8);
-            ids().for_each(|id| writer.put_optional(id != 0, id, id_bits));
-        })
-    }
-
     /// The last stage's blocks.
     pub fn last_blocks(&self) -> impl Iterator<Item = RecordedBlock<'_>> {
         let stage = self.last();
@@ -214,15 +215,11 @@ impl Record {
         })
     }
 
-    /// For each of the last stage's visits in turn, the id of the one before, or 0.
-    pub fn last_links(&self) -> impl FnMut() -> u64 {
-        let mut reader = Reader::new(&self.bytes[self.last().links_start as usize..]);
-        let id_bits = reader.take(8) as u32;
-        move || reader.take_optional(id_bits).1
-    }
-
     /// Frees the last stage.
     pub fn pop(&mut self) {
+        if self.last().visits > 0 {
+            self.links.pop();
+        }
         self.bytes.truncate(self.last().start as usize);
         self.bytes.shrink_to_fit();
         self.stages.truncate(self.stages.len() - 1);

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::afresh::Afresh;
-use super::build::Build;
+use super::build::{Build, released};
 use super::log::Log;
 use super::plan::Plan;
 use super::prune::Prune;
@@ -121,6 +121,11 @@ fn saved_origin(world: &mut World) -> Result<Option<Origin>> {
 
 fn restore_phase(world: &mut World, circuit: &Circuit, progress: &mut Progress, is_afresh: bool) -> Result<Phase> {
     let words = circuit.words();
+    if !is_afresh && released::is_unfinished(world)? {
+        world.discard_saved_work();
+        progress.summary = None;
+        return Ok(Phase::Unbuilt);
+    }
     Ok(if !is_afresh && let Some(build) = Build::restore(world, words)? {
         Phase::Building(Box::new(build))
     } else if let Some(prune) = Prune::restore(world, words)? {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::data::bits::set_bits;
-use super::data::key::{KeyMap, flip};
+use super::data::key::{KeyMaps, flip};
 use super::{Angle, Circuit};
 use crate::Result;
 
@@ -39,10 +39,20 @@ impl Tests {
         &self.0
     }
 
-    /// Makes one of the maps, which was 0, give the mask of the gates that act on a key.
-    pub fn add_to<const N: usize>(&self, maps: &mut KeyMap<N>, map: usize) {
+    /// Makes one of the maps give the mask of the gates that act on a key.
+    pub fn set_in(&self, maps: &mut KeyMaps, map: usize) {
+        maps.clear(map);
         for (word, columns) in &self.0 {
             maps.add(map, (64 * *word as u32..).zip(columns.iter().copied()).filter(|&(_, gates)| gates != 0));
+        }
+    }
+
+    /// Sets a bit for each byte of a key that some gate tests.
+    pub fn mark_bytes(&self, places: &mut [u64]) {
+        for (word, columns) in &self.0 {
+            for (byte, _) in columns.chunks(8).enumerate().filter(|(_, gates)| gates.iter().any(|&gates| gates != 0)) {
+                places[word / 8] |= 1 << (8 * (word % 8) + byte);
+            }
         }
     }
 

@@ -17,7 +17,7 @@ const SHAPES: [Shape; 6] = [
     |source, owner, size| (300_000 + mixed(source, owner) % 100_000) / size,
     |source, owner, size| if owner == (source + 1) % size { 400_000 } else { 0 },
     |source, owner, size| if owner == size / 2 && source % 3 != 1 { 150_000 } else { mixed(source, owner) % 3 },
-    |source, owner, _| if mixed(source, owner) % 23 == 0 { mixed(owner, source) % 90_000 } else { 1 },
+    |source, owner, _| if mixed(source, owner).is_multiple_of(23) { mixed(owner, source) % 90_000 } else { 1 },
 ];
 
 fn lane(source: u32, owner: u32, bytes: u32) -> impl Iterator<Item = u8> {

@@ -73,13 +73,7 @@ impl Algebra for Strings {
     }
 
     fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {
-        for (worth, key) in worths.iter_mut().zip(keys.chunks_exact(self.negative.len())) {
-            *worth = 0.0;
-            if key.iter().all(|&word| self.flips(word) == 0) {
-                let odd = key.iter().zip(&self.negative).fold(0, |odd, (word, negative)| odd ^ word & negative);
-                *worth = if odd.count_ones() % 2 == 0 { 1.0 } else { -1.0 };
-            }
-        }
+        worth(self, keys, worths);
         Ok(())
     }
 }
@@ -102,10 +96,51 @@ fn signs(shift: &[u64], keys: &[u64], is_negative: &mut [bool]) {
     }
 }
 
+/// Gives a function each key, and the place for its answer. With a constant number of words, its loops unroll.
+#[inline(always)]
+fn each_key<T>(keys: &[u64], words: usize, answers: &mut [T], answer: impl Fn(&[u64]) -> T) {
+    #[inline(always)]
+    fn with<T>(keys: &[u64], words: usize, answers: &mut [T], answer: impl Fn(&[u64]) -> T) {
+        for (place, key) in answers.iter_mut().zip(keys.chunks_exact(words)) {
+            *place = answer(key);
+        }
+    }
+    match words {
+        1 => with(keys, 1, answers, answer),
+        2 => with(keys, 2, answers, answer),
+        3 => with(keys, 3, answers, answer),
+        4 => with(keys, 4, answers, answer),
+        _ => with(keys, words, answers, answer),
+    }
+}
+
 #[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
 fn keep(words: usize, most: u32, keys: &[u64], is_kept: &mut [bool]) {
-    for (is_kept, key) in is_kept.iter_mut().zip(keys.chunks_exact(words)) {
-        let weight: u32 = key.iter().map(|&word| axes(word)).map(|(x, z)| (x | z).count_ones()).sum();
-        *is_kept = (weight <= most) | is_diagonal(key);
-    }
+    each_key(
+        keys,
+        words,
+        is_kept,
+        #[inline(always)]
+        |key| {
+            let weight: u32 = key.iter().map(|&word| axes(word)).map(|(x, z)| (x | z).count_ones()).sum();
+            (weight <= most) | is_diagonal(key)
+        },
+    );
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
+fn worth(strings: &Strings, keys: &[u64], worths: &mut [f64]) {
+    each_key(
+        keys,
+        strings.negative.len(),
+        worths,
+        #[inline(always)]
+        |key| {
+            if key.iter().fold(0, |flips, &word| flips | strings.flips(word)) != 0 {
+                return 0.0;
+            }
+            let odd = key.iter().zip(&strings.negative).fold(0, |odd, (word, negative)| odd ^ word & negative);
+            if odd.count_ones() % 2 == 0 { 1.0 } else { -1.0 }
+        },
+    );
 }

@@ -32,7 +32,7 @@ impl<A: Algebra> Propagator<A> {
             })?;
             if has_terms {
                 *run = None;
-                *run = Some(start(world, part, point, self.threshold)?);
+                *run = Some(start(world, part, point, self.threshold, &mut self.algebra)?);
             } else {
                 require!(run.as_ref().is_some_and(|(at, _)| at.passed.is_some()), "a part follows one that was passed");
             }

@@ -1,394 +1,432 @@
 //! Takes a few whole classes through a stage's gates, in the cache, and finds their pairs.
+//!
+//! A term that is large enough to ask is *awake*, and waits in the list of the next gate that acts on it. Any other
+//! costs nothing until a pair names it, and only then gets the cosines that it is due.
+
+use std::hint::select_unpredictable;
 
 use multiversion::multiversion;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::classes::mix;
+use super::arrivals::Arrival;
+use super::fingerprint::{Fingerprint, MASK};
 use super::first_order::FirstOrder;
-use super::messages::Term;
-use super::rotations::Rotations;
-use super::threshold::Threshold;
+use super::gates::Gates;
+use super::lens::Numbers;
+use super::terms::Terms;
 use crate::error::require;
 use crate::propagator::Algebra;
-use crate::propagator::data::bits::set_bits;
 use crate::propagator::data::forest::Pair;
-use crate::propagator::data::key::{self, KeyMap, flip};
-use crate::propagator::limits::{BLOCK_TERMS, STAGE_GATES};
-use crate::propagator::window::after;
-use crate::{Budget, Buffer, Result, prefetch};
+use crate::propagator::data::key;
+use crate::propagator::limits::STAGE_GATES;
+use crate::propagator::window::{after, before};
+use crate::{Budget, Buffer, Result};
 
-const NONE: u32 = u32::MAX;
+pub const NONE: u32 = u32::MAX;
+
+/// In place of the next term of a list: this one is in none.
+const ASLEEP: u32 = u32::MAX - 1;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Cell {
     pub value: f64,
-    /// The value before the last gate that acted on it.
-    before: f64,
-    /// The gates that act on it, less those that have paired it.
-    mask: u64,
-    /// Linear in the key.
-    hash: u32,
+    /// The gates that act on it and have yet to.
+    pub mask: u64,
+    low: u64,
+    high: u32,
     /// Its number among the terms that have been paired.
-    visit: u32,
+    pub visit: u32,
 }
 
-/// A term's first order, like its cell's value.
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-pub struct FirstOrderCell {
-    pub value: FirstOrder,
-    before: FirstOrder,
-}
+impl Cell {
+    #[inline(always)]
+    fn new(value: f64, mask: u64, Fingerprint { low, high }: Fingerprint) -> Self {
+        Self { value, mask, low, high, visit: NONE }
+    }
 
-/// A stage's gates, in the forms that blocks need.
-pub struct Gates<'a> {
-    rotations: &'a Rotations,
-    threshold: Threshold,
-    /// Whether the terms come with them.
-    pub has_first_orders: bool,
-    /// From a key to its mask and its hash.
-    maps: &'a KeyMap<2>,
-    /// Each gate's shift, and its images.
-    shifts: Vec<u64>,
-    images: Vec<[u64; 2]>,
-}
+    #[inline(always)]
+    pub fn print(&self) -> Fingerprint {
+        Fingerprint { low: self.low, high: self.high }
+    }
 
-impl<'a> Gates<'a> {
-    pub fn new(
-        rotations: &'a Rotations,
-        threshold: Threshold,
-        has_first_orders: bool,
-        words: usize,
-        maps: &'a mut KeyMap<2>,
-    ) -> Self {
-        maps.clear();
-        rotations.window.tests.add_to(maps, 0);
-        maps.add(1, (0..64 * words as u32).map(|bit| (bit, mix(u64::from(bit) + 1))));
-        let mut shifts = vec![0; words * rotations.window.len()];
-        shifts.chunks_mut(words).zip(rotations.window.shifts()).for_each(|(key, bits)| flip(key, bits));
-        let images = rotations.window.shifts().map(|bits| maps.of_bits(bits)).collect();
-        Self { rotations, threshold, has_first_orders, maps, shifts, images }
+    #[inline(always)]
+    fn has(&self, print: Fingerprint) -> bool {
+        (self.low ^ print.low) | u64::from(self.high ^ print.high) == 0
     }
 }
 
 /// The terms that arrived come first, and then those that pairs made.
 pub struct Block {
-    words: usize,
-    pub keys: Buffer<u64>,
+    pub words: usize,
     pub cells: Buffer<Cell>,
+    /// Only those of terms that have been awake or paired are set.
+    pub keys: Buffer<u64>,
     /// One for each cell, or none.
-    pub first_orders: Buffer<FirstOrderCell>,
-    /// For each term, the one that arrived and that it stems from.
-    pub origins: Buffer<u32>,
-    /// For each 64 terms and each gate, the terms that it acts on.
-    acting: Buffer<[u64; STAGE_GATES]>,
-    /// Terms by hash, with open addressing.
+    pub first_orders: Buffer<FirstOrder>,
+    /// For each term: its class, and the next term of its list.
+    pub classes: Buffer<u32>,
+    next: Buffer<u32>,
+    /// The first term of each gate's list. The last list takes those that fall asleep, and is never read.
+    firsts: [u32; STAGE_GATES + 1],
+    /// Terms by fingerprint, with open addressing. It is so empty that the first slot is nearly always right.
     index: Buffer<u32>,
     /// The term of each visit. Visits are numbered as pairs first name them.
     pub visits: Buffer<u32>,
     pub pairs: Buffer<Pair>,
+    /// At one gate: the terms that are awake or paired, those that ask, and the partners that some of them have found.
+    acting: Buffer<u32>,
     askers: Buffer<u32>,
-    asker_keys: Buffer<u64>,
-    partner_keys: Buffer<u64>,
-    is_kept: Vec<bool>,
-    is_negative: Vec<bool>,
+    found: Buffer<[u32; 2]>,
+    /// What the algebra is asked about, and what it answers.
+    shown_keys: Buffer<u64>,
+    verdicts: Vec<bool>,
+}
+
+/// What stays the same through a block.
+#[derive(Clone, Copy)]
+struct Course<'a> {
+    gates: &'a Gates<'a>,
+    words: usize,
+    has_first_orders: bool,
 }
 
 impl Block {
     pub fn new(budget: &Budget, words: usize) -> Self {
+        let [classes, next, index, visits, acting, askers] = [(); 6].map(|()| Buffer::new(budget));
         Self {
             words,
-            keys: Buffer::new(budget),
             cells: Buffer::new(budget),
+            keys: Buffer::new(budget),
             first_orders: Buffer::new(budget),
-            origins: Buffer::new(budget),
-            acting: Buffer::new(budget),
-            index: Buffer::new(budget),
-            visits: Buffer::new(budget),
+            classes,
+            next,
+            firsts: [NONE; STAGE_GATES + 1],
+            index,
+            visits,
             pairs: Buffer::new(budget),
-            askers: Buffer::new(budget),
-            asker_keys: Buffer::new(budget),
-            partner_keys: Buffer::new(budget),
-            is_kept: Vec::new(),
-            is_negative: Vec::new(),
+            acting,
+            askers,
+            found: Buffer::new(budget),
+            shown_keys: Buffer::new(budget),
+            verdicts: Vec::new(),
         }
     }
 
-    /// Runs the terms at some offsets of `arrived`. Returns false if they grew past `most_terms`.
+    /// Runs some terms, which are expected to grow to so many. Returns the gate at which they grew past the most, if any.
     pub fn run(
         &mut self,
-        arrived: &[u8],
-        offsets: &[u64],
+        (terms, arrivals): (&Terms, &[Arrival]),
         gates: &Gates<'_>,
         algebra: &mut dyn Algebra,
-        most_terms: usize,
-    ) -> Result<bool> {
-        run(self, arrived, offsets, gates, algebra, most_terms)
-    }
-
-    /// Must come before so many terms are added.
-    #[inline(always)]
-    fn make_room(&mut self, more: usize) -> Result<()> {
-        let terms = self.cells.len() + more;
-        self.acting.resize(terms.div_ceil(64).max(self.acting.len()), [0; STAGE_GATES])?;
-        if 8 * terms > 5 * self.index.len() {
-            self.index.clear();
-            self.index.resize((2 * terms).next_power_of_two(), NONE)?;
-            let index = &mut self.index[..];
-            for (term, cell) in self.cells.iter().enumerate() {
-                index[find(index, cell.hash, |_| false)] = term as u32;
-            }
+        [expected, most]: [usize; 2],
+    ) -> Result<Option<usize>> {
+        if arrivals.len() > most {
+            return Ok(Some(0));
         }
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn load(&mut self, arrived: &[u8], offsets: &[u64], gates: &Gates<'_>, words: usize) -> Result<()> {
-        // The next block is likely to grow as the last did.
-        let slots = (2 * self.cells.len()).min(2 * BLOCK_TERMS).max(2 * offsets.len()).next_power_of_two();
-        self.cells.clear();
-        self.acting.clear();
-        self.visits.clear();
-        self.pairs.clear();
         self.index.clear();
-        self.index.resize(slots, NONE)?;
-        self.make_room(offsets.len())?;
-        self.cells.set_len(offsets.len())?;
-        self.keys.set_len(offsets.len() * words)?;
-        self.origins.set_len(offsets.len())?;
-        self.origins.iter_mut().zip(0..).for_each(|(origin, term)| *origin = term);
-        let (cells, index, acting) = (&mut self.cells[..], &mut self.index[..], &mut self.acting[..]);
-        for &offset in offsets {
-            prefetch(arrived, offset as usize);
-            prefetch(arrived, offset as usize + 32);
+        self.index.resize((3 * expected.clamp(arrivals.len(), most)).next_power_of_two(), NONE)?;
+        load(self, terms, arrivals, gates)?;
+        match (self.words, gates.has_first_orders) {
+            (1, false) => pass_gates::<1>(self, gates, algebra, most),
+            (2, false) => pass_gates::<2>(self, gates, algebra, most),
+            (3, false) => pass_gates::<3>(self, gates, algebra, most),
+            (4, false) => pass_gates::<4>(self, gates, algebra, most),
+            _ => pass_gates::<0>(self, gates, algebra, most),
         }
-        for (term, key) in self.keys.chunks_exact_mut(words).enumerate() {
-            let record = Term(&arrived[offsets[term] as usize..]);
-            let ([mask, hash], _) = gates.maps.of_packed(record.key());
-            key::unpack(record.key(), key);
-            cells[term] = Cell { value: record.value(), before: 0.0, mask, hash: hash as u32, visit: NONE };
-            index[find(index, hash as u32, |_| false)] = term as u32;
-            note_acting(acting, term, mask);
-        }
-        self.first_orders.clear();
-        if gates.has_first_orders { self.load_first_orders(arrived, offsets) } else { Ok(()) }
     }
 
-    /// Like all code for first orders it is out of line, so that other jobs never bring it into memory.
-    #[inline(never)]
-    fn load_first_orders(&mut self, arrived: &[u8], offsets: &[u64]) -> Result<()> {
-        offsets.iter().try_for_each(|&offset| {
-            let value = Term(&arrived[offset as usize..]).first_order(self.words);
-            self.first_orders.push(FirstOrderCell { value, ..FirstOrderCell::default() })
-        })
+    pub fn age(&mut self) {
+        let Self { classes, next, index, visits, acting, askers, .. } = self;
+        [classes, next, index, visits, acting, askers].into_iter().for_each(Buffer::age);
+        self.cells.age();
+        self.keys.age();
+        self.first_orders.age();
+        self.pairs.age();
     }
 
-    #[inline(never)]
-    fn scale_with_first_orders(&mut self, gate: usize, gates: &Gates<'_>) -> Result<()> {
-        self.scale::<true>(gate, gates)
-    }
-
-    /// Scales the terms that a gate acts on, and lists those that are large enough to ask.
     #[inline(always)]
-    fn scale<const HAS_FIRST_ORDERS: bool>(&mut self, gate: usize, gates: &Gates<'_>) -> Result<()> {
-        let ((sin, cos), raised_sine) = (gates.rotations.turns[gate], gates.rotations.raised_sine(gate));
-        let (first_orders, least) = (&mut self.first_orders[..], gates.threshold.least());
-        self.askers.set_len(self.cells.len() + 1)?;
-        let (cells, askers, mut count) = (&mut self.cells[..], &mut self.askers[..], 0);
-        for (row, acting) in self.acting.iter().enumerate() {
-            for term in set_bits(acting[gate % STAGE_GATES]).map(|bit| 64 * row + bit) {
-                let cell = &mut cells[term];
-                (cell.before, cell.value) = (cell.value, cell.value * cos);
-                let mut asks = raised_sine * cell.before.abs() > least;
-                if HAS_FIRST_ORDERS {
-                    let cell = &mut first_orders[term];
-                    (cell.before, cell.value) = (cell.value, cell.value.times(cos));
-                    asks |= sin.abs() * cell.before.size() > least;
-                }
-                askers[count] = term as u32;
-                count += usize::from(asks);
-            }
-        }
-        self.askers.truncate(count);
+    fn set_len(&mut self, terms: usize, words: usize) -> Result<()> {
+        self.cells.set_len(terms)?;
+        self.keys.set_len(terms * words)?;
+        self.classes.set_len(terms)?;
+        self.next.set_len(terms)
+    }
+
+    #[cold]
+    fn grow_index(&mut self, terms: usize) -> Result<()> {
+        self.index.clear();
+        self.index.resize((3 * terms).next_power_of_two(), NONE)?;
+        let index = &mut self.index[..];
+        self.cells.iter().zip(0..).for_each(|(cell, term)| insert(index, cell.print(), term));
         Ok(())
     }
 
-    /// Asks the algebra about some of the askers.
+    /// Lists the terms that are awake at a gate, and those of them that are large enough to ask there.
+    #[inline(always)]
+    fn find_askers(&mut self, gate: usize, course: Course<'_>) -> Result<()> {
+        self.acting.set_len(self.cells.len())?;
+        self.askers.set_len(self.cells.len())?;
+        let (cells, first_orders, next) = (&self.cells[..], &self.first_orders[..], &self.next[..]);
+        let (acting, askers, mut counts) = (&mut self.acting[..], &mut self.askers[..], (0, 0));
+        let (sines, least, mut term) = (course.gates.sines[gate], course.gates.threshold.least(), self.firsts[gate]);
+        while term != NONE {
+            let asks = sines.let_value_ask(cells[term as usize].value, least)
+                | (course.has_first_orders && sines.let_first_order_ask(first_orders[term as usize], least));
+            (acting[counts.0], askers[counts.1]) = (term, term);
+            (counts, term) = ((counts.0 + 1, counts.1 + usize::from(asks)), next[term as usize]);
+        }
+        self.acting.truncate(counts.0);
+        self.askers.truncate(counts.1);
+        Ok(())
+    }
+
+    /// Of so many askers from `first` on, lists in `found` those whose partners the algebra keeps.
     #[inline(always)]
     fn consult(&mut self, first: usize, count: usize, shift: &[u64], algebra: &mut dyn Algebra) -> Result<()> {
         let words = shift.len();
-        self.asker_keys.set_len(count * words)?;
-        self.partner_keys.set_len(count * words)?;
-        self.is_kept.resize(count, false);
-        self.is_negative.resize(count, false);
-        let keys = &self.keys[..];
-        let copies = self.asker_keys.chunks_exact_mut(words).zip(self.partner_keys.chunks_exact_mut(words));
-        for ((own, partner), &asker) in copies.zip(&self.askers[first..]) {
-            let key = &keys[asker as usize * words..][..words];
-            (0..words).for_each(|word| (own[word], partner[word]) = (key[word], key[word] ^ shift[word]));
+        self.shown_keys.set_len(count * words)?;
+        self.found.set_len(count)?;
+        let (keys, askers) = (&self.keys[..], &self.askers[first..][..count]);
+        for (partner, &asker) in self.shown_keys.chunks_exact_mut(words).zip(askers) {
+            add(&keys[asker as usize * words..][..words], shift, partner);
         }
-        algebra.keep(&self.partner_keys, &mut self.is_kept)?;
-        algebra.signs(shift, &self.asker_keys, &mut self.is_negative)?;
+        algebra.keep(&self.shown_keys, &mut self.verdicts[..count])?;
+        let (found, mut kept) = (&mut self.found[..], 0);
+        for (&asker, &is_kept) in askers.iter().zip(&self.verdicts) {
+            found[kept][0] = asker;
+            kept += usize::from(is_kept);
+        }
+        self.found.truncate(kept);
+        Ok(())
+    }
+
+    /// Finds or makes the partner of each of those, and keeps each pair once.
+    #[inline(always)]
+    fn find_partners(&mut self, gate: usize, course: Course<'_>) -> Result<()> {
+        let (mut terms, mut count) = (self.cells.len(), 0);
+        if 2 * (terms + self.found.len()) > self.index.len() {
+            self.grow_index(terms + self.found.len())?;
+        }
+        self.set_len(terms + self.found.len(), course.words)?;
+        let (cells, index, found) = (&mut self.cells[..], &mut self.index[..], &mut self.found[..]);
+        let (classes, next, images) = (&mut self.classes[..], &mut self.next[..], course.gates.images[gate]);
+        for entry in 0..found.len() {
+            let asker = found[entry][0] as usize;
+            let (mask, print) = (cells[asker].mask, cells[asker].print().plus(Fingerprint::of(images)));
+            // The partner is made just past the end, so that a vacant slot finds it as a taken one would.
+            cells[terms] = Cell::new(0.0, (mask ^ images[MASK]) & after(gate), print);
+            (classes[terms], next[terms]) = (classes[asker], ASLEEP);
+            let mut slot = first_slot(index, print);
+            while !cells[(index[slot] as usize).min(terms)].has(print) {
+                slot = (slot + 1) & (index.len() - 1);
+            }
+            let partner = (index[slot] as usize).min(terms);
+            (index[slot], found[count]) = (partner as u32, [asker as u32, partner as u32]);
+            terms += usize::from(partner == terms);
+            count += (mask >> gate & 1) as usize;
+            cells[asker].mask = mask & !(1 << gate);
+            cells[partner].mask &= !(1 << gate);
+        }
+        self.found.truncate(count);
+        self.set_len(terms, course.words)
+    }
+
+    /// Gives the partners their keys, and has the algebra find the pairs' signs.
+    #[inline(always)]
+    fn find_signs(&mut self, shift: &[u64], algebra: &mut dyn Algebra) -> Result<()> {
+        let (words, count) = (shift.len(), self.found.len());
+        self.shown_keys.truncate(count * words);
+        let keys = &mut self.keys[..];
+        for (shown, &[asker, partner]) in self.shown_keys.chunks_exact_mut(words).zip(self.found.iter()) {
+            shown.copy_from_slice(&keys[asker as usize * words..][..words]);
+            add(shown, shift, &mut keys[partner as usize * words..][..words]);
+        }
+        algebra.signs(shift, &self.shown_keys, &mut self.verdicts[..count])?;
         // A rule that is not opposite on a pair would give a wrong value in silence, so each block tries its first.
         if self.pairs.is_empty() {
             let mut partner = [false];
-            algebra.signs(shift, &self.partner_keys[..words], &mut partner)?;
+            algebra.signs(shift, &keys[self.found[0][1] as usize * words..][..words], &mut partner)?;
             require!(
-                partner[0] != self.is_negative[0],
+                partner[0] != self.verdicts[0],
                 "the sign rule must give opposite answers for key and key ^ shift"
             );
         }
         Ok(())
     }
 
-    /// Pairs the askers that were last consulted about.
+    /// Turns the pairs that were found, and numbers their visits.
     #[inline(always)]
-    fn pair(&mut self, first: usize, count: usize, gate: usize, gates: &Gates<'_>, words: usize) -> Result<()> {
-        self.make_room(count)?;
-        let (mut terms, mut visit_count, mut pair_count) = (self.cells.len(), self.visits.len(), self.pairs.len());
-        self.cells.set_len(terms + count)?;
-        self.keys.set_len((terms + count) * words)?;
-        self.origins.set_len(terms + count)?;
-        self.visits.set_len(visit_count + 2 * count + 1)?;
-        self.pairs.set_len(pair_count + count)?;
-        let (cells, keys, index) = (&mut self.cells[..], &mut self.keys[..], &mut self.index[..]);
-        let (acting, visits, pairs) = (&mut self.acting[..], &mut self.visits[..], &mut self.pairs[..]);
-        let origins = &mut self.origins[..];
-        let ([shift_mask, shift_hash], sin) = (gates.images[gate], gates.rotations.turns[gate].0);
-        let verdicts = self.is_kept.iter().zip(&self.is_negative);
-        let asks = self.askers[first..].iter().zip(self.partner_keys.chunks_exact(words)).zip(verdicts);
-        for ((&asker, wanted), (&is_kept, &is_negative)) in asks {
-            let Cell { mask, hash, .. } = cells[asker as usize];
-            if !is_kept || mask >> gate & 1 == 0 {
-                continue;
-            }
-            let hash = hash ^ shift_hash as u32;
-            let is_wanted = |term: usize| {
-                let key = &keys[term * words..][..words];
-                (0..words).fold(0, |differing, word| differing | key[word] ^ wanted[word]) == 0
+    fn rotate(&mut self, gate: usize, course: Course<'_>) -> Result<()> {
+        let (count, mut acting_count, mut visit_count) = (self.found.len(), self.acting.len(), self.visits.len());
+        self.acting.set_len(acting_count + count)?;
+        self.visits.set_len(visit_count + 2 * count)?;
+        let (cells, next, acting, visits) =
+            (&mut self.cells[..], &self.next[..], &mut self.acting[..], &mut self.visits[..]);
+        let (Gates { rotations, threshold, .. }, cosines) = (course.gates, course.gates.cosines.lookup());
+        let ((sin, cos), only_marks) = (rotations.turns[gate], threshold.only_marks());
+        let found = self.found.iter().zip(&self.verdicts);
+        for (pair, (&[asker, partner], &is_negative)) in self.pairs.extend_by(count)?.iter_mut().zip(found) {
+            let (own, other) = (cells[asker as usize], cells[partner as usize]);
+            let (a, b) = (own.value, other.value * cosines(other.mask & before(gate))[0]);
+            let sin = f64::from_bits(sin.to_bits() ^ u64::from(is_negative) << 63);
+            let values = match only_marks {
+                true => [(cos * a).max(sin.abs() * b), (cos * b).max(sin.abs() * a)],
+                false => [cos * a - sin * b, cos * b + sin * a],
             };
-            let slot = find(index, hash, is_wanted);
-            if index[slot] == NONE {
-                let mask = (mask ^ shift_mask) & after(gate);
-                cells[terms] = Cell { value: 0.0, before: 0.0, mask, hash, visit: NONE };
-                keys[terms * words..][..words].copy_from_slice(wanted);
-                note_acting(acting, terms, mask);
-                (index[slot], origins[terms]) = (terms as u32, origins[asker as usize]);
-                terms += 1;
-            }
-            let ends = std::hint::select_unpredictable(is_negative, [index[slot], asker], [asker, index[slot]]);
-            let gains = [-sin * cells[ends[1] as usize].before, sin * cells[ends[0] as usize].before];
-            let mut numbers = [0; 2];
-            for side in 0..2 {
-                let cell = &mut cells[ends[side] as usize];
-                cell.value = if gates.threshold.only_marks() {
-                    cell.value.max(gains[side].abs())
-                } else {
-                    cell.value + gains[side]
-                };
-                cell.mask &= !(1 << gate);
-                visits[visit_count] = ends[side];
-                numbers[side] = cell.visit.min(visit_count as u32);
-                visit_count += usize::from(cell.visit == NONE);
-                cell.visit = numbers[side];
-            }
-            pairs[pair_count] = Pair { from: numbers[0], to: numbers[1], gate: gate as u32 };
-            pair_count += 1;
+            [cells[asker as usize].value, cells[partner as usize].value] = values;
+            acting[acting_count] = partner;
+            acting_count += usize::from(next[partner as usize] == ASLEEP);
+            let ends = select_unpredictable(is_negative, [partner, asker], [asker, partner]);
+            let mut number = |end: u32| {
+                let visit = &mut cells[end as usize].visit;
+                (visits[visit_count], *visit) = (end, (*visit).min(visit_count as u32));
+                visit_count += usize::from(*visit == visit_count as u32);
+                *visit
+            };
+            *pair = Pair { from: number(ends[0]), to: number(ends[1]), gate: gate as u32 };
         }
-        self.cells.truncate(terms);
-        self.keys.truncate(terms * words);
-        self.origins.truncate(terms);
+        self.acting.truncate(acting_count);
         self.visits.truncate(visit_count);
-        self.pairs.truncate(pair_count);
         Ok(())
     }
 
-    /// Hands first orders along the pairs from `first` on, which are all those of one gate.
+    /// Hands first orders along the pairs that were found, before their values are turned.
     #[inline(never)]
-    fn pair_first_orders(&mut self, first: usize, gate: usize, rotations: &Rotations) -> Result<()> {
-        self.first_orders.resize(self.cells.len(), FirstOrderCell::default())?;
-        let (cells, visits, first_orders) = (&self.cells[..], &self.visits[..], &mut self.first_orders[..]);
-        let (sin, raise) = (rotations.turns[gate].0, rotations.raises[gate]);
-        for pair in &self.pairs[first..] {
-            let ends = [pair.from, pair.to].map(|visit| visits[visit as usize] as usize);
-            let gains = ends.map(|end| first_orders[end].before.times(sin).and(raise.times(cells[end].before)));
-            for (end, gain) in [(ends[0], gains[1].times(-1.0)), (ends[1], gains[0])] {
-                first_orders[end].value = first_orders[end].value.and(gain);
-            }
+    fn rotate_first_orders(&mut self, gate: usize, gates: &Gates<'_>) -> Result<()> {
+        self.first_orders.resize(self.cells.len(), FirstOrder::default())?;
+        let (cells, first_orders, cosines) = (&self.cells[..], &mut self.first_orders[..], gates.cosines.lookup());
+        let ((sin, cos), raise) = (gates.rotations.turns[gate], gates.rotations.raises[gate]);
+        for (ends, &is_negative) in self.found.iter().zip(&self.verdicts) {
+            let ends = ends.map(|end| end as usize);
+            let due = ends.map(|end| cosines(cells[end].mask & before(gate))[0]);
+            let olds = [0, 1].map(|side| first_orders[ends[side]].times(due[side]));
+            let gains = [0, 1].map(|side| olds[side].times(sin).and(raise.times(cells[ends[side]].value * due[side])));
+            let sign = if is_negative { -1.0 } else { 1.0 };
+            first_orders[ends[0]] = olds[0].times(cos).and(gains[1].times(-sign));
+            first_orders[ends[1]] = olds[1].times(cos).and(gains[0].times(sign));
         }
         Ok(())
+    }
+
+    /// Scales the terms that a gate has not paired, and moves all that are still awake on to their next gates.
+    #[inline(always)]
+    fn move_on(&mut self, gate: usize, course: Course<'_>) {
+        let (cells, first_orders, next) = (&mut self.cells[..], &mut self.first_orders[..], &mut self.next[..]);
+        let (factors, sines) = ([1.0, course.gates.rotations.turns[gate].1], course.gates.sines_from[gate + 1]);
+        let least = course.gates.threshold.least();
+        for &term in self.acting.iter() {
+            let cell = &mut cells[term as usize];
+            let factor = factors[(cell.mask >> gate & 1) as usize];
+            (cell.value, cell.mask) = (cell.value * factor, cell.mask & after(gate));
+            let mut is_awake = sines.let_value_ask(cell.value, least);
+            if course.has_first_orders {
+                first_orders[term as usize] = first_orders[term as usize].times(factor);
+                is_awake |= sines.let_first_order_ask(first_orders[term as usize], least);
+            }
+            next[term as usize] = enlist(&mut self.firsts, term, select_unpredictable(is_awake, cell.mask, 0));
+        }
     }
 }
 
-/// The slot of the term that `is_wanted`, or else a vacant one.
+/// Sets a key to another one moved by a shift.
 #[inline(always)]
-fn find(index: &[u32], hash: u32, is_wanted: impl Fn(usize) -> bool) -> usize {
-    let mut slot = ((u64::from(hash.wrapping_mul(0x9E37_79B9)) * index.len() as u64) >> 32) as usize;
-    while index[slot] != NONE && !is_wanted(index[slot] as usize) {
+fn add(key: &[u64], shift: &[u64], sum: &mut [u64]) {
+    let (fours, rest) = sum.as_chunks_mut::<4>();
+    for ((sum, &key), &shift) in fours.iter_mut().zip(key.as_chunks().0).zip(shift.as_chunks().0) {
+        *sum = key::xor(key, shift);
+    }
+    let first = shift.len() - rest.len();
+    rest.iter_mut().zip(first..).for_each(|(sum, word)| *sum = key[word] ^ shift[word]);
+}
+
+/// Puts a term into the list of a mask's first gate, and returns the next term there.
+#[inline(always)]
+fn enlist(firsts: &mut [u32; STAGE_GATES + 1], term: u32, mask: u64) -> u32 {
+    let next = std::mem::replace(&mut firsts[mask.trailing_zeros() as usize], term);
+    select_unpredictable(mask == 0, ASLEEP, next)
+}
+
+#[inline(always)]
+fn first_slot(index: &[u32], print: Fingerprint) -> usize {
+    (print.quick_hash() >> 32) as usize & (index.len() - 1)
+}
+
+#[inline(always)]
+fn insert(index: &mut [u32], print: Fingerprint, term: u32) {
+    let mut slot = first_slot(index, print);
+    while index[slot] != NONE {
         slot = (slot + 1) & (index.len() - 1);
     }
-    slot
-}
-
-#[inline(always)]
-fn note_acting(acting: &mut [[u64; STAGE_GATES]], term: usize, mask: u64) {
-    let row = &mut acting[term / 64];
-    set_bits(mask).for_each(|gate| row[gate % STAGE_GATES] |= 1 << (term % 64));
+    index[slot] = term;
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn run<'a>(
+fn load<'a>(block: &mut Block, terms: &Terms, arrivals: &[Arrival], gates: &Gates<'a>) -> Result<()> {
+    let (words, has_first_orders, images_of) = (block.words, gates.has_first_orders, gates.maps.of_packed());
+    block.set_len(arrivals.len(), words)?;
+    block.acting.set_len(arrivals.len())?;
+    block.first_orders.set_len(arrivals.len() * usize::from(has_first_orders))?;
+    block.visits.clear();
+    block.pairs.clear();
+    block.firsts.fill(NONE);
+    block.next.fill(ASLEEP);
+    let (cells, classes, index) = (&mut block.cells[..], &mut block.classes[..], &mut block.index[..]);
+    let (awake, mut count) = (&mut block.acting[..], 0);
+    for (term, arrival) in arrivals.iter().enumerate() {
+        let row = terms.from(arrival.place());
+        let (numbers, images) = (Numbers::of(row, has_first_orders), images_of(&row[terms.key_at..]));
+        (cells[term], classes[term]) =
+            (Cell::new(numbers.value, images[MASK], Fingerprint::of(images)), arrival.class());
+        if has_first_orders {
+            block.first_orders[term] = numbers.first_order;
+        }
+        awake[count] = term as u32;
+        count += usize::from(numbers.ask(gates.sines_from[0], gates.threshold.least(), has_first_orders));
+    }
+    cells.iter().zip(0..).for_each(|(cell, term)| insert(index, cell.print(), term));
+    let (keys, next) = (&mut block.keys[..], &mut block.next[..]);
+    for &term in &awake[..count] {
+        let row = terms.from(arrivals[term as usize].place());
+        key::unpack(&row[terms.key_at..], &mut keys[term as usize * words..][..words]);
+        next[term as usize] = enlist(&mut block.firsts, term, cells[term as usize].mask);
+    }
+    Ok(())
+}
+
+/// With a constant number of words, the loops over a key unroll. 0 stands for any number, and for first orders.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn pass_gates<'a, const WORDS: usize>(
     block: &mut Block,
-    arrived: &[u8],
-    offsets: &[u64],
     gates: &Gates<'a>,
     algebra: &mut dyn Algebra,
     most_terms: usize,
-) -> Result<bool> {
-    // With a constant width, the loops over a key unroll.
-    match block.words {
-        1 => run_with(block, arrived, offsets, gates, algebra, most_terms, 1),
-        2 => run_with(block, arrived, offsets, gates, algebra, most_terms, 2),
-        3 => run_with(block, arrived, offsets, gates, algebra, most_terms, 3),
-        4 => run_with(block, arrived, offsets, gates, algebra, most_terms, 4),
-        words => run_with(block, arrived, offsets, gates, algebra, most_terms, words),
-    }
-}
-
-#[inline(always)]
-fn run_with(
-    block: &mut Block,
-    arrived: &[u8],
-    offsets: &[u64],
-    gates: &Gates<'_>,
-    algebra: &mut dyn Algebra,
-    most_terms: usize,
-    words: usize,
-) -> Result<bool> {
-    if offsets.len() > most_terms {
-        return Ok(false);
-    }
-    block.load(arrived, offsets, gates, words)?;
-    let batch = (algebra.block_terms() / 4).max(1);
-    for gate in 0..gates.rotations.turns.len() {
-        let first_pair = block.pairs.len();
-        if gates.has_first_orders {
-            block.scale_with_first_orders(gate, gates)
-        } else {
-            block.scale::<false>(gate, gates)
-        }?;
-        for first in (0..block.askers.len()).step_by(batch) {
-            let count = batch.min(block.askers.len() - first);
-            block.consult(first, count, &gates.shifts[gate * words..][..words], algebra)?;
-            block.pair(first, count, gate, gates, words)?;
+) -> Result<Option<usize>> {
+    let words = if WORDS == 0 { block.words } else { WORDS };
+    let course = Course { gates, words, has_first_orders: WORDS == 0 && gates.has_first_orders };
+    block.verdicts.resize(gates.shown_terms, false);
+    for gate in 0..gates.sines.len() {
+        if block.firsts[gate] == NONE {
+            continue;
+        }
+        block.find_askers(gate, course)?;
+        let shift = &gates.shifts[gate * words..][..words];
+        for first in (0..block.askers.len()).step_by(gates.shown_terms) {
+            block.consult(first, gates.shown_terms.min(block.askers.len() - first), shift, algebra)?;
+            block.find_partners(gate, course)?;
             if block.cells.len() > most_terms {
-                return Ok(false);
+                return Ok(Some(gate));
             }
+            if block.found.is_empty() {
+                continue;
+            }
+            block.find_signs(shift, algebra)?;
+            if course.has_first_orders {
+                block.rotate_first_orders(gate, gates)?;
+            }
+            block.rotate(gate, course)?;
         }
-        if gates.has_first_orders {
-            block.pair_first_orders(first_pair, gate, gates.rotations)?;
-        }
+        block.move_on(gate, course);
     }
-    Ok(true)
+    Ok(None)
 }

@@ -1,137 +1,246 @@
-//! The rounds that bring a stage's terms from their homes to the ranks of their classes.
+//! The passes of a stage, which bring terms to the ranks of their classes and carry the mail about zeros.
+//!
+//! A lane has the number of its notices, the answers that its sender owes, the notices, and then rows, each after three
+//! bytes of its tag.
 
-use super::home::Acted;
-use super::messages::ASKS;
-use crate::propagator::limits::{LEAST_SLICE_RECORDS, LEAST_SLICE_SHARE};
-use crate::{Buffer, Combine, Records, Result, World};
+use hashferry_router::wire::{number_bytes, put_number, take_number};
+use multiversion::multiversion;
 
-/// Counts that all ranks add up, and others of which they take the largest.
-pub fn agree<const N: usize>(world: &mut World, sums: [u64; N], most: [u64; N]) -> Result<([u64; N], [u64; N])> {
-    let mut both: [[u64; 2]; N] = std::array::from_fn(|index| [sums[index], most[index]]);
-    world.all_reduce(&mut both, |a, b| [a[0] + b[0], a[1].max(b[1])])?;
-    Ok((both.map(|pair| pair[0]), both.map(|pair| pair[1])))
+use super::arrivals::{Arrivals, TAG_BYTES};
+use super::mail::Mail;
+use super::notice::{Notice, Packing};
+use super::row;
+use super::seen::Seen;
+use super::sweep::{ASKS, Departure, Rules, Sweep};
+use super::terms::Terms;
+use crate::propagator::Algebra;
+use crate::propagator::data::bits::{load, low_bits};
+use crate::propagator::limits::BATCH;
+use crate::propagator::links::Links;
+use crate::{Budget, Buffer, Error, Result, World, owner, prefetch};
+
+/// All that passes change.
+pub struct Cargo<'a> {
+    pub terms: &'a mut Terms,
+    pub mail: &'a mut Mail,
+    pub links: &'a mut Links,
+    pub arrivals: &'a mut Arrivals,
+    pub packing: Packing,
 }
 
-/// About how many terms the fullest rank would get beyond three times its share. A home's terms are a fair sample of
-/// all, so it can tell before anything is sent.
-pub fn excess(world: &World, acted: &Acted) -> u64 {
-    let mut counts = vec![0u32; world.size() as usize];
-    acted.tags.iter().for_each(|&tag| counts[world.owner(tag & !ASKS) as usize] += 1);
-    let (fullest, chance) =
-        (counts.iter().fold(0, |most, &count| count.max(most)), 3 * acted.tags.len() / counts.len() + 24);
-    u64::from(fullest).saturating_sub(chance as u64) * u64::from(world.size())
+pub struct Exchange {
+    pub sweep: Sweep,
+    /// For each rank: the bytes of its lane, and then where the next of them go.
+    cursors: Buffer<u32>,
+    /// For each rank: its notices, and then where its next answer lies among those below.
+    counts: Buffer<u32>,
+    answers: Buffer<u8>,
 }
 
-/// A set of classes, which also has one in a few hundred of the others by chance.
-struct Asking(Buffer<u64>);
+/// The answers that a pass brings.
+struct Awaited<'a> {
+    ends: &'a [u32],
+    bytes: &'a mut [u8],
+    arrived_bytes: usize,
+}
 
-impl Asking {
-    /// Has the classes of those tags that ask, with room for so many.
-    fn new(world: &World, askers: u64, tags: &[u32]) -> Result<Self> {
-        let mut words = Buffer::zeroed(world.budget(), (askers as usize / 2).max(64))?;
-        let all = &mut words[..];
-        for &tag in tags {
-            let (word, bits) = Self::place(tag, all.len());
-            all[word] |= bits * u64::from(tag & ASKS);
-        }
-        Ok(Self(words))
+impl Exchange {
+    pub fn new(world: &World, words: usize) -> Result<Self> {
+        let (budget, size): (&Budget, _) = (world.budget(), world.size() as usize);
+        let (cursors, counts) = (Buffer::zeroed(budget, size)?, Buffer::zeroed(budget, size)?);
+        Ok(Self { sweep: Sweep::new(budget, words), cursors, counts, answers: Buffer::new(budget) })
     }
 
+    /// Sweeps, if there are rules for that, and sends all notices. A pass takes about so many bytes from each rank.
+    pub fn run(
+        &mut self,
+        world: &mut World,
+        cargo: &mut Cargo<'_>,
+        mut sweeping: Option<(&Rules<'_>, &mut dyn Algebra)>,
+        pass_bytes: usize,
+    ) -> Result<()> {
+        let (mut seen, mut sent, notice_bytes) = (Seen::EMPTY, 0, cargo.packing.notice_bytes());
+        loop {
+            let mut is_swept = true;
+            if let Some((rules, algebra)) = &mut sweeping {
+                let unsent = &mut cargo.mail.unsent;
+                while !self.sweep.is_done()
+                    && self.sweep.leaving_bytes + (unsent.len() - sent) * notice_bytes < pass_bytes
+                {
+                    self.sweep.advance(cargo.terms, rules, *algebra, (&mut seen, unsent))?;
+                }
+                is_swept = self.sweep.is_done();
+            }
+            let end = cargo.mail.unsent.len().min(sent + pass_bytes / notice_bytes + BATCH);
+            let has_more = !is_swept || end < cargo.mail.unsent.len();
+            let goes_on = self.pass(world, cargo, sent..end, has_more)?;
+            sent = if cargo.mail.unsent.is_empty() { 0 } else { end };
+            if !goes_on {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether another pass follows.
+    fn pass(
+        &mut self,
+        world: &mut World,
+        cargo: &mut Cargo<'_>,
+        notices: std::ops::Range<usize>,
+        has_more: bool,
+    ) -> Result<bool> {
+        measure(self, cargo, &cargo.mail.unsent[notices.clone()]);
+        let mut post = world.post(&mut self.cursors, has_more)?;
+        let awaited = cargo.mail.asked.len();
+        write_mail(self, cargo.mail, cargo.packing, notices.clone(), post.frame())?;
+        write_rows(self, cargo.terms, post.frame());
+        self.sweep.clear_departures(cargo.terms);
+        if notices.end == cargo.mail.unsent.len() {
+            cargo.mail.unsent.clear();
+        }
+
+        let (ends, visit_bytes) = (&mut self.counts[..], cargo.packing.visit_bytes);
+        ends.fill(0);
+        cargo.mail.asked[..awaited].iter().for_each(|&rank| ends[rank as usize] += visit_bytes as u32);
+        ends.iter_mut().fold(0, |start, end| {
+            *end += start;
+            *end
+        });
+        self.answers.set_len(awaited * visit_bytes)?;
+        let mut answers = Awaited { ends, bytes: &mut self.answers, arrived_bytes: 0 };
+        let goes_on = post.send(|source, lane| read_lane(cargo, &mut answers, source, lane))?;
+        if answers.arrived_bytes != awaited * visit_bytes {
+            return Err(malformed());
+        }
+        cargo.mail.flush(cargo.packing)?;
+        record_answers(self, cargo, awaited).map(|()| goes_on)
+    }
+
+    pub fn age(&mut self) {
+        self.sweep.departures.age();
+        self.answers.age();
+    }
+
+    /// Each bin's departures, with the bin's number.
     #[inline(always)]
-    fn place(tag: u32, words: usize) -> (usize, u64) {
-        let hash = u64::from(tag & !ASKS).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        ((((hash >> 32) * words as u64) >> 32) as usize, 1 << (hash >> 26 & 63) | 1 << (hash >> 20 & 63))
-    }
-
-    fn flags(&self, tags: &[u32], flags: &mut [u8]) {
-        let all = &self.0[..];
-        for (flag, &tag) in flags.iter_mut().zip(tags) {
-            let (word, bits) = Self::place(tag, all.len());
-            *flag = u8::from(all[word] & bits == bits);
-        }
+    fn runs(sweep: &Sweep) -> impl Iterator<Item = (u8, &[Departure])> {
+        let mut rest = &sweep.departures[..];
+        sweep.runs.iter().map(move |&(bin, count)| (bin, rest.split_off(..count).expect("the runs add up")))
     }
 }
 
-/// Keeps the terms whose classes have one that asks. The others can make no pair.
-///
-/// If few ask, all ranks learn their classes. Otherwise each term's tag goes to its class's rank, in so many slices.
-pub fn keep_asking_classes(
-    world: &mut World,
-    acted: &mut Acted,
-    [all_acted, askers]: [u64; 2],
-    slices: u64,
+#[cold]
+pub fn malformed() -> Error {
+    Error::Malformed("what arrived for a stage is not what its sender could have sent".into())
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn measure<'a>(exchange: &mut Exchange, cargo: &Cargo<'a>, notices: &[Notice]) {
+    let (sizes, counts, packing) = (&mut exchange.cursors[..], &mut exchange.counts[..], cargo.packing);
+    sizes.fill(0);
+    counts.fill(0);
+    for (bin, departures) in Exchange::runs(&exchange.sweep) {
+        let bytes = (TAG_BYTES + cargo.terms.bins[usize::from(bin)].row_bytes) as u32;
+        departures
+            .iter()
+            .for_each(|departure| sizes[owner(departure.tag & !ASKS, counts.len() as u32) as usize] += bytes);
+    }
+    notices.iter().for_each(|&notice| counts[packing.owner(notice)] += 1);
+    cargo.mail.askers.iter().for_each(|&[rank, count]| sizes[rank as usize] += count * packing.visit_bytes as u32);
+    for (size, count) in sizes.iter_mut().zip(counts) {
+        *size += *count * packing.notice_bytes() as u32;
+        *size += u32::from(*size > 0) * number_bytes(*count as usize) as u32;
+        // One more than its notices marks a lane that is not empty.
+        *count += u32::from(*size > 0);
+    }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn write_mail(
+    exchange: &mut Exchange,
+    mail: &mut Mail,
+    packing: Packing,
+    notices: std::ops::Range<usize>,
+    frame: &mut [u8],
 ) -> Result<()> {
-    let budget = world.budget().clone();
-    let mut flags = Buffer::zeroed(&budget, acted.tags.len())?;
-    if askers * u64::from(world.size()) <= 2 * all_acted {
-        let mut asking = Asking::new(world, askers, &acted.tags)?;
-        world.all_reduce(&mut asking.0, |a, b| a | b)?;
-        asking.flags(&acted.tags, &mut flags);
-        acted.keep(&flags);
-        return Ok(());
+    let cursors = &mut exchange.cursors[..];
+    for (cursor, count) in cursors.iter_mut().zip(exchange.counts.iter()).filter(|(_, count)| **count > 0) {
+        put_number(*count as usize - 1, |byte| (frame[*cursor as usize], *cursor) = (byte, *cursor + 1));
     }
-    let [mut sent, mut classes, mut tags] = [(); 3].map(|()| Buffer::<u32>::new(&budget));
-    let (mut replies, mut answers) = (Buffer::new(&budget), Buffer::new(&budget));
-    for slice in (0..slices).map(|number| Slice { number, count: slices }) {
-        sent.clear();
-        tags.clear();
-        acted.tags.iter().filter(|&&tag| slice.has(tag)).try_for_each(|&tag| sent.push(tag))?;
-        // Unless P is a power of two, a hash's lowest bit can decide its owner.
-        classes.set_len(sent.len())?;
-        classes.iter_mut().zip(sent.iter()).for_each(|(class, tag)| *class = tag & !ASKS);
-        let records = Records::fixed(&classes, &sent, 1);
-        let route = world.open_round(records, Combine::No, |arrived| tags.extend_from_slice(arrived.elements()))?;
-        replies.set_len(tags.len())?;
-        let askers = tags.iter().filter(|&&tag| tag & ASKS != 0).count();
-        Asking::new(world, askers as u64, &tags)?.flags(&tags, &mut replies);
-        world.backward(&route, 1, &replies, &mut answers)?;
-        let places = flags.iter_mut().zip(acted.tags.iter()).filter(|&(_, &tag)| slice.has(tag));
-        places.zip(answers.iter()).for_each(|((flag, _), &answer)| *flag = answer);
+    let mut owed = &mail.owed[..];
+    for &[rank, count] in mail.askers.iter() {
+        let (cursor, owed) = (&mut cursors[rank as usize], owed.split_off(..count as usize).expect("they add up"));
+        let lane = &mut frame[*cursor as usize..][..owed.len() * packing.visit_bytes];
+        match packing.visit_bytes {
+            3 => lane.as_chunks_mut().0.iter_mut().zip(owed).for_each(|(to, &[a, b, c, ..])| *to = [a, b, c]),
+            4 => lane.as_chunks_mut().0.iter_mut().zip(owed).for_each(|(to, &[a, b, c, d, _])| *to = [a, b, c, d]),
+            bytes => lane.chunks_exact_mut(bytes).zip(owed).for_each(|(to, from)| to.copy_from_slice(&from[..bytes])),
+        }
+        *cursor += lane.len() as u32;
     }
-    acted.keep(&flags);
+    mail.owed.clear();
+    mail.askers.clear();
+
+    let (start, mut count) = (mail.asked.len(), 0);
+    let asked = mail.asked.extend_by(notices.len())?;
+    for &notice in &mail.unsent[notices] {
+        let rank = packing.owner(notice);
+        packing.write(notice, &mut frame[cursors[rank] as usize..][..packing.notice_bytes()]);
+        cursors[rank] += packing.notice_bytes() as u32;
+        asked[count] = rank as u32;
+        count += usize::from(notice.asks());
+    }
+    mail.asked.truncate(start + count);
     Ok(())
 }
 
-/// The most records in one round, over all ranks, for a build that has so many terms and has come so far, from 0 to 1.
-///
-/// A build's memory only grows, so its first stages can afford larger rounds.
-pub fn slice_records(terms: u64, progress: f64, processes: u32) -> u64 {
-    let share = (0.5 - 1.5 * progress).max(LEAST_SLICE_SHARE);
-    ((terms as f64 * share) as u64).max(LEAST_SLICE_RECORDS * u64::from(processes.max(8)))
-}
-
-/// One of so many equal parts of the classes, which has nothing to do with their ranks.
-#[derive(Clone, Copy)]
-pub struct Slice {
-    pub number: u64,
-    pub count: u64,
-}
-
-impl Slice {
-    #[inline(always)]
-    pub fn has(self, tag: u32) -> bool {
-        (u64::from((tag & !ASKS).wrapping_mul(0x9E37_79B9)) * self.count) >> 32 == self.number
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn write_rows(exchange: &mut Exchange, terms: &Terms, frame: &mut [u8]) {
+    let cursors = &mut exchange.cursors[..];
+    for (bin, departures) in Exchange::runs(&exchange.sweep) {
+        let (bytes, row_bytes) = (&terms.bins[usize::from(bin)].bytes[..], terms.bins[usize::from(bin)].row_bytes);
+        for &Departure { tag, row } in departures {
+            let cursor = &mut cursors[owner(tag & !ASKS, cursors.len() as u32) as usize];
+            prefetch(frame, *cursor as usize + 128);
+            let record = &mut frame[*cursor as usize..][..TAG_BYTES + row_bytes];
+            *cursor += record.len() as u32;
+            record[..4].copy_from_slice(&tag.to_le_bytes());
+            row::copy(&bytes[row as usize * row_bytes..][..row_bytes], &mut record[TAG_BYTES..]);
+        }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{first_hash, local};
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn read_lane<'a, 'b>(cargo: &mut Cargo<'a>, answers: &mut Awaited<'b>, source: u32, mut lane: &[u8]) -> Result<()> {
+    let notices = take_number(&mut lane).and_then(|count| count.checked_mul(cargo.packing.notice_bytes()));
+    let start = source.checked_sub(1).map_or(0, |earlier| answers.ends[earlier as usize]);
+    let own = &mut answers.bytes[start as usize..answers.ends[source as usize] as usize];
+    own.copy_from_slice(lane.split_off(..own.len()).ok_or_else(malformed)?);
+    answers.arrived_bytes += own.len();
+    cargo.mail.receive(
+        source,
+        cargo.packing,
+        notices.and_then(|bytes| lane.split_off(..bytes)).ok_or_else(malformed)?,
+    )?;
+    cargo.arrivals.receive(cargo.terms, lane)
+}
 
-    #[test]
-    fn a_class_stays_whole_where_its_lowest_bit_parts_two_owners() {
-        let asker = first_hash(2, 3) as u32;
-        assert_eq!(asker & ASKS, ASKS);
-        let tags = [asker, asker & !ASKS, 0x1234_5678];
-        let kept = local::run(3, |world| {
-            let mut acted = Acted::new(world.budget());
-            acted.tags.push(tags[world.rank() as usize])?;
-            acted.places.push(0)?;
-            // So many askers that each tag goes to its class's rank.
-            keep_asking_classes(world, &mut acted, [3, 3], 1)?;
-            Ok(acted.tags.len())
-        });
-        assert_eq!(kept.unwrap(), [1, 1, 0]);
-    }
+/// Gives the links the answers to the first questions, in the order in which those were asked.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn record_answers<'a>(exchange: &mut Exchange, cargo: &mut Cargo<'a>, count: usize) -> Result<()> {
+    let (starts, bytes, visit_bytes) = (&mut exchange.counts[..], &exchange.answers[..], cargo.packing.visit_bytes);
+    starts.rotate_right(1);
+    starts[0] = 0;
+    let answers = cargo.mail.asked[..count].iter().map(
+        #[inline(always)]
+        |&rank| {
+            let start = starts[rank as usize];
+            starts[rank as usize] = start + visit_bytes as u32;
+            load(bytes, start as usize) & low_bits(8 * visit_bytes as u32)
+        },
+    );
+    cargo.links.push_answers(answers)?;
+    cargo.mail.asked.copy_within(count.., 0);
+    cargo.mail.asked.truncate(cargo.mail.asked.len() - count);
+    Ok(())
 }

@@ -34,7 +34,7 @@ impl FirstOrder {
 
     #[inline(always)]
     pub fn read(bytes: &[u8]) -> Self {
-        Self::read_from_prefix(bytes).expect("the record ends with one").0
+        Self::read_from_prefix(bytes).expect("the row has one").0
     }
 
     #[inline(always)]

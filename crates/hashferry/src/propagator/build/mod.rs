@@ -1,62 +1,93 @@
-//! The build, a stage at a time. Terms go from their homes to the ranks of their classes, and visits are reported back.
+//! The build, a stage at a time. Terms travel straight to the ranks of their classes, and only zeros are filed.
 //!
-//! Homes learn nothing until every rank has come through the stage, so one that proves too long is simply tried again.
+//! | step of a stage | modules | collectives |
+//! | --- | --- | --- |
+//! | find the classes that can make a pair | `asking` | one, if few can |
+//! | `sweep` the `terms`, and send those that are called for, with the `mail` about `zeros` | `exchange` | a pass or a few |
+//! | take the `arrivals` through the gates | `work`, `block`, `report` | |
+//! | agree on the outcome, and look at the next stage | `survey` | one |
+//!
+//! A stage that proves too long is undone, and tried again with fewer gates. Its terms stay where they have gone.
 
+mod arrivals;
+mod asking;
+#[cfg_attr(not(target_arch = "x86_64"), path = "no_shuffles.rs")]
+mod avx2;
 mod block;
+mod by_byte;
 mod classes;
-mod directory;
 mod exchange;
+mod fingerprint;
 mod first_order;
-mod home;
+mod gates;
+mod lens;
 mod live;
-mod messages;
+mod mail;
+mod notice;
+mod planes;
+mod reach;
+pub mod released;
+mod report;
 mod rotations;
+mod row;
+mod seeds;
+mod seen;
 mod slopes;
+mod survey;
+mod sweep;
+mod terms;
 mod threshold;
 mod work;
+mod zeros;
 
 use serde::{Deserialize, Serialize};
 
-use self::block::Gates;
-use self::classes::{Classes, LAST_MASK, MASK, Reach};
-use self::directory::Directory;
-use self::exchange::{Slice, agree, excess, keep_asking_classes, slice_records};
-use self::first_order::FirstOrder;
-use self::home::{Acted, Home, Sweep};
+use self::arrivals::Arrivals;
+use self::asking::Asking;
+use self::exchange::{Cargo, Exchange};
+use self::fingerprint::Fingerprint;
+use self::gates::Gates;
+use self::lens::Lens;
 pub use self::live::OwnTerms;
-use self::messages::{Outbox, VISIT_BITS};
+use self::mail::Mail;
+use self::notice::Packing;
+use self::reach::{Extent, Reach};
+use self::report::{Keeping, Sink};
 use self::rotations::Rotations;
+use self::row::VISIT_BITS;
 pub use self::slopes::is_constant;
+use self::survey::{Survey, Tally};
+use self::sweep::{Fate, Rules};
+use self::terms::Terms;
 pub use self::threshold::Threshold;
-use self::work::{Outcome, Sink, Work};
+use self::work::{Bounds, Work};
 use super::Point;
-use super::data::forest::Forest;
-use super::data::key::{self, KeyMap};
-use super::limits::{BATCH, STAGE_GATES, class_limit, fewer_if_wide};
+use super::data::bits::width_of;
+use super::data::key::KeyMaps;
+use super::limits::{self, AGING_STAGES, FILED_ONE_IN, STAGE_GATES, class_limit, fewer_if_wide};
 use super::record::{Ids, Record, Stage};
 use super::window::Window;
 use super::{Algebra, Circuit};
 use crate::error::require;
-use crate::{Buffer, Combine, Result, Save, World};
+use crate::{Result, Save, World};
 
+/// What all ranks know of a build.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Position {
+pub struct Position {
     reach: Reach,
-    /// Whether live terms are still due the last stage's cosines.
+    /// Whether rows are still due the last stage's cosines.
     owes_cosines: bool,
-    own_terms: usize,
-    /// Over all ranks.
+    /// Whether terms that are 0 are filed. Once they are, they always are.
+    files_zeros: bool,
     pairs: u64,
-    largest_id: u64,
+    largest_visit: u64,
+    /// Of the next stage, or of a longer one.
+    survey: Option<Survey>,
 }
 
-/// What a stage is held to.
-#[derive(Clone, Copy)]
-struct Bounds {
-    /// The terms of a class.
-    limit: u64,
-    /// The records of a round, over all ranks.
-    slice: u64,
+impl Position {
+    const START: Self =
+        Self { reach: Reach::FULL, owes_cosines: false, files_zeros: false, pairs: 0, largest_visit: 0, survey: None };
 }
 
 /// What is the same for all stages.
@@ -69,117 +100,96 @@ pub struct Setting<'a> {
     pub is_recorded: bool,
     /// No stage goes past this gate.
     pub end: usize,
-    /// The circuit is one of many, so even its first stage may have as many terms as any.
-    pub is_part: bool,
+    /// If it records nothing, it drops the terms under this size but for those that add to the value. Each gate that acts
+    /// on a term shrinks it, so a long circuit's stages would otherwise mostly sweep terms that can no longer matter.
+    pub fades_under: f64,
 }
 
 impl Setting<'_> {
     fn rotations(&self, gates: std::ops::Range<usize>) -> Result<Rotations> {
         Ok(Rotations::new(Window::load(self.circuit, gates)?, self.point, self.threshold, self.is_recorded))
     }
+
+    /// The most that a stage which starts at a gate may have.
+    fn rotations_from(&self, first: usize) -> Result<Rotations> {
+        self.rotations(first..self.end.min(first + STAGE_GATES))
+    }
 }
 
 pub struct Build {
     position: Position,
-    home: Home,
+    terms: Terms,
+    mail: Mail,
     record: Record,
     scratch: Scratch,
 }
 
 /// Memory that each stage uses afresh.
 struct Scratch {
-    sweep_maps: KeyMap<4>,
-    block_maps: KeyMap<2>,
-    acted: Acted,
-    reports: Outbox,
+    lens: Lens,
+    block_maps: KeyMaps,
+    filter: Asking,
+    exchange: Exchange,
+    arrivals: Arrivals,
     work: Work,
-    /// In one round on this rank, since the rounds' buffers were last freed.
-    most_records: u64,
-}
-
-impl Scratch {
-    fn new(world: &World, words: usize) -> Result<Self> {
-        let budget = world.budget();
-        Ok(Self {
-            sweep_maps: KeyMap::new(budget, words)?,
-            block_maps: KeyMap::new(budget, words)?,
-            acted: Acted::new(budget),
-            reports: Outbox::new(budget),
-            work: Work::new(budget, words),
-            most_records: 0,
-        })
-    }
 }
 
 impl Build {
-    /// Makes stage 0, with a visit for each of the observable's terms at its home.
-    pub fn start(world: &mut World, setting: Setting<'_>) -> Result<Self> {
-        let (budget, words, ids) = (world.budget().clone(), setting.circuit.words(), Ids::of(world));
-        let directory = Directory::new(&budget, words, Buffer::new(&budget), 0);
-        let (live_terms, live_values) = (Buffer::new(&budget), Buffer::new(&budget));
-        let mut home = Home { directory, live_terms, live_values, first_orders: None };
-        let (mut record, mut packed) = (Record::new(world), vec![0; key::most_bytes(words)]);
-        setting.circuit.each_term(|key, coefficient| {
-            let length = key::pack(key, &mut packed);
-            let hash = directory::hash(&packed, length);
-            if world.owner((hash >> 32) as u32) == world.rank() {
-                home.directory.make_room(1)?;
-                let term = home.directory.find_or_add(&packed, length, hash)?;
-                match home.directory.visit(term, ids.own(record.seeds.len() as u64)) {
-                    0 => record.seeds.push(coefficient)?,
-                    first => {
-                        home.directory.visit(term, first);
-                        record.seeds[ids.split(first).1 as usize] += coefficient;
-                    }
-                }
-            }
-            Ok(())
-        })?;
+    fn new(world: &World, position: Position, terms: Terms, mail: Mail, record: Record) -> Result<Self> {
+        let (budget, words) = (world.budget(), terms.words);
+        let (lens, mut block_maps) = (Lens::new(budget, words)?, KeyMaps::new(budget, words)?);
+        Fingerprint::add_maps(&mut block_maps, words);
+        let (exchange, arrivals, work) =
+            (Exchange::new(world, words)?, Arrivals::new(budget), Work::new(budget, words));
+        Ok(Self {
+            position,
+            terms,
+            mail,
+            record,
+            scratch: Scratch { lens, block_maps, filter: Asking::new(budget), exchange, arrivals, work },
+        })
+    }
 
-        let (mut keys, mut forest) = (vec![0; BATCH * words], Forest::new(&budget));
-        let mut terms = Buffer::new(&budget);
-        each_batch(&home.directory, &mut keys, |keys, batch| {
-            batch.iter().try_for_each(|&(term, _)| terms.push(term))?;
-            record.push_block(batch.len(), &[], &mut forest, |visit| &keys[visit * words..][..words])
-        })?;
-        for (&term, &seed) in terms.iter().zip(record.seeds.iter()) {
-            home.wake(term, if setting.threshold.only_marks() { 1.0 } else { seed }, FirstOrder::default())?;
-        }
+    /// Makes stage 0. It involves no other rank.
+    pub fn start(world: &World, setting: Setting<'_>) -> Result<Self> {
+        let (mut terms, mut record) = (Terms::new(world.budget(), setting.circuit.words(), false), Record::new(world));
+        seeds::sow(world, setting, &mut terms, &mut record)?;
         let (visits, links_start) = (terms.len() as u64, record.bytes.len() as u64);
-        let ([all_visits], [largest_id]) = agree(world, [visits], [ids.own(visits)])?;
-        let stage = Stage { first_gate: 0, end_gate: 0, all_visits, first_visit: 0, visits, start: 0, links_start };
-        record.stages.push(stage)?;
-        let (reach, own_terms) = (Reach::FULL, terms.len());
-        let position = Position { reach, owes_cosines: false, own_terms, pairs: 0, largest_id };
-        Ok(Self { position, home, record, scratch: Scratch::new(world, words)? })
+        let all_visits = setting.circuit.term_count() as u64;
+        record.stages.push(Stage {
+            first_gate: 0,
+            end_gate: 0,
+            all_visits,
+            first_visit: 0,
+            visits,
+            start: 0,
+            links_start,
+        })?;
+        Self::new(world, Position::START, terms, Mail::new(world.budget()), record)
     }
 
     /// `None` unless the last commit was cut in the build.
     pub fn restore(world: &mut World, words: usize) -> Result<Option<Self>> {
-        let Some(position) = world.saved().optional_value::<Position>("stage build")? else { return Ok(None) };
-        let entries = world.restore("directory")?;
-        let home = Home {
-            directory: Directory::new(world.budget(), words, entries, position.own_terms),
-            live_terms: world.restore("live terms")?,
-            live_values: world.restore("live values")?,
-            first_orders: world.saved().has("first orders")?.then(|| world.restore("first orders")).transpose()?,
-        };
-        Ok(Some(Self { position, home, record: Record::restore(world)?, scratch: Scratch::new(world, words)? }))
+        let Some(position) = world.saved().optional_value("travelling build")? else { return Ok(None) };
+        let (terms, mail, record) = (Terms::restore(world, words)?, Mail::restore(world)?, Record::restore(world)?);
+        Self::new(world, position, terms, mail, record).map(Some)
+    }
+
+    /// The same for a build that records nothing, which may be of the release.
+    pub fn restore_afresh(world: &mut World, words: usize) -> Result<Option<Self>> {
+        let Some((position, terms)) = released::restore(world, words)? else { return Self::restore(world, words) };
+        let record = Record::restore_outline(world)?;
+        Self::new(world, position, terms, Mail::new(world.budget()), record).map(Some)
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.value("stage build", &Position { own_terms: self.own_terms(), ..self.position })
-            .rewrite("directory", &self.home.directory.entries)
-            .rewrite("live terms", &self.home.live_terms)
-            .rewrite("live values", &self.home.live_values);
-        if let Some(first_orders) = &self.home.first_orders {
-            save.rewrite("first orders", first_orders);
-        }
+        self.terms.save(save.value("travelling build", &self.position));
+        self.mail.save(save);
         self.record.save(save);
     }
 
     pub fn own_terms(&self) -> usize {
-        self.home.directory.terms
+        self.terms.len() + self.mail.zeros.len()
     }
 
     /// The visits and pairs of this rank's largest block in this attempt.
@@ -187,160 +197,189 @@ impl Build {
         self.record.largest_block
     }
 
-    fn last_stage(&self) -> Stage {
-        self.record.last()
-    }
-
     pub fn stages(&self) -> usize {
         self.record.stages.len()
     }
 
     pub fn gates_done(&self) -> usize {
-        self.last_stage().end_gate as usize
+        self.record.last().end_gate as usize
+    }
+
+    /// The gates whose cosines the rows are due.
+    fn owed(&self, setting: Setting<'_>) -> Result<Rotations> {
+        setting.rotations(if self.position.owes_cosines { self.record.last().gates() } else { 0..0 })
     }
 
     /// Builds the next stage, or finds out that it must be shorter.
     pub fn step(&mut self, world: &mut World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<()> {
-        let (rotations, classes) = self.sweep(world, setting)?;
-        let (first, gates) = (self.gates_done(), rotations.window.len());
-        let (start, first_visit) = (self.record.bytes.len() as u64, self.record.visits());
-        let (outcome, Bounds { limit, slice }) = self.try_stage(world, setting, &rotations, algebra)?;
-        let links_start = self.record.bytes.len() as u64;
-
-        let (mut all_visits, position) = (0, &mut self.position);
-        if let Some(Outcome { visits, pairs, largest_class }) = outcome {
-            let id = Ids::of(world).own(first_visit + visits);
-            let (sums, [largest_class, largest_id]) = agree(world, [visits, pairs], [largest_class, id])?;
-            if largest_class > limit {
-                position.reach.shorten(gates, classes.largest_set);
-                self.record.bytes.truncate(start as usize);
-                return Ok(());
-            }
-            let is_numbered = largest_id >> VISIT_BITS == 0 && largest_id / u64::from(world.size()) < 1 << 32;
-            require!(is_numbered, "a build has at most 2^{VISIT_BITS} visits, and 2^32 on one process");
-            position.reach.adapt(largest_class, limit);
-            let width = if position.largest_id >> 32 == 0 { 1 } else { 2 };
-            (all_visits, position.pairs, position.largest_id) = (sums[0], position.pairs + sums[1], largest_id);
-            if all_visits > 0 {
-                self.link(world, width, all_visits.div_ceil(slice), setting.is_recorded)?;
-            }
+        let (first, last) = (self.gates_done(), self.owed(setting)?);
+        let (next, stages) = (setting.rotations_from(first)?, self.stages());
+        self.scratch.lens.move_to(&last, next, self.position.reach, stages, setting.threshold);
+        let extent = self.scratch.lens.extent();
+        if self.scratch.lens.next.has_small_gate() && !self.terms.has_first_orders() {
+            self.terms.add_first_orders()?;
         }
-        self.position.owes_cosines = true;
-        let (first_gate, end_gate) = (first as u32, (first + gates) as u32);
-        let visits = outcome.filter(|_| setting.is_recorded).map_or(0, |outcome| outcome.visits);
-        self.record.stages.push(Stage { first_gate, end_gate, all_visits, first_visit, visits, start, links_start })
-    }
+        let survey = match self.position.survey.take().filter(|survey| !survey.has_flood) {
+            Some(survey) => survey,
+            None => self.tally(world, setting, Tally::new())?.survey(self.terms.words),
+        };
+        // The classes of one gate are its pairs, so that always goes through.
+        if survey.has_flood && extent.gates > 1 {
+            self.position.reach.shorten(extent);
+            return Ok(());
+        }
+        let bounds = Bounds {
+            class_terms: class_limit(survey.terms, self.terms.words),
+            block_terms: limits::block_terms(
+                algebra.block_terms(),
+                survey.terms / u64::from(world.size()),
+                self.terms.words,
+            ),
+        };
+        self.move_terms(world, setting, &survey, algebra)?;
+        let (start, ends) = (self.record.bytes.len() as u64, self.terms.ends());
+        let own = self.run_blocks(world, setting, bounds, algebra)?;
 
-    /// The gates whose cosines the live terms are due.
-    fn take_owed(&mut self, setting: Setting<'_>) -> Result<Rotations> {
-        setting.rotations(if std::mem::take(&mut self.position.owes_cosines) {
-            self.last_stage().gates()
+        let (lens, reach) = (&mut self.scratch.lens, self.position.reach.at_best(extent));
+        let last = std::mem::take(&mut lens.next);
+        lens.move_to(&last, setting.rotations_from(first + extent.gates)?, reach, stages + 1, setting.threshold);
+        let all = self.tally(world, setting, own)?;
+        if all.largest_class > bounds.class_terms {
+            self.position.reach.shorten(extent);
+            self.undo(start, &ends)?;
         } else {
-            0..0
-        })
+            self.confirm(setting, extent, start, [&own, &all], bounds)?;
+        }
+        if self.stages().is_multiple_of(AGING_STAGES) {
+            self.age();
+        }
+        Ok(())
     }
 
-    /// Picks the next stage's gates, and finds the live terms that they act on.
-    fn sweep(&mut self, world: &World, setting: Setting<'_>) -> Result<(Rotations, Classes)> {
-        let (first, circuit) = (self.gates_done(), setting.circuit);
-        let last = self.take_owed(setting)?;
-        let mut next = setting.rotations(first..setting.end.min(first + STAGE_GATES))?;
-        let maps = &mut self.scratch.sweep_maps;
-        maps.clear();
-        next.window.tests.add_to(maps, MASK);
-        next.truncate(self.position.reach.length(&next, maps));
-        maps.clear();
-        last.window.tests.add_to(maps, LAST_MASK);
-        next.window.tests.add_to(maps, MASK);
-        let classes = Classes::new(&next, circuit.words(), self.record.stages.len() as u64, maps);
-        if next.has_small_gate() && self.home.first_orders.is_none() {
-            self.home.first_orders = Some(Buffer::zeroed(world.budget(), self.home.live_terms.len())?);
-        }
-        let sweep = Sweep { maps, last: &last, next: &next, classes: &classes, threshold: setting.threshold };
-        self.home.sweep(&sweep, &mut self.scratch.acted)?;
-        if !setting.is_recorded {
-            self.home.drop_dead_terms();
-        }
-        Ok((next, classes))
+    /// Frees the memory that the last few stages have not used.
+    fn age(&mut self) {
+        self.terms.age();
+        self.mail.age();
+        self.scratch.filter.age();
+        self.scratch.exchange.age();
+        self.scratch.arrivals.age();
+        self.scratch.work.age();
     }
 
-    /// Returns this rank's outcome, or `None` if no term anywhere asks.
-    fn try_stage(
+    /// Adds what this rank has to say besides its blocks' outcome, and what the lens shows of its rows.
+    fn tally(&mut self, world: &mut World, setting: Setting<'_>, mut own: Tally) -> Result<Tally> {
+        (own.notices, own.answers) = (self.mail.unsent.len() as u64, self.mail.owed.len() as u64);
+        let visits = self.record.visits() + own.visits * u64::from(setting.is_recorded);
+        (own.filed, own.largest_visit) = (self.mail.zeros.len() as u64, Ids::of(world).own(visits));
+        own.sample(&self.terms, &self.scratch.lens, self.keeping(setting) == Keeping::Rows);
+        let all = own.add_up(world)?;
+        let is_numbered = all.largest_visit >> VISIT_BITS == 0 && all.largest_visit / u64::from(world.size()) < 1 << 32;
+        require!(is_numbered, "a build has at most 2^{VISIT_BITS} visits, and 2^32 on one process");
+        self.position.largest_visit = all.largest_visit;
+        Ok(all)
+    }
+
+    fn keeping(&self, setting: Setting<'_>) -> Keeping {
+        match (setting.is_recorded, self.position.files_zeros) {
+            (false, _) => Keeping::Values,
+            (true, false) => Keeping::Rows,
+            (true, true) => Keeping::Files,
+        }
+    }
+
+    /// Sweeps the rows, and leaves in the arrivals those that this rank takes through the stage.
+    fn move_terms(
         &mut self,
         world: &mut World,
         setting: Setting<'_>,
-        rotations: &Rotations,
+        survey: &Survey,
         algebra: &mut dyn Algebra,
-    ) -> Result<(Option<Outcome>, Bounds)> {
-        let progress =
-            if setting.is_part { 1.0 } else { self.gates_done() as f64 / setting.circuit.gate_count() as f64 };
-        let Scratch { block_maps, acted, reports, work, most_records, .. } = &mut self.scratch;
-        let (words, size) = (setting.circuit.words(), u64::from(world.size()));
-        let own_terms = if setting.is_recorded { self.home.directory.terms } else { self.home.live_terms.len() };
-        let own = [own_terms, acted.tags.len(), acted.askers()].map(|count| count as u64);
-        let ([terms, mut all_acted, askers], [excess, ..]) = agree(world, own, [excess(world, acted), 0, 0])?;
-        let limit = class_limit(terms, words);
-        let slice = slice_records(terms, progress, world.size());
-        // What a round of far more than this rank's share has left would count toward the peak.
-        if 2 * *most_records > 3 * slice / size {
-            world.release_scratch();
-            *most_records = 0;
+    ) -> Result<()> {
+        self.position.files_zeros |= setting.is_recorded && FILED_ONE_IN * survey.zeros > survey.rows;
+        let (keeping, Scratch { lens, block_maps, filter, exchange, arrivals, .. }) =
+            (self.keeping(setting), &mut self.scratch);
+        let asking = filter.gather(world, survey, &self.terms, lens)?.then_some(&*filter);
+        let is_alone = !survey.has_mail && asking.is_some_and(Asking::is_empty);
+        let fate = match keeping {
+            Keeping::Values => Fate::Dropped { fades_under: setting.fades_under },
+            Keeping::Files if !is_alone => Fate::Filed(block_maps),
+            _ => Fate::Stays,
+        };
+        let rules = Rules { lens, fate, asking, are_most_acted: 2 * survey.acted > survey.rows };
+        exchange.sweep.start(&self.terms, lens)?;
+        arrivals.start(&self.terms, survey.acted / u64::from(world.size()), asking.is_some())?;
+        if is_alone {
+            exchange.sweep.finish_alone(&mut self.terms, &rules, algebra, &mut self.mail.unsent)?;
+        } else {
+            let packing = Packing::new(world.size(), self.position.largest_visit);
+            self.record.links.id_bits = width_of(self.position.largest_visit);
+            let mut cargo = Cargo {
+                terms: &mut self.terms,
+                mail: &mut self.mail,
+                links: &mut self.record.links,
+                arrivals,
+                packing,
+            };
+            let pass_bytes = limits::pass_bytes(survey.terms / u64::from(world.size()));
+            exchange.run(world, &mut cargo, Some((&rules, algebra)), pass_bytes)?;
         }
-        let bounds = Bounds { limit, slice };
-        if askers == 0 {
-            return Ok((None, bounds));
-        }
-        // The classes of one gate are its pairs, so that always goes through.
-        let is_last_resort = rotations.window.len() == 1;
-        if excess > 8 * limit && !is_last_resort {
-            return Ok((Some(Outcome { largest_class: u64::MAX, ..Outcome::default() }), bounds));
-        }
-        if 2 * askers < all_acted && all_acted > 32 * size {
-            // A tag takes a quarter of what a term does.
-            keep_asking_classes(world, acted, [all_acted, askers], all_acted.div_ceil(4 * slice))?;
-            if all_acted > slice {
-                ([all_acted], _) = agree(world, [acted.tags.len() as u64], [0])?;
-            }
-        }
-        let gates = Gates::new(rotations, setting.threshold, self.home.first_orders.is_some(), words, block_maps);
-        let count = all_acted.div_ceil(slice);
-        let most_terms = if is_last_resort { u64::MAX } else { all_acted / count / size * 2 + 8 * limit };
-        let mut sink = Sink::new(&mut self.record, reports, Ids::of(world), setting);
-        let mut terms = Outbox::new(world.budget());
-        for number in 0..count {
-            self.home.send(acted, Slice { number, count }, &mut terms)?;
-            let arrived = work.receive(world, &terms, most_terms)?;
-            *most_records = arrived.max(*most_records);
-            if number + 1 == count {
-                acted.release();
-                terms = Outbox::new(world.budget());
-            }
-            if arrived <= most_terms {
-                work.run(&gates, algebra, limit, &mut sink)?
-            } else {
-                sink.outcome.largest_class = u64::MAX
-            }
-        }
-        work.release_terms(world.budget(), algebra.block_terms());
-        let outcome = sink.outcome;
-        reports.shrink();
-        Ok((Some(outcome), bounds))
+        self.position.owes_cosines = false;
+        Ok(())
     }
 
-    /// Reports the stage's visits to their terms' homes, which reply with the visits before.
-    fn link(&mut self, world: &mut World, width: usize, slices: u64, is_recorded: bool) -> Result<()> {
-        let [mut replies, mut answers, mut earlier] = [(); 3].map(|()| Buffer::new(world.budget()));
-        for reports in self.scratch.reports.slices(slices as usize) {
-            replies.clear();
-            self.scratch.most_records = self.scratch.most_records.max(reports.len() as u64);
-            let route =
-                world.open_round(reports, Combine::No, |reports| self.home.receive(reports, width, &mut replies))?;
-            if is_recorded {
-                world.backward(&route, width, &replies, &mut answers)?;
-                earlier.extend_from_slice(&answers)?;
-            }
+    fn run_blocks(
+        &mut self,
+        world: &World,
+        setting: Setting<'_>,
+        bounds: Bounds,
+        algebra: &mut dyn Algebra,
+    ) -> Result<Tally> {
+        let (keeping, Scratch { lens, block_maps, arrivals, work, .. }) = (self.keeping(setting), &mut self.scratch);
+        let mut own = Tally::new();
+        if !arrivals.is_empty() {
+            let gates = Gates::new(lens, block_maps, &self.terms, algebra);
+            let (terms, record, notices) = (&mut self.terms, &mut self.record, &mut self.mail.unsent);
+            let mut sink = Sink { terms, record, notices, ids: Ids::of(world), keeping, visits: 0, pairs: 0 };
+            let bounds = if gates.sines.len() == 1 { Bounds { class_terms: u64::MAX / 2, ..bounds } } else { bounds };
+            own.largest_class = work.run(arrivals, &gates, algebra, bounds, &mut sink)?;
+            (own.visits, own.pairs) = (sink.visits, sink.pairs);
         }
-        self.record.push_links(&earlier, width)
+        Ok(own)
+    }
+
+    /// Takes back all that a stage's blocks have done, given where the record and the bins ended before them.
+    fn undo(&mut self, start: u64, ends: &[usize]) -> Result<()> {
+        self.terms.truncate(ends);
+        self.mail.unsent.clear();
+        self.record.bytes.truncate(start as usize);
+        self.record.links.give_up_stage();
+        self.scratch.arrivals.take_all(&mut self.terms)
+    }
+
+    fn confirm(
+        &mut self,
+        setting: Setting<'_>,
+        extent: Extent,
+        start: u64,
+        [own, all]: [&Tally; 2],
+        bounds: Bounds,
+    ) -> Result<()> {
+        let (first, gates, position) = (self.gates_done(), extent.gates, &mut self.position);
+        if all.pairs > 0 {
+            position.reach.adapt(extent, all.largest_class, bounds.class_terms);
+        }
+        (position.owes_cosines, position.pairs) = (true, position.pairs + all.pairs);
+        position.survey = (first + gates < setting.end || setting.is_recorded).then(|| all.survey(self.terms.words));
+        self.record.links.end_stage()?;
+        self.record.stages.push(Stage {
+            first_gate: first as u32,
+            end_gate: (first + gates) as u32,
+            all_visits: all.visits,
+            first_visit: self.record.visits(),
+            visits: own.visits * u64::from(setting.is_recorded),
+            start,
+            links_start: self.record.bytes.len() as u64,
+        })
     }
 
     /// Ends the build. `matters` is given the latest visit of each term that is worth something.
@@ -353,37 +392,37 @@ impl Build {
         algebra: &mut dyn Algebra,
         mut matters: impl FnMut(u64) -> Result<()>,
     ) -> Result<(Record, [u64; 2])> {
-        let Self { position, home: Home { mut directory, .. }, record, scratch } = self;
-        drop(scratch);
-        directory.drop_index();
+        let Self { position, mut terms, mut mail, mut record, scratch } = self;
+        let Scratch { mut exchange, mut arrivals, .. } = { scratch };
+        if let Some(survey) = position.survey.filter(|survey| survey.has_mail) {
+            let packing = Packing::new(world.size(), position.largest_visit);
+            record.links.id_bits = width_of(position.largest_visit);
+            let mut cargo = Cargo {
+                terms: &mut terms,
+                mail: &mut mail,
+                links: &mut record.links,
+                arrivals: &mut arrivals,
+                packing,
+            };
+            // The second run brings the answers to the first one's last pass.
+            for _ in 0..2 {
+                exchange.run(world, &mut cargo, None, limits::pass_bytes(survey.terms / u64::from(world.size())))?;
+            }
+        }
+        drop((exchange, arrivals));
         world.release_scratch();
-        let batch = fewer_if_wide(algebra.block_terms(), words);
-        let (mut keys, mut worths) = (Buffer::zeroed(world.budget(), batch * words)?, vec![0.0; batch]);
-        each_batch(&directory, &mut keys, |keys, batch| {
-            algebra.worth(keys, &mut worths[..batch.len()])?;
-            batch.iter().zip(&worths).filter(|(_, worth)| **worth != 0.0).try_for_each(|(term, _)| matters(term.1))
+        let mut count = [(terms.len() + mail.zeros.len()) as u64];
+        mail.zeros.filings().filter(|filing| filing.has_worth()).try_for_each(|filing| matters(filing.visit()))?;
+        drop(mail);
+        let mut worths = vec![0.0; fewer_if_wide(algebra.block_terms(), words)];
+        terms.each_batch(worths.len(), |keys, rows| {
+            algebra.worth(keys, &mut worths[..rows.len()])?;
+            rows.iter()
+                .zip(&worths)
+                .filter(|(_, worth)| **worth != 0.0)
+                .try_for_each(|(row, _)| matters(row::visit(row)))
         })?;
-        let ([terms], _) = agree(world, [directory.terms as u64], [0])?;
-        Ok((record, [terms, position.pairs]))
-    }
-}
-
-/// Visits all terms, as many at a time as `keys` holds: their keys, and each with its latest visit.
-fn each_batch(
-    directory: &Directory,
-    keys: &mut [u64],
-    mut visit: impl FnMut(&[u64], &[(usize, u64)]) -> Result<()>,
-) -> Result<()> {
-    let (words, mut terms, mut batch) = (directory.words, directory.iter(), Vec::new());
-    loop {
-        batch.clear();
-        for (key, (term, packed, _, latest)) in keys.chunks_exact_mut(words).zip(&mut terms) {
-            key::unpack(packed, key);
-            batch.push((term, latest));
-        }
-        if batch.is_empty() {
-            return Ok(());
-        }
-        visit(&keys[..batch.len() * words], &batch)?;
+        world.all_reduce(&mut count, |a, b| a + b)?;
+        Ok((record, [count[0], position.pairs]))
     }
 }

@@ -5,6 +5,25 @@ use super::threshold::Threshold;
 use crate::propagator::window::Window;
 use crate::propagator::{Angle, Point};
 
+/// The sizes of the sines by which a term asks.
+#[derive(Clone, Copy, Default)]
+pub struct Sines {
+    raised: f64,
+    plain: f64,
+}
+
+impl Sines {
+    #[inline(always)]
+    pub fn let_value_ask(self, value: f64, least: f64) -> bool {
+        self.raised * value.abs() > least
+    }
+
+    #[inline(always)]
+    pub fn let_first_order_ask(self, first_order: FirstOrder, least: f64) -> bool {
+        self.plain * first_order.size() > least
+    }
+}
+
 #[derive(Default)]
 pub struct Rotations {
     pub window: Window,
@@ -47,6 +66,18 @@ impl Rotations {
     #[inline(always)]
     pub fn raised_sine(&self, gate: usize) -> f64 {
         self.turns[gate].0.abs().max(self.raises[gate].size())
+    }
+
+    /// The largest sines by which a coefficient asks at some gates, and by which a first order does.
+    pub fn largest_sines(&self, gates: impl Iterator<Item = usize>) -> Sines {
+        gates.fold(Sines::default(), |largest, gate| Sines {
+            raised: largest.raised.max(self.raised_sine(gate)),
+            plain: largest.plain.max(self.turns[gate].0.abs()),
+        })
+    }
+
+    pub fn cosines(&self) -> impl ExactSizeIterator<Item = [f64; 1]> {
+        self.turns.iter().map(|&(_, cos)| [cos])
     }
 
     /// Whether a gate can make a pair.

@@ -37,32 +37,6 @@ fn load_end(bytes: &[u8], at: usize) -> u64 {
     bytes.iter().skip(at).rfold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
-/// Most packed keys are shorter than this, so one load or store of it spares them a call.
-const SHORT: usize = 16;
-
-/// Copies the first `length` bytes, and perhaps some after them.
-#[inline(always)]
-pub fn copy_at_least(from: &[u8], to: &mut [u8], length: usize) {
-    match (from.first_chunk::<{ 2 * SHORT }>(), to.first_chunk_mut()) {
-        (Some(from), Some(to)) if length <= 2 * SHORT => *to = *from,
-        _ => to[..length].copy_from_slice(&from[..length]),
-    }
-}
-
-/// Room after an end, which lets [`copy_at_least`] take its quick way.
-pub const SLACK: usize = 2 * SHORT;
-
-/// Whether the first `length` bytes are equal.
-#[inline(always)]
-pub fn start_alike(a: &[u8], b: &[u8], length: usize) -> bool {
-    match (a.first_chunk(), b.first_chunk()) {
-        (Some(&a), Some(&b)) if length <= SHORT => {
-            (u128::from_le_bytes(a) ^ u128::from_le_bytes(b)).trailing_zeros() as usize >= 8 * length
-        }
-        _ => a.get(..length) == b.get(..length),
-    }
-}
-
 /// A number below 2^40, in five bytes.
 pub type Five = [u8; 5];
 
@@ -143,7 +117,8 @@ impl Writer<'_> {
     /// One bit, and the number only if that is set.
     #[inline(always)]
     pub fn put_optional(&mut self, is_present: bool, number: u64, width: u32) {
-        self.put((number << 1 | 1) * u64::from(is_present), 1 + width * u32::from(is_present));
+        let (number, width) = std::hint::select_unpredictable(is_present, (number << 1 | 1, 1 + width), (0, 1));
+        self.put(number, width);
     }
 }
 

@@ -27,18 +27,18 @@ pub fn length(packed: &[u8], words: usize) -> usize {
     length
 }
 
-/// Visits the place and value of each byte that is not 0, and returns the packed length.
+/// The [`length`] that a key would have if it were packed.
 #[inline(always)]
-fn each_byte(packed: &[u8], words: usize, mut visit: impl FnMut(usize, u8)) -> usize {
-    let (mut at, mut first) = (words, 0);
-    while first < words {
-        for place in set_bits(present(packed, first, words)) {
-            visit(8 * first + place, packed[at]);
-            at += 1;
-        }
-        first += 8;
-    }
-    at
+pub fn packed_length(key: &[u64]) -> usize {
+    const LOW_SEVENS: u64 = u64::from_le_bytes([0x7F; 8]);
+    let nonzero_bytes = |word: u64| ((((word & LOW_SEVENS) + LOW_SEVENS) | word) & !LOW_SEVENS).count_ones() as usize;
+    key.len() + key.iter().map(|&word| nonzero_bytes(word)).sum::<usize>()
+}
+
+/// Whether a packed key has any of some bytes. `places` has a bit for each, 64 to a word.
+#[inline(always)]
+pub fn has_any_byte(packed: &[u8], places: &[u64]) -> bool {
+    places.iter().enumerate().fold(0, |found, (at, places)| found | load(packed, 8 * at) & places) != 0
 }
 
 /// Returns the packed length. There must be room for [`most_bytes`].
@@ -109,62 +109,82 @@ pub fn flip(key: &mut [u64], bits: &[u32]) {
 }
 
 #[inline(always)]
-fn xor<const N: usize>(mut a: [u64; N], b: [u64; N]) -> [u64; N] {
-    for index in 0..N {
-        a[index] ^= b[index];
-    }
-    a
+pub fn xor(a: Images, b: Images) -> Images {
+    [a[0] ^ b[0], a[1] ^ b[1], a[2] ^ b[2], a[3] ^ b[3]]
 }
 
-/// `N` maps from keys to words, linear over GF(2), that are looked up together.
-pub struct KeyMap<const N: usize> {
-    words: usize,
-    /// For each byte of a key, the images of its low nibble and of its high one.
-    tables: Buffer<[[[u64; N]; 16]; 2]>,
-    /// The bytes whose tables are not all 0.
-    used: Vec<u32>,
-}
+/// The maps that are looked up together, which fill a vector.
+pub const MAPS: usize = 4;
 
-impl<const N: usize> KeyMap<N> {
+/// What each of the maps gives for a key.
+pub type Images = [u64; MAPS];
+
+/// For a byte of a key, the images of its low nibble and of its high one.
+type ByteImages = [[Images; 16]; 2];
+
+/// Maps from keys to words, linear over GF(2).
+pub struct KeyMaps(Buffer<ByteImages>);
+
+impl KeyMaps {
     /// Maps every key to 0.
     pub fn new(budget: &Budget, words: usize) -> Result<Self> {
-        Ok(Self { words, tables: Buffer::zeroed(budget, 8 * words)?, used: Vec::new() })
+        Buffer::zeroed(budget, 8 * words).map(Self)
     }
 
-    pub fn clear(&mut self) {
-        let tables = &mut self.tables[..];
-        self.used.drain(..).for_each(|byte| tables[byte as usize] = [[[0; N]; 16]; 2]);
+    /// Makes one map give 0 for every key.
+    pub fn clear(&mut self, map: usize) {
+        self.0.as_flattened_mut().as_flattened_mut().iter_mut().for_each(|images| images[map] = 0);
     }
 
-    /// Adds to one map the images of some bits, which are best in order.
+    /// Adds to one map the images of some bits.
     pub fn add(&mut self, map: usize, columns: impl IntoIterator<Item = (u32, u64)>) {
-        let tables = &mut self.tables[..];
+        let nibbles = self.0.as_flattened_mut();
         for (bit, image) in columns {
-            if self.used.last() != Some(&(bit / 8)) {
-                self.used.push(bit / 8);
-            }
-            for (nibble, entry) in tables[bit as usize / 8][bit as usize / 4 % 2].iter_mut().enumerate() {
-                entry[map] ^= image & (nibble as u64 >> (bit % 4) & 1).wrapping_neg();
+            for (nibble, images) in nibbles[bit as usize / 4].iter_mut().enumerate() {
+                images[map] ^= image & (nibble as u64 >> (bit % 4) & 1).wrapping_neg();
             }
         }
     }
 
-    /// The images of a packed key, and its length.
+    /// Gives the images of packed keys.
     #[inline(always)]
-    pub fn of_packed(&self, packed: &[u8]) -> ([u64; N], usize) {
-        let (tables, mut images) = (&self.tables[..], [0; N]);
-        let length = each_byte(packed, self.words, |place, byte| {
-            let [low, high] = &tables[place];
-            images = xor(images, xor(low[usize::from(byte % 16)], high[usize::from(byte / 16)]));
-        });
-        (images, length)
+    pub fn of_packed(&self) -> impl Fn(&[u8]) -> Images + Copy {
+        let (tables, words) = (&self.0[..], self.0.len() / 8);
+        let first_places = present(&[u8::MAX; 8], 0, words);
+        #[inline(always)]
+        move |packed| {
+            let mut images = [0; MAPS];
+            let mut add = |mut present: u64, bytes: &[u8], tables: &[ByteImages]| {
+                for &byte in bytes {
+                    let [low, high] = &tables[present.trailing_zeros() as usize];
+                    images = xor(images, xor(low[usize::from(byte % 16)], high[usize::from(byte / 16)]));
+                    present &= present.wrapping_sub(1);
+                }
+            };
+            let own = load(packed, 0) & first_places;
+            let mut end = words + own.count_ones() as usize;
+            add(own, &packed[words..end], tables);
+            let mut first = 8;
+            while first < words {
+                let (own, start) = (present(packed, first, words), end);
+                end += own.count_ones() as usize;
+                add(own, &packed[start..end], &tables[8 * first..]);
+                first += 8;
+            }
+            images
+        }
+    }
+
+    /// The images of the key that has only one nibble, at this place.
+    pub fn of_nibble(&self, place: usize, nibble: usize) -> Images {
+        self.0.as_flattened()[place][nibble]
     }
 
     /// The images of the key with these bits.
     #[inline(always)]
-    pub fn of_bits(&self, bits: &[u32]) -> [u64; N] {
-        let tables = self.tables.as_flattened();
-        bits.iter().fold([0; N], |images, &bit| xor(images, tables[bit as usize / 4][1 << (bit % 4)]))
+    pub fn of_bits(&self, bits: &[u32]) -> Images {
+        let nibbles = self.0.as_flattened();
+        bits.iter().fold([0; MAPS], |images, &bit| xor(images, nibbles[bit as usize / 4][1 << (bit % 4)]))
     }
 }
 
@@ -192,19 +212,19 @@ mod tests {
             let packed_length = packed.len();
             packed.extend_from_slice(&after).unwrap();
             prop_assert_eq!((length(&packed, words), unpack(&packed, &mut unpacked)), (packed_length, packed_length));
-            prop_assert_eq!(&unpacked, &key);
+            prop_assert_eq!((&unpacked, super::packed_length(&key)), (&key, packed_length));
             let (mut again, mut words_again) = (vec![9; most_bytes(words)], Vec::new());
             prop_assert_eq!(pack_portably(&key, &mut again), packed_length);
             prop_assert_eq!(each_word_portably(&packed, words, &mut |_, word| words_again.push(word)), packed_length);
             prop_assert_eq!((&again[..packed_length], words_again), (&packed[..packed_length], key));
 
             let image = |bit: u32| u64::from(bit + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-            let mut map = KeyMap::<2>::new(&Budget::unlimited(), words).unwrap();
+            let mut map = KeyMaps::new(&Budget::unlimited(), words).unwrap();
             map.add(0, bits.iter().map(|&bit| (bit, 5)));
-            map.clear();
+            map.clear(0);
             map.add(1, (0..64 * words as u32).map(|bit| (bit, image(bit))));
-            let expected = [0, bits.iter().fold(0, |sum, &bit| sum ^ image(bit))];
-            prop_assert_eq!((map.of_packed(&packed), map.of_bits(&bits)), ((expected, packed_length), expected));
+            let expected = [0, bits.iter().fold(0, |sum, &bit| sum ^ image(bit)), 0, 0];
+            prop_assert_eq!((map.of_packed()(&packed), map.of_bits(&bits)), (expected, expected));
         }
     }
 }

@@ -7,5 +7,5 @@ pub mod columns;
 pub mod forest;
 pub mod key;
 #[cfg(target_arch = "x86_64")]
-mod ssse3;
+pub mod ssse3;
 pub mod tables;

@@ -30,6 +30,13 @@ fn shuffled(word: u64, shuffle: i64) -> u64 {
     _mm_cvtsi128_si64(_mm_shuffle_epi8(_mm_cvtsi64_si128(word as i64), _mm_cvtsi64_si128(shuffle))) as u64
 }
 
+/// Moves the first bytes of a word to the places that are present.
+#[inline]
+#[target_feature(enable = "ssse3,popcnt")]
+pub fn spread(word: u64, present: u8) -> u64 {
+    shuffled(word, SHUFFLES[usize::from(present)][1])
+}
+
 #[inline(always)]
 fn is_able() -> bool {
     is_x86_feature_detected!("ssse3") && is_x86_feature_detected!("popcnt")
@@ -67,7 +74,7 @@ pub fn each_word(packed: &[u8], words: usize, visit: &mut impl FnMut(usize, u64)
     let mut at = words;
     for (index, &present) in packed[..words].iter().enumerate() {
         // SAFETY: the processor has the features.
-        visit(index, unsafe { shuffled(load(packed, at), SHUFFLES[usize::from(present)][1]) });
+        visit(index, unsafe { spread(load(packed, at), present) });
         at += present.count_ones() as usize;
     }
     Some(at)

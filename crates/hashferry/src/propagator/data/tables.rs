@@ -29,7 +29,6 @@ pub enum Operation {
     Multiply,
     Xor,
     Or,
-    Max,
     Sum,
 }
 
@@ -72,13 +71,7 @@ macro_rules! word_joins {
     )+};
 }
 
-/// A plain maximum is compiled to branches here, and those mispredict.
-#[inline(always)]
-fn larger(a: u64, b: u64) -> u64 {
-    std::hint::select_unpredictable(a > b, a, b)
-}
-
-word_joins!(Xor: std::ops::BitXor::bitxor, Or: std::ops::BitOr::bitor, Max: larger, Sum: u64::wrapping_add);
+word_joins!(Xor: std::ops::BitXor::bitxor, Or: std::ops::BitOr::bitor, Sum: u64::wrapping_add);
 
 /// For each byte of a mask, the joined entries of its low nibble and of its high one.
 #[repr(align(64))]
@@ -88,16 +81,6 @@ pub struct Tables<J: Join> {
 }
 
 impl<J: Join> Tables<J> {
-    /// From the entries of up to 64 gates.
-    #[inline(always)]
-    pub fn new(entries: &[J::Entry]) -> Self {
-        let mut all = [J::NEUTRAL; 64];
-        all[..entries.len()].copy_from_slice(entries);
-        let mut tables = Self::empty();
-        tables.set(&all);
-        tables
-    }
-
     /// Tables that are yet to be [set](Self::set).
     #[inline(always)]
     pub fn empty() -> Self {
@@ -274,7 +257,8 @@ mod tests {
     /// What the chosen version gives, once it has agreed with the portable one.
     fn joined<J: Join>(entries: impl Iterator<Item = J::Entry>, masks: &[u64], start: J::Entry) -> Vec<J::Entry> {
         let (entries, mut plain) = (entries.collect::<Vec<_>>(), Tables::<J>::empty());
-        let (tables, mut chosen) = (Tables::<J>::new(&entries), vec![start; masks.len()]);
+        let (mut tables, mut chosen) = (Tables::<J>::empty(), vec![start; masks.len()]);
+        tables.set(entries.first_chunk().unwrap());
         plain.set_portably(entries.first_chunk().unwrap());
         assert_eq!(tables.nibbles.as_bytes(), plain.nibbles.as_bytes());
         let mut portable = chosen.clone();
@@ -306,7 +290,6 @@ mod tests {
             let (masks, numbers): (Vec<_>, Vec<_>) = words.iter().map(|&(word, x)| (word << shift, [x])).unzip();
             check_words::<Xor>(&entries, &masks);
             check_words::<Or>(&entries, &masks);
-            check_words::<Max>(&entries, &masks);
             check_words::<Sum>(&entries, &masks);
             let alone = joined::<Product<1>>(cosines.iter().map(|&cosine| [cosine]), &masks, [0.7]);
             let together = joined::<Product<4>>(cosines.iter().map(|&cosine| [cosine; 4]), &masks, [0.7; 4]);

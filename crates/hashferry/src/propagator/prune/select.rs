@@ -136,12 +136,17 @@ fn select(
     pieces: &mut Pieces,
     requests: &mut Requests,
 ) -> Result<()> {
-    let (is_first, mut next_link, mut seeds) = (record.stages.len() == 1, record.last_links(), record.seeds.iter());
+    let (is_first, mut links, mut seeds) = (record.stages.len() == 1, record.links.last(), record.seeds.iter());
+    let mut ids = Vec::new();
     for block in record.last_blocks() {
         let users = users.split_off(..block.visits).expect("there is a user for each visit");
         selector.visits.set_len(block.visits)?;
-        for (visit, &user) in selector.visits.iter_mut().zip(users) {
-            let earlier = if is_first { seeds.next().map_or(0, |seed| seed.to_bits()) } else { next_link() };
+        ids.resize(block.visits, 0);
+        if !is_first {
+            links.fill(&mut ids);
+        }
+        for ((visit, &user), &id) in selector.visits.iter_mut().zip(users).zip(&ids) {
+            let earlier = if is_first { seeds.next().map_or(0, |seed| seed.to_bits()) } else { id };
             let matters = u32::from(user != User::NOBODY);
             *visit = Visit { earlier, exists_from: 0, matters, first_end: NONE, place: NONE, key: 0 };
         }

@@ -1,0 +1,44 @@
+//! Reads the terms of a propagation afresh as release 752b25e stored them. Its builds are made again.
+
+use serde::Deserialize;
+
+use super::first_order::FirstOrder;
+use super::terms::Terms;
+use super::{Position, row};
+use crate::propagator::data::bits::{Five, from_five, low_bits};
+use crate::propagator::data::key;
+use crate::{Error, Result, World};
+
+const POSITION: &str = "stage build";
+
+/// Above the offset of a live term's entry, which has five bytes and then the key.
+const SETTLED_BIT: u32 = 39;
+
+#[derive(Deserialize)]
+struct Stored {
+    _reach: [usize; 2],
+    owes_cosines: bool,
+    _own_terms: usize,
+    pairs: u64,
+    _largest_id: u64,
+}
+
+/// Whether the last commit was cut in that release's build or in its pruning.
+pub fn is_unfinished(world: &mut World) -> Result<bool> {
+    Ok(world.saved().has("recorded blocks")? && !world.saved().has("known links")?)
+}
+
+pub fn restore(world: &mut World, words: usize) -> Result<Option<(Position, Terms)>> {
+    let Some(Stored { owes_cosines, pairs, .. }) = world.saved().optional_value(POSITION)? else { return Ok(None) };
+    let (entries, live) = (world.restore::<u8>("directory")?, world.restore::<Five>("live terms")?);
+    let (mut terms, mut key) = (Terms::new(world.budget(), words, false), vec![0; words]);
+    for (&term, &value) in live.iter().zip(world.restore::<f64>("live values")?.iter()) {
+        let packed = entries.get((from_five(term) & low_bits(SETTLED_BIT)) as usize + size_of::<Five>()..);
+        key::unpack(packed.ok_or_else(|| Error::Malformed("a stored term has no key".into()))?, &mut key);
+        let place = terms.push(&key, value, FirstOrder::default(), 0)?;
+        if from_five(term) >> SETTLED_BIT == 0 {
+            row::unsettle(terms.row_mut(place), value);
+        }
+    }
+    Ok(Some((Position { owes_cosines, pairs, ..Position::START }, terms)))
+}
