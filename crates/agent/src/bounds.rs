@@ -267,3 +267,11 @@ pub const REQUEST_BYTES_AT_ONCE: usize = 8 << 20;
 
 /// The launcher reads no further request while those without an answer take this much.
 pub const WAITING_REQUEST_BYTES: usize = 2 * REQUEST_BYTES_AT_ONCE;
+
+/// The newest exchanges that each machine's timeline keeps. A file then stays under about 60 MB.
+pub fn traced_exchanges(machines: usize) -> usize {
+    ((1 << 17) / machines).clamp(128, 1 << 14)
+}
+
+/// A spread of two hops has as many legs: each hop, and the sorting after it.
+pub const LEGS_PER_EXCHANGE: usize = 4;

@@ -44,6 +44,8 @@ pub struct Launch {
     pub accept_loss: bool,
     /// Carry on from a folder that was committed at another P, or on fewer machines.
     pub resize: bool,
+    /// Where the machine of rank 0 writes a timeline of the exchanges, once the job has finished.
+    pub trace: Option<PathBuf>,
 }
 
 impl Launch {
@@ -66,6 +68,7 @@ impl Launch {
             tcp_only: false,
             accept_loss: false,
             resize: false,
+            trace: None,
         }
     }
 }

@@ -26,6 +26,7 @@ mod sources;
 mod stderr;
 mod store;
 mod system;
+mod trace;
 
 pub use bounds::open_files_needed;
 pub use folder::{glance, status};

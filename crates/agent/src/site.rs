@@ -136,6 +136,7 @@ impl Site {
             shared_storage,
             tcp_only,
             self.takes_requests,
+            self.launch.trace.is_some(),
         )))
         .into()
     }
@@ -169,6 +170,7 @@ impl Site {
             share_bytes,
             admitted_bytes: self.admitted_bytes,
             commits: launch.pace != Pace::Never,
+            is_traced: launch.trace.is_some(),
             folder_is_kept: launch.dir.is_some(),
             commit_every: if let Pace::EveryRounds(rounds) = launch.pace { Some(rounds) } else { None },
             resume: None,

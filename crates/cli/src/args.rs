@@ -131,6 +131,9 @@ pub struct Options {
     /// Print the result as one JSON object
     #[arg(long)]
     pub json: bool,
+    /// Write a timeline of the rounds on every machine, in the Chrome trace format, which Perfetto opens
+    #[arg(long, value_name = "FILE")]
+    pub trace: Option<PathBuf>,
     #[command(flatten)]
     pub commits: CommitOptions,
     #[command(flatten)]

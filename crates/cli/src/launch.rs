@@ -1,6 +1,7 @@
 //! From the options to a running job.
 
 use std::ffi::OsString;
+use std::fs::File;
 use std::sync::mpsc::Receiver;
 
 use hashferry_agent::{Event, Launch, Outcome, Pace, Placement};
@@ -8,7 +9,7 @@ use hashferry_agent::{Event, Launch, Outcome, Pace, Placement};
 use crate::args::Options;
 use crate::cluster::Cluster;
 use crate::display::{self, Monitor};
-use crate::error::{ErrorKind, Result, failed};
+use crate::error::{ErrorKind, Result, failed, usage};
 
 /// This binary, in one of its hidden roles.
 pub fn own_command(role: &str) -> Result<Vec<OsString>> {
@@ -43,9 +44,15 @@ impl Launcher {
             tcp_only: options.cluster.tcp,
             accept_loss: commits.accept_loss,
             resize: commits.resize,
+            trace: options.trace.clone(),
             ..defaults
         };
         let machine = if let Placement::Hosts(hosts) = &launch.placement { hosts.machine } else { 0 };
+        // A mistake in the path should not show only when the job is over.
+        if let (Some(path), 0) = (&launch.trace, machine) {
+            let opened = File::options().append(true).create(true).open(path);
+            opened.map_err(|error| usage(format!("cannot write the trace to {}: {error}", path.display())))?;
+        }
         hashferry_agent::prepare_for_limits();
         hashferry_agent::exit_on_early_signals().map_err(|error| failed(format!("cannot handle signals: {error}")))?;
         Ok(Self { launch, machine, shares_log: cluster.shares_log(), json: options.json })

@@ -10,6 +10,7 @@ mod exposure;
 mod message;
 mod secret;
 mod shared;
+pub mod trace;
 pub mod wire;
 
 pub use address_space::address_space_bytes;
@@ -21,7 +22,7 @@ pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
-pub const PROTOCOL_VERSION: u32 = 6;
+pub const PROTOCOL_VERSION: u32 = 7;
 
 /// The most processes in one job.
 pub const MAX_PROCESSES: u32 = 1 << 20;

@@ -10,6 +10,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::trace::Exchange;
+
 /// The id of a request, and its bytes with those of a few that follow it, whose ids count up. An id is never used twice
 /// in one state folder.
 pub type Requests = (u64, Vec<Vec<u8>>);
@@ -63,8 +65,17 @@ pub enum ToAgent {
     Notice(String),
     /// From rank 0.
     Sizing(Sizing),
-    /// Bytes that go before those of the next `Publish` or `Answer`, so that a rank need not hold all of a long one.
+    /// Bytes that go before those of the next `Publish`, `Answer` or `WriteTimeline`, so that a rank need not hold them all.
     Part(Vec<u8>),
+    /// The rank's next exchanges, if the job is traced.
+    Exchanges(Vec<Exchange>),
+    /// The rank has told of all its exchanges. Answered by `Timeline`.
+    TakeTimeline,
+    /// From rank 0: the parts so far are some machine's timeline.
+    WriteTimeline {
+        /// No other machine's follows.
+        is_last: bool,
+    },
 }
 
 /// What is known of a job's size.
@@ -103,6 +114,8 @@ pub enum ToRank {
     Release,
     /// The attempt is over, for this reason. It may come at any time between messages.
     Abort(String),
+    /// The machine's timeline for the rank that asks last, and no bytes for the others.
+    Timeline(Vec<u8>),
 }
 
 /// What a rank learns when it joins.
@@ -122,6 +135,8 @@ pub struct Welcome {
     pub admitted_bytes: Option<u64>,
     /// False under `--no-commit`: the rank then sends no cuts.
     pub commits: bool,
+    /// Whether the rank is to tell of its exchanges.
+    pub is_traced: bool,
     /// Whether the state folder outlives a successful run.
     pub folder_is_kept: bool,
     /// The rank cuts by itself at the first safe point after every so many rounds. Orders still apply.

@@ -59,7 +59,8 @@ impl World {
         agent.expect(&ToRank::Start)?;
 
         let budget = Budget::new(welcome.memory_bytes);
-        let links = Links::new((*rank, welcome.size), port, welcome.own_core, Some(agent), &budget);
+        let mut links = Links::new((*rank, welcome.size), port, welcome.own_core, Some(agent), &budget);
+        links.tracer = welcome.is_traced.then(Box::default);
         links.return_to_own_core();
         let mut world = Self::new(links, budget, Commits::new(Some(&welcome)), payload);
         world.admission.share_bytes = Some(welcome.share_bytes);

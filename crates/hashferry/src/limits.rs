@@ -180,3 +180,6 @@ pub const PART_BYTES: usize = 16 << 10;
 /// The requests after the first take one part in so many of the budget that a job leaves spare, since decoding and
 /// broadcasting them makes several copies.
 pub const REQUEST_ROOM_PARTS: u64 = 8;
+
+/// A traced rank tells its agent of this many exchanges at once, which takes about 6 KiB.
+pub const TRACE_BATCH: usize = 64;

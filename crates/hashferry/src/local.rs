@@ -57,7 +57,8 @@ pub fn worlds(size: u32, options: Options<'_>) -> Result<Vec<World>> {
         raise_file_limit();
         let placement = Placement::new((0..ranks.len()).map(|post| (0, routers.place_of(post))));
         let failed = Arc::downgrade(&routers);
-        routers.start(Arc::new(placement), 0, move |_| failed.upgrade().iter().for_each(|routers| routers.stop()))?;
+        routers
+            .start(Arc::new(placement), 0, None, move |_| failed.upgrade().iter().for_each(|routers| routers.stop()))?;
     }
     let payload = memory_file("hashferry-payload", 0)?;
     payload.write_all_at(options.payload, 0)?;

@@ -168,6 +168,7 @@ impl World {
         self.release_scratch();
         self.publish_earlier_result()?;
         let stats = self.stats()?;
+        self.gather_timelines()?;
         self.is_finished = true;
         match &mut self.links.agent {
             Some(agent) => agent.tell(&ToAgent::Done(stats), &[]).and_then(|()| agent.expect(&ToRank::Release)),

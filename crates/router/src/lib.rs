@@ -11,6 +11,7 @@
 //! What a rank receives does not depend on where ranks run, or on timing.
 
 mod grid;
+mod legs;
 mod limits;
 mod machine;
 mod placement;
@@ -22,6 +23,7 @@ mod thread;
 pub mod wire;
 
 pub use grid::{Grid, GridStage};
+pub use legs::Legs;
 pub use limits::{MAX_PAIRED_RANKS, shared_bytes};
 pub use machine::{Call, Loss, Routers, Setting};
 pub use placement::Placement;

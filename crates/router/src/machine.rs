@@ -15,7 +15,7 @@ use crate::limits::{MAX_ROUTERS, RANKS_PER_ROUTER, ROUTER_RADIX, credit_bytes};
 use crate::shared::{Bells, Layout, Reasons};
 use crate::switch::Switch;
 use crate::thread::Router;
-use crate::{Placement, socket};
+use crate::{Legs, Placement, socket};
 
 /// What a machine's share of the transport follows from.
 #[derive(Clone, Copy, Debug)]
@@ -136,17 +136,21 @@ impl Routers {
     }
 
     /// Starts the threads, and links them to each other. Returns the links that are left for the caller to open.
+    ///
+    /// The first router notes its spreads in `legs`.
     pub fn start(
         &self,
         placement: Arc<Placement>,
         machine: u16,
+        mut legs: Option<Arc<Legs>>,
         report: impl Fn(Loss) + Send + Sync + 'static,
     ) -> io::Result<Vec<Call>> {
         let (report, mut calls) = (Arc::new(report), Vec::new());
         let own = (0..).zip(&placement.routers).filter(|(_, seat)| seat.machine == machine);
         let unstarted = std::mem::take(&mut *self.unstarted.lock().expect("nobody panics with it locked"));
         for ((router, seat), new_sockets) in own.zip(unstarted) {
-            let switch = Switch::new(placement.clone(), router, credit_bytes(placement.ranks()));
+            let mut switch = Switch::new(placement.clone(), router, credit_bytes(placement.ranks()));
+            switch.outlets.legs = legs.take();
             for &other_router in switch.outlets.neighbours.iter().filter(|&&other| other > router) {
                 let (place, other) = (seat.place, placement.routers[other_router as usize]);
                 if other.machine == machine {

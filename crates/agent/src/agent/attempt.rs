@@ -20,6 +20,7 @@ use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
 use crate::ranks::{Crew, News, RankListener, Tally, Teardown, Terms};
 use crate::site::Site;
 use crate::store::{Epoch, Inventory, Store};
+use crate::trace::Trace;
 use crate::{Event, system};
 
 pub const RANK_LISTENER_TOKEN: usize = 0;
@@ -73,9 +74,10 @@ impl Attempt {
         system::keep_freed_memory();
         let routers = Arc::new(Routers::new(&ranks, site.transport(&layout, most_files - files))?);
         let (number, inbox) = (fixtures.crews_made, fixtures.inbox.clone());
+        let trace = Trace::new(site, ranks.len());
         let mut crew = Crew::new(
             number,
-            (ranks, routers.clone()),
+            (ranks, routers.clone(), trace),
             site.most_io_threads(),
             rank_listener,
             fixtures.payload.clone(),

@@ -21,6 +21,7 @@ use crate::bounds::MAX_STARTERS;
 use crate::launcher_messages::Sink;
 use crate::mailbox::{self, Mailbox};
 use crate::system::{self, Lifeline};
+use crate::trace::Trace;
 use crate::{ErrorKind, Launch};
 
 /// Waits for a dismissed crew to be gone.
@@ -46,7 +47,7 @@ impl Crew {
     /// Gets ready for these ranks to call at the listener.
     pub fn new(
         number: u64,
-        (ranks, routers): (Vec<u32>, Arc<Routers>),
+        (ranks, routers, trace): (Vec<u32>, Arc<Routers>, Option<Trace>),
         most_io_threads: usize,
         rank_listener: RankListener,
         payload: Arc<File>,
@@ -61,6 +62,7 @@ impl Crew {
             token: rank_listener.token.clone(),
             board: Board::new(ranks.len() as u32)?,
             routers,
+            trace: trace.map(Mutex::new),
             payload,
             requests: hashferry_control::memory_file("hashferry-requests", 0)?,
             last_cut: 0.into(),
@@ -105,7 +107,8 @@ impl Crew {
         let placement =
             Placement::new(machine_of.iter().copied().zip(places.iter().copied().chain(std::iter::repeat(0))));
         let shared = Arc::downgrade(&self.shared);
-        self.shared.routers.start(Arc::new(placement), machine, move |Loss { rank, partner, error }| {
+        let legs = self.shared.trace().map(|trace| trace.legs.clone());
+        self.shared.routers.start(Arc::new(placement), machine, legs, move |Loss { rank, partner, error }| {
             let Some(shared) = shared.upgrade() else { return };
             let news = match partner {
                 Some(partner) => News::Failed(Failure::LinkLost { partner, detail: error.to_string() }),

@@ -252,6 +252,22 @@ impl Session {
             (ToAgent::Notice(notice), _) => News::Notice(notice),
             (ToAgent::Sizing(sizing), _) => News::Sizing(sizing),
             (ToAgent::Done(stats), _) => News::Done(stats),
+            (ToAgent::Exchanges(exchanges), _) => {
+                self.shared.trace().into_iter().zip([exchanges]).for_each(|(mut trace, noted)| trace.note(rank, noted));
+                return Ok(());
+            }
+            (ToAgent::TakeTimeline, _) => {
+                let timeline = self.shared.trace().map(|mut trace| trace.take());
+                self.say(&ToRank::Timeline(timeline.unwrap_or_default()));
+                return Ok(());
+            }
+            (ToAgent::WriteTimeline { is_last }, _) => {
+                let timeline = self.whole(Vec::new())?;
+                match self.shared.trace().map(|mut trace| trace.write(&timeline, is_last)) {
+                    Some(Err(notice)) => News::Notice(notice),
+                    _ => return Ok(()),
+                }
+            }
         };
         self.shared.tell(post, news);
         Ok(())

@@ -3,14 +3,15 @@
 use std::fs::File;
 use std::io;
 use std::process::ExitStatus;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use hashferry_control::{Board, Failure, Sizing, Stats};
 use hashferry_router::Routers;
 
 use crate::Error;
+use crate::trace::Trace;
 
 /// What the crew's threads tell the agent about a rank.
 pub enum News {
@@ -45,6 +46,7 @@ pub struct Shared {
     pub token: String,
     pub board: Board,
     pub routers: Arc<Routers>,
+    pub trace: Option<Mutex<Trace>>,
     pub payload: Arc<File>,
     /// Has those that rank 0 was last shown. On its machine the agent writes them, and elsewhere the first rank.
     pub requests: File,
@@ -58,6 +60,10 @@ pub struct Shared {
 }
 
 impl Shared {
+    pub fn trace(&self) -> Option<MutexGuard<'_, Trace>> {
+        self.trace.as_ref().map(|trace| trace.lock().expect("nobody panics with it locked"))
+    }
+
     pub fn tell(&self, post: usize, news: News) {
         (self.take_news)(post, news);
     }

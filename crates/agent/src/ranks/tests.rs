@@ -27,7 +27,7 @@ fn a_rank_hears_its_release_though_the_crew_is_dismissed_at_once() {
         .unwrap();
         let mut crew = Crew::new(
             0,
-            (vec![0], Arc::new(routers)),
+            (vec![0], Arc::new(routers), None),
             1,
             rank_listener,
             Arc::new(memory_file("payload", 0).unwrap()),

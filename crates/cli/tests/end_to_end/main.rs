@@ -31,3 +31,4 @@ mod slips;
 mod slopes;
 mod stored_folders;
 mod support;
+mod tracing;

@@ -62,9 +62,11 @@ impl Links {
         }
         self.messages += self.sends.len() as u64;
         let mut patience = Patience::default();
+        self.trace_begin();
         loop {
             let moved = self.write(outgoing) | self.read(incoming)?;
             if moved {
+                self.trace_progress();
                 self.port.wake_others();
             }
             if self.routed.is_idle() && self.sends.iter().chain(&self.receives).all(Transfer::is_done) {
@@ -74,7 +76,7 @@ impl Links {
         }
         self.end_wait(&mut patience);
         self.record(outgoing, incoming);
-        Ok(())
+        if self.tracer.is_some() { self.trace_end() } else { Ok(()) }
     }
 
     fn write(&mut self, outgoing: &[u8]) -> bool {

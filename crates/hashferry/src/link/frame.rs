@@ -46,6 +46,26 @@ impl Label {
     pub fn is_collective(&self) -> bool {
         (Purpose::Reduce as u32..=Purpose::Check as u32).contains(&self.purpose)
     }
+
+    pub fn is_reduction_or_broadcast(&self) -> bool {
+        self.purpose == Purpose::Reduce as u32 || self.purpose == Purpose::Broadcast as u32
+    }
+
+    /// What a trace calls the exchange.
+    pub fn name(&self) -> &'static str {
+        const NAMES: [&str; 9] = [
+            "open round",
+            "shift round",
+            "forward",
+            "backward",
+            "both ways",
+            "reduction",
+            "broadcast",
+            "check",
+            "post",
+        ];
+        NAMES.get((self.purpose as usize).wrapping_sub(1)).unwrap_or(&"round")
+    }
 }
 
 impl fmt::Display for Label {

@@ -6,6 +6,7 @@ mod frame;
 mod journal;
 mod journaled;
 mod routed;
+mod trace;
 mod wait;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub(crate) use self::frame::{Label, Purpose};
 pub(crate) use self::journal::{JOURNAL_STREAM, Journal};
 use self::routed::Routed;
+use self::trace::Tracer;
 use crate::agent::Agent;
 use crate::limits::ROUTER_COPIES;
 use crate::memory::{Budget, Reservation};
@@ -27,6 +29,8 @@ pub(crate) struct Links {
     pub size: u32,
     pub agent: Option<Agent>,
     pub journal: Journal,
+    /// Only if the job is traced.
+    pub tracer: Option<Box<Tracer>>,
     pub messages: u64,
     /// Counts the exchanges that were begun.
     pub exchanges: u64,
@@ -61,6 +65,7 @@ impl Links {
             agent,
             journal: Journal::new(budget),
             router_share: budget.empty("this rank's share of its router"),
+            tracer: None,
             messages: 0,
             exchanges: 0,
             unfinished_round: None,

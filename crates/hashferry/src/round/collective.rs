@@ -20,12 +20,14 @@ impl World {
     ///
     /// The other ranks' values are left as partial results.
     pub fn reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
+        self.links.trace_collective(self.round);
         self.reduce_within(self.size(), values, &each_element(combine))
     }
 
     /// Gives every rank the values of rank `root`. All ranks must call it, with as many values.
     pub fn broadcast<T: Plain>(&mut self, root: u32, values: &mut [T]) -> Result<()> {
         require!(root < self.size(), "there is no rank {root} among {}", self.size());
+        self.links.trace_collective(self.round);
         self.broadcast_within(self.size(), root, size_of::<T>(), values.as_mut_bytes())
     }
 
@@ -44,6 +46,7 @@ impl World {
     pub fn all_reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
         let (rank, size, combine) = (self.rank(), self.size(), &each_element(combine));
         let group = if size_of_val(values) <= SMALL_COLLECTIVE_BYTES { GROUP_RANKS } else { size };
+        self.links.trace_collective(self.round);
         self.reduce_within(group, values, combine)?;
         // The groups' first ranks all work out the rest of the tree, which spares the way back.
         let mut stride = group;

@@ -14,6 +14,7 @@ mod segments;
 mod shift;
 mod sort;
 mod spread;
+mod timelines;
 mod value;
 
 pub(crate) use build::BuildScratch;

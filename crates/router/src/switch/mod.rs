@@ -9,11 +9,13 @@ mod spread;
 use std::io;
 use std::sync::Arc;
 
+use hashferry_control::trace::LegKind;
+
 use self::frames::Frames;
 pub(crate) use self::queue::Queue;
 use self::spread::Spread;
-use crate::Placement;
 use crate::wire::{EVERYONE, Head, HeadReader, Kind, RecordReader, malformed, take};
+use crate::{Legs, Placement};
 
 /// The ways out of a router.
 pub(crate) struct Outlets {
@@ -31,9 +33,14 @@ pub(crate) struct Outlets {
     arrived: Vec<Vec<u8>>,
     /// Some record for a link gains nothing by waiting for others.
     pub is_urgent: bool,
+    pub legs: Option<Arc<Legs>>,
 }
 
 impl Outlets {
+    fn end_leg(&self, kind: Option<LegKind>) {
+        self.legs.iter().for_each(|legs| legs.end(kind));
+    }
+
     fn router_of(&self, rank: u32) -> io::Result<u32> {
         self.placement.router_of.get(rank as usize).copied().ok_or_else(malformed)
     }
@@ -105,6 +112,7 @@ impl Switch {
             to_links: defaults(neighbours.len()),
             arrived: Vec::new(),
             is_urgent: false,
+            legs: None,
             placement,
             router,
             ranks,

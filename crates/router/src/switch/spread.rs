@@ -11,6 +11,7 @@
 use std::collections::VecDeque;
 use std::io;
 
+use hashferry_control::trace::LegKind;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Outlets, defaults};
@@ -166,7 +167,7 @@ impl Spread {
         }
         (post.is_whole, self.posted) = (true, self.posted + 1);
         self.report_departure(outlets, port);
-        self.advance(outlets)
+        self.advance(outlets, outlets.ranks[0])
     }
 
     /// Cuts a rank's segments into bundles wherever their router changes. Returns the bytes that are left.
@@ -203,7 +204,7 @@ impl Spread {
         let inbound = inbound.filter(|inbound| inbound.whole_parcels < 2).ok_or_else(malformed)?;
         inbound.parts.push_back(part);
         inbound.whole_parcels += u8::from(head.kind() == Some(Kind::LastOfParcel));
-        self.advance(outlets)
+        self.advance(outlets, outlets.first_rank_over(link))
     }
 
     fn note(&mut self, other: Extremes) {
@@ -239,16 +240,20 @@ impl Spread {
         outlets.is_urgent = true;
     }
 
-    fn advance(&mut self, outlets: &mut Outlets) -> io::Result<()> {
+    /// Takes every step that the news from the router of `last_rank` allows.
+    fn advance(&mut self, outlets: &mut Outlets, mut last_rank: u32) -> io::Result<()> {
         let last_hop = |spread: &Self| spread.sent_hops.checked_sub(1);
         let has_all = |hop: &Hop| hop.inbound.iter().all(|inbound| inbound.whole_parcels > 0);
         while self.posted == self.posts.len() && last_hop(self).is_none_or(|last| has_all(&self.hops[last])) {
+            let last_rank = std::mem::replace(&mut last_rank, outlets.ranks[0]);
+            outlets.end_leg(last_hop(self).map(|_| LegKind::Hop { number: self.sent_hops as u32, last_rank }));
             if last_hop(self).is_some() || self.hops.is_empty() {
                 let held = self.collect(outlets);
                 if self.sent_hops == self.hops.len() {
-                    return self.deliver(outlets, held);
+                    return self.deliver(outlets, held).map(|()| outlets.end_leg(Some(LegKind::Sorting)));
                 }
                 self.relay(outlets, held)?;
+                outlets.end_leg(Some(LegKind::Sorting));
             }
             (1..self.hops[self.sent_hops].stage.radix)
                 .for_each(|digit| self.close_part(outlets, digit as usize, Kind::LastOfParcel));

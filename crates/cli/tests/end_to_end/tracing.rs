@@ -1,0 +1,36 @@
+//! `--trace`.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use crate::support::{Scratch, result_bits};
+
+fn slices(trace: &Value, process: u64) -> impl Iterator<Item = &Value> {
+    trace["traceEvents"].as_array().unwrap().iter().filter(move |event| event["ph"] == "X" && event["pid"] == process)
+}
+
+#[test]
+fn a_trace_shows_every_round_on_every_machine_and_changes_no_bit() {
+    let (scratch, command) = (Scratch::new(), "solve scatter.json -n 66 --machines 3 --no-commit");
+    let traced = scratch.json(&format!("{command} --trace trace.json"));
+    assert_eq!(result_bits(&traced), result_bits(&scratch.json(command)));
+
+    let trace = scratch.read_json("trace.json");
+    let number = |event: &Value, field: &str| event["args"][field].as_u64().unwrap();
+    let rounds: BTreeSet<u64> = slices(&trace, 0).map(|event| number(event, "round")).collect();
+    assert!((1..=traced["rounds"].as_u64().unwrap()).all(|round| rounds.contains(&round)), "{rounds:?}");
+    for event in slices(&trace, 0).filter(|event| event["name"] == "open round") {
+        assert_eq!((number(event, "ranks"), number(event, "last_machine")), (66, number(event, "last_rank") / 22));
+    }
+    for process in 1..=3 {
+        let names: BTreeSet<&str> = slices(&trace, process).map(|event| event["name"].as_str().unwrap()).collect();
+        assert!(["computing", "posting", "waiting", "hop 1", "sorting"].iter().all(|name| names.contains(name)));
+    }
+}
+
+#[test]
+fn a_trace_that_cannot_be_written_is_refused_before_the_job_starts() {
+    let finished = Scratch::new().run("solve scatter.json -n 2 --trace absent/trace.json");
+    finished.expect(2, &["cannot write the trace to absent/trace.json"]);
+}
