@@ -62,7 +62,7 @@ fn wide_keys() {
 #[test]
 fn many_parameters() {
     assert_promises(5..7, UNDIVIDED_BYTES, |random| {
-        let (mut job, parameters) = (doubling(18), random.between(100_000, 200_000));
+        let (mut job, parameters) = (doubling(19), random.between(100_000, 200_000));
         random.share_out_parameters(&mut job, parameters, [300, 500]);
         job
     });

@@ -4,7 +4,7 @@ use super::reach::Reach;
 use super::rotations::Rotations;
 use super::sweep::{Fate, Rules};
 use super::terms::Terms;
-use super::{Build, Setting, row};
+use super::{Build, Setting, released, row};
 use crate::Result;
 use crate::propagator::Algebra;
 use crate::propagator::limits::BATCH;
@@ -17,7 +17,7 @@ impl OwnTerms<'_> {
     /// Visits all of them, a batch at a time: the keys back to back, and their coefficients.
     pub fn each_batch(self, mut visit: impl FnMut(&[u64], &[f64]) -> Result<()>) -> Result<()> {
         let mut values = Vec::new();
-        self.0.each_batch((BATCH / self.0.words).max(1), |keys, rows| {
+        self.0.each_batch(released::in_stored_order(self.0), (BATCH / self.0.words).max(1), |keys, rows| {
             values.clear();
             values.extend(rows.iter().map(|row| row::value(row)));
             visit(keys, &values)

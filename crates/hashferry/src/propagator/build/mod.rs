@@ -415,7 +415,7 @@ impl Build {
         mail.zeros.filings().filter(|filing| filing.has_worth()).try_for_each(|filing| matters(filing.visit()))?;
         drop(mail);
         let mut worths = vec![0.0; fewer_if_wide(algebra.block_terms(), words)];
-        terms.each_batch(worths.len(), |keys, rows| {
+        terms.each_batch(terms.iter(), worths.len(), |keys, rows| {
             algebra.worth(keys, &mut worths[..rows.len()])?;
             rows.iter()
                 .zip(&worths)

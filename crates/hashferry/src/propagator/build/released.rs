@@ -32,13 +32,29 @@ pub fn restore(world: &mut World, words: usize) -> Result<Option<(Position, Term
     let Some(Stored { owes_cosines, pairs, .. }) = world.saved().optional_value(POSITION)? else { return Ok(None) };
     let (entries, live) = (world.restore::<u8>("directory")?, world.restore::<Five>("live terms")?);
     let (mut terms, mut key) = (Terms::new(world.budget(), words, false), vec![0; words]);
-    for (&term, &value) in live.iter().zip(world.restore::<f64>("live values")?.iter()) {
+    for ((&term, &value), number) in live.iter().zip(world.restore::<f64>("live values")?.iter()).zip(1..) {
         let packed = entries.get((from_five(term) & low_bits(SETTLED_BIT)) as usize + size_of::<Five>()..);
         key::unpack(packed.ok_or_else(|| Error::Malformed("a stored term has no key".into()))?, &mut key);
-        let place = terms.push(&key, value, FirstOrder::default(), 0)?;
+        let place = terms.push(&key, value, FirstOrder::default(), number)?;
         if from_five(term) >> SETTLED_BIT == 0 {
             row::unsettle(terms.row_mut(place), value);
         }
     }
     Ok(Some((Position { owes_cosines, pairs, ..Position::START }, terms)))
+}
+
+/// The rows of a propagation afresh. Those that the release stored come in its order, so that a finished propagation sums
+/// to the bits that it has reported. They have their numbers in place of visits, where any other has 0.
+pub fn in_stored_order(terms: &Terms) -> impl Iterator<Item = &[u8]> {
+    let (mut taken, mut bin) = (vec![0; terms.bins.len()], 0);
+    std::iter::from_fn(move || {
+        let next =
+            |bin: usize| terms.bins.get(bin).filter(|own| taken[bin] < own.rows).map(|own| own.from(taken[bin] as u32));
+        if next(bin).is_none_or(|row| row::visit(row) != 0) {
+            (_, bin) = (0..taken.len()).filter_map(|bin| Some((row::visit(next(bin)?), bin))).min()?;
+        }
+        let row = next(bin);
+        taken[bin] += 1;
+        row
+    })
 }

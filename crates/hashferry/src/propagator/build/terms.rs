@@ -212,10 +212,14 @@ impl Terms {
         self.bins.iter().flat_map(|bin| (0..bin.rows as u32).map(|row| bin.from(row)))
     }
 
-    /// Visits all terms, at most `batch` at a time: their keys back to back, and their rows.
-    pub fn each_batch(&self, batch: usize, mut visit: impl FnMut(&[u64], &[&[u8]]) -> Result<()>) -> Result<()> {
-        let mut keys = Buffer::zeroed(&self.budget, batch.min(self.len()) * self.words)?;
-        let (mut all, mut rows) = (self.iter(), Vec::new());
+    /// Visits some terms, at most `batch` at a time: their keys back to back, and their rows.
+    pub fn each_batch<'a>(
+        &self,
+        mut all: impl Iterator<Item = &'a [u8]>,
+        batch: usize,
+        mut visit: impl FnMut(&[u64], &[&[u8]]) -> Result<()>,
+    ) -> Result<()> {
+        let (mut keys, mut rows) = (Buffer::zeroed(&self.budget, batch.min(self.len()) * self.words)?, Vec::new());
         loop {
             rows.clear();
             for (key, row) in keys.chunks_exact_mut(self.words).zip(&mut all) {
@@ -259,7 +263,7 @@ mod tests {
             keys.chunks(terms.words).zip(rows).for_each(|(key, row)| note(key, row));
             Ok(())
         };
-        terms.each_batch(7, visit).unwrap();
+        terms.each_batch(terms.iter(), 7, visit).unwrap();
         found
     }
 
