@@ -100,8 +100,10 @@ pub fn turn_bytes(terms: u64, processes: u32) -> u64 {
     (64 * terms / u64::from(processes)).max(LEAST_TURN_BYTES)
 }
 
-/// A rank with more pieces of a stage than this frees the scratch of each step in pruning it.
-pub const LARGE_PIECES_BYTES: u64 = 32 << 10;
+/// A rank whose record has fewer visits left than this frees its blocks' scratch after a stage whose plan has more bytes than
+/// that. Beside a larger record the scratch does not count, and taking it again costs page faults.
+pub const FEW_VISITS: u64 = 1 << 18;
+pub const LARGE_STAGE_BYTES: u64 = 4 << 10;
 
 /// What a replay may spend on windows that it need not read again, besides an eighth of its other memory.
 pub const WINDOW_CACHE_BYTES: u64 = 256 << 10;

@@ -2,13 +2,16 @@
 //!
 //! A rank's visits are numbered through all stages, and a visit's *id* is its number times P, plus the rank, plus 1.
 //! A stage's record is its blocks, and then for each visit the id of the same term's visit before, if it had one.
-//! A block is its pairs, and then the key of each group's root.
+//! A block's visits are numbered as its pairs first name them. So it has the pairs of each gate, a bit for each end that
+//! names a new visit, a column of the other ends, and then the key of each group's root.
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::data::bits::{self, Reader, width_of};
+use super::data::bits::{self, Reader, set_bits, width_of};
+use super::data::columns::{self, Column};
 use super::data::forest::{Forest, Pair};
 use super::data::key;
+use super::limits::STAGE_GATES;
 use super::links::Links;
 use super::plan::outline::Outline;
 use crate::{Budget, Buffer, Result, Save, World};
@@ -84,11 +87,17 @@ impl Stages {
 pub struct Ids {
     pub rank: u32,
     pub size: u32,
+    /// 2^63 over the size, rounded up. It divides exactly while an id times the size is below 2^63.
+    reciprocal: u64,
 }
 
 impl Ids {
     pub fn of(world: &World) -> Self {
-        Self { rank: world.rank(), size: world.size() }
+        Self::new(world.rank(), world.size())
+    }
+
+    fn new(rank: u32, size: u32) -> Self {
+        Self { rank, size, reciprocal: (1u64 << 63).div_ceil(size.into()) }
     }
 
     #[inline(always)]
@@ -96,11 +105,17 @@ impl Ids {
         number * u64::from(self.size) + u64::from(self.rank) + 1
     }
 
-    /// A hash that an id's rank owns, and its number there.
+    /// An id's rank, and its number there.
     #[inline(always)]
     pub fn split(self, id: u64) -> (u32, u64) {
-        let size = u64::from(self.size);
-        (crate::first_hash(((id - 1) % size) as u32, self.size) as u32, (id - 1) / size)
+        let number = ((u128::from(2 * (id - 1)) * u128::from(self.reciprocal)) >> 64) as u64;
+        ((id - 1 - number * u64::from(self.size)) as u32, number)
+    }
+
+    /// A hash that a rank owns: the middle one.
+    #[inline(always)]
+    pub fn hash(self, rank: u32) -> u32 {
+        ((u64::from(2 * rank + 1) * self.reciprocal) >> 32) as u32
     }
 }
 
@@ -129,7 +144,7 @@ impl Record {
     pub fn restore(world: &mut World) -> Result<Self> {
         Ok(Self {
             stages: Stages::restore(world)?,
-            bytes: world.restore("recorded blocks")?,
+            bytes: world.restore("recorded pairs")?,
             links: Links::restore(world)?,
             seeds: world.restore("recorded seeds")?,
             largest_block: 0,
@@ -144,7 +159,7 @@ impl Record {
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         save.append("recorded stages", self.stages.outline.bytes())
             .append("own recorded stages", &self.stages.rows)
-            .append("recorded blocks", &self.bytes)
+            .append("recorded pairs", &self.bytes)
             .append("recorded seeds", &self.seeds);
         self.links.save(save);
     }
@@ -180,24 +195,10 @@ impl Record {
         key_of: impl Fn(usize) -> &'k [u64],
     ) -> Result<()> {
         self.largest_block = self.largest_block.max(visits + pairs.len());
-        let (start, width) = (self.bytes.len(), width_of(visits as u64));
-        bits::append(&mut self.bytes, 128 + pairs.len() * (9 + 2 * width as usize), |writer| {
-            writer.put(0, 48);
-            writer.put(visits as u64, 32);
-            writer.put(pairs.len() as u64, 32);
-            let (mut gate, mut named) = (0, 0);
-            for pair in pairs {
-                writer.put_optional(pair.gate != gate, pair.gate.into(), 6);
-                gate = pair.gate;
-                for visit in [pair.from, pair.to] {
-                    writer.put_optional(visit != named, visit.into(), width);
-                    named += u32::from(visit == named);
-                }
-            }
-        })?;
-        forest.grow(visits, pairs)?;
-        for (visit, _) in forest.roots.iter().enumerate().filter(|&(visit, &root)| root as usize == visit) {
-            key::append(key_of(visit), &mut self.bytes)?;
+        let start = self.bytes.len();
+        pack_pairs(visits, pairs, &mut forest.roots, &mut self.bytes)?;
+        for &root in forest.list_roots(visits, pairs)? {
+            key::append(key_of(root as usize), &mut self.bytes)?;
         }
         let length = (self.bytes.len() - start) as u64;
         self.bytes[start..start + 6].copy_from_slice(&length.to_le_bytes()[..6]);
@@ -226,6 +227,42 @@ impl Record {
     }
 }
 
+/// Appends a block up to its keys, with room for its length.
+#[inline(always)]
+fn pack_pairs(visits: usize, pairs: &[Pair], old_ends: &mut Buffer<u32>, bytes: &mut Buffer<u8>) -> Result<()> {
+    let mut run_ends = [0; STAGE_GATES];
+    pairs.iter().zip(1..).for_each(|(pair, end)| run_ends[pair.gate as usize % STAGE_GATES] = end);
+    let gates = run_ends.iter().rfold(0, |gates, &end| gates << 1 | u64::from(end > 0));
+    let width = width_of(pairs.len() as u64);
+    bits::append(bytes, 176 + STAGE_GATES * width as usize, |writer| {
+        writer.put(0, 48);
+        for number in [visits as u32, pairs.len() as u32, gates as u32, (gates >> 32) as u32] {
+            writer.put(number.into(), 32);
+        }
+        set_bits(gates).for_each(|gate| writer.put(run_ends[gate], width));
+    })?;
+    old_ends.set_len(2 * pairs.len() + 1)?;
+    let (olds, mut named, mut count) = (&mut old_ends[..], 0, 0);
+    let words = bytes.extend_by(8 * pairs.len().div_ceil(WORD_PAIRS))?.as_chunks_mut().0;
+    for (pairs, word) in pairs.chunks(WORD_PAIRS).zip(words) {
+        let mut are_new = 0u64;
+        for (place, pair) in pairs.iter().enumerate() {
+            let [from, to] = [pair.from >= named, pair.to >= named];
+            olds[count] = pair.from;
+            count += usize::from(!from);
+            olds[count] = pair.to;
+            count += usize::from(!to);
+            are_new |= (u64::from(from) | u64::from(to) << 1) << (2 * place);
+            named = named.max(pair.from.max(pair.to) + 1);
+        }
+        *word = are_new.to_le_bytes();
+    }
+    columns::append(bytes, &olds[..count])
+}
+
+/// The pairs whose bits fill a word.
+const WORD_PAIRS: usize = 32;
+
 pub struct RecordedBlock<'a> {
     pub visits: usize,
     pairs: usize,
@@ -233,21 +270,41 @@ pub struct RecordedBlock<'a> {
 }
 
 impl<'a> RecordedBlock<'a> {
-    /// Unpacks the pairs, and returns the bytes from the first root's key on.
+    /// Unpacks the pairs and, for each, a bit for each end that names a new visit. Returns the bytes from the first
+    /// root's key on.
     #[inline(always)]
-    pub fn unpack(mut self, pairs: &mut Buffer<Pair>) -> Result<&'a [u8]> {
-        let (width, mut gate, mut named) = (width_of(self.visits as u64), 0, 0);
+    pub fn unpack(
+        mut self,
+        pairs: &mut Buffer<Pair>,
+        are_new: &mut Buffer<u8>,
+        old_ends: &mut Buffer<u32>,
+    ) -> Result<&'a [u8]> {
         pairs.set_len(self.pairs)?;
-        for pair in pairs.iter_mut() {
-            let (is_other, other) = self.reader.take_optional(6);
-            gate = if is_other { other as u32 } else { gate };
-            let mut end = || {
-                let (is_old, old) = self.reader.take_optional(width);
-                named += u32::from(!is_old);
-                std::hint::select_unpredictable(is_old, old as u32, named.wrapping_sub(1))
-            };
-            *pair = Pair { from: end(), to: end(), gate };
+        are_new.set_len(self.pairs.next_multiple_of(WORD_PAIRS))?;
+        let (gates, width) = (self.reader.take(32) | self.reader.take(32) << 32, width_of(self.pairs as u64));
+        let mut runs = self.reader;
+        self.reader.skip((gates.count_ones() * width) as usize);
+        let (bits, mut rest) = self.reader.rest().split_at(are_new.len() / 4);
+        for (&byte, four) in bits.iter().zip(are_new.as_chunks_mut().0) {
+            let byte = u32::from(byte);
+            *four = ((byte | byte << 6 | byte << 12 | byte << 18) & 0x0303_0303).to_le_bytes();
         }
-        Ok(self.reader.rest())
+        Column::take(&mut rest).unpack(old_ends)?;
+        // An end that is new reads the next old one in vain.
+        old_ends.push(0)?;
+        let (olds, mut named, mut taken, mut start) = (&old_ends[..], 0, 0, 0);
+        for gate in set_bits(gates) {
+            let end = runs.take(width) as usize;
+            for (pair, &are_new) in pairs[start..end].iter_mut().zip(&are_new[start..end]) {
+                let mut next = |is_new: u8| {
+                    let visit = std::hint::select_unpredictable(is_new != 0, named, olds[taken]);
+                    (named, taken) = (named + u32::from(is_new), taken + usize::from(is_new ^ 1));
+                    visit
+                };
+                *pair = Pair { from: next(are_new & 1), to: next(are_new >> 1 & 1), gate: gate as u32 };
+            }
+            start = end;
+        }
+        Ok(rest)
     }
 }

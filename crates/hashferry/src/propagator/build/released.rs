@@ -25,7 +25,7 @@ struct Stored {
 
 /// Whether the last commit was cut in that release's build or in its pruning.
 pub fn is_unfinished(world: &mut World) -> Result<bool> {
-    Ok(world.saved().has("recorded blocks")? && !world.saved().has("known links")?)
+    world.saved().has("recorded blocks")
 }
 
 pub fn restore(world: &mut World, words: usize) -> Result<Option<(Position, Terms)>> {

@@ -37,6 +37,18 @@ fn load_end(bytes: &[u8], at: usize) -> u64 {
     bytes.iter().skip(at).rfold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
+/// The bytes that [`copy_at_least`] copies at once, if both sides have them.
+pub const SLACK: usize = 32;
+
+/// Copies `length` bytes, and perhaps more, which spares short copies a call.
+#[inline(always)]
+pub fn copy_at_least(from: &[u8], to: &mut [u8], length: usize) {
+    match (from.first_chunk::<SLACK>(), to.first_chunk_mut()) {
+        (Some(from), Some(to)) if length <= SLACK => *to = *from,
+        _ => to[..length].copy_from_slice(&from[..length]),
+    }
+}
+
 /// A number below 2^40, in five bytes.
 pub type Five = [u8; 5];
 

@@ -16,48 +16,128 @@ pub struct Pair {
 
 /// Finds each visit's root, the first of its group, and its *path*: the gates whose shifts lead from the root's key
 /// to its own.
+///
+/// It is quickest if visits are numbered as pairs first name them. Most pairs then only hang a new visit on a tree,
+/// which takes no search and no branch.
 pub struct Forest {
     pub roots: Buffer<u32>,
     pub paths: Buffer<u64>,
+    /// The pairs that name no new visit.
+    bridges: Buffer<u32>,
 }
 
 impl Forest {
     pub fn new(budget: &Budget) -> Self {
-        Self { roots: Buffer::new(budget), paths: Buffer::new(budget) }
+        Self { roots: Buffer::new(budget), paths: Buffer::new(budget), bridges: Buffer::new(budget) }
     }
 
+    /// Finds only the roots.
+    #[inline(always)]
     pub fn grow(&mut self, visits: usize, pairs: &[Pair]) -> Result<()> {
-        self.roots.set_len(visits)?;
-        self.paths.set_len(visits)?;
-        let (parents, paths) = (&mut self.roots[..], &mut self.paths[..]);
+        self.join::<false>(visits, pairs, |_, _, _| {}).map(|()| self.flatten::<false>())
+    }
+
+    #[inline(always)]
+    pub fn grow_with_paths(&mut self, visits: usize, pairs: &[Pair]) -> Result<()> {
+        self.join::<true>(visits, pairs, |_, _, _| {}).map(|()| self.flatten::<true>())
+    }
+
+    /// Finds the roots, and shows `edge` some pairs with their numbers. Those that it is shown with `true` span the groups.
+    #[inline(always)]
+    pub fn span(&mut self, visits: usize, pairs: &[Pair], edge: impl FnMut(u32, Pair, bool)) -> Result<()> {
+        self.join::<false>(visits, pairs, edge).map(|()| self.flatten::<false>())
+    }
+
+    /// Lists the roots in place of each visit's, which is quicker.
+    #[inline(always)]
+    pub fn list_roots(&mut self, visits: usize, pairs: &[Pair]) -> Result<&[u32]> {
+        self.join::<false>(visits, pairs, |_, _, _| {})?;
+        let (parents, mut count) = (&mut self.roots[..visits], 0);
+        for visit in 0..visits {
+            let is_root = parents[visit] == visit as u32;
+            parents[count] = visit as u32;
+            count += usize::from(is_root);
+        }
+        Ok(&parents[..count])
+    }
+
+    /// Leaves each visit's parent, which comes before it unless it is a root.
+    #[inline(always)]
+    fn join<const HAS_PATHS: bool>(
+        &mut self,
+        visits: usize,
+        pairs: &[Pair],
+        mut edge: impl FnMut(u32, Pair, bool),
+    ) -> Result<()> {
+        // A spare visit at the end takes the writes of the pairs that name none.
+        self.roots.set_len(visits + 1)?;
+        self.paths.set_len(if HAS_PATHS { visits + 1 } else { 0 })?;
+        self.bridges.set_len(pairs.len() + 1)?;
+        let (parents, paths, bridges) = (&mut self.roots[..], &mut self.paths[..], &mut self.bridges[..]);
         parents.iter_mut().zip(0..).for_each(|(parent, visit)| *parent = visit);
         paths.fill(0);
-        for pair in pairs {
-            let (from, to) = (climb(parents, paths, pair.from), climb(parents, paths, pair.to));
-            if from != to {
-                let later = from.max(to) as usize;
-                paths[later] = paths[pair.from as usize] ^ paths[pair.to as usize] ^ 1 << pair.gate;
-                parents[later] = from.min(to);
+        let (mut named, mut count) = (0, 0);
+        for (&pair, number) in pairs.iter().zip(0..) {
+            let (low, high) = (pair.from.min(pair.to) as usize, pair.from.max(pair.to) as usize);
+            let is_new = high >= named && low != high;
+            let child = std::hint::select_unpredictable(is_new, high, visits);
+            parents[child] = parents[low];
+            if HAS_PATHS {
+                paths[child] = paths[low] ^ 1 << (pair.gate % 64);
             }
+            edge(number, pair, is_new);
+            bridges[count] = number;
+            (named, count) = (named.max(high + 1), count + usize::from(!is_new));
         }
-        // A parent comes before its child, so it is done by then.
-        for visit in 0..visits {
-            let parent = parents[visit] as usize;
-            (parents[visit], paths[visit]) = (parents[parent], paths[visit] ^ paths[parent]);
+        for &number in &bridges[..count] {
+            let pair = pairs[number as usize];
+            let above = |visit: u32| parents[parents[visit as usize] as usize];
+            if above(pair.from) == above(pair.to) {
+                continue;
+            }
+            let (from, from_path) = climb::<HAS_PATHS>(parents, paths, pair.from);
+            let (to, to_path) = climb::<HAS_PATHS>(parents, paths, pair.to);
+            let later = std::hint::select_unpredictable(from != to, from.max(to) as usize, visits);
+            parents[later] = from.min(to);
+            if HAS_PATHS {
+                paths[later] = from_path ^ to_path ^ 1 << (pair.gate % 64);
+            }
+            edge(number, pair, from != to);
         }
+        self.roots.truncate(visits);
+        self.paths.truncate(visits);
         Ok(())
+    }
+
+    #[inline(always)]
+    fn flatten<const HAS_PATHS: bool>(&mut self) {
+        let (parents, paths) = (&mut self.roots[..], &mut self.paths[..]);
+        // A parent comes before its child, so it is done by then.
+        (0..parents.len()).for_each(|visit| skip_parent::<HAS_PATHS>(parents, paths, visit));
     }
 }
 
-/// Makes a visit the child of its root, and returns that.
 #[inline(always)]
-fn climb(parents: &mut [u32], paths: &mut [u64], visit: u32) -> u32 {
-    let visit = visit as usize;
+fn skip_parent<const HAS_PATHS: bool>(parents: &mut [u32], paths: &mut [u64], visit: usize) {
+    let parent = parents[visit] as usize;
+    parents[visit] = parents[parent];
+    if HAS_PATHS {
+        paths[visit] ^= paths[parent];
+    }
+}
+
+/// Makes a visit and its parent children of their root. Returns that, and the visit's path.
+#[inline(always)]
+fn climb<const HAS_PATHS: bool>(parents: &mut [u32], paths: &mut [u64], visit: u32) -> (u32, u64) {
+    let (visit, parent) = (visit as usize, parents[visit as usize] as usize);
     loop {
-        let parent = parents[visit] as usize;
-        if parents[parent] as usize == parent {
-            return parent as u32;
+        // Two steps are nearly always enough, and a step at the root does nothing.
+        skip_parent::<HAS_PATHS>(parents, paths, parent);
+        skip_parent::<HAS_PATHS>(parents, paths, parent);
+        let root = parents[parent];
+        if parents[root as usize] == root {
+            skip_parent::<HAS_PATHS>(parents, paths, visit);
+            return (root, if HAS_PATHS { paths[visit] } else { 0 });
         }
-        (parents[visit], paths[visit]) = (parents[parent], paths[visit] ^ paths[parent]);
     }
 }

@@ -213,9 +213,17 @@ impl Groups {
         Ok(())
     }
 
-    pub fn copy_key(&self, visit: usize, window: &Window, key: &mut [u64]) {
-        self.keys.copy_key(self.roots[visit] as usize, key);
-        window.walk(key, self.paths[visit]);
+    /// Takes each visit's root and path as they are given.
+    #[inline(always)]
+    pub fn take(&mut self, block: &Block, keys: &[u8], visits: impl Iterator<Item = (u32, u64)>) -> Result<()> {
+        self.make_room(block)?;
+        self.keys.unpack(keys);
+        self.roots
+            .iter_mut()
+            .zip(self.paths.iter_mut())
+            .zip(visits)
+            .for_each(|((root, path), visit)| (*root, *path) = visit);
+        Ok(())
     }
 
     /// Sets the masks of the first visits in a lookup's stage.

@@ -1,62 +1,65 @@
-//! Turns some pieces into one block with keys.
+//! Turns a draft into a block: sorts its visits into parts and its pairs by gate, and finds its roots and its tree.
 
-use super::piece::{KeptVisit, Piece};
+use super::piece::Draft;
 use super::segments::SegmentMap;
+use super::select::list;
+use crate::propagator::data::bits::{SLACK, copy_at_least};
+use crate::propagator::data::forest::Forest;
 use crate::propagator::data::key;
 use crate::propagator::limits::STAGE_GATES;
 use crate::propagator::plan::block::Block;
+use crate::propagator::plan::masks::Groups;
+use crate::propagator::window::Window;
 use crate::{Budget, Buffer, Result};
 
-const NONE: u32 = u32::MAX;
+/// One more edge at a visit, above the sum of the edges' ends.
+const EDGE: u64 = 1 << 32;
 
 pub struct Arranger {
-    words: usize,
     pub block: Block,
-    /// The block's visits, and the packed keys of its roots.
-    pub visits: Buffer<KeptVisit>,
+    /// For each visit of the block, which it is in the draft.
+    pub order: Buffer<u32>,
+    /// The packed keys of the block's roots.
     pub keys: Buffer<u8>,
-    /// For each visit in the order of the pieces: its place in the block, and the end that leads to it.
+    /// For each visit and each pair of the draft, its place in the block.
     places: Buffer<u32>,
-    ends: Buffer<u32>,
-    /// For each visit of the block, its group in the order of the pieces.
-    groups: Buffer<u32>,
-    /// For each group: its piece, where its key is there, and its root's place in the block.
-    roots: Buffer<[u32; 3]>,
+    pair_places: Buffer<u32>,
     /// For each segment, the visits with inputs and those without, and then where the next of each go.
     next_places: Buffer<u32>,
+    /// For each group, its number among the roots.
+    numbers: Buffer<u32>,
+    forest: Forest,
+    /// For each visit of the draft, its edges in the tree.
+    edges: Buffer<u64>,
+    key: Vec<u64>,
 }
 
 impl Arranger {
     pub fn new(budget: &Budget, words: usize) -> Self {
-        let [places, ends, groups, next_places] = [(); 4].map(|()| Buffer::new(budget));
-        let (visits, keys, roots) = (Buffer::new(budget), Buffer::new(budget), Buffer::new(budget));
-        Self { words, block: Block::new(budget), visits, keys, places, ends, groups, roots, next_places }
+        let [order, places, pair_places, next_places, numbers] = [(); 5].map(|()| Buffer::new(budget));
+        let (block, keys, forest, edges) =
+            (Block::new(budget), Buffer::new(budget), Forest::new(budget), Buffer::new(budget));
+        Self { block, order, keys, places, pair_places, next_places, numbers, forest, edges, key: vec![0; words] }
     }
 
-    /// There are so many `segments`. All visits of stage 0 have inputs.
+    /// Sets the parts and the pairs. The stage has so many `segments`, and all visits of stage 0 have inputs.
     #[inline(always)]
-    pub fn arrange(&mut self, pieces: &[Piece<'_>], map: &SegmentMap, segments: usize, stage: usize) -> Result<()> {
-        self.find_parts(pieces, map, segments, stage)?;
-        self.place_visits(pieces)?;
-        self.order_roots(pieces)?;
-        self.place_pairs(pieces)
+    pub fn sort(&mut self, draft: &Draft, map: &SegmentMap, segments: usize, stage: usize) -> Result<()> {
+        self.sort_visits(draft, map, segments, stage)?;
+        self.sort_pairs(draft)
     }
 
-    /// Leaves in `places` which of `next_places` each visit takes.
     #[inline(always)]
-    fn find_parts(&mut self, pieces: &[Piece<'_>], map: &SegmentMap, segments: usize, stage: usize) -> Result<()> {
+    fn sort_visits(&mut self, draft: &Draft, map: &SegmentMap, segments: usize, stage: usize) -> Result<()> {
         self.next_places.clear();
         self.next_places.resize(2 * segments, 0)?;
-        self.places.clear();
-        let (counts, segment_of, mut roots) = (&mut self.next_places[..], map.numbers(), 0);
-        for piece in pieces {
-            for (kind, visit) in self.places.extend_by(piece.visits.len())?.iter_mut().zip(piece.visits) {
-                *kind = 2 * segment_of(visit.user.stage()) + u32::from((stage != 0) & (visit.earlier == 0));
-                counts[*kind as usize] += 1;
-                roots += usize::from(visit.step == 0);
-            }
+        self.places.set_len(draft.visits.len())?;
+        self.order.set_len(draft.visits.len())?;
+        let (counts, segment_of, order) = (&mut self.next_places[..], map.numbers(), &mut self.order[..]);
+        for (kind, visit) in self.places.iter_mut().zip(draft.visits.iter()) {
+            *kind = 2 * segment_of(visit.user.stage()) + u32::from((stage != 0) & (visit.earlier == 0));
+            counts[*kind as usize] += 1;
         }
-        self.roots.set_len(roots + 1)?;
         self.block.parts.clear();
         let mut end = 0;
         for (counts, segment) in counts.as_chunks_mut().0.iter_mut().zip(0..).filter(|(counts, _)| **counts != [0; 2]) {
@@ -64,97 +67,115 @@ impl Arranger {
             end += fed + made;
             self.block.parts.extend_from_slice(&[segment, fed, end, 0])?;
         }
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn place_visits(&mut self, pieces: &[Piece<'_>]) -> Result<()> {
-        self.visits.set_len(self.places.len())?;
-        self.groups.set_len(self.places.len())?;
-        let (visits, groups, roots) = (&mut self.visits[..], &mut self.groups[..], &mut self.roots[..]);
-        let (next_places, mut places, mut count) = (&mut self.next_places[..], self.places.iter_mut(), 0);
-        for (piece, number) in pieces.iter().zip(0..) {
-            let (first, mut at) = (count, 0);
-            for (&visit, place) in piece.visits.iter().zip(&mut places) {
-                let next = &mut next_places[*place as usize];
-                (*place, *next) = (*next, *next + 1);
-                roots[count][2] = *place;
-                count += usize::from(visit.step == 0);
-                (visits[*place as usize], groups[*place as usize]) = (visit, count as u32 - 1);
-            }
-            for root in &mut roots[first..count] {
-                (root[0], root[1]) = (number, at as u32);
-                at += key::length(&piece.keys[at..], self.words);
-            }
-        }
-        self.roots.truncate(count);
-        Ok(())
-    }
-
-    /// Lists the roots in the order in which the visits need them, so that the first visits need only the first.
-    #[inline(always)]
-    fn order_roots(&mut self, pieces: &[Piece<'_>]) -> Result<()> {
-        let (order, mut count, mut start) = (&mut self.block.scaling[0], 0, 0);
-        order.set_len(self.roots.len() + 1)?;
-        self.ends.clear();
-        self.ends.resize(self.roots.len(), 1)?;
-        let (listed, is_new) = (&mut order[..], &mut self.ends[..]);
-        for [_, _, end, roots] in self.block.parts.as_chunks_mut().0 {
-            for &group in &self.groups[start..*end as usize] {
-                listed[count] = group;
-                count += std::mem::take(&mut is_new[group as usize]) as usize;
-            }
-            (*roots, start) = (count as u32, *end as usize);
-        }
-        order.truncate(count);
-        self.keys.clear();
-        for root in order.iter_mut() {
-            let [piece, at, place] = self.roots[*root as usize];
-            let key = &pieces[piece as usize].keys[at as usize..];
-            self.keys.extend_from_slice(&key[..key::length(key, self.words)])?;
-            *root = place;
+        for (place, visit) in self.places.iter_mut().zip(0..) {
+            let next = &mut counts[*place as usize];
+            (order[*next as usize], *place, *next) = (visit, *next, *next + 1);
         }
         Ok(())
     }
 
-    /// Sorts the pairs by their gates, and lists the end that leads to each visit from its parent.
     #[inline(always)]
-    fn place_pairs(&mut self, pieces: &[Piece<'_>]) -> Result<()> {
+    fn sort_pairs(&mut self, draft: &Draft) -> Result<()> {
         let (mut next_pairs, mut end, block) = ([0; STAGE_GATES], 0, &mut self.block);
-        for run in pieces.iter().flat_map(|piece| piece.pairs.chunk_by(|a, b| a.gate == b.gate)) {
-            next_pairs[run[0].gate as usize] += run.len() as u32;
-        }
+        draft.pairs.iter().for_each(|pair| next_pairs[pair.gate as usize % STAGE_GATES] += 1);
         block.runs.clear();
         for (next, gate) in next_pairs.iter_mut().zip(0..).filter(|(count, _)| **count > 0) {
             end += std::mem::replace(next, end);
             block.runs.extend_from_slice(&[gate, end])?;
         }
-        block.ends.set_len(2 * end as usize)?;
-        self.ends.clear();
-        self.ends.resize(self.places.len(), NONE)?;
-        let (pairs, mut first) = (block.ends.as_chunks_mut().0, 0);
-        for piece in pieces {
-            let visits = piece.visits;
-            let (places, ends) = (&self.places[first..][..visits.len()], &mut self.ends[first..][..visits.len()]);
-            for pair in piece.pairs {
-                let next = &mut next_pairs[pair.gate as usize % STAGE_GATES];
-                pairs[*next as usize] = [places[pair.from as usize], places[pair.to as usize]];
-                let (child, back) = (pair.from.max(pair.to) as usize, pair.from.abs_diff(pair.to));
-                let leads = visits[child].step >> 6 == back;
-                let end = 2 * *next + u32::from(pair.to > pair.from);
-                ends[child] = std::hint::select_unpredictable(leads, end, ends[child]);
-                *next += 1;
-            }
-            first += visits.len();
+        block.ends.set_len(2 * draft.pairs.len())?;
+        self.pair_places.set_len(draft.pairs.len())?;
+        let (pairs, places) = (block.ends.as_chunks_mut().0, &self.places[..]);
+        for (pair, place) in draft.pairs.iter().zip(self.pair_places.iter_mut()) {
+            let next = &mut next_pairs[pair.gate as usize % STAGE_GATES];
+            pairs[*next as usize] = [places[pair.from as usize], places[pair.to as usize]];
+            (*place, *next) = (*next, *next + 1);
         }
-        let (tree, mut count) = (&mut block.scaling[1], 0);
-        tree.set_len(self.ends.len())?;
-        let listed = &mut tree[..];
-        for &end in self.ends.iter() {
-            listed[count] = end;
-            count += usize::from(end != NONE);
-        }
-        tree.truncate(count);
         Ok(())
     }
+
+    /// For a block that is to have counts. Any key from which a path leads to a visit will do as its root.
+    #[inline(always)]
+    pub fn find_groups(&mut self, draft: &Draft, groups: &mut Groups) -> Result<()> {
+        let visits = &draft.visits[..];
+        let key_of = |visit: u32| visits[visit as usize].key;
+        order_roots(&mut self.block, &self.order, key_of, draft.key_starts.len(), &mut self.numbers)?;
+        self.keys.set_len(draft.keys.len() + SLACK)?;
+        let (keys, numbers, mut end) = (&mut self.keys[..], &mut self.numbers[..], 0);
+        for (&root, number) in self.block.scaling[0].iter().zip(0..) {
+            let (key, length) = (draft.packed_key(root), key::length(draft.packed_key(root), draft.words));
+            copy_at_least(key, &mut keys[end..], length);
+            (numbers[root as usize], end) = (number, end + length);
+        }
+        let visits = self.order.iter().map(|&visit| &visits[visit as usize]);
+        groups.take(&self.block, keys, visits.map(|visit| (numbers[visit.key as usize], visit.path)))?;
+        self.keys.clear();
+        Ok(())
+    }
+
+    /// For a block with keys: a root with its key for each group of kept pairs, and a tree of those.
+    #[inline(always)]
+    pub fn find_tree(&mut self, draft: &Draft, window: &Window) -> Result<()> {
+        self.edges.clear();
+        self.edges.resize(draft.visits.len(), 0)?;
+        let edges = &mut self.edges[..];
+        self.forest.span(edges.len(), &draft.pairs, |number, pair, is_edge| {
+            for (visit, end) in [(pair.from, 2 * number), (pair.to, 2 * number + 1)] {
+                edges[visit as usize] += (EDGE + u64::from(end)) * u64::from(is_edge);
+            }
+        })?;
+        let roots = &self.forest.roots[..];
+        order_roots(&mut self.block, &self.order, |visit| roots[visit as usize], roots.len(), &mut self.numbers)?;
+        self.keys.clear();
+        for root in self.block.scaling[0].iter_mut() {
+            draft.copy_key(*root, window, &mut self.key);
+            key::append(&self.key, &mut self.keys)?;
+            // A root never becomes a leaf.
+            edges[*root as usize] += 2 * EDGE;
+            *root = self.places[*root as usize];
+        }
+
+        // Leaves are taken off one by one, so a visit goes before its parent. A leaf's sum is its last edge.
+        let (tree, is_leaf) = (&mut self.block.scaling[1], |edges: u64| edges / EDGE == 1);
+        tree.set_len(edges.len() + 1)?;
+        let (queue, pairs, pair_places) = (&mut tree[..], &draft.pairs[..], &self.pair_places[..]);
+        let (mut count, mut done) = (list(queue, edges.iter().map(|&edges| is_leaf(edges))), 0);
+        while done < count {
+            let (leaf, end) = (queue[done], edges[queue[done] as usize] as u32);
+            let parent = pairs[end as usize / 2].from ^ pairs[end as usize / 2].to ^ leaf;
+            let left = &mut edges[parent as usize];
+            *left -= EDGE + u64::from(end ^ 1);
+            (queue[done], queue[count]) = (2 * pair_places[end as usize / 2] + end % 2, parent);
+            (done, count) = (done + 1, count + usize::from(is_leaf(*left)));
+        }
+        tree.truncate(count);
+        tree.reverse();
+        Ok(())
+    }
+}
+
+/// Lists the groups in the order in which the block's visits need them, so that the first visits need only the first.
+#[inline(always)]
+fn order_roots(
+    block: &mut Block,
+    order: &[u32],
+    group_of: impl Fn(u32) -> u32,
+    groups: usize,
+    are_new: &mut Buffer<u32>,
+) -> Result<()> {
+    let (roots, mut count, mut start) = (&mut block.scaling[0], 0, 0);
+    roots.set_len(groups + 1)?;
+    are_new.clear();
+    are_new.resize(groups, 1)?;
+    let (listed, are_new) = (&mut roots[..], &mut are_new[..]);
+    for [_, _, end, roots] in block.parts.as_chunks_mut().0 {
+        for &visit in &order[start..*end as usize] {
+            let group = group_of(visit);
+            listed[count] = group;
+            count += std::mem::take(&mut are_new[group as usize]) as usize;
+        }
+        (*roots, start) = (count as u32, *end as usize);
+    }
+    roots.truncate(count);
+    Ok(())
 }

@@ -1,14 +1,16 @@
-//! Writes a stage's pieces into the plan, gives its inputs their slots, and lists where its outputs go.
+//! Writes a stage's drafts into the plan, gives its inputs their slots, and lists where its outputs go.
 
 use std::sync::Arc;
 
 use multiversion::multiversion;
+use zerocopy::IntoBytes;
 
 use super::arrange::Arranger;
 use super::count::Counter;
-use super::piece::{Piece, Pieces, Requests, User};
+use super::piece::Draft;
+use super::requests::{Requests, User};
 use super::segments::SegmentMap;
-use crate::propagator::limits::{block_visits, fewer_if_wide};
+use crate::propagator::limits::fewer_if_wide;
 use crate::propagator::plan::counts::DistinctAngles;
 use crate::propagator::plan::masks::{Groups, Lookups, Planes};
 use crate::propagator::plan::turns::{Course, TurnCache, Turns};
@@ -32,12 +34,15 @@ pub struct Target<'a> {
     pub algebra: &'a mut dyn Algebra,
 }
 
+/// Fills a draft with the stage's next block. It leaves it empty at the end.
+pub type Source<'a> = &'a mut dyn FnMut(&mut Draft, &mut Requests) -> Result<()>;
+
 pub struct Compiler {
-    words: usize,
     /// For each output that a stage needs, in the order of segments: a hash that its rank owns, and its slot there.
     pub hashes: Buffer<u32>,
     pub slots: Buffer<u32>,
-    segment_of: SegmentMap,
+    pub draft: Draft,
+    pub segment_of: SegmentMap,
     arranger: Arranger,
     groups: Groups,
     shifts: Planes,
@@ -51,9 +56,9 @@ pub struct Compiler {
 impl Compiler {
     pub fn new(budget: &Budget, words: usize) -> Self {
         Self {
-            words,
             hashes: Buffer::new(budget),
             slots: Buffer::new(budget),
+            draft: Draft::new(budget, words),
             segment_of: SegmentMap::new(budget),
             arranger: Arranger::new(budget, words),
             groups: Groups::new(budget, words),
@@ -65,34 +70,56 @@ impl Compiler {
         }
     }
 
+    /// `segments` are those that `segment_of` has found. They may count visits that turn out to be handed on.
+    ///
     /// Returns the place among the stage's outputs of the first that a stage needs.
-    pub fn compile(&mut self, pieces: &Pieces, target: &mut Target<'_>) -> Result<usize> {
-        let segments = self.segment_of.find(pieces)?;
-        let valued = outputs_past(&segments, target.last - 1);
-        self.hashes.set_len(outputs_past(&segments, 0) - valued)?;
-        self.slots.set_len(self.hashes.len())?;
-        if segments.is_empty() {
+    pub fn compile(
+        &mut self,
+        mut segments: Vec<Segment>,
+        source: Source<'_>,
+        target: &mut Target<'_>,
+    ) -> Result<usize> {
+        self.hashes.clear();
+        self.slots.clear();
+        self.draft.clear();
+        source(&mut self.draft, target.requests)?;
+        if self.draft.visits.is_empty() {
             return Ok(0);
         }
         if self.distinct.is_none() {
             self.distinct = Some(DistinctAngles::of(target.circuit)?);
         }
-        // No path has a gate without pairs.
-        let gates = pieces.iter().flat_map(|piece| piece.pairs).fold(0, |gates, pair| gates | 1 << pair.gate);
-        self.shifts.set_shifts(target.window, gates)?;
+        let (header, most_valued) = (target.plan.bytes.len(), outputs_past(&segments, target.last - 1));
+        self.hashes.set_len(outputs_past(&segments, 0) - most_valued)?;
+        self.slots.set_len(self.hashes.len())?;
         target.plan.push_segments(&segments)?;
-        write_blocks(self, pieces, &segments, target)?;
-        find_worths(&mut self.valued_keys, self.words, target.algebra, &mut target.plan.worths)?;
+        let (ends, gates) = write_blocks(self, source, &segments, target)?;
+        find_worths(&mut self.valued_keys, self.draft.words, target.algebra, &mut target.plan.worths)?;
         target.plan.push_table(|bytes| match &self.distinct {
             Some(Some(distinct)) => self.counter.pack(distinct, bytes),
-            _ => self.shifts.pack(bytes),
+            // No path has a gate without pairs.
+            _ => self.shifts.set_shifts(target.window, gates).and_then(|()| self.shifts.pack(bytes)),
         })?;
-        Ok(valued)
+
+        let mut sent = 0;
+        for ((start, end), segment) in starts(&segments).into_iter().zip(ends).zip(&mut segments) {
+            segment.visits = (end - start) as u32;
+            if (1..target.last).contains(&(segment.stage as usize)) {
+                self.hashes.copy_within(start - most_valued..end - most_valued, sent);
+                self.slots.copy_within(start - most_valued..end - most_valued, sent);
+                sent += end - start;
+            }
+        }
+        self.hashes.truncate(sent);
+        self.slots.truncate(sent);
+        target.plan.bytes[header + size_of::<u32>()..][..size_of_val(&*segments)].copy_from_slice(segments.as_bytes());
+        Ok(outputs_past(&segments, target.last - 1))
     }
 
     pub fn release_scratch(&mut self, budget: &Budget) {
-        (self.arranger, self.groups) = (Arranger::new(budget, self.words), Groups::new(budget, self.words));
-        self.counter = Counter::new(budget);
+        let words = self.draft.words;
+        (self.arranger, self.groups) = (Arranger::new(budget, words), Groups::new(budget, words));
+        (self.draft, self.counter) = (Draft::new(budget, words), Counter::new(budget));
         self.valued_keys.release();
     }
 }
@@ -110,33 +137,21 @@ fn find_worths(
     Ok(())
 }
 
-/// The pieces of each block.
-fn batches(pieces: &Pieces, words: usize) -> impl Iterator<Item = Vec<Piece<'_>>> {
-    let (mut pieces, most_visits) = (pieces.iter().peekable(), block_visits(words));
-    std::iter::from_fn(move || {
-        let mut batch = vec![pieces.next()?];
-        let mut visits = batch[0].visits.len();
-        while let Some(piece) = pieces.next_if(|piece| visits + piece.visits.len() <= most_visits) {
-            visits += piece.visits.len();
-            batch.push(piece);
-        }
-        Some(batch)
-    })
-}
-
+/// Starts with the draft that is filled. Returns where each segment's outputs end, and the gates that have pairs.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn write_blocks<'a>(
+fn write_blocks<'a, 'b>(
     compiler: &mut Compiler,
-    pieces: &Pieces,
+    source: Source<'b>,
     segments: &[Segment],
     target: &mut Target<'a>,
-) -> Result<()> {
-    let Compiler { words, hashes, slots, segment_of, arranger, groups, valued_keys, counter, cache, .. } = compiler;
+) -> Result<(Vec<usize>, u64)> {
+    let Compiler { hashes, slots, draft, segment_of, arranger, groups, valued_keys, counter, cache, .. } = compiler;
     let Target { stage, last, circuit, window, ids, .. } = *target;
-    let plan = &mut *target.plan;
-    let (mut turns, mut lookups) = (Vec::new(), None);
+    let (plan, words) = (&mut *target.plan, draft.words);
+    let (mut turns, mut lookups, mut gates) = (Vec::new(), None, 0);
     if let Some(Some(distinct)) = &compiler.distinct {
-        cache.make_room(circuit, last - stage, 16 * pieces.size)?;
+        compiler.shifts.set_shifts(window, u64::MAX)?;
+        cache.make_room(circuit, last - stage, 32 * outputs_past(segments, 0) as u64)?;
         let own = Arc::new(Turns::new(window.angles.clone(), window.tests.clone(), &[]));
         let course = Course { circuit, stages: &plan.stages, last, points: &[] };
         let counts = |turns: &Turns, entries: &mut [u64]| {
@@ -146,43 +161,47 @@ fn write_blocks<'a>(
         lookups = Some(Lookups::new(course, cache, &compiler.shifts, (stage, own), counts));
     }
     let (mut next_places, first_sent) = (starts(segments), outputs_past(segments, last - 1));
-    for batch in batches(pieces, *words) {
-        arranger.arrange(&batch, segment_of, segments.len(), stage)?;
-        let block = &mut arranger.block;
-        for part in block.parts() {
-            let visits = &arranger.visits[part.visits];
-            for (visit, slot) in visits[..part.fed].iter().zip(*target.inputs..) {
-                match stage {
-                    0 => plan.seeds.push(f64::from_bits(visit.earlier))?,
-                    _ => target.requests.push(visit.earlier, User::new(stage, ids.own(slot)))?,
-                }
+    while !draft.visits.is_empty() {
+        arranger.sort(draft, segment_of, segments.len(), stage)?;
+        let visits = &draft.visits[..];
+        for part in arranger.block.parts() {
+            let (order, first) = (&arranger.order[part.visits], *target.inputs);
+            let earlier = order[..part.fed].iter().map(|&visit| visits[visit as usize].earlier);
+            match stage {
+                0 => earlier.map(f64::from_bits).try_for_each(|seed| plan.seeds.push(seed))?,
+                _ => target.requests.extend(
+                    earlier.enumerate().map(|(place, earlier)| (earlier, User::new(stage, first + place as u64, ids))),
+                )?,
             }
             *target.inputs += part.fed as u64;
-            if (1..last).contains(&(segments[part.segment].stage as usize)) {
-                let first = next_places[part.segment] - first_sent;
-                for ((visit, hash), slot) in visits.iter().zip(&mut hashes[first..]).zip(&mut slots[first..]) {
-                    let owner = ids.split(visit.user.input_id());
-                    (*hash, *slot) = (owner.0, owner.1 as u32);
+            let first = next_places[part.segment];
+            next_places[part.segment] += order.len();
+            if segments[part.segment].stage as usize == last {
+                for &visit in order {
+                    draft.copy_key(visit, window, valued_keys.extend_by(words)?);
+                    if valued_keys.len() >= fewer_if_wide(target.algebra.block_terms(), words) * words {
+                        find_worths(valued_keys, words, target.algebra, &mut plan.worths)?;
+                    }
                 }
-                next_places[part.segment] += visits.len();
+            } else if segments[part.segment].stage != 0 {
+                let outputs = hashes[first - first_sent..].iter_mut().zip(&mut slots[first - first_sent..]);
+                for (&visit, (hash, slot)) in order.iter().zip(outputs) {
+                    let input = visits[visit as usize].user.input(ids);
+                    (*hash, *slot) = (ids.hash(input.0), input.1);
+                }
             }
         }
-        let valued = block.waiting_past(segments, last - 1).visits;
-        if valued > 0 || lookups.is_some() {
-            groups.load(block, &arranger.keys)?;
-        }
-        for visit in 0..valued {
-            groups.copy_key(visit, window, valued_keys.extend_by(*words)?);
-            if valued_keys.len() >= fewer_if_wide(target.algebra.block_terms(), *words) * *words {
-                find_worths(valued_keys, *words, target.algebra, &mut plan.worths)?;
-            }
-        }
+        gates = arranger.block.runs().fold(gates, |gates, (gate, _)| gates | 1 << gate);
         if let Some(lookups) = &mut lookups {
-            counter.count(block, groups, lookups, segments, stage)?;
-            counter.rewrite(block, &turns)?;
-            arranger.keys.clear();
+            arranger.find_groups(draft, groups)?;
+            counter.count(&arranger.block, groups, lookups, segments, stage)?;
+            counter.rewrite(&mut arranger.block, &turns)?;
+        } else {
+            arranger.find_tree(draft, window)?;
         }
-        block.pack(&arranger.keys, &mut plan.bytes)?;
+        arranger.block.pack(&arranger.keys, &mut plan.bytes)?;
+        draft.clear();
+        source(draft, target.requests)?;
     }
-    Ok(())
+    Ok((next_places, gates))
 }

@@ -6,7 +6,7 @@
 use super::piece::Pieces;
 use crate::propagator::limits::{LARGEST_LOT_BYTES, SMALL_STAGE};
 use crate::propagator::record::Ids;
-use crate::{Result, World, first_hash};
+use crate::{Result, World};
 
 /// A stage is dealt out in so many *lots*, each with the pieces of every so-manyth rank.
 const LOTS: usize = 64;
@@ -37,9 +37,9 @@ pub struct Dealer {
 impl Dealer {
     /// `last` is the stage that stands for the value. All ranks must call it.
     pub fn tally(self, world: &mut World, pieces: &Pieces, requests: usize, last: usize) -> Result<Tally> {
-        let (ids, host) = (Ids::of(world), first_hash(self.host(world.size()), world.size()) as u32);
+        let (ids, host) = (Ids::of(world), self.host(world.size()));
         let users = pieces.iter().flat_map(|piece| piece.visits).map(|visit| visit.user);
-        let leaving = users.filter(|user| (1..last).contains(&user.stage()) && ids.split(user.input_id()).0 != host);
+        let leaving = users.filter(|user| (1..last).contains(&user.stage()) && user.input(ids).0 != host);
         let mut sums = [0; 3 + LOTS];
         sums[..3].copy_from_slice(&[pieces.size, requests as u64, leaving.count() as u64]);
         sums[3 + world.rank() as usize % LOTS] = pieces.byte_count();

@@ -7,18 +7,23 @@ mod compile;
 mod count;
 mod gather;
 mod piece;
+mod requests;
 mod segments;
 mod select;
+mod source;
+mod waiting;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use self::compile::{Compiler, Target};
 use self::gather::Dealer;
-use self::piece::{Pieces, Request, Requests, User};
+use self::piece::{Draft, Pieces};
+use self::requests::{Requests, User};
 use self::select::Selector;
+use self::waiting::Waiting;
 use super::build::Build;
-use super::limits::{BLOCK_VISITS, LARGE_PIECES_BYTES, LEAST_TURN_BYTES, fewer_if_wide, turn_bytes};
+use super::limits::{FEW_VISITS, LARGE_STAGE_BYTES, LEAST_TURN_BYTES, turn_bytes};
 use super::plan::{LOCAL_EXIT, NO_EXIT, Plan, PlannedStage};
 use super::record::{Ids, Record};
 use super::window::Window;
@@ -49,35 +54,27 @@ pub struct Prune {
     turn_bytes: u64,
     record: Record,
     plan: Plan,
-    /// For visits of stages that are yet to be pruned.
-    waiting: Buffer<Request>,
-    users: Buffer<User>,
-    pieces: Pieces,
+    waiting: Waiting,
     requests: Requests,
     selector: Selector,
     compiler: Compiler,
+    /// The slots that a stage's outputs have here.
+    targets: Buffer<u32>,
 }
 
 impl Prune {
     /// Ends a build, and returns its terms and pairs.
     pub fn start(world: &mut World, build: Build, words: usize, algebra: &mut dyn Algebra) -> Result<(Self, [u64; 2])> {
-        let (mut requests, value) = (Requests::new(world), User::new(build.stages(), 0));
+        let (mut requests, value) = (Requests::new(world), User::new(build.stages(), 0, Ids::of(world)));
         let (record, counts) = build.finish(world, words, algebra, |visit| requests.push(visit, value))?;
-        let mut waiting = Buffer::new(world.budget());
-        requests.send(world, &mut waiting)?;
+        let mut waiting = Waiting::new(world.budget(), record.visits())?;
+        requests.send(world, |requests| waiting.add(requests))?;
         let position = Position { inputs: 0, dealt_bytes: 0, is_all_gathered: true, largest_round: 0 };
         let prune = Self::new(world, words, position, record, Plan::new(world), waiting);
         Ok((Self { turn_bytes: turn_bytes(counts[0], world.size()), ..prune }, counts))
     }
 
-    fn new(
-        world: &World,
-        words: usize,
-        position: Position,
-        record: Record,
-        plan: Plan,
-        waiting: Buffer<Request>,
-    ) -> Self {
+    fn new(world: &World, words: usize, position: Position, record: Record, plan: Plan, waiting: Waiting) -> Self {
         let budget = world.budget();
         Self {
             position,
@@ -85,25 +82,25 @@ impl Prune {
             record,
             plan,
             waiting,
-            users: Buffer::new(budget),
-            pieces: Pieces::new(budget),
             requests: Requests::new(world),
-            selector: Selector::new(budget, words),
+            selector: Selector::new(budget),
             compiler: Compiler::new(budget, words),
+            targets: Buffer::new(budget),
         }
     }
 
+    /// `None` unless the last commit was cut in the pruning.
     pub fn restore(world: &mut World, words: usize) -> Result<Option<Self>> {
         let Some(position) = world.saved().optional_value("stage pruning")? else { return Ok(None) };
-        let (record, plan, waiting) = (Record::restore(world)?, Plan::restore(world)?, world.restore("requests")?);
+        let Some(waiting) = Waiting::restore(world)? else { return Ok(None) };
         let turn_bytes = world.saved().optional_value("bytes of a turn")?.unwrap_or(LEAST_TURN_BYTES);
+        let (record, plan) = (Record::restore(world)?, Plan::restore(world)?);
         Ok(Some(Self { turn_bytes, ..Self::new(world, words, position, record, plan, waiting) }))
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.value("stage pruning", &self.position)
-            .value("bytes of a turn", &self.turn_bytes)
-            .rewrite("requests", &self.waiting);
+        save.value("stage pruning", &self.position).value("bytes of a turn", &self.turn_bytes);
+        self.waiting.save(save);
         self.record.save(save);
         self.plan.save(save);
     }
@@ -134,117 +131,76 @@ impl Prune {
             first_worth: self.plan.worths.len() as u64,
             exit: NO_EXIT,
         };
-        if recorded.all_visits > 0 {
-            let window = Window::load(circuit, recorded.gates())?;
-            self.take_users(recorded.first_visit, recorded.visits as usize)?;
-            self.pieces.clear();
-            self.selector.select(&self.record, &window, &self.users, &mut self.pieces, &mut self.requests)?;
+        if recorded.all_visits == 0 {
             self.record.pop();
-            // A large stage's steps each free their scratch, so that a rank never holds that of all at once.
-            let is_large = self.users.len() > fewer_if_wide(BLOCK_VISITS, circuit.words());
-            if is_large {
-                self.users.release();
-                self.selector = Selector::new(world.budget(), circuit.words());
-            }
-            let kept = self.place(world)?;
-            let is_large = is_large || self.pieces.byte_count() > LARGE_PIECES_BYTES;
-            if kept.has_pieces {
-                self.compile(world, circuit, &window, algebra, &mut stage, kept.is_local)?;
-            }
-            if kept.has_requests {
-                self.requests.send(world, &mut self.waiting)?;
-            }
-            if is_large {
-                self.requests = Requests::new(world);
-                world.release_scratch();
-            }
-        } else {
-            self.record.pop();
+            return self.plan.stages.push(stage);
+        }
+        let (kept, first_sent) = self.compile(world, circuit, algebra)?;
+        stage.end = self.plan.bytes.len() as u64;
+        self.record.pop();
+        // A rank with little memory frees the scratch of its blocks before the rounds take theirs.
+        if stage.end - start > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS {
+            self.selector = Selector::new(world.budget());
+            self.compiler.release_scratch(world.budget());
+        }
+        if kept.has_pieces {
+            stage.exit = self.make_exit(world, first_sent, kept.is_local)?;
+        }
+        if kept.has_requests {
+            self.requests.send(world, |requests| self.waiting.add(requests))?;
         }
         self.plan.stages.push(stage)
     }
 
-    /// Takes the requests for the visits from `first` on out of those that wait.
-    fn take_users(&mut self, first: u64, visits: usize) -> Result<()> {
-        self.users.clear();
-        self.users.resize(visits + 1, User::NOBODY)?;
-        let (waiting, users, mut left) = (&mut self.waiting[..], &mut self.users[..], 0);
-        for entry in 0..waiting.len() {
-            let request = waiting[entry];
-            // The extra user at the end takes those that must wait on.
-            let visit = (u64::from(request.visit).wrapping_sub(first) as usize).min(visits);
-            (users[visit], waiting[left]) = (request.user, request);
-            left += usize::from(visit == visits);
-        }
-        self.waiting.truncate(left);
-        self.users.truncate(visits);
-        self.waiting.shrink_to_fit();
-        self.users.shrink_to_fit();
-        Ok(())
-    }
-
-    /// Decides where the pieces of the stage that was just selected are compiled, and takes them there.
-    fn place(&mut self, world: &mut World) -> Result<Kept> {
+    /// Compiles the last stage where it is or, while all have been small, on the ranks whose turn it is. Returns the place
+    /// among its outputs here of the first that a stage needs.
+    fn compile(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<(Kept, usize)> {
+        let Self { position, turn_bytes, record, plan, waiting, requests, selector, compiler, .. } = self;
+        let (recorded, stage) = (record.last(), record.stages.len() - 1);
+        let (last, window) = (stage + 1 + plan.stages.len(), &Window::load(circuit, recorded.gates())?);
+        let mut segments =
+            compiler.segment_of.find(|| waiting.stages(recorded.first_visit as usize, recorded.visits as usize))?;
+        let (mut selection, mut pieces) =
+            (source::of_last_stage(record, waiting, selector), Pieces::new(world.budget()));
         let mut kept = Kept { has_pieces: true, has_requests: true, is_local: false };
         // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
-        if !self.position.is_all_gathered {
-            return Ok(kept);
+        if position.is_all_gathered {
+            selection.make_pieces(&mut pieces, &mut compiler.draft, requests)?;
+            let mut dealer = Dealer { dealt_bytes: position.dealt_bytes, turn_bytes: *turn_bytes };
+            let tally = dealer.tally(world, &pieces, requests.len(), last)?;
+            (kept.has_pieces, kept.has_requests) = (tally.size > 0, tally.size + tally.requests > 0);
+            position.is_all_gathered = tally.is_small();
+            if kept.has_pieces && tally.is_small() {
+                kept.is_local = dealer.gather(world, &mut pieces, &tally)?;
+                position.dealt_bytes = dealer.dealt_bytes;
+                let visits = || pieces.iter().flat_map(|piece| piece.visits);
+                segments = compiler.segment_of.find(|| visits().map(|visit| visit.user.stage()))?;
+            }
         }
-        let mut dealer = Dealer { dealt_bytes: self.position.dealt_bytes, turn_bytes: self.turn_bytes };
-        let tally = dealer.tally(world, &self.pieces, self.requests.len(), self.value_stage())?;
-        (kept.has_pieces, kept.has_requests) = (tally.size > 0, tally.size + tally.requests > 0);
-        self.position.is_all_gathered = tally.is_small();
-        if kept.has_pieces && tally.is_small() {
-            kept.is_local = dealer.gather(world, &mut self.pieces, &tally)?;
-            self.position.dealt_bytes = dealer.dealt_bytes;
-        }
-        Ok(kept)
-    }
-
-    /// The stage that stands for the value, while one stage is neither in the record nor in the plan.
-    fn value_stage(&self) -> usize {
-        self.record.stages.len() + 1 + self.plan.stages.len()
-    }
-
-    fn compile(
-        &mut self,
-        world: &mut World,
-        circuit: &Circuit,
-        window: &Window,
-        algebra: &mut dyn Algebra,
-        stage: &mut PlannedStage,
-        is_local: bool,
-    ) -> Result<()> {
-        let mut target = Target {
-            stage: self.record.stages.len(),
-            last: self.value_stage(),
-            circuit,
-            window,
-            ids: Ids::of(world),
-            plan: &mut self.plan,
-            inputs: &mut self.position.inputs,
-            requests: &mut self.requests,
-            algebra,
+        let mut pieces = pieces.iter().peekable();
+        let mut source = |draft: &mut Draft, requests: &mut Requests| {
+            while let Some(piece) = pieces.next_if(|piece| draft.has_room(piece.visits.len())) {
+                draft.append(piece)?;
+            }
+            while pieces.peek().is_none() && selection.add_to(draft, requests)? {}
+            Ok(())
         };
-        let first_sent = self.compiler.compile(&self.pieces, &mut target)? as u32;
-        stage.end = self.plan.bytes.len() as u64;
-        if self.pieces.byte_count() > LARGE_PIECES_BYTES {
-            self.pieces = Pieces::new(world.budget());
-            self.compiler.release_scratch(world.budget());
-        }
+        let (ids, inputs) = (Ids::of(world), &mut position.inputs);
+        let mut target = Target { stage, last, circuit, window, ids, plan, inputs, requests, algebra };
+        Ok((kept, compiler.compile(segments, &mut source, &mut target)?))
+    }
+
+    /// Makes the way from the outputs of the stage that was just compiled to their slots.
+    fn make_exit(&mut self, world: &mut World, first_sent: usize, is_local: bool) -> Result<u64> {
         let Compiler { hashes, slots, .. } = &mut self.compiler;
         if is_local {
-            stage.exit = LOCAL_EXIT;
-            return self.plan.bytes.extend_from_slice(slots.as_bytes());
+            return self.plan.bytes.extend_from_slice(slots.as_bytes()).map(|()| LOCAL_EXIT);
         }
-        let mut targets = Buffer::new(world.budget());
-        let records = Records::fixed(hashes, slots, 1);
+        let (records, targets) = (Records::fixed(hashes, slots, 1), &mut self.targets);
+        targets.clear();
         let route = world.open_round(records, Combine::No, |slots| targets.extend_from_slice(slots.elements()))?;
-        slots.iter_mut().zip(first_sent..).for_each(|(source, output)| *source = output);
+        slots.iter_mut().zip(first_sent as u32..).for_each(|(source, output)| *source = output);
         self.position.largest_round = self.position.largest_round.max(slots.len().max(targets.len()) as u64);
-        stage.exit = world.retain(&route, Ends::new(slots), Ends::new(&targets))?.0;
-        hashes.release();
-        slots.release();
-        Ok(())
+        Ok(world.retain(&route, Ends::new(slots), Ends::new(targets))?.0)
     }
 }

@@ -1,97 +1,94 @@
-//! Between the record and the plan: kept groups in a form that can be sent, and the requests that join the stages.
+//! Between the record and the plan: kept visits and pairs, in a form that can be sent.
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::propagator::data::bits::low_bits;
+use super::requests::User;
 use crate::propagator::data::forest::Pair;
-use crate::propagator::record::Ids;
+use crate::propagator::data::key;
+use crate::propagator::limits::block_visits;
+use crate::propagator::window::Window;
 use crate::{Budget, Buffer, Combine, Records, Result, World, first_hash};
-
-const INPUT_BITS: u32 = 40;
-
-/// Who needs a visit's output: a stage, and the id of an input there. It is 0 if nobody does.
-#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C, packed(4))]
-pub struct User(u64);
-
-impl User {
-    pub const NOBODY: Self = Self(0);
-
-    #[inline(always)]
-    pub fn new(stage: usize, input_id: u64) -> Self {
-        Self((stage as u64) << INPUT_BITS | input_id)
-    }
-
-    #[inline(always)]
-    pub fn stage(self) -> usize {
-        (self.0 >> INPUT_BITS) as usize
-    }
-
-    #[inline(always)]
-    pub fn input_id(self) -> u64 {
-        self.0 & low_bits(INPUT_BITS)
-    }
-}
-
-/// Tells the rank of a visit, by its number there, who needs its output.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C)]
-pub struct Request {
-    pub visit: u32,
-    pub user: User,
-}
-
-/// Requests that are yet to be sent.
-pub struct Requests {
-    ids: Ids,
-    hashes: Buffer<u32>,
-    requests: Buffer<Request>,
-}
-
-impl Requests {
-    pub fn new(world: &World) -> Self {
-        Self { ids: Ids::of(world), hashes: Buffer::new(world.budget()), requests: Buffer::new(world.budget()) }
-    }
-
-    #[inline(always)]
-    pub fn push(&mut self, visit_id: u64, user: User) -> Result<()> {
-        let (hash, visit) = self.ids.split(visit_id);
-        self.hashes.push(hash)?;
-        self.requests.push(Request { visit: visit as u32, user })
-    }
-
-    pub fn len(&self) -> usize {
-        self.hashes.len()
-    }
-
-    /// Appends those that arrive here.
-    pub fn send(&mut self, world: &mut World, arrived: &mut Buffer<Request>) -> Result<()> {
-        let records = Records::fixed(&self.hashes, &self.requests, 1);
-        world.open_round(records, Combine::No, |requests| arrived.extend_from_slice(requests.elements()))?;
-        self.hashes.clear();
-        self.requests.clear();
-        Ok(())
-    }
-}
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C, packed(4))]
 pub struct KeptVisit {
-    /// How far back its parent is, above the 6 bits of the gate that leads from there. It is 0 for a root.
-    pub step: u32,
     /// The id of the term's visit before, or 0. In stage 0, the bits of its coefficient.
     pub earlier: u64,
     pub user: User,
+    /// The gates that lead to its key from another, and the number of that.
+    pub path: u64,
+    pub key: u32,
 }
 
-/// Some groups, one after another.
+/// What is kept of one recorded block.
 #[derive(Clone, Copy)]
 pub struct Piece<'a> {
     pub visits: &'a [KeptVisit],
     /// In order of gates.
     pub pairs: &'a [Pair],
-    /// Those of the roots, packed.
+    /// Packed.
     pub keys: &'a [u8],
+}
+
+/// The pieces that become one block of the plan, numbered as one.
+pub struct Draft {
+    pub words: usize,
+    pub visits: Buffer<KeptVisit>,
+    pub pairs: Buffer<Pair>,
+    pub keys: Buffer<u8>,
+    pub key_starts: Buffer<u32>,
+}
+
+impl Draft {
+    pub fn new(budget: &Budget, words: usize) -> Self {
+        let (keys, key_starts) = (Buffer::new(budget), Buffer::new(budget));
+        Self { words, visits: Buffer::new(budget), pairs: Buffer::new(budget), keys, key_starts }
+    }
+
+    pub fn clear(&mut self) {
+        self.visits.clear();
+        self.pairs.clear();
+        self.keys.clear();
+        self.key_starts.clear();
+    }
+
+    /// Whether a piece of so many visits still goes into this block.
+    pub fn has_room(&self, visits: usize) -> bool {
+        self.visits.is_empty() || self.visits.len() + visits <= block_visits(self.words)
+    }
+
+    pub fn as_piece(&self) -> Piece<'_> {
+        Piece { visits: &self.visits, pairs: &self.pairs, keys: &self.keys }
+    }
+
+    pub fn append(&mut self, piece: Piece<'_>) -> Result<()> {
+        let (first, first_key, mut at) = (self.visits.len() as u32, self.key_starts.len() as u32, self.keys.len());
+        for (to, &visit) in self.visits.extend_by(piece.visits.len())?.iter_mut().zip(piece.visits) {
+            *to = KeptVisit { key: first_key + visit.key, ..visit };
+        }
+        for (to, pair) in self.pairs.extend_by(piece.pairs.len())?.iter_mut().zip(piece.pairs) {
+            *to = Pair { from: first + pair.from, to: first + pair.to, gate: pair.gate };
+        }
+        self.keys.extend_from_slice(piece.keys)?;
+        while at < self.keys.len() {
+            self.key_starts.push(at as u32)?;
+            at += key::length(&self.keys[at..], self.words);
+        }
+        Ok(())
+    }
+
+    /// The bytes from a packed key on.
+    #[inline(always)]
+    pub fn packed_key(&self, number: u32) -> &[u8] {
+        &self.keys[self.key_starts[number as usize] as usize..]
+    }
+
+    #[inline(always)]
+    pub fn copy_key(&self, visit: u32, window: &Window, key: &mut [u64]) {
+        let visit = self.visits[visit as usize];
+        key::unpack(self.packed_key(visit.key), key);
+        window.walk(key, visit.path);
+    }
 }
 
 /// Each piece is its three lengths and its three parts, filled up to a multiple of 4 bytes.
@@ -105,12 +102,6 @@ pub struct Pieces {
 impl Pieces {
     pub fn new(budget: &Budget) -> Self {
         Self { bytes: Buffer::new(budget), lengths: Buffer::new(budget), size: 0 }
-    }
-
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.lengths.clear();
-        self.size = 0;
     }
 
     pub fn push(&mut self, piece: Piece<'_>) -> Result<()> {

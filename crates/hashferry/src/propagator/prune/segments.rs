@@ -1,6 +1,5 @@
 //! Sorts a stage's visits into segments, by the stages that use them.
 
-use super::piece::Pieces;
 use crate::propagator::plan::Segment;
 use crate::{Budget, Buffer, Result};
 
@@ -20,10 +19,11 @@ impl SegmentMap {
         Self { places: Buffer::new(budget) }
     }
 
-    /// Moves on to a stage, and returns its segments, the last first.
-    pub fn find(&mut self, pieces: &Pieces) -> Result<Vec<Segment>> {
+    /// Moves on to a stage, given the stage that uses each visit. Returns its segments, the last first.
+    /// There is always one for the visits with no output.
+    pub fn find<I: Iterator<Item = usize>>(&mut self, stages: impl Fn() -> I) -> Result<Vec<Segment>> {
         let mut places = LEAST_PLACES;
-        while !self.count(pieces, places)? {
+        while !self.count(stages().chain([0]), places)? {
             places *= 4;
         }
         let mut segments: Vec<Segment> = self.places.iter().copied().filter(|segment| segment.visits > 0).collect();
@@ -43,21 +43,18 @@ impl SegmentMap {
     }
 
     /// Counts the visits of each stage, unless that fills over half of so many places.
-    fn count(&mut self, pieces: &Pieces, places: usize) -> Result<bool> {
+    fn count(&mut self, stages: impl Iterator<Item = usize>, places: usize) -> Result<bool> {
         self.places.clear();
         self.places.resize(places, VACANT)?;
         let (table, mut used) = (&mut self.places[..], 0);
-        for piece in pieces.iter() {
-            for stage in piece.visits.iter().map(|visit| visit.user.stage() as u32) {
-                let segment = &mut table[place(table, stage)];
+        stages.for_each(|stage| {
+            if 2 * used <= places {
+                let segment = &mut table[place(table, stage as u32)];
                 used += usize::from(segment.visits == 0);
-                *segment = Segment { stage, visits: segment.visits + 1 };
-                if 2 * used > places {
-                    return Ok(false);
-                }
+                *segment = Segment { stage: stage as u32, visits: segment.visits + 1 };
             }
-        }
-        Ok(true)
+        });
+        Ok(2 * used <= places)
     }
 }
 

@@ -1,194 +1,181 @@
-//! Finds the pairs of a stage that can reach the value.
+//! Finds the pairs of a recorded block that can reach the value.
 //!
 //! Going backward, a pair matters if a term that matters gains from it, and then both of its terms do. A term gains
 //! nothing from a partner that the pair creates, since that is 0 at every point.
 
 use multiversion::multiversion;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::piece::{KeptVisit, Piece, Pieces, Requests, User};
+use super::piece::{Draft, KeptVisit};
+use super::requests::{Requests, User};
+use crate::propagator::data::bits::{SLACK, copy_at_least};
 use crate::propagator::data::forest::{Forest, Pair};
 use crate::propagator::data::key;
-use crate::propagator::record::Record;
-use crate::propagator::window::Window;
+use crate::propagator::record::RecordedBlock;
 use crate::{Budget, Buffer, Result};
 
-const NONE: u32 = u32::MAX;
-
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-struct Visit {
-    earlier: u64,
-    /// The first pair before which its term exists.
-    exists_from: u32,
-    matters: u32,
-    /// The first of its kept ends. Pair `p` has the ends `2p` and `2p + 1`.
-    first_end: u32,
-    /// Its place in the piece.
-    place: u32,
-    /// For a root of the record, where its key is.
-    key: u64,
-}
+/// What is known of a visit, as bits.
+const MATTERS: u8 = 1;
+const IS_MADE: u8 = 2;
+const IS_KEPT: u8 = 4;
 
 pub struct Selector {
+    /// For each visit of the block: the id of the one before, or 0. In stage 0, the bits of its coefficient.
+    pub earlier: Buffer<u64>,
+    states: Buffer<u8>,
+    /// The kept pairs come to lie at the end.
     pairs: Buffer<Pair>,
+    first_kept: usize,
+    are_new: Buffer<u8>,
     forest: Forest,
-    visits: Buffer<Visit>,
-    /// For each kept end, the next one of its visit.
-    next_ends: Buffer<u32>,
-    /// The visit at each place of the piece.
-    order: Buffer<u32>,
-    kept: Buffer<KeptVisit>,
-    keys: Buffer<u8>,
-    key: Vec<u64>,
+    /// The kept visits, and then the roots.
+    listed: Buffer<u32>,
+    /// For each root its key's number in the draft, and then for each kept visit its place there.
+    places: Buffer<u32>,
 }
 
 impl Selector {
-    pub fn new(budget: &Budget, words: usize) -> Self {
+    pub fn new(budget: &Budget) -> Self {
         Self {
+            earlier: Buffer::new(budget),
+            states: Buffer::new(budget),
             pairs: Buffer::new(budget),
+            first_kept: 0,
+            are_new: Buffer::new(budget),
             forest: Forest::new(budget),
-            visits: Buffer::new(budget),
-            next_ends: Buffer::new(budget),
-            order: Buffer::new(budget),
-            kept: Buffer::new(budget),
-            keys: Buffer::new(budget),
-            key: vec![0; words],
+            listed: Buffer::new(budget),
+            places: Buffer::new(budget),
         }
     }
 
-    /// Makes pieces of the record's last stage, given each visit's user. A visit that keeps no pair hands its user on
-    /// to the one before it.
-    pub fn select(
+    /// Decides what is kept of the block whose `earlier` have been set. Returns the bytes from its keys on. A visit that
+    /// keeps no pair hands its user on to the one before it, unless it is in the first stage.
+    pub fn select<'a>(
         &mut self,
-        record: &Record,
-        window: &Window,
+        block: RecordedBlock<'a>,
         users: &[User],
-        pieces: &mut Pieces,
+        is_first: bool,
         requests: &mut Requests,
-    ) -> Result<()> {
-        select(self, record, window, users, pieces, requests)
+    ) -> Result<&'a [u8]> {
+        select(self, block, users, is_first, requests)
     }
 
-    /// Moves the kept pairs to the end, and returns where they start.
+    /// How many visits that keeps.
+    pub fn kept_visits(&self) -> usize {
+        self.listed.len()
+    }
+
+    /// Adds what is kept to a draft.
+    pub fn append(&mut self, keys: &[u8], users: &[User], draft: &mut Draft) -> Result<()> {
+        append(self, keys, users, draft)
+    }
+
     #[inline(always)]
-    fn keep_pairs(&mut self) -> Result<usize> {
-        self.next_ends.set_len(2 * self.pairs.len())?;
-        let (pairs, visits, next_ends) = (&mut self.pairs[..], &mut self.visits[..], &mut self.next_ends[..]);
-        for (pair, after) in pairs.iter().zip(1..pairs.len() as u32 + 1).rev() {
-            for end in [pair.from, pair.to] {
-                let visit = &mut visits[end as usize];
-                visit.exists_from = after * u32::from(visit.earlier == 0);
-            }
-        }
-        let mut first = pairs.len();
+    fn keep_pairs(&mut self) {
+        let (pairs, states, mut first) = (&mut self.pairs[..], &mut self.states[..], self.first_kept);
+        let are_new = &self.are_new[..pairs.len()];
         for number in (0..pairs.len()).rev() {
-            let pair = pairs[number];
-            let [from, to] = [pair.from, pair.to].map(|end| &visits[end as usize]);
-            let gains =
-                |term: &Visit, partner: &Visit| term.matters & u32::from(partner.exists_from as usize <= number);
-            let is_kept = gains(from, to) | gains(to, from);
+            let (pair, are_new) = (pairs[number], are_new[number]);
+            let (from, to) = (states[pair.from as usize], states[pair.to as usize]);
+            let [from_is_created, to_is_created] = [(from / IS_MADE) & are_new, (to & are_new) / IS_MADE];
+            let is_kept = (from & !to_is_created | to & !from_is_created) & MATTERS;
+            states[pair.from as usize] = from | (is_kept * (MATTERS | IS_KEPT));
+            states[pair.to as usize] = to | (is_kept * (MATTERS | IS_KEPT));
             pairs[first - 1] = pair;
-            for (end, visit) in (2 * (first - 1)..).zip([pair.from, pair.to]) {
-                let visit = &mut visits[visit as usize];
-                next_ends[end] = visit.first_end;
-                visit.first_end = std::hint::select_unpredictable(is_kept != 0, end as u32, visit.first_end);
-                visit.matters |= is_kept;
-            }
-            first -= is_kept as usize;
+            first -= usize::from(is_kept);
         }
-        Ok(first)
+        self.first_kept = first;
     }
 
-    /// Gives the places from `count` on to a visit and the rest of its group, breadth first. Returns the next place.
+    /// Copies the keys of the roots that kept visits have, and numbers them.
     #[inline(always)]
-    fn place_group(&mut self, root: usize, mut count: usize, users: &[User]) -> usize {
-        let (pairs, visits, next_ends) = (&self.pairs[..], &mut self.visits[..], &self.next_ends[..]);
-        let (order, kept, mut parent) = (&mut self.order[..], &mut self.kept[..], count);
-        (order[count], kept[count].step, visits[root].place) = (root as u32, 0, count as u32);
-        count += 1;
-        while parent < count {
-            let visit = order[parent] as usize;
-            (kept[parent].earlier, kept[parent].user) = (visits[visit].earlier, users[visit]);
-            let mut end = visits[visit].first_end;
-            while end != NONE {
-                let pair = pairs[end as usize / 2];
-                let other = pair.from ^ pair.to ^ visit as u32;
-                (order[count], kept[count].step) = (other, ((count - parent) as u32) << 6 | pair.gate);
-                let place = &mut visits[other as usize].place;
-                let is_new = *place == NONE;
-                *place = (*place).min(count as u32);
-                count += usize::from(is_new);
-                end = next_ends[end as usize];
-            }
-            parent += 1;
+    fn append_keys(&mut self, mut keys: &[u8], draft: &mut Draft) -> Result<()> {
+        let (kept, visits, roots) = (self.listed.len(), self.states.len(), &self.forest.roots[..]);
+        self.listed.extend_by(visits + 1)?;
+        let ((kept, listed), places) = (self.listed.split_at_mut(kept), &mut self.places[..]);
+        let count = list(listed, roots.iter().zip(0..).map(|(&root, visit)| root == visit));
+        places.fill(0);
+        kept.iter().for_each(|&visit| places[roots[visit as usize] as usize] = 1);
+
+        let (mut end, mut number) = (draft.keys.len(), draft.key_starts.len());
+        draft.keys.extend_by(keys.len().min(count * key::most_bytes(draft.words)) + SLACK)?;
+        draft.key_starts.extend_by(count)?;
+        let (bytes, starts) = (&mut draft.keys[..], &mut draft.key_starts[..]);
+        for &root in &listed[..count] {
+            let length = key::length(keys, draft.words);
+            let is_used = std::mem::replace(&mut places[root as usize], number as u32) as usize;
+            copy_at_least(keys, &mut bytes[end..], length);
+            starts[number] = end as u32;
+            (keys, end, number) = (&keys[length..], end + is_used * length, number + is_used);
         }
-        count
+        draft.keys.truncate(end);
+        draft.key_starts.truncate(number);
+        let kept = kept.len();
+        self.listed.truncate(kept);
+        Ok(())
     }
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn select(
-    selector: &mut Selector,
-    record: &Record,
-    window: &Window,
-    mut users: &[User],
-    pieces: &mut Pieces,
-    requests: &mut Requests,
-) -> Result<()> {
-    let (is_first, mut links, mut seeds) = (record.stages.len() == 1, record.links.last(), record.seeds.iter());
-    let mut ids = Vec::new();
-    for block in record.last_blocks() {
-        let users = users.split_off(..block.visits).expect("there is a user for each visit");
-        selector.visits.set_len(block.visits)?;
-        ids.resize(block.visits, 0);
-        if !is_first {
-            links.fill(&mut ids);
-        }
-        for ((visit, &user), &id) in selector.visits.iter_mut().zip(users).zip(&ids) {
-            let earlier = if is_first { seeds.next().map_or(0, |seed| seed.to_bits()) } else { id };
-            let matters = u32::from(user != User::NOBODY);
-            *visit = Visit { earlier, exists_from: 0, matters, first_end: NONE, place: NONE, key: 0 };
-        }
-        if users.iter().all(|&user| user == User::NOBODY) {
-            continue;
-        }
-        let (keys, mut at) = (block.unpack(&mut selector.pairs)?, 0);
-        selector.forest.grow(users.len(), &selector.pairs)?;
-        for (number, (visit, &root)) in selector.visits.iter_mut().zip(selector.forest.roots.iter()).enumerate() {
-            if root as usize == number {
-                visit.key = at as u64;
-                at += key::length(&keys[at..], selector.key.len());
-            }
-        }
-        let first_kept = selector.keep_pairs()?;
+/// Lists the places of the flags that are set, and returns how many there are. It needs room for one more.
+#[inline(always)]
+pub fn list(listed: &mut [u32], flags: impl Iterator<Item = bool>) -> usize {
+    flags.zip(0..).fold(0, |count, (is_set, place)| {
+        listed[count] = place;
+        count + usize::from(is_set)
+    })
+}
 
-        selector.order.set_len(users.len() + 1)?;
-        selector.kept.set_len(users.len() + 1)?;
-        selector.keys.clear();
-        let mut count = 0;
-        for (number, &user) in users.iter().enumerate() {
-            let visit = selector.visits[number];
-            if (visit.matters == 0) | (visit.place != NONE) {
-                continue;
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn select<'a>(
+    selector: &mut Selector,
+    block: RecordedBlock<'a>,
+    users: &[User],
+    is_first: bool,
+    requests: &mut Requests,
+) -> Result<&'a [u8]> {
+    selector.listed.clear();
+    selector.states.set_len(users.len())?;
+    let used = if is_first { MATTERS | IS_KEPT } else { MATTERS };
+    for ((state, &user), &earlier) in selector.states.iter_mut().zip(users).zip(selector.earlier.iter()) {
+        *state = (used * u8::from(user != User::NOBODY)) | (IS_MADE * u8::from(earlier == 0));
+    }
+    if selector.states.iter().fold(0, |all, state| all | state) & MATTERS == 0 {
+        return Ok(&[]);
+    }
+    let keys = block.unpack(&mut selector.pairs, &mut selector.are_new, &mut selector.places)?;
+    selector.forest.grow_with_paths(users.len(), &selector.pairs)?;
+    selector.first_kept = selector.pairs.len();
+    selector.keep_pairs();
+
+    let is_handed_on = |state: u8| state & (MATTERS | IS_KEPT) == MATTERS;
+    for (states, first) in selector.states.chunks(32).zip((0..).step_by(32)) {
+        if states.iter().fold(false, |any, &state| any | is_handed_on(state)) {
+            for (_, visit) in states.iter().zip(first..).filter(|(state, _)| is_handed_on(**state)) {
+                requests.push(selector.earlier[visit], users[visit])?;
             }
-            if visit.first_end == NONE && !is_first {
-                requests.push(visit.earlier, user)?;
-                continue;
-            }
-            let root = selector.visits[selector.forest.roots[number] as usize];
-            key::unpack(&keys[root.key as usize..], &mut selector.key);
-            window.walk(&mut selector.key, selector.forest.paths[number]);
-            key::append(&selector.key, &mut selector.keys)?;
-            count = selector.place_group(number, count, users);
         }
-        let (visits, pairs) = (&selector.visits[..], &mut selector.pairs[first_kept..]);
-        for pair in &mut *pairs {
-            (pair.from, pair.to) = (visits[pair.from as usize].place, visits[pair.to as usize].place);
-        }
-        if count > 0 {
-            pieces.push(Piece { visits: &selector.kept[..count], pairs, keys: &selector.keys })?;
-        }
+    }
+    selector.listed.set_len(users.len() + 1)?;
+    let count = list(&mut selector.listed, selector.states.iter().map(|state| state & IS_KEPT != 0));
+    selector.listed.truncate(count);
+    Ok(keys)
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn append(selector: &mut Selector, keys: &[u8], users: &[User], draft: &mut Draft) -> Result<()> {
+    let (first, count) = (draft.visits.len() as u32, users.len());
+    selector.places.set_len(count)?;
+    selector.append_keys(keys, draft)?;
+    let (kept, places, earlier) = (&selector.listed[..], &mut selector.places[..count], &selector.earlier[..count]);
+    let (roots, paths) = (&selector.forest.roots[..count], &selector.forest.paths[..count]);
+    for (to, &visit) in draft.visits.extend_by(kept.len())?.iter_mut().zip(kept) {
+        let visit = visit as usize;
+        let key = places[roots[visit] as usize];
+        *to = KeptVisit { earlier: earlier[visit], user: users[visit], path: paths[visit], key };
+    }
+    kept.iter().zip(first..).for_each(|(&visit, place)| places[visit as usize] = place);
+    let pairs = &selector.pairs[selector.first_kept..];
+    for (to, pair) in draft.pairs.extend_by(pairs.len())?.iter_mut().zip(pairs) {
+        *to = Pair { from: places[pair.from as usize], to: places[pair.to as usize], gate: pair.gate };
     }
     Ok(())
 }
