@@ -38,7 +38,7 @@ class PauliResult:
 
 
 class PauliJob:
-    """A `pauli` job that is built once, on native ranks, which then stay alive to evaluate it at any point.
+    """A `pauli` job that is built on native ranks, which then stay alive to evaluate it at any point.
 
     `job` is a job file's path, or its contents as a dict. The other arguments are the options of `hashferry solve`:
     `timeout` is in seconds, and `options` takes any further ones, as on the command line.
@@ -54,7 +54,7 @@ class PauliJob:
     operator: str | None
     """The name of the `operator` that was written last, for `operator_parts`."""
     parameters: NDArray[np.float64]
-    """The point at which the job was built."""
+    """The point at which the job was built last."""
     summary: dict[str, Any] | None
     """Once the job is closed, what `hashferry solve --json` prints: times, memory, restarts and so on."""
 
@@ -121,6 +121,16 @@ class PauliJob:
         """All that the job gives at a point, which is its own unless given."""
         (reply,) = self._ask([self._checked(self.parameters if parameters is None else parameters)])
         return self._result(reply)
+
+    def rebuild(self, parameters: ArrayLike, *, slope_floor: float | None = None) -> None:
+        """Builds at another point on the same ranks, with the job's own `slope_floor` unless one is given.
+
+        Later answers have the bits of a job that was built there. If the build outgrows the budget, the job ends.
+        """
+        point = self._checked(parameters)
+        floor = {} if slope_floor is None else {"slope_floor": float(slope_floor)}
+        (reply,) = self._ask([{"build": point, **floor}])
+        self.terms, self.pairs, self.parameters = reply["terms"], reply["pairs"], np.array(point, dtype=np.float64)
 
     def grow(self, gates: Iterable[Mapping[str, Any]]) -> PauliResult:
         """Puts gates before the circuit's own and after its `preparation`, and evaluates at `parameters`.
@@ -191,7 +201,7 @@ def launch(job: str | os.PathLike[str] | Mapping[str, Any], arguments: Sequence[
         return Launcher([*arguments, "--", os.fspath(job)], [])
     # A file with no name leaves nothing behind, however this process ends.
     with open(os.memfd_create("job.json"), "w", encoding="utf-8") as file:
-        json.dump(with_real_observable(job), file, default=plain)
+        file.write(json.dumps(with_real_observable(job), default=plain))
         file.flush()
         path = f"/dev/fd/{file.fileno()}"
         try:

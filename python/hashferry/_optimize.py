@@ -1,38 +1,42 @@
 """An optimiser that builds its job again as the point moves."""
 
+import contextlib
 import dataclasses
-import json
+import math
 import os
-import zlib
 from collections.abc import Mapping
-from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
-from hashferry._driver import PauliJob
+from hashferry._builds import Builds
+from hashferry._descent import Curvature, Sample, Vector, descend, dot
 from hashferry._launcher import LOG
 from hashferry._native import BudgetError
-
-Vector = NDArray[np.float64]
 
 # The default tolerance, as a share of the observable's largest coefficient.
 TOLERANCE = 1e-5
 
-# L-BFGS-B goes on until an iteration gains less than this share of the tolerance, since many slow ones add up.
+# A search goes on until a step gains less than this share of the tolerance, since many slow ones add up.
 # The search that confirms a minimum goes further, or else rounding would decide whether it gets off a plateau.
 SEARCH_SHARE = 1e-3
 CONFIRMING_SHARE = 1e-7
 
-# The steps from which L-BFGS-B learns the curvature. SciPy's 10 stall in narrow valleys, and evaluations cost more.
-REMEMBERED_STEPS = 50
+# Replays are no better than this share of what they promise, or of truncation's noise, so a search ends there too.
+PROMISE_SHARE = 1e-3
+NOISE_SHARE = 1e-2
 
 # The build that confirms a minimum lies within this share of the first radius from it.
 NUDGE_SHARE = 0.02
 
-# Its least slope floor. It then sees what a start from angles of this size would, such as the slopes of weak terms.
+# Its highest slope floor. It then sees what a start from angles of this size would, such as the slopes of weak terms.
 CONFIRMING_FLOOR = 0.1
+
+# A slope's error is about that of so many of the largest paths that a floor hides.
+HIDDEN_PATHS = 10
+
+# A step that is this much shorter than the one before may well be the last.
+CONVERGING_RATIO = 3
 
 
 @dataclasses.dataclass(frozen=True)
@@ -47,6 +51,8 @@ class Minimum:
     builds: int
     history: list[float]
     """The value at the start, and after each step that was taken."""
+    noise: float = 0.0
+    """By how much builds near the minimum were seen to differ on one point's value."""
 
 
 def minimize(
@@ -59,103 +65,163 @@ def minimize(
     dir: str | os.PathLike[str] | None = None,
     **options: Any,
 ) -> Minimum:
-    """Minimises a `pauli` job's value, from its `parameters` on. It needs SciPy.
+    """Minimises a `pauli` job's value, from its `parameters` on.
 
-    A build's pairs are trusted only while no parameter moves by more than `radius`. L-BFGS-B finds the least value
+    A build's pairs are trusted only while no parameter moves by more than `radius`. L-BFGS finds the least value
     there, and a new build at that point says whether it is real. The radius shrinks if it is not, and grows if it is.
 
-    It ends when a step would gain no more than `tolerance`, also by the slopes of a build a little to one side. The
-    default is 1e-5 of the observable's largest coefficient, a constant term aside.
+    It ends when a step would gain no more than `tolerance`, or than truncation's noise, by the slopes of a build a
+    little to one side. The default is 1e-5 of the observable's largest coefficient, a constant term aside.
 
     One build is alive at a time. `options` are those of `PauliJob`. With a `dir`, each build is kept in a folder
     within it, and the same call after a crash builds none of them again.
     """
     if not ((tolerance is None or tolerance > 0) and radius > 0 and max_builds > 0):
         raise ValueError("tolerance, radius and max_builds must be above 0")
+    with contextlib.closing(Builds(job, processes, dir, options)) as builds:
+        tolerance = TOLERANCE * largest_coefficient(builds.fields) if tolerance is None else tolerance
+        walk = Walk(builds, tolerance, radius)
+        is_converged = walk.run(max_builds)
+        point, value, gradient = walk.best
+        return Minimum(point, value, gradient, is_converged, builds.count, walk.history, walk.noise)
 
-    # The first build is of the job as it was given, so that its mistakes are named in the user's own file.
-    built = PauliJob(job, processes, dir=None if dir is None else Path(dir, "build-1"), **options)
-    builds = 1
 
-    def build_again(parameters: Vector, **changed: float) -> PauliJob:
-        nonlocal builds
-        built.close()
-        builds += 1
-        # A call that takes another path, as with another radius, must not meet this one's folders.
-        name = f"build-{builds}-{zlib.crc32(parameters.tobytes()):08x}"
-        moved = {**fields, **changed, "parameters": parameters}
-        return PauliJob(moved, processes, dir=None if dir is None else Path(dir, name), **options)
+class Walk:
+    """The steps from build to build."""
 
-    try:
-        fields = job if isinstance(job, Mapping) else json.loads(Path(job).read_text(encoding="utf-8-sig"))
-        unit = largest_coefficient(fields)
-        tolerance = TOLERANCE * unit if tolerance is None else tolerance
-        point, (value, gradient) = built.parameters, built(built.parameters)
-        nudge = NUDGE_SHARE * radius * offsets(len(point))
-        history, start, slopes, is_confirming, has_slopes = [value], point, gradient, False, True
-        while True:
-            least_gain = tolerance * (CONFIRMING_SHARE if is_confirming else SEARCH_SHARE)
-            trial, promise = search(built, point, slopes, start, radius, unit, least_gain)
-            is_done = promise <= tolerance and (is_confirming or not len(point))
-            if is_done or builds >= max_builds:
-                return Minimum(point, value, gradient, is_done and has_slopes, builds, history)
-            if promise <= tolerance:
-                # Where a cosine is 0 or two gates undo each other, the point's own pairs lack slopes, and it may be a
-                # saddle. Small angles lack those that are too weak for the job's own slope floor.
-                start, radius, is_confirming = point + nudge, max(radius, float(np.abs(nudge).max())), True
+    def __init__(self, builds: Builds, tolerance: float, radius: float) -> None:
+        self.builds, self.tolerance, self.radius = builds, tolerance, radius
+        self.best = builds.at(builds.job.parameters)
+        self.history, self.curvature, self.last_step = [self.best.value], Curvature(), 0.0
+        # Builds that are no further apart than this differ only by truncation's noise.
+        self.reach, self.noise = NUDGE_SHARE * radius, 0.0
+        self.nudge = self.reach * offsets(len(self.best.point))
+        # The slopes at the best point, by its own build or by one to its side.
+        self.slopes, self.has_slopes = self.best.slopes, True
+        # Where a build was made to one side, if that is within reach of the best point.
+        self.confirmed: Vector | None = None
+
+    def run(self, max_builds: int) -> bool:
+        """Returns whether it converged."""
+        start = self.best.point
+        while len(start):
+            trial, promise = self.search(self.best.point, self.slopes, start, self.confirmed is not None)
+            step, is_slight = distance(trial, self.best.point), promise <= max(self.tolerance, self.noise)
+            if is_slight and self.confirmed is not None:
+                break
+            if self.builds.moves >= max_builds:
+                return False
+            # So short a step would tell less than the build that must confirm it anyway.
+            if self.confirmed is None and (is_slight or step <= self.reach):
                 try:
-                    built = build_again(start, slope_floor=max(fields.get("slope_floor") or 0, CONFIRMING_FLOOR))
+                    self.confirm()
                 except BudgetError as error:
                     LOG.warning("the build that would confirm the minimum does not fit: %s", error)
-                    return Minimum(point, value, gradient, False, builds, history)
-                slopes = built(point)[1]
-                has_slopes = not fields.get("min_coefficient") or bool(built(start)[1].any())
+                    return False
+                start = self.best.point + self.nudge
                 continue
-            built = build_again(trial)
-            fresh, fresh_gradient = built(trial)
-            LOG.info("replays promised %.9g within %.3g, and a build there gives %.9g", value - promise, radius, fresh)
-            gain, step = value - fresh, float(np.abs(trial - point).max())
-            if gain < promise / 4:
-                radius = step / 4
-            elif gain > promise * 3 / 4:
-                radius = max(radius, 2 * step)
-            if gain > 0:
-                point, value, gradient = trial, fresh, fresh_gradient
-                start, slopes, is_confirming = point, gradient, is_confirming and gain <= tolerance
-                history.append(value)
-    finally:
-        built.close()
+            may_be_last = step < min(self.radius / 2, self.last_step / CONVERGING_RATIO) and self.confirmed is None
+            if not (may_be_last and self.builds.cutoff and self.builds.moves + 2 <= max_builds):
+                self.try_step(trial, promise)
+            elif self.leap(trial, promise):
+                break
+            start = self.best.point
+        return self.has_slopes
+
+    def search(self, point: Vector, slopes: Vector, start: Vector, is_confirming: bool) -> tuple[Vector, float]:
+        """Where the replays are least within the radius of the best point, and what that would gain over `point`.
+
+        The build may be that of a step which was taken back, so its replays are tilted to have `slopes` at `point`.
+        """
+        centre = self.builds.at(point)
+        tilt = slopes - centre.slopes
+
+        def tilted(sample: Sample) -> Sample:
+            change = sample.value - centre.value + dot(tilt, sample.point - point)
+            return Sample(sample.point, change, sample.slopes + tilt)
+
+        least = max((CONFIRMING_SHARE if is_confirming else SEARCH_SHARE) * self.tolerance, NOISE_SHARE * self.noise)
+        promise_share = PROMISE_SHARE if self.builds.cutoff else 0.0
+        low, high = self.best.point - self.radius, self.best.point + self.radius
+        found = descend(
+            lambda trial: tilted(self.builds.replay(trial)),
+            tilted(self.builds.at(np.clip(start, low, high))),
+            (low, high),
+            self.curvature,
+            lambda change: max(least, promise_share * abs(change)),
+        )
+        return found.point, -found.value
+
+    def try_step(self, trial: Vector, promise: float) -> None:
+        """Builds at `trial`, and goes there if that gains."""
+        self.builds.move_to(trial)
+        best, fresh = self.best, self.builds.at(trial)
+        expected, gain, step = best.value - promise, best.value - fresh.value, distance(trial, best.point)
+        LOG.info("replays promised %.9g within %.3g, and a build there gives %.9g", expected, self.radius, fresh.value)
+        if step <= self.reach:
+            self.noise = max(self.noise, abs(self.builds.at(best.point).value - best.value))
+        if gain < promise / 4:
+            self.radius = step / 4
+        elif gain > promise * 3 / 4:
+            self.radius = max(self.radius, 2 * step)
+        if gain > 0:
+            self.best, self.slopes, self.last_step = fresh, fresh.slopes, step
+            self.history.append(fresh.value)
+            if self.confirmed is None or distance(trial, self.confirmed) > self.reach:
+                self.confirmed, self.noise = None, 0.0
+
+    def confirm(self) -> None:
+        here = self.build_aside(self.best.point)
+        self.slopes, self.noise = here.slopes, abs(here.value - self.best.value)
+        self.confirmed, self.radius = here.point, max(self.radius, self.reach)
+
+    def leap(self, trial: Vector, promise: float) -> bool:
+        """Makes the confirming build at once, beside `trial`, and tries a step to the least point by that.
+
+        It saves a build. It also ends nearer the true minimum than a build's own slopes would, which lack more.
+        Returns whether the step has ended at a minimum that is thus confirmed.
+        """
+        try:
+            here = self.build_aside(trial)
+        except BudgetError as error:
+            LOG.warning("it goes on without a build that might have confirmed the minimum: %s", error)
+            self.try_step(trial, promise)
+            return False
+        # A search that the radius has stopped has found no minimum.
+        room = min(self.reach, self.radius / 4)
+        end, more = self.search(trial, here.slopes, trial + self.nudge, is_confirming=True)
+        self.try_step(end, promise + more)
+        if self.best.point is not end or distance(end, trial) > room:
+            return False
+        self.noise = abs(here.value - more - self.best.value)
+        return True
+
+    def build_aside(self, point: Vector) -> Sample:
+        """Builds a little to one side of a point, and replays at the point itself.
+
+        Where a cosine is 0 or two gates undo each other, a point's own pairs lack slopes, and it may be a saddle.
+        """
+        self.builds.move_to(point + self.nudge, slope_floor=self.confirming_floor(point))
+        here, aside = self.builds.at(point), self.builds.at(point + self.nudge)
+        self.curvature.learn(here, aside)
+        self.has_slopes = not self.builds.cutoff or bool(aside.slopes.any())
+        return here
+
+    def confirming_floor(self, point: Vector) -> float:
+        """One that hides no slope which is worth the tolerance.
+
+        A floor f hides paths under `min_coefficient / f`, and a slope s is worth s²/2h at a curvature of h. So weak
+        terms need a high floor, and they show as a parameter whose slope hardly follows it.
+        """
+        fields, cutoff = self.builds.fields, self.builds.cutoff
+        change = self.builds.at(point + self.nudge).slopes - self.builds.at(point).slopes
+        path = math.sqrt(2 * self.tolerance) * math.sqrt(np.abs(change / self.nudge).min()) / HIDDEN_PATHS
+        needed = max(cutoff / path if path else math.inf, 2 * math.sqrt(cutoff / largest_coefficient(fields)))
+        return float(max(fields.get("slope_floor") or 0, min(needed, CONFIRMING_FLOOR)))
 
 
-def search(
-    built: PauliJob, point: Vector, slopes: Vector, start: Vector, radius: float, unit: float, least_gain: float
-) -> tuple[Vector, float]:
-    """Where the replays are least within `radius` of `point`, and what that would gain.
-
-    The build may be that of a step which was taken back, so its replays are tilted to have `slopes` at `point`.
-    """
-    import scipy.optimize
-
-    if not len(point):
-        return point, 0.0
-    level, own_slopes = built(point)
-    tilt = slopes - own_slopes
-
-    # SciPy's first step and its tests are absolute, so it sees neither the units nor a constant.
-    def change(trial: Vector) -> tuple[float, Vector]:
-        value, gradient = built(trial)
-        return (value - level + float(np.sum(tilt * (trial - point)))) / unit, (gradient + tilt) / unit
-
-    low, high = point - radius, point + radius
-    found = scipy.optimize.minimize(
-        change,
-        np.clip(start, low, high),
-        jac=True,
-        method="L-BFGS-B",
-        bounds=scipy.optimize.Bounds(low, high),
-        options={"ftol": least_gain / unit, "gtol": 0.0, "maxcor": REMEMBERED_STEPS},
-    )
-    return found.x, -float(found.fun) * unit
+def distance(one: Vector, other: Vector) -> float:
+    return float(np.abs(one - other).max())
 
 
 def largest_coefficient(fields: Mapping[str, Any]) -> float:

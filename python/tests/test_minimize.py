@@ -39,17 +39,57 @@ def test_it_ends_at_the_value_of_a_fresh_build_where_one_build_misleads(monkeypa
     assert abs(best.value - true) < 0.02 < 0.1 < abs(frozen.fun - exact_value(ring(), frozen.x))
     assert true < exact_value(ring(), frozen.x)
 
-    start, jobs = PauliJob.__init__, []
+    rebuild, jobs = PauliJob.rebuild, []
 
-    def start_and_kill(job: PauliJob, *arguments: object, **options: object) -> None:
-        start(job, *arguments, **options)
+    def kill_around_a_build(job: PauliJob, *arguments: object, **options: object) -> None:
         jobs.append(job)
         if len(jobs) == 2:
             kill_a_rank(job)
+        rebuild(job, *arguments, **options)
+        if len(jobs) == 1:
+            kill_a_rank(job)
 
-    monkeypatch.setattr(PauliJob, "__init__", start_and_kill)
+    monkeypatch.setattr(PauliJob, "rebuild", kill_around_a_build)
     assert hashferry.minimize(ring(), 2).history == best.history
-    assert jobs[1].summary["restarts"] == 1
+    assert jobs[1] is jobs[0] and jobs[0].summary["restarts"] == 2
+
+
+def test_a_folder_changes_no_step_and_a_second_call_builds_nothing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    best, call, jobs = hashferry.minimize(ring(), 2), PauliJob.__call__, []
+
+    def crash_in_the_third_build(job: PauliJob, point: np.ndarray) -> tuple[float, np.ndarray]:
+        jobs.extend({job} - set(jobs))
+        if len(jobs) == 3:
+            raise KeyboardInterrupt
+        return call(job, point)
+
+    monkeypatch.setattr(PauliJob, "__call__", crash_in_the_third_build)
+    with pytest.raises(KeyboardInterrupt):
+        hashferry.minimize(ring(), 2, dir=tmp_path)
+    jobs.append(None)
+    assert hashferry.minimize(ring(), 2, dir=tmp_path).history == best.history
+    assert [job.summary["resumed_from_round"] > 0 for job in jobs[4:]] == [True] * 3 + [False] * (best.builds - 3)
+
+
+def test_it_builds_no_point_twice_and_stops_at_the_noise(monkeypatch: pytest.MonkeyPatch) -> None:
+    call, points = PauliJob.__call__, []
+
+    def note(job: PauliJob, point: np.ndarray) -> tuple[float, np.ndarray]:
+        if points[-1:] != [tuple(job.parameters)]:
+            points.append(tuple(job.parameters))
+        return call(job, point)
+
+    monkeypatch.setattr(PauliJob, "__call__", note)
+    best = hashferry.minimize(ring(), 1, tolerance=1e-12)
+    assert best.is_converged and len(set(points)) == len(points) == best.builds
+    assert 1e-6 < best.noise < 0.02 and best.builds <= hashferry.minimize(ring(), 1).builds
+    # With no cut-off, one build is right everywhere.
+    exact = hashferry.minimize(ring(min_coefficient=None), 1)
+    assert (exact.is_converged, exact.builds, exact.noise) == (True, 1, 0)
+    assert exact.value == pytest.approx(exact_value(ring(), exact.parameters), abs=1e-12)
+    assert exact.value <= exact_value(ring(), best.parameters) < exact.value + 0.02
 
 
 def test_it_takes_a_file_and_a_folder_and_says_when_it_ran_out_of_builds(tmp_path: Path) -> None:

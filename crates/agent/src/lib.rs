@@ -31,7 +31,7 @@ mod trace;
 pub use bounds::open_files_needed;
 pub use folder::{glance, status};
 pub use launch::{Hosts, Launch, Pace, Placement};
-pub use launcher::{exit_on_early_signals, run, serve_child};
+pub use launcher::{exit_on_early_signals, make_room_for_files, run, serve_child};
 pub use net::is_own;
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
 pub use room::Room;

@@ -54,6 +54,7 @@ impl Launcher {
             opened.map_err(|error| usage(format!("cannot write the trace to {}: {error}", path.display())))?;
         }
         hashferry_agent::prepare_for_limits();
+        hashferry_agent::make_room_for_files(&launch);
         hashferry_agent::exit_on_early_signals().map_err(|error| failed(format!("cannot handle signals: {error}")))?;
         Ok(Self { launch, machine, shares_log: cluster.shares_log(), json: options.json })
     }

@@ -43,12 +43,7 @@ pub fn run(
             format!("a launch needs a program, a timeout, and 1 to {MAX_PROCESSES} processes"),
         ));
     }
-    system::make_room_for_files(open_files_needed(match &launch.placement {
-        Placement::OneMachine => launch.processes,
-        // An agent takes its launcher no more files than two ranks would.
-        Placement::Machines { count, .. } => 2 * u32::from(*count),
-        Placement::Hosts(hosts) => launch.processes.div_ceil(hosts.names.len().max(1) as u32),
-    }));
+    make_room_for_files(&launch);
     last_resort::arm(launch.timeout).map_err(|error| system::blame("cannot start", &error, ErrorKind::Failed))?;
     let mut site = Site { takes_requests: requests.is_some(), ..Site::alone(launch) };
     let dir = site.launch.dir.as_deref().filter(|_| site.launch.pace != Pace::Never);
@@ -74,4 +69,14 @@ fn act_as_machines(site: &mut Site, count: u16) -> io::Result<Vec<Listeners>> {
     site.hosts = (0..count).map(|machine| format!("machine-{machine}")).collect();
     site.addresses = listeners.iter().map(|listener| listener.local_addr().map(Some)).collect::<io::Result<_>>()?;
     Ok(listeners.into_iter().map(|listener| Listeners { agents: vec![listener], ranks: None }).collect())
+}
+
+/// Part of [`run`]. A caller that starts threads first saves tens of milliseconds by calling it before them.
+pub fn make_room_for_files(launch: &Launch) {
+    system::make_room_for_files(open_files_needed(match &launch.placement {
+        Placement::OneMachine => launch.processes,
+        // An agent takes its launcher no more files than two ranks would.
+        Placement::Machines { count, .. } => 2 * u32::from(*count),
+        Placement::Hosts(hosts) => launch.processes.div_ceil(hosts.names.len().max(1) as u32),
+    }));
 }

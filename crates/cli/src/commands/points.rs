@@ -13,7 +13,7 @@ use std::thread;
 use hashferry_agent::Event;
 use hashferry_workloads::answer::{self, Outcome};
 use hashferry_workloads::job::{JobError, Method, PauliJob};
-use hashferry_workloads::pauli::point_request;
+use hashferry_workloads::pauli::Asker;
 use hashferry_workloads::{Answer, Job};
 use rustix::process::{Signal, getpid, kill_process};
 use serde::Serialize;
@@ -29,9 +29,17 @@ use crate::{input, limits};
 #[serde(untagged)]
 enum Reply {
     Ready { ready: bool, terms: u64, pairs: u64, parameters: Vec<f64> },
+    Built { built: bool, terms: u64, pairs: u64 },
     Answer(Evaluation),
     Afresh(afresh::Reply),
     Refusal { error: String },
+}
+
+/// A line's place among the replies.
+enum Place {
+    /// The ranks have yet to answer, and this will read what they say.
+    Open(fn(&[u8]) -> postcard::Result<Reply>),
+    Settled(Reply),
 }
 
 const OVERFLOW: &str = "the answer overflowed: it does not fit in a 64-bit float";
@@ -41,8 +49,7 @@ const OVERFLOW: &str = "the answer overflowed: it does not fit in a 64-bit float
 struct Replies {
     /// The job's own point, until the line that says the build is ready has given it.
     unannounced: Option<Vec<f64>>,
-    /// `None` holds the place of a point that the ranks have yet to answer.
-    queue: VecDeque<Option<Reply>>,
+    queue: VecDeque<Place>,
     /// Takes the ranks' answers in a job with no gradient, which waits for each.
     dialogue: Option<Sender<Vec<u8>>>,
     /// Why no more points are taken, if that is not the end of the input.
@@ -58,7 +65,7 @@ struct Replies {
 impl Replies {
     fn print_settled(&mut self) {
         while self.unannounced.is_none()
-            && let Some(Some(reply)) = self.queue.front()
+            && let Some(Place::Settled(reply)) = self.queue.front()
         {
             if let Err(error) = print(json(reply)) {
                 self.broken.get_or_insert(error);
@@ -68,7 +75,7 @@ impl Replies {
     }
 
     fn settle(&mut self, reply: Reply) {
-        self.queue.push_back(Some(reply));
+        self.queue.push_back(Place::Settled(reply));
         self.print_settled();
     }
 
@@ -156,12 +163,17 @@ impl Server {
     }
 
     fn read_points(&self, lines: Lines, job: &PauliJob, ranks: &SyncSender<Vec<u8>>) -> io::Result<()> {
+        let mut asker = Asker::default();
         for line in lines.take_while(|_| self.takes_line()) {
             let line = line?;
-            match job.parse_point(&line.text) {
-                Ok(point) => {
-                    self.replies().queue.push_back(None);
-                    if ranks.send(point_request(point)).is_err() {
+            let asked = job.parse_rebuild(&line.text).and_then(|rebuild| match rebuild {
+                Some(rebuild) => Ok((asker.rebuild(rebuild), Place::Open(built))),
+                None => Ok((asker.point(&job.parse_point(&line.text)?), Place::Open(evaluated))),
+            });
+            match asked {
+                Ok((request, place)) => {
+                    self.replies().queue.push_back(place);
+                    if ranks.send(request).is_err() {
                         break;
                     }
                 }
@@ -176,7 +188,7 @@ impl Server {
         match event {
             Event::Published(bytes) => match (decode(bytes), replies.unannounced.take()) {
                 (Ok(Answer { terms, results: answer::Results::Pauli { pairs, .. }, .. }), Some(parameters)) => {
-                    replies.queue.push_front(Some(Reply::Ready { ready: true, terms, pairs, parameters }));
+                    replies.queue.push_front(Place::Settled(Reply::Ready { ready: true, terms, pairs, parameters }));
                 }
                 (_, Some(_)) => replies.broken = Some(failed("rank 0 gave no readable account of the build")),
                 (_, None) => {}
@@ -184,8 +196,12 @@ impl Server {
             Event::Answer(bytes) => {
                 if let Some(dialogue) = &replies.dialogue {
                     let _ = dialogue.send(bytes.clone());
-                } else if let Some(place) = replies.queue.iter_mut().find(|place| place.is_none()) {
-                    *place = Some(reply(bytes));
+                } else if let Some(place) = replies.queue.iter_mut().find(|place| matches!(place, Place::Open(_)))
+                    && let Place::Open(read) = place
+                {
+                    let unreadable =
+                        |error| Reply::Refusal { error: format!("rank 0 gave no readable answer: {error}") };
+                    *place = Place::Settled(read(bytes).unwrap_or_else(unreadable));
                 }
             }
             _ => return,
@@ -209,10 +225,11 @@ fn stop_when_driver_dies() {
     }
 }
 
-fn reply(answer: &[u8]) -> Reply {
-    match postcard::from_bytes::<Outcome>(answer).map(Evaluation::from) {
-        Ok(evaluation) if evaluation.is_finite() => Reply::Answer(evaluation),
-        Err(error) => Reply::Refusal { error: format!("rank 0 gave no readable answer: {error}") },
-        _ => Reply::Refusal { error: OVERFLOW.into() },
-    }
+fn evaluated(answer: &[u8]) -> postcard::Result<Reply> {
+    let evaluation = Evaluation::from(postcard::from_bytes::<Outcome>(answer)?);
+    Ok(if evaluation.is_finite() { Reply::Answer(evaluation) } else { Reply::Refusal { error: OVERFLOW.into() } })
+}
+
+fn built(answer: &[u8]) -> postcard::Result<Reply> {
+    postcard::from_bytes(answer).map(|(terms, pairs)| Reply::Built { built: true, terms, pairs })
 }

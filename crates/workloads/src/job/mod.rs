@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use clifford::{Absorbed, scaled};
 pub use clifford::{CLIFFORDS, Clifford};
-pub use pauli::{Additions, Angle, Axis, Cut, Factor, Gate, Method, Operator, PauliJob, PauliString, Step, Term};
+pub use pauli::{
+    Additions, Angle, Axis, Cut, Factor, Gate, Method, Operator, PauliJob, PauliString, Rebuild, Step, Term,
+};
 pub use read::JobError;
 pub(crate) use string::majoranas;
 pub use synthetic::{Pattern, SyntheticJob, Values};

@@ -65,6 +65,15 @@ pub struct Step {
     pub cliffords: Vec<Clifford>,
 }
 
+/// A `build` line: where a job that serves is to find its pairs from now on.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rebuild {
+    /// In place of the job's `parameters`.
+    pub point: Vec<f64>,
+    /// In place of the job's own, for this build.
+    pub slope_floor: Option<f64>,
+}
+
 /// How a point is evaluated.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Method {

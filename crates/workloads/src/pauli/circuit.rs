@@ -29,7 +29,7 @@ pub struct Header {
     algebra_bytes: u32,
     readout_bytes: u32,
     pub min_coefficient: Option<f64>,
-    slope_floor: Option<f64>,
+    pub slope_floor: Option<f64>,
     pub method: Method,
     pub mode: Mode,
 }

@@ -13,6 +13,7 @@ mod pool;
 mod replayed;
 mod requests;
 mod results;
+mod serving;
 mod session;
 #[cfg(test)]
 mod size_tests;
@@ -28,6 +29,7 @@ use hashferry::{Result, Summary, World};
 use self::afresh::Reader;
 use self::circuit::Payload;
 pub use self::circuit::payload;
+pub use self::serving::Asker;
 pub use self::session::*;
 pub use self::sizing::{COUNT_FORMAT, Count, Sizer};
 use crate::job::Method;
@@ -50,14 +52,18 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
     }
     propagator.expect(if header.mode.only_counts { 0 } else { header.points as u64 });
     let reader = Reader::new(world, &payload)?;
+    if header.mode.serve && serving::has_moved(&header, &propagator) {
+        // A trial would undo the build that is there, to count one that may never be asked for.
+        world.admit_for_now(0)?;
+    }
     if world.is_on_trial() && !sizing::try_out(world, &payload, &reader, &mut propagator)? {
         return Ok(None);
     }
     match (header.method, header.mode.serve) {
         (Method::Replayed, false) => replayed::solve(world, &payload, propagator),
-        (Method::Replayed, true) => replayed::serve(world, propagator),
         (_, false) => session::solve(world, &payload, &reader, propagator),
-        (_, true) => session::serve(world, &payload, &reader, propagator),
+        (Method::Afresh, true) => session::serve(world, &reader, propagator),
+        (_, true) => serving::serve(world, &header, &reader, propagator),
     }
     .map(Some)
 }

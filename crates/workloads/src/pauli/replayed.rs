@@ -3,7 +3,6 @@
 use hashferry::{MOST_POINTS, Propagator, Result, World};
 
 use super::circuit::Payload;
-use super::requests::{self, next_requests};
 use super::results::{Findings, publish};
 use super::strings::Strings;
 use crate::answer::Answer;
@@ -28,22 +27,4 @@ pub fn record_all(world: &mut World, payload: &Payload, propagator: &mut Propaga
         propagator.record(world, &points.collect::<Result<Vec<_>>>()?)?;
     }
     Ok(())
-}
-
-/// Answers requests until there are no more.
-pub fn serve(world: &mut World, mut propagator: Propagator<Strings>) -> Result<Answer> {
-    let summary = propagator.build(world)?;
-    propagator.commit(world)?;
-    let answer = publish(world, summary, Findings::default())?;
-    while let Some((first_id, points)) = next_requests(world)? {
-        let mut done = 0;
-        while done < points.len() {
-            propagator.run_pass(world, &points[done..])?;
-            propagator.commit(world)?;
-            let pass = propagator.latest_pass().expect("a pass has ended");
-            requests::answer_all(world, first_id + done as u64, pass)?;
-            done += pass.len();
-        }
-    }
-    Ok(answer)
 }

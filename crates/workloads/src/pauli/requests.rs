@@ -1,11 +1,12 @@
 //! The requests of a job that serves, and the answers to them.
 //!
-//! A request is the count of its point's numbers, those numbers, and its growth. Ranks read it from a shared file.
+//! A request is the count of its point's numbers, those numbers, and how the job has changed: its growth, or its
+//! latest build. Ranks read it from a shared file.
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use hashferry::{Error, Evaluations, Letter, MOST_POINTS, Point, Propagation, Result, SharedRequests, World};
+use hashferry::{Error, Evaluations, Letter, Point, Propagation, Result, SharedRequests, World};
 
 use super::results::{write_expectation, write_fresh};
 
@@ -36,8 +37,8 @@ impl Request {
     }
 }
 
-/// A request's point, and where its growth lies.
-fn decode(shared: &SharedRequests, place: &Range<u64>) -> Result<(Point<'static>, Range<u64>)> {
+/// A request's point, and where the rest of it lies.
+pub fn decode(shared: &SharedRequests, place: &Range<u64>) -> Result<(Point<'static>, Range<u64>)> {
     let (mut count, start) = ([0; 8], place.start + 8);
     shared.file.read_exact_at(&mut count, place.start)?;
     let count = u64::from_le_bytes(count);
@@ -55,13 +56,6 @@ pub fn next_request(world: &mut World) -> Result<Option<(u64, Request)>> {
     let mut growth = vec![0; (place.end - place.start) as usize];
     shared.file.read_exact_at(&mut growth, place.start)?;
     Ok(Some((shared.first_id, Request { point, growth })))
-}
-
-/// Gives every rank the points that are waiting, in a job that cannot grow, and the id of the first.
-pub fn next_requests(world: &mut World) -> Result<Option<(u64, Vec<Point<'static>>)>> {
-    let Some(shared) = world.share_requests(MOST_POINTS)? else { return Ok(None) };
-    let points = shared.places.iter().map(|place| Ok(decode(&shared, place)?.0));
-    Ok(Some((shared.first_id, points.collect::<Result<_>>()?)))
 }
 
 /// Answers a request for each point of a pass. All ranks must call it, after a commit that covers the pass.

@@ -25,19 +25,14 @@ use hashferry::{Propagator, Result, Summary, World};
 
 pub use self::dialogue::{Broken, Dialogue, Reply, Standing};
 pub use self::orders::Found;
+pub(super) use self::servant::serve;
 use super::afresh::Reader;
 use super::circuit::Payload;
 use super::replayed;
-use super::requests::{self, Request, next_request};
 use super::results::{Findings, publish};
 use super::strings::Strings;
 use crate::answer::Answer;
 use crate::job::Method;
-
-/// The request for a point of a job that has a gradient. It is answered by an [`Outcome`](crate::answer::Outcome), encoded with postcard.
-pub fn point_request(point: Vec<f64>) -> Vec<u8> {
-    Request::encode(&point, &[])
-}
 
 /// Evaluates the job's points.
 pub(super) fn solve(
@@ -80,27 +75,4 @@ pub(super) fn solve(
         propagation: Some((&|world, number| found(world, &propagator, number), operator)),
     };
     publish(world, summary, findings)
-}
-
-/// Answers requests until there are no more.
-pub(super) fn serve(
-    world: &mut World,
-    payload: &Payload,
-    reader: &Reader,
-    mut propagator: Propagator<Strings>,
-) -> Result<Answer> {
-    if payload.header.method == Method::Afresh {
-        return servant::serve(world, reader, propagator);
-    }
-    let summary = propagator.build(world)?;
-    propagator.commit(world)?;
-    let answer = publish(world, summary, Findings::default())?;
-    while let Some((id, Request { point, .. })) = next_request(world)? {
-        reader.pass(world, &mut propagator, &point)?;
-        let (found, _) = reader.read(world, &mut propagator)?;
-        propagator.run_pass(world, &[point])?;
-        propagator.commit(world)?;
-        requests::answer(world, id, found, propagator.latest_pass())?;
-    }
-    Ok(answer)
 }

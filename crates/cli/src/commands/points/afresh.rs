@@ -7,7 +7,7 @@ use hashferry_workloads::pauli::{self, Broken, Dialogue, Found, Standing};
 use serde::Serialize;
 
 use super::lines::Ahead;
-use super::{OVERFLOW, Server};
+use super::{OVERFLOW, Place, Server, evaluated};
 use crate::display::{Evaluation, operator_name, say};
 use crate::error::{failed, usage};
 
@@ -108,7 +108,7 @@ impl Server {
     fn give_up(&self, broken: &Broken) -> io::Result<()> {
         match broken {
             // The reply that is missing makes the verdict.
-            Broken::Ended => self.replies().queue.push_back(None),
+            Broken::Ended => self.replies().queue.push_back(Place::Open(evaluated)),
             Broken::Unreadable => _ = self.replies().broken.get_or_insert(failed(broken.to_string())),
         }
         Ok(())

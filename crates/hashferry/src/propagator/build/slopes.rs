@@ -42,11 +42,12 @@ impl<A: Algebra> Propagator<A> {
     /// is the size of the observable's largest coefficient but for its constant. A very coarse cut-off takes
     /// `10 min_coefficient / c` if that is more, up to 0.1.
     ///
-    /// Another floor may take a new build. All ranks must do the same.
-    pub fn set_slope_floor(&mut self, floor: f64) -> Result<()> {
-        require!((0.0..).contains(&floor), "slope_floor must not be negative");
+    /// `None` goes back to the default. Another floor may take a new build. All ranks must do the same.
+    pub fn set_slope_floor(&mut self, floor: impl Into<Option<f64>>) -> Result<()> {
+        let floor = floor.into();
+        require!(floor.is_none_or(|floor| floor >= 0.0), "slope_floor must not be negative");
         // No sine is larger than 1, and -0 must name a build as 0 does.
-        self.threshold.slope_floor.given = Some(floor.abs().min(1.0));
+        self.threshold.slope_floor.given = floor.map(|floor| floor.abs().min(1.0));
         self.name_build()
     }
 

@@ -11,7 +11,7 @@ use std::fmt;
 
 use node::Node;
 
-use super::{Job, PauliJob, Step, limits};
+use super::{Job, PauliJob, Rebuild, Step, limits};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
 const LINE_ENDS: [char; 2] = ['\n', '\r'];
@@ -114,6 +114,12 @@ impl PauliJob {
         let Some(count) = object.optional("steps") else { return Ok(None) };
         object.only(&["steps"])?;
         count.whole(0..=u64::MAX).map(Some)
+    }
+
+    /// Reads `{"build": [...]}`, with or without a `slope_floor`. It is `None` if the text is no such object.
+    pub fn parse_rebuild(&self, bytes: &[u8]) -> Result<Option<Rebuild>, JobError> {
+        let text = text(bytes)?;
+        if text.trim_ascii_start().starts_with('{') { pauli::rebuild(self, Node::root(text)?) } else { Ok(None) }
     }
 
     /// Reads a JSON list of parameters, and checks it as if it were in `evaluate_at`.

@@ -6,7 +6,8 @@ use super::JobError;
 use super::node::{Node, Object, shorten};
 use crate::job::string::Phased;
 use crate::job::{
-    Additions, Angle, Axis, CLIFFORDS, Clifford, Factor, Gate, Job, Method, PauliJob, PauliString, Term, limits, scaled,
+    Additions, Angle, Axis, CLIFFORDS, Clifford, Factor, Gate, Job, Method, PauliJob, PauliString, Rebuild, Term,
+    limits, scaled,
 };
 
 const FIELDS: [&str; 18] = [
@@ -72,6 +73,15 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
         job.additions.slope_floor = slope_floor(node, job.additions.method)?;
     }
     Ok(Job::Pauli(job))
+}
+
+pub fn rebuild(job: &PauliJob, root: Node<'_>) -> Result<Option<Rebuild>, JobError> {
+    let object = root.object()?;
+    let Some(list) = object.optional("build") else { return Ok(None) };
+    let point = point(list, &largest_scales(&job.gates, job.parameters.len()))?;
+    let floor = object.only(&["build", "slope_floor"])?.optional("slope_floor");
+    let slope_floor = floor.map(|node| slope_floor(node, job.additions.method)).transpose()?.flatten();
+    Ok(Some(Rebuild { point, slope_floor }))
 }
 
 /// A floor of 0 asks for nothing, so every job takes it.

@@ -191,6 +191,21 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 4096, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
+    fn a_damaged_build_line_is_refused_or_fits_the_job(
+        (place, removed, inserted) in (any::<prop::sample::Index>(), 0usize..4, "[\\]\\[{}\":,0-9e. é-]{0,3}"),
+    ) {
+        let Job::Pauli(job) = parse(PAULI) else { unreachable!() };
+        let mut bytes = Vec::from(r#"{"build": [0.5, 1e30], "slope_floor": 0.1}"#);
+        prop_assert_eq!(job.parse_rebuild(&bytes).unwrap().unwrap().point, [0.5, 1e30]);
+        let start = place.index(bytes.len());
+        bytes.splice(start..bytes.len().min(start + removed), inserted.bytes());
+        if let Ok(Some(build)) = job.parse_rebuild(&bytes) {
+            prop_assert!(build.point.len() == 2 && (2.0 * build.point[1]).is_finite());
+            prop_assert!(build.slope_floor.is_none_or(|floor| floor >= 0.0));
+        }
+    }
+
+    #[test]
     fn a_damaged_file_is_read_or_refused_at_a_place_within_it(
         clean in prop::sample::select(&[PAULI, CIRCUIT, AFRESH, SYNTHETIC][..]),
         edits in prop::collection::vec((any::<prop::sample::Index>(), 0usize..4, "[\\]\\[{}\":,0-9eXI. \né-]{0,3}"), 1..4),

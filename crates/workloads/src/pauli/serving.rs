@@ -1,0 +1,176 @@
+//! A job with a gradient that serves: points to evaluate, and other points to build at.
+//!
+//! Once the job has left its own build, every request names the build that it is for. So it does not matter to which
+//! commit the ranks have gone back.
+
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use hashferry::{Error, MOST_POINTS, Point, Propagator, Result, SharedRequests, Summary, World};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use super::afresh::Reader;
+use super::circuit::Header;
+use super::requests::{self, Request};
+use super::results::{Findings, publish};
+use super::strings::Strings;
+use crate::answer::Answer;
+use crate::job::{Method, Rebuild};
+
+/// The start of a build's name. Its point follows.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Label {
+    /// 1 if the request asks for the build itself, and has no point to evaluate.
+    is_order: u64,
+    /// NaN for the job's own.
+    slope_floor: f64,
+}
+
+/// The launcher's side: it makes the requests, in the order of the lines.
+#[derive(Default)]
+pub struct Asker {
+    latest: Option<Rebuild>,
+}
+
+impl Asker {
+    /// It is answered by an [`Outcome`](crate::answer::Outcome), in postcard.
+    pub fn point(&self, point: &[f64]) -> Vec<u8> {
+        self.request(point, false)
+    }
+
+    /// It is answered by the build's terms and pairs, as two `u64` in postcard.
+    pub fn rebuild(&mut self, rebuild: Rebuild) -> Vec<u8> {
+        self.latest = Some(rebuild);
+        self.request(&[], true)
+    }
+
+    fn request(&self, point: &[f64], is_order: bool) -> Vec<u8> {
+        let name = self.latest.as_ref().map(|build| {
+            let label = Label { is_order: is_order.into(), slope_floor: build.slope_floor.unwrap_or(f64::NAN) };
+            [label.as_bytes(), build.point.as_bytes()].concat()
+        });
+        Request::encode(point, &name.unwrap_or_default())
+    }
+}
+
+/// A request, as a rank sees it. Its points last until the next requests are taken.
+struct Asked {
+    point: Point<'static>,
+    build: Option<(Label, Point<'static>)>,
+}
+
+impl Asked {
+    fn read(shared: &SharedRequests, place: &Range<u64>, parameters: usize) -> Result<Self> {
+        let (point, rest) = requests::decode(shared, place)?;
+        if rest.is_empty() {
+            return Ok(Self { point, build: None });
+        }
+        if rest.end - rest.start != (size_of::<Label>() + 8 * parameters) as u64 {
+            return Err(Error::Malformed("a request's build does not decode".into()));
+        }
+        let mut label = Label::new_zeroed();
+        shared.file.read_exact_at(label.as_mut_bytes(), rest.start)?;
+        let start = rest.start + size_of::<Label>() as u64;
+        Ok(Self { point, build: Some((label, Point::in_file(shared.file.clone(), start, parameters)?)) })
+    }
+
+    fn is_order(&self) -> bool {
+        self.build.as_ref().is_some_and(|(label, _)| label.is_order == 1)
+    }
+}
+
+/// Whether the last commit may hold another build than the job's own. Its notes are then the summary of that one.
+pub fn has_moved(header: &Header, propagator: &Propagator<Strings>) -> bool {
+    header.method != Method::Afresh && propagator.notes_bytes() > 0
+}
+
+/// Answers requests until there are no more. The answer has the counts of the job's own build.
+pub fn serve(
+    world: &mut World,
+    header: &Header,
+    reader: &Reader,
+    mut propagator: Propagator<Strings>,
+) -> Result<Answer> {
+    let own = own_summary(world, header, &mut propagator)?;
+    propagator.commit(world)?;
+    let answer = publish(world, own, Findings::default())?;
+    let is_checked = header.method == Method::Checked;
+    while let Some(shared) = world.share_requests(if is_checked { 1 } else { MOST_POINTS })? {
+        let waiting = shared.places.iter().map(|place| Asked::read(&shared, place, header.parameters));
+        let (waiting, id) = (waiting.collect::<Result<Vec<_>>>()?, shared.first_id);
+        if let Some((label, point)) = &waiting[0].build {
+            leave_own_build(world, header, &mut propagator, own)?;
+            propagator.move_to(point.clone())?;
+            let floor = Some(label.slope_floor).filter(|floor| !floor.is_nan());
+            propagator.set_slope_floor(floor.or(header.slope_floor))?;
+        }
+        // Those up to the next order are for one build.
+        let points: Vec<_> = waiting.into_iter().take_while(|one| !one.is_order()).map(|one| one.point).collect();
+        match &points[..] {
+            [] => answer_build(world, id, &mut propagator)?,
+            [point] if is_checked => answer_checked(world, id, reader, &mut propagator, point)?,
+            points => answer_replays(world, id, &mut propagator, points)?,
+        }
+    }
+    Ok(answer)
+}
+
+fn own_summary(world: &mut World, header: &Header, propagator: &mut Propagator<Strings>) -> Result<Summary> {
+    if !has_moved(header, propagator) {
+        return propagator.build(world);
+    }
+    postcard::from_bytes(&propagator.read_notes(world, 0, usize::MAX)?)
+        .map_err(|error| Error::Malformed(format!("the job's counts do not decode: {error}")))
+}
+
+fn leave_own_build(
+    world: &mut World,
+    header: &Header,
+    propagator: &mut Propagator<Strings>,
+    own: Summary,
+) -> Result<()> {
+    if has_moved(header, propagator) {
+        return Ok(());
+    }
+    // No other build has been counted.
+    world.admit_for_now(0)?;
+    propagator.write_notes(world, 0, &postcard::to_stdvec(&own).expect("plain numbers serialise"))
+}
+
+fn answer_build(world: &mut World, id: u64, propagator: &mut Propagator<Strings>) -> Result<()> {
+    let Summary { terms, pairs, .. } = propagator.build(world)?;
+    propagator.commit(world)?;
+    world.answer(id, &postcard::to_stdvec(&(terms, pairs)).expect("plain numbers serialise"))
+}
+
+fn answer_checked(
+    world: &mut World,
+    id: u64,
+    reader: &Reader,
+    propagator: &mut Propagator<Strings>,
+    point: &Point<'_>,
+) -> Result<()> {
+    reader.pass(world, propagator, point)?;
+    let (found, _) = reader.read(world, propagator)?;
+    propagator.run_pass(world, std::slice::from_ref(point))?;
+    propagator.commit(world)?;
+    requests::answer(world, id, found, propagator.latest_pass())
+}
+
+fn answer_replays(
+    world: &mut World,
+    first_id: u64,
+    propagator: &mut Propagator<Strings>,
+    points: &[Point<'_>],
+) -> Result<()> {
+    let mut done = 0;
+    while done < points.len() {
+        propagator.run_pass(world, &points[done..])?;
+        propagator.commit(world)?;
+        let pass = propagator.latest_pass().expect("a pass has ended");
+        requests::answer_all(world, first_id + done as u64, pass)?;
+        done += pass.len();
+    }
+    Ok(())
+}

@@ -1,0 +1,66 @@
+"""The builds of a job whose point moves."""
+
+import json
+import os
+import zlib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from hashferry._descent import Sample, Vector
+from hashferry._driver import PauliJob
+
+
+class Builds:
+    """One is alive at a time. They share their ranks, unless each is to be kept in a folder."""
+
+    def __init__(
+        self,
+        job: str | os.PathLike[str] | Mapping[str, Any],
+        processes: int,
+        dir: str | os.PathLike[str] | None,
+        options: Mapping[str, Any],
+    ) -> None:
+        self._processes, self._dir, self._options = processes, dir, options
+        # The first build is of the job as it was given, so that its mistakes are named in the user's own file.
+        self.job, self.count, self.moves = self._launch(job, "build-1"), 1, 1
+        self.fields = job if isinstance(job, Mapping) else json.loads(Path(job).read_text(encoding="utf-8-sig"))
+        self.cutoff = float(self.fields.get("min_coefficient") or 0)
+        self._known: dict[bytes, Sample] = {}
+        self._has_ranks = True
+
+    def _launch(self, job: str | os.PathLike[str] | Mapping[str, Any], name: str) -> PauliJob:
+        dir = None if self._dir is None else Path(self._dir, name)
+        return PauliJob(job, self._processes, dir=dir, **self._options)
+
+    def move_to(self, point: Vector, **floor: float) -> None:
+        """Builds at a point. If that does not fit, the ranks end, and the next move starts others."""
+        self.moves += 1
+        # With no cut-off, every point has the same pairs.
+        if self.fields.get("min_coefficient") is None:
+            return
+        self.count += 1
+        self._known.clear()
+        keeps_ranks, self._has_ranks = self._has_ranks and self._dir is None, False
+        if keeps_ranks:
+            self.job.rebuild(point, **floor)
+        else:
+            self.job.close()
+            # A call that takes another path, as with another radius, must not meet this one's folders.
+            name = f"build-{self.count}-{zlib.crc32(np.append(point, list(floor.values())).tobytes()):08x}"
+            self.job = self._launch({**self.fields, **floor, "parameters": point}, name)
+        self._has_ranks = True
+
+    def replay(self, point: Vector) -> Sample:
+        return Sample(point, *self.job(point))
+
+    def at(self, point: Vector) -> Sample:
+        """A replay that may be asked for again."""
+        if point.tobytes() not in self._known:
+            self._known[point.tobytes()] = self.replay(point)
+        return self._known[point.tobytes()]
+
+    def close(self) -> None:
+        self.job.close()
