@@ -136,6 +136,16 @@ impl<T: Plain> Buffer<T> {
         (self.len, self.paid_len) = (len, len);
     }
 
+    /// Empties two buffers, and gives each the other's memory.
+    pub(crate) fn trade<U: Plain>(&mut self, other: &mut Buffer<U>) {
+        let paid_bytes = [self.paid_len * size_of::<T>(), other.paid_len * size_of::<U>()];
+        std::mem::swap(&mut self.charge, &mut other.charge);
+        std::mem::swap(&mut self.pages, &mut other.pages);
+        std::mem::swap(&mut self.huge, &mut other.huge);
+        (self.len, self.paid_len) = (0, paid_bytes[1] / size_of::<T>());
+        (other.len, other.paid_len) = (0, paid_bytes[0] / size_of::<U>());
+    }
+
     /// Empties the buffer, and returns all of its memory.
     pub fn release(&mut self) {
         self.clear();

@@ -13,7 +13,7 @@ use super::segments::{Arrived, Carrier, FrameWriter, News, malformed};
 use crate::error::require;
 use crate::limits::{MAX_POST_BYTES, post_quota_bytes, post_window_bytes};
 use crate::link::{Label, Purpose};
-use crate::{Result, World};
+use crate::{Buffer, Plain, Result, World};
 
 /// A [post](World::post) whose lanes are being written. Nothing is sent if it is dropped.
 #[must_use = "the other ranks wait until it is sent"]
@@ -78,6 +78,16 @@ impl World {
         }
         Ok(Post { world: self, frame_bytes, late })
     }
+
+    /// Frees the memory of posts that none has used since the last call.
+    pub(crate) fn age_posts(&mut self) {
+        self.links.exchanges += 1;
+        let Mover { outgoing, incoming, ahead, behind, .. } = &mut self.mover;
+        for buffer in [outgoing, incoming, ahead, behind] {
+            buffer.clear();
+            buffer.age();
+        }
+    }
 }
 
 impl Post<'_> {
@@ -86,10 +96,26 @@ impl Post<'_> {
         &mut self.world.mover.outgoing
     }
 
+    /// Like [`send`](Self::send), but the lanes land in memory that the caller has to spare, which is left empty.
+    pub(crate) fn send_into<T: Plain>(
+        mut self,
+        room: &mut Buffer<T>,
+        receive: impl FnMut(u32, &[u8]) -> Result<()>,
+    ) -> Result<bool> {
+        self.world.mover.incoming.trade(room);
+        let has_more = self.deliver(receive);
+        self.world.mover.incoming.trade(room);
+        has_more
+    }
+
     /// Shows `receive` each lane for this rank that is not empty, whole and with its source, in order of source.
     /// Returns whether any rank has more.
-    pub fn send(self, mut receive: impl FnMut(u32, &[u8]) -> Result<()>) -> Result<bool> {
-        let Self { world, frame_bytes, mut late } = self;
+    pub fn send(mut self, receive: impl FnMut(u32, &[u8]) -> Result<()>) -> Result<bool> {
+        self.deliver(receive)
+    }
+
+    fn deliver(&mut self, mut receive: impl FnMut(u32, &[u8]) -> Result<()>) -> Result<bool> {
+        let (world, frame_bytes, mut late) = (&mut *self.world, self.frame_bytes, std::mem::take(&mut self.late));
         let label = Label::new(world.next_round(), Purpose::Post, 0, 0);
         let World { links, mover: Mover { outgoing, incoming, ahead, behind, .. }, .. } = world;
         let (rank, carrier) = (links.rank, Carrier::of_posts(links.size));
@@ -146,7 +172,7 @@ fn admit(offers: Arrived<'_>, window_bytes: usize) -> Result<(Vec<Lane>, u32)> {
 }
 
 /// Writes the frame of the late lanes of one window. `bytes` holds those of all.
-fn write_window(late: &[Lane], mut bytes: &[u8], window: u32, frame: &mut crate::Buffer<u8>) -> Result<()> {
+fn write_window(late: &[Lane], mut bytes: &[u8], window: u32, frame: &mut Buffer<u8>) -> Result<()> {
     let due_bytes = late.iter().filter(|lane| lane.window == window).map(|lane| lane.count).sum();
     frame.clear();
     let mut writer = FrameWriter::new(frame, News::default(), late.len(), due_bytes)?;

@@ -35,6 +35,8 @@ pub struct Exchange {
     /// For each rank: its notices, and then where its next answer lies among those below.
     counts: Buffer<u32>,
     answers: Buffer<u8>,
+    /// It has memory only while a pass lands in it.
+    room: Buffer<u8>,
 }
 
 /// The answers that a pass brings.
@@ -48,7 +50,13 @@ impl Exchange {
     pub fn new(world: &World, words: usize) -> Result<Self> {
         let (budget, size): (&Budget, _) = (world.budget(), world.size() as usize);
         let (cursors, counts) = (Buffer::zeroed(budget, size)?, Buffer::zeroed(budget, size)?);
-        Ok(Self { sweep: Sweep::new(budget, words), cursors, counts, answers: Buffer::new(budget) })
+        Ok(Self {
+            sweep: Sweep::new(budget, words),
+            cursors,
+            counts,
+            answers: Buffer::new(budget),
+            room: Buffer::new(budget),
+        })
     }
 
     /// Sweeps, if there are rules for that, and sends all notices. A pass takes about so many bytes from each rank.
@@ -108,7 +116,15 @@ impl Exchange {
         });
         self.answers.set_len(awaited * visit_bytes)?;
         let mut answers = Awaited { ends, bytes: &mut self.answers, arrived_bytes: 0 };
-        let goes_on = post.send(|source, lane| read_lane(cargo, &mut answers, source, lane))?;
+        let goes_on = if cargo.mail.unsent.is_empty() {
+            // The notices' memory is idle until the blocks run, and about as large as what arrives.
+            cargo.mail.unsent.trade(&mut self.room);
+            let goes_on = post.send_into(&mut self.room, |source, lane| read_lane(cargo, &mut answers, source, lane));
+            cargo.mail.unsent.trade(&mut self.room);
+            goes_on?
+        } else {
+            post.send(|source, lane| read_lane(cargo, &mut answers, source, lane))?
+        };
         if answers.arrived_bytes != awaited * visit_bytes {
             return Err(malformed());
         }

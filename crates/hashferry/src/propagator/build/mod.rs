@@ -252,6 +252,7 @@ impl Build {
         }
         if self.stages().is_multiple_of(AGING_STAGES) {
             self.age();
+            world.age_posts();
         }
         Ok(())
     }
