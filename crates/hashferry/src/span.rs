@@ -1,6 +1,8 @@
 //! The span of some shifts, and hashes that are blind to it. Under such a hash, both ends of every pair that those
 //! shifts make have one owner.
 
+use crate::propagator::data::bits::set_bits;
+
 /// A sum of shifts, which alone among the rows has its pivot bit.
 pub(crate) struct Row {
     key: Vec<u64>,
@@ -44,6 +46,7 @@ pub(crate) fn reduced_basis(shifts: impl Iterator<Item = (Vec<u64>, u64)>) -> Ve
 /// Changes the pivots' columns of a linear hash, so that it is 0 on the span of a basis.
 pub(crate) fn make_blind(columns: &mut [u64], basis: &[Row]) {
     for row in basis {
-        columns[row.pivot] ^= (0..columns.len()).filter(|&bit| row.has(bit)).fold(0, |hash, bit| hash ^ columns[bit]);
+        let bits = row.key.iter().enumerate().flat_map(|(word, &bits)| set_bits(bits).map(move |bit| 64 * word + bit));
+        columns[row.pivot] ^= bits.fold(0, |hash, bit| hash ^ columns[bit]);
     }
 }

@@ -7,6 +7,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use postcard::de_flavors::Slice;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -141,6 +142,11 @@ impl CircuitWriter {
     }
 }
 
+#[inline]
+fn decode<'a, T: DeserializeOwned>(decoder: &mut postcard::Deserializer<'a, Slice<'a>>) -> Result<T> {
+    T::deserialize(decoder).map_err(|error| Error::Malformed(format!("the circuit does not decode: {error}")))
+}
+
 enum Source {
     Memory(Vec<u8>),
     File { file: File, start: u64, bytes: u64 },
@@ -165,7 +171,7 @@ impl Circuit {
 
     fn open(source: Source) -> Result<Self> {
         let mut circuit = Self { header: Header::default(), source };
-        circuit.header = circuit.read(0..1, 0..1)?[0];
+        circuit.header = circuit.read(0, 1)?[0];
         Ok(circuit)
     }
 
@@ -191,11 +197,32 @@ impl Circuit {
 
     /// Some of those gates.
     pub fn gates(&self, range: Range<usize>) -> Result<Vec<Gate>> {
+        let mut gates = Vec::new();
+        self.each_gate(range, |gate| gates.push(gate.clone()))?;
+        Ok(gates)
+    }
+
+    /// Visits some of those gates. Every rank does that for every stage, so it allocates nothing for each.
+    pub(super) fn each_gate(&self, range: Range<usize>, mut visit: impl FnMut(&Gate)) -> Result<()> {
         require!(range.end <= self.header.gates, "the circuit has only {} gates", self.header.gates);
         let first = 1 + self.header.terms.div_ceil(TERMS_PER_RECORD);
         let records = first + range.start / GATES_PER_RECORD..first + range.end.div_ceil(GATES_PER_RECORD);
-        let skipped = range.start % GATES_PER_RECORD;
-        self.read(records, skipped..skipped + range.len())
+        let (bytes, mut gate) =
+            (self.records(records)?, Gate { shift: Vec::new(), test: Vec::new(), angle: Angle::Fixed(0.0) });
+        let mut decoder = postcard::Deserializer::from_bytes(&bytes);
+        for number in range.start / GATES_PER_RECORD * GATES_PER_RECORD..range.end {
+            for bits in [&mut gate.shift, &mut gate.test] {
+                bits.clear();
+                for _ in 0..decode::<usize>(&mut decoder)? {
+                    bits.push(decode(&mut decoder)?);
+                }
+            }
+            gate.angle = decode(&mut decoder)?;
+            if number >= range.start {
+                visit(&gate);
+            }
+        }
+        Ok(())
     }
 
     /// Visits the key and the coefficient of each term of the observable.
@@ -203,7 +230,7 @@ impl Circuit {
         let mut key = vec![0; self.words()];
         for (record, first) in (1..).zip((0..self.header.terms).step_by(TERMS_PER_RECORD)) {
             let count = TERMS_PER_RECORD.min(self.header.terms - first);
-            for (bits, coefficient) in self.read::<(Vec<u32>, f64)>(record..record + 1, 0..count)? {
+            for (bits, coefficient) in self.read::<(Vec<u32>, f64)>(record, count)? {
                 key.fill(0);
                 flip(&mut key, &bits);
                 visit(&key, coefficient)?;
@@ -240,18 +267,19 @@ impl Circuit {
         if let Source::Memory(bytes) = &self.source { bytes.len() as u64 } else { 0 }
     }
 
-    /// Some of the items in a run of records.
-    fn read<T: DeserializeOwned>(&self, records: Range<usize>, items: Range<usize>) -> Result<Vec<T>> {
+    /// The first items of a record.
+    fn read<T: DeserializeOwned>(&self, record: usize, items: usize) -> Result<Vec<T>> {
+        let bytes = self.records(record..record + 1)?;
+        let mut decoder = postcard::Deserializer::from_bytes(&bytes);
+        (0..items).map(|_| decode(&mut decoder)).collect()
+    }
+
+    fn records(&self, records: Range<usize>) -> Result<Vec<u8>> {
         let offset = |record: usize| -> Result<u64> {
             let bytes = self.bytes(8 * record as u64..8 * record as u64 + 8)?;
             Ok(u64::from_le_bytes(bytes.try_into().expect("eight bytes")))
         };
-        let bytes = self.bytes(offset(records.start)?..offset(records.end)?)?;
-        let mut decoder = postcard::Deserializer::from_bytes(&bytes);
-        let decoded: Result<Vec<T>, _> = (0..items.end).map(|_| T::deserialize(&mut decoder)).collect();
-        let mut decoded = decoded.map_err(|error| Error::Malformed(format!("the circuit does not decode: {error}")))?;
-        decoded.drain(..items.start);
-        Ok(decoded)
+        self.bytes(offset(records.start)?..offset(records.end)?)
     }
 
     fn bytes(&self, range: Range<u64>) -> Result<Vec<u8>> {

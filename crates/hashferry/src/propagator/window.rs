@@ -1,6 +1,5 @@
 //! The gates of one stage, of which there are 64 at most. A *mask* has a bit for each.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::data::bits::set_bits;
@@ -34,6 +33,17 @@ pub struct Window {
 pub struct Tests(Vec<(usize, [u64; 64])>);
 
 impl Tests {
+    fn add(&mut self, gate: usize, bits: &[u32]) {
+        for &bit in bits {
+            let word = bit as usize / 64;
+            let place = self.0.partition_point(|&(other, _)| other < word);
+            if self.0.get(place).is_none_or(|&(other, _)| other != word) {
+                self.0.insert(place, (word, [0; 64]));
+            }
+            self.0[place].1[bit as usize % 64] ^= 1 << gate;
+        }
+    }
+
     #[inline(always)]
     pub fn columns(&self) -> &[(usize, [u64; 64])] {
         &self.0
@@ -63,16 +73,14 @@ impl Tests {
 
 impl Window {
     pub fn load(circuit: &Circuit, gates: Range<usize>) -> Result<Self> {
-        let (mut window, mut testing) = (Self::default(), BTreeMap::new());
-        for (number, gate) in circuit.gates(gates)?.into_iter().enumerate() {
+        let (angles, shift_ends) = (Vec::with_capacity(gates.len()), Vec::with_capacity(gates.len()));
+        let mut window = Self { angles, shift_ends, ..Self::default() };
+        circuit.each_gate(gates, |gate| {
+            window.tests.add(window.angles.len(), &gate.test);
             window.angles.push(gate.angle);
-            window.shift_bits.extend(gate.shift);
+            window.shift_bits.extend_from_slice(&gate.shift);
             window.shift_ends.push(window.shift_bits.len() as u32);
-            for bit in gate.test {
-                testing.entry(bit as usize / 64).or_insert([0; 64])[bit as usize % 64] ^= 1 << number;
-            }
-        }
-        window.tests = Tests(testing.into_iter().collect());
+        })?;
         window.tests.0.shrink_to_fit();
         Ok(window)
     }

@@ -99,6 +99,11 @@ impl Lens {
         (self.sines, self.threshold, self.next) = (next.largest_sines(0..gates), threshold, next);
     }
 
+    /// Whether the next stage is the one that it would be under a shorter reach.
+    pub fn is_within(&self, reach: Reach) -> bool {
+        reach.length(&self.next, &self.maps) == self.next.window.len()
+    }
+
     /// Of the next stage.
     pub fn extent(&self) -> Extent {
         Extent { gates: self.next.window.len(), linked: self.classes.largest_set }

@@ -33,6 +33,7 @@ impl Build {
     /// Applies the last stage's cosines, which the next stage would have done.
     pub fn settle(&mut self, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<OwnTerms<'_>> {
         let last = self.owed(setting)?;
+        self.scratch.has_looked_ahead = false;
         let (lens, sweep) = (&mut self.scratch.lens, &mut self.scratch.exchange.sweep);
         lens.move_to(&last, Rotations::default(), Reach::FULL, 0, setting.threshold);
         let rules = Rules { lens, fate: Fate::Dropped { fades_under: 0.0 }, asking: None, are_most_acted: false };

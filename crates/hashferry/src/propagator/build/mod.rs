@@ -127,6 +127,8 @@ pub struct Build {
 /// Memory that each stage uses afresh.
 struct Scratch {
     lens: Lens,
+    /// The lens is where the last stage left it for its survey of the next.
+    has_looked_ahead: bool,
     block_maps: KeyMaps,
     filter: Asking,
     exchange: Exchange,
@@ -146,7 +148,15 @@ impl Build {
             terms,
             mail,
             record,
-            scratch: Scratch { lens, block_maps, filter: Asking::new(budget), exchange, arrivals, work },
+            scratch: Scratch {
+                lens,
+                has_looked_ahead: false,
+                block_maps,
+                filter: Asking::new(budget),
+                exchange,
+                arrivals,
+                work,
+            },
         })
     }
 
@@ -212,9 +222,11 @@ impl Build {
 
     /// Builds the next stage, or finds out that it must be shorter.
     pub fn step(&mut self, world: &mut World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<()> {
-        let (first, last) = (self.gates_done(), self.owed(setting)?);
-        let (next, stages) = (setting.rotations_from(first)?, self.stages());
-        self.scratch.lens.move_to(&last, next, self.position.reach, stages, setting.threshold);
+        let (first, stages) = (self.gates_done(), self.stages());
+        if !(std::mem::take(&mut self.scratch.has_looked_ahead) && self.scratch.lens.is_within(self.position.reach)) {
+            let (last, next) = (self.owed(setting)?, setting.rotations_from(first)?);
+            self.scratch.lens.move_to(&last, next, self.position.reach, stages, setting.threshold);
+        }
         let extent = self.scratch.lens.extent();
         if self.scratch.lens.next.has_small_gate() && !self.terms.has_first_orders() {
             self.terms.add_first_orders()?;
@@ -371,6 +383,7 @@ impl Build {
         }
         (position.owes_cosines, position.pairs) = (true, position.pairs + all.pairs);
         position.survey = (first + gates < setting.end || setting.is_recorded).then(|| all.survey(self.terms.words));
+        self.scratch.has_looked_ahead = position.survey.is_some();
         self.record.links.end_stage()?;
         self.record.stages.push(Stage {
             first_gate: first as u32,
