@@ -7,17 +7,18 @@ use hashferry_router::wire::{number_bytes, put_number, take_number};
 use multiversion::multiversion;
 
 use super::arrivals::{Arrivals, TAG_BYTES};
+use super::dealing::{Dealing, rank_of};
 use super::mail::Mail;
 use super::notice::{Notice, Packing};
 use super::row;
 use super::seen::Seen;
-use super::sweep::{ASKS, Departure, Rules, Sweep};
+use super::sweep::{Departure, Rules, Sweep};
 use super::terms::Terms;
 use crate::propagator::Algebra;
 use crate::propagator::data::bits::{load, low_bits};
 use crate::propagator::limits::BATCH;
 use crate::propagator::links::Links;
-use crate::{Budget, Buffer, Error, Result, World, owner, prefetch};
+use crate::{Budget, Buffer, Error, Result, World, prefetch};
 
 /// All that passes change.
 pub struct Cargo<'a> {
@@ -26,6 +27,7 @@ pub struct Cargo<'a> {
     pub links: &'a mut Links,
     pub arrivals: &'a mut Arrivals,
     pub packing: Packing,
+    pub dealing: Option<&'a Dealing>,
 }
 
 pub struct Exchange {
@@ -101,7 +103,7 @@ impl Exchange {
         let mut post = world.post(&mut self.cursors, has_more)?;
         let awaited = cargo.mail.asked.len();
         write_mail(self, cargo.mail, cargo.packing, notices.clone(), post.frame())?;
-        write_rows(self, cargo.terms, post.frame());
+        write_rows(self, cargo.terms, cargo.dealing, post.frame());
         self.sweep.clear_departures(cargo.terms);
         if notices.end == cargo.mail.unsent.len() {
             cargo.mail.unsent.clear();
@@ -157,9 +159,7 @@ fn measure<'a>(exchange: &mut Exchange, cargo: &Cargo<'a>, notices: &[Notice]) {
     counts.fill(0);
     for (bin, departures) in Exchange::runs(&exchange.sweep) {
         let bytes = (TAG_BYTES + cargo.terms.bins[usize::from(bin)].row_bytes) as u32;
-        departures
-            .iter()
-            .for_each(|departure| sizes[owner(departure.tag & !ASKS, counts.len() as u32) as usize] += bytes);
+        departures.iter().for_each(|departure| sizes[rank_of(departure.tag, cargo.dealing, counts.len())] += bytes);
     }
     notices.iter().for_each(|&notice| counts[packing.owner(notice)] += 1);
     cargo.mail.askers.iter().for_each(|&[rank, count]| sizes[rank as usize] += count * packing.visit_bytes as u32);
@@ -211,12 +211,12 @@ fn write_mail(
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn write_rows(exchange: &mut Exchange, terms: &Terms, frame: &mut [u8]) {
+fn write_rows(exchange: &mut Exchange, terms: &Terms, dealing: Option<&Dealing>, frame: &mut [u8]) {
     let cursors = &mut exchange.cursors[..];
     for (bin, departures) in Exchange::runs(&exchange.sweep) {
         let (bytes, row_bytes) = (&terms.bins[usize::from(bin)].bytes[..], terms.bins[usize::from(bin)].row_bytes);
         for &Departure { tag, row } in departures {
-            let cursor = &mut cursors[owner(tag & !ASKS, cursors.len() as u32) as usize];
+            let cursor = &mut cursors[rank_of(tag, dealing, cursors.len())];
             prefetch(frame, *cursor as usize + 128);
             let record = &mut frame[*cursor as usize..][..TAG_BYTES + row_bytes];
             *cursor += record.len() as u32;

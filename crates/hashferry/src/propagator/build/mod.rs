@@ -16,6 +16,7 @@ mod avx2;
 mod block;
 mod by_byte;
 mod classes;
+mod dealing;
 mod exchange;
 mod fingerprint;
 mod first_order;
@@ -231,9 +232,14 @@ impl Build {
         if self.scratch.lens.next.has_small_gate() && !self.terms.has_first_orders() {
             self.terms.add_first_orders()?;
         }
-        let survey = match self.position.survey.take().filter(|survey| !survey.has_flood) {
+        let survey = match self.position.survey.take().filter(|survey| survey.serves(extent.gates)) {
             Some(survey) => survey,
-            None => self.tally(world, setting, Tally::new())?.survey(self.terms.words),
+            None => self.tally(world, setting, Tally::new())?.survey(
+                self.terms.words,
+                &self.scratch.lens,
+                world.size(),
+                stages,
+            ),
         };
         // The classes of one gate are its pairs, so that always goes through.
         if survey.has_flood && extent.gates > 1 {
@@ -260,7 +266,7 @@ impl Build {
             self.position.reach.shorten(extent);
             self.undo(start, &ends)?;
         } else {
-            self.confirm(setting, extent, start, [&own, &all], bounds)?;
+            self.confirm(world, setting, extent, start, [&own, &all], bounds)?;
         }
         if self.stages().is_multiple_of(AGING_STAGES) {
             self.age();
@@ -332,6 +338,7 @@ impl Build {
                 links: &mut self.record.links,
                 arrivals,
                 packing,
+                dealing: survey.dealing.as_ref(),
             };
             let pass_bytes = limits::pass_bytes(survey.terms / u64::from(world.size()));
             exchange.run(world, &mut cargo, Some((&rules, algebra)), pass_bytes)?;
@@ -371,18 +378,20 @@ impl Build {
 
     fn confirm(
         &mut self,
+        world: &World,
         setting: Setting<'_>,
         extent: Extent,
         start: u64,
         [own, all]: [&Tally; 2],
         bounds: Bounds,
     ) -> Result<()> {
-        let (first, gates, position) = (self.gates_done(), extent.gates, &mut self.position);
+        let (first, next, gates, position) = (self.gates_done(), self.stages() + 1, extent.gates, &mut self.position);
         if all.pairs > 0 {
             position.reach.adapt(extent, all.largest_class, bounds.class_terms);
         }
         (position.owes_cosines, position.pairs) = (true, position.pairs + all.pairs);
-        position.survey = (first + gates < setting.end || setting.is_recorded).then(|| all.survey(self.terms.words));
+        position.survey = (first + gates < setting.end || setting.is_recorded)
+            .then(|| all.survey(self.terms.words, &self.scratch.lens, world.size(), next));
         self.scratch.has_looked_ahead = position.survey.is_some();
         self.record.links.end_stage()?;
         self.record.stages.push(Stage {
@@ -417,6 +426,7 @@ impl Build {
                 links: &mut record.links,
                 arrivals: &mut arrivals,
                 packing,
+                dealing: None,
             };
             // The second run brings the answers to the first one's last pass.
             for _ in 0..2 {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
+use super::dealing::{Dealing, PARTS, part};
 use super::lens::Lens;
 use super::seen::Seen;
 use super::terms::Terms;
@@ -12,9 +13,6 @@ use crate::{Result, World};
 /// A rank looks at about so many rows, but at no fewer than one in the most below.
 const SAMPLED_ROWS: usize = 256;
 const MOST_STRIDE: usize = 64;
-
-/// The parts of all classes in which the sample is counted. With them, a tally is still a small reduction.
-const PARTS: usize = 256;
 
 /// What ranks add up.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -52,6 +50,16 @@ pub struct Survey {
     pub has_mail: bool,
     /// Some class is so large that its rank must not be sent it.
     pub has_flood: bool,
+    /// Of the stage that was surveyed. A shorter one has other classes.
+    pub gates: usize,
+    pub dealing: Option<Dealing>,
+}
+
+impl Survey {
+    /// Whether a stage of so many gates can go by it.
+    pub fn serves(&self, gates: usize) -> bool {
+        !self.has_flood && (self.dealing.is_none() || self.gates == gates)
+    }
 }
 
 impl Tally {
@@ -75,8 +83,7 @@ impl Tally {
                     self.zeros += weight * u64::from(is_zero);
                     self.acted += weight * u64::from(is_acted);
                     self.askers += weight * u64::from(asks);
-                    self.acted_by_part[(seen.classes[entry] >> 1) as usize % PARTS] +=
-                        weight as u32 * u32::from(is_acted);
+                    self.acted_by_part[part(seen.classes[entry])] += weight as u32 * u32::from(is_acted);
                 }
             }
             first = (first + bin.rows.next_multiple_of(stride) - bin.rows) % stride;
@@ -104,11 +111,23 @@ impl Tally {
         Ok(all[0])
     }
 
-    pub fn survey(&self, words: usize) -> Survey {
+    /// Of the stage with this number, which the lens was at.
+    pub fn survey(&self, words: usize, lens: &Lens, processes: u32, stage: usize) -> Survey {
         let Self { rows, zeros, acted, askers, .. } = *self;
         let (terms, may_pair) = (rows + self.filed, askers + self.unseen_rows > 0);
         let has_flood = askers > 0 && self.has_flood(class_limit(terms, words) as f64);
-        Survey { terms, rows, zeros, acted, askers, may_pair, has_mail: self.notices + self.answers > 0, has_flood }
+        Survey {
+            terms,
+            rows,
+            zeros,
+            acted,
+            askers,
+            may_pair,
+            has_mail: self.notices + self.answers > 0,
+            has_flood,
+            gates: lens.extent().gates,
+            dealing: Dealing::of(&self.acted_by_part, processes, stage),
+        }
     }
 
     /// Whether one part stands out from the others by more than chance and a few classes within the limit explain.
