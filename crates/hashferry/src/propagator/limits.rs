@@ -78,7 +78,7 @@ pub fn class_limit(terms: u64, words: usize) -> u64 {
 pub const BATCH: usize = 256;
 
 /// The build rounds a coefficient to 0 below this share of `min_coefficient`, which is four units in its last place.
-/// The cosine of a Clifford angle takes a typical coefficient below it, and the term then stays at home.
+/// The cosine of a Clifford angle takes a typical coefficient below it, and the term then need not travel.
 pub const NEGLIGIBLE_IN_BUILD: f64 = 4.0 * f64::EPSILON;
 
 /// A replay rounds values and adjoints to 0 below this. It scales the observable to a largest entry of about 1, and no

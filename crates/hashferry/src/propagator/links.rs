@@ -175,3 +175,52 @@ impl LastLinks<'_> {
         self.width = self.run.take(8) as u32;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        /// A stage is its blocks, whether it asks, and how many answers come at a time. A visit is its link, and whether
+        /// the block knew that.
+        #[test]
+        fn links_read_back_from_the_last_stage_to_the_first(
+            stages in vec((vec(vec((0..1u64 << 38, 0..40u32, any::<bool>()), 1..9), 1..4), any::<bool>(), 1..9usize), 1..6),
+        ) {
+            let (mut links, mut expected) = (Links::new(&Budget::unlimited()), Vec::new());
+            links.id_bits = 38;
+            for (blocks, asks, at_a_time) in &stages {
+                links.push_block(&[7, 0], 1).unwrap();
+                links.give_up_stage();
+                let (mut answers, mut all) = (Vec::new(), Vec::new());
+                for block in blocks {
+                    let ids = Vec::from_iter(block.iter().map(|&(id, shift, _)| id >> shift));
+                    let known = Vec::from_iter(ids.iter().zip(block).map(|(id, visit)| id * u64::from(visit.2 || !asks)));
+                    let asked = answers.len();
+                    answers.extend(ids.iter().zip(&known).filter(|(_, known)| *asks && **known == 0).map(|(id, _)| *id));
+                    links.push_block(&known, answers.len() - asked).unwrap();
+                    all.push(ids);
+                }
+                links.end_stage().unwrap();
+                answers.chunks(*at_a_time).for_each(|some| links.push_answers(some.iter().copied()).unwrap());
+                expected.push(all);
+            }
+            for blocks in expected.iter().rev() {
+                let mut last = links.last();
+                for ids in blocks {
+                    let mut found = vec![9; ids.len()];
+                    last.fill(&mut found);
+                    prop_assert_eq!(&found, ids);
+                }
+                links.pop();
+            }
+            prop_assert!(links.known.is_empty() && links.answers.is_empty());
+        }
+    }
+}

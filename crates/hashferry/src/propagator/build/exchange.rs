@@ -260,3 +260,51 @@ fn record_answers<'a>(exchange: &mut Exchange, cargo: &mut Cargo<'a>, count: usi
     cargo.mail.asked.truncate(cargo.mail.asked.len() - count);
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::super::first_order::FirstOrder;
+    use super::*;
+
+    /// The rows that a lane brings, if it is accepted.
+    fn read(lane: &[u8], words: usize, answer_bytes: usize) -> Result<usize> {
+        let budget = Budget::unlimited();
+        let (terms, arrivals) = (&mut Terms::new(&budget, words, false), &mut Arrivals::new(&budget));
+        let (mail, links, packing) = (&mut Mail::new(&budget), &mut Links::new(&budget), Packing::new(3, 1 << 20));
+        arrivals.start(terms, 10_000, true)?;
+        let mut answers = Awaited { ends: &[answer_bytes as u32], bytes: &mut vec![0; answer_bytes], arrived_bytes: 0 };
+        read_lane(&mut Cargo { terms, mail, links, arrivals, packing, dealing: None }, &mut answers, 0, lane)?;
+        mail.flush(packing)?;
+        arrivals.take_all(terms)?;
+        terms.each_batch(terms.iter(), 5, |_, _| Ok(())).map(|()| terms.len())
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..Default::default() })]
+
+        #[test]
+        fn a_lane_is_read_whole_or_refused(
+            words in prop_oneof![1..4usize, Just(12)],
+            (answers, notices) in (0..3usize, 0..4u8),
+            keys in vec((any::<u64>(), 0..64u32), 0..6),
+            damage in vec(any::<(usize, u8)>(), 1..4),
+        ) {
+            let (mut terms, packing) = (Terms::new(&Budget::unlimited(), words, false), Packing::new(3, 1 << 20));
+            let (answer_bytes, mut lane) = (answers * packing.visit_bytes, vec![notices]);
+            lane.extend((0..answer_bytes + usize::from(notices) * packing.notice_bytes()).map(|byte| (37 * byte) as u8));
+            for &(bits, shift) in &keys {
+                let place = terms.push(&vec![bits >> shift; words], 1.0, FirstOrder::default(), 1).unwrap();
+                lane.extend(bits.to_le_bytes()[..TAG_BYTES].iter().chain(&*terms.row_mut(place)));
+            }
+            prop_assert_eq!(read(&lane, words, answer_bytes).unwrap(), keys.len());
+            prop_assert!(matches!(read(&lane[..lane.len() - 1], words, answer_bytes), Err(Error::Malformed(_))));
+            let length = lane.len();
+            damage.iter().for_each(|&(at, byte)| lane[at % length] = byte);
+            prop_assert!(matches!(read(&lane, words, answer_bytes), Ok(_) | Err(Error::Malformed(_))));
+        }
+    }
+}

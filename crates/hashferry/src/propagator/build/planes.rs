@@ -152,3 +152,66 @@ impl Planes {
 fn rows_from<T>(all: &mut [T; BATCH], first: usize) -> &mut [T; ROWS] {
     all[first..].first_chunk_mut().expect("a batch is whole planes")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::classes::mix;
+    use super::super::first_order::FirstOrder;
+    use super::super::lens::Lens;
+    use super::super::reach::Reach;
+    use super::super::rotations::Rotations;
+    use super::super::terms::Terms;
+    use super::super::threshold::Threshold;
+    use super::*;
+    use crate::propagator::data::key::flip;
+    use crate::propagator::window::Window;
+    use crate::propagator::{Angle, CircuitWriter, Gate};
+
+    /// Gates shift even bits and test odd ones, or the other way round. Some have the angle 0, and can make no pair.
+    fn rotations(words: usize, gates: u64, most_bits: u64, seed: u64) -> Rotations {
+        let (mut writer, bits) = (CircuitWriter::new(words, 0), 64 * words as u32);
+        writer.term(&Vec::from_iter(0..bits), 1.0).unwrap();
+        for seed in (0..gates).map(|gate| mix(seed ^ mix(gate))) {
+            let some = |side: u64| {
+                let drawn = (0..=seed % most_bits)
+                    .map(|bit| (mix(seed + 99 * bit + side) & !1 | (seed >> 9 ^ side) & 1) as u32 % bits);
+                Vec::from_iter(std::collections::BTreeSet::from_iter(drawn))
+            };
+            writer.gate(&Gate { shift: some(0), test: some(1), angle: Angle::Fixed((seed % 7) as f64) }).unwrap();
+        }
+        let window = Window::load(&writer.finish(), 0..gates as usize).unwrap();
+        Rotations::new(window, &(&[] as &[f64]).into(), Threshold::new(Some(1e-6)), true)
+    }
+
+    #[test]
+    fn planes_show_the_bits_that_single_lookups_do() {
+        let budget = Budget::unlimited();
+        for (seed, words) in (1..=60).zip([1, 2, 3, 4, 5, 8].into_iter().cycle()) {
+            let Some(mut planes) = Planes::new(&budget, words) else { return };
+            let [last, next] = [seed, !seed].map(|seed| rotations(words, 1 + mix(seed) % 64, 1 + seed % 5, seed));
+            let (mut lens, mut terms) = (Lens::new(&budget, words).unwrap(), Terms::new(&budget, words, false));
+            lens.move_to(&last, next, Reach::FULL, seed as usize, Threshold::new(Some(1e-6)));
+            lens.show(&mut planes).unwrap();
+            for term in 0..3000 {
+                let mut key = vec![0; words];
+                flip(
+                    &mut key,
+                    &Vec::from_iter((0..term % 23).map(|bit| mix(term << 8 | bit) as u32 % (64 * words as u32))),
+                );
+                terms.push(&key, 1.0, FirstOrder::default(), 0).unwrap();
+            }
+            for bin in &terms.bins {
+                let [mut singly, mut together] = [Seen::EMPTY, Seen::EMPTY];
+                [&mut singly, &mut together]
+                    .into_iter()
+                    .for_each(|seen| seen.list(bin, 0..bin.rows.min(BATCH), 0, |_| true));
+                lens.look(&terms, bin, &mut singly);
+                planes.look(bin, terms.key_at, &lens.cosines, &mut together);
+                lens.classes.hash(&mut together);
+                let shown =
+                    |seen: &Seen, row: usize| (seen.factors[row].to_bits(), seen.masks[row] != 0, seen.classes[row]);
+                (0..singly.len).for_each(|row| assert_eq!(shown(&singly, row), shown(&together, row), "seed {seed}"));
+            }
+        }
+    }
+}
