@@ -111,12 +111,6 @@ impl Ids {
         let number = ((u128::from(2 * (id - 1)) * u128::from(self.reciprocal)) >> 64) as u64;
         ((id - 1 - number * u64::from(self.size)) as u32, number)
     }
-
-    /// A hash that a rank owns: the middle one.
-    #[inline(always)]
-    pub fn hash(self, rank: u32) -> u32 {
-        ((u64::from(2 * rank + 1) * self.reciprocal) >> 32) as u32
-    }
 }
 
 pub struct Record {

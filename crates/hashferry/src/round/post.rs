@@ -103,7 +103,7 @@ impl Post<'_> {
         receive: impl FnMut(u32, &[u8]) -> Result<()>,
     ) -> Result<bool> {
         self.world.mover.incoming.trade(room);
-        let has_more = self.deliver(receive);
+        let has_more = self.deliver(receive).map(|news| news.has_more_passes != 0);
         self.world.mover.incoming.trade(room);
         has_more
     }
@@ -111,10 +111,21 @@ impl Post<'_> {
     /// Shows `receive` each lane for this rank that is not empty, whole and with its source, in order of source.
     /// Returns whether any rank has more.
     pub fn send(mut self, receive: impl FnMut(u32, &[u8]) -> Result<()>) -> Result<bool> {
-        self.deliver(receive)
+        self.deliver(receive).map(|news| news.has_more_passes != 0)
     }
 
-    fn deliver(&mut self, mut receive: impl FnMut(u32, &[u8]) -> Result<()>) -> Result<bool> {
+    /// Like [`send`](Self::send), and also returns the largest `number` of any rank.
+    pub(crate) fn send_with_most(
+        mut self,
+        number: u32,
+        receive: impl FnMut(u32, &[u8]) -> Result<()>,
+    ) -> Result<(bool, u32)> {
+        // No window is granted yet, so their place is free.
+        self.frame()[std::mem::offset_of!(News, windows)..][..4].copy_from_slice(&number.to_ne_bytes());
+        self.deliver(receive).map(|news| (news.has_more_passes != 0, news.windows))
+    }
+
+    fn deliver(&mut self, mut receive: impl FnMut(u32, &[u8]) -> Result<()>) -> Result<News> {
         let (world, frame_bytes, mut late) = (&mut *self.world, self.frame_bytes, std::mem::take(&mut self.late));
         let label = Label::new(world.next_round(), Purpose::Post, 0, 0);
         let World { links, mover: Mover { outgoing, incoming, ahead, behind, .. }, .. } = world;
@@ -157,7 +168,7 @@ impl Post<'_> {
             receive(rank, staying)?;
         }
         links.leave_round();
-        Ok(news.has_more_passes != 0)
+        Ok(news)
     }
 }
 

@@ -7,6 +7,7 @@ use zerocopy::IntoBytes;
 
 use super::arrange::Arranger;
 use super::count::Counter;
+use super::exchange::Exits;
 use super::piece::Draft;
 use super::requests::{Requests, User};
 use super::segments::SegmentMap;
@@ -38,9 +39,8 @@ pub struct Target<'a> {
 pub type Source<'a> = &'a mut dyn FnMut(&mut Draft, &mut Requests) -> Result<()>;
 
 pub struct Compiler {
-    /// For each output that a stage needs, in the order of segments: a hash that its rank owns, and its slot there.
-    pub hashes: Buffer<u32>,
-    pub slots: Buffer<u32>,
+    /// In the order of segments.
+    pub exits: Exits,
     pub draft: Draft,
     pub segment_of: SegmentMap,
     arranger: Arranger,
@@ -56,8 +56,7 @@ pub struct Compiler {
 impl Compiler {
     pub fn new(budget: &Budget, words: usize) -> Self {
         Self {
-            hashes: Buffer::new(budget),
-            slots: Buffer::new(budget),
+            exits: Exits::new(budget),
             draft: Draft::new(budget, words),
             segment_of: SegmentMap::new(budget),
             arranger: Arranger::new(budget, words),
@@ -79,8 +78,7 @@ impl Compiler {
         source: Source<'_>,
         target: &mut Target<'_>,
     ) -> Result<usize> {
-        self.hashes.clear();
-        self.slots.clear();
+        self.exits.set_len(0)?;
         self.draft.clear();
         source(&mut self.draft, target.requests)?;
         if self.draft.visits.is_empty() {
@@ -90,8 +88,7 @@ impl Compiler {
             self.distinct = Some(DistinctAngles::of(target.circuit)?);
         }
         let (header, most_valued) = (target.plan.bytes.len(), outputs_past(&segments, target.last - 1));
-        self.hashes.set_len(outputs_past(&segments, 0) - most_valued)?;
-        self.slots.set_len(self.hashes.len())?;
+        self.exits.set_len(outputs_past(&segments, 0) - most_valued)?;
         target.plan.push_segments(&segments)?;
         let (ends, gates) = write_blocks(self, source, &segments, target)?;
         find_worths(&mut self.valued_keys, self.draft.words, target.algebra, &mut target.plan.worths)?;
@@ -105,13 +102,12 @@ impl Compiler {
         for ((start, end), segment) in starts(&segments).into_iter().zip(ends).zip(&mut segments) {
             segment.visits = (end - start) as u32;
             if (1..target.last).contains(&(segment.stage as usize)) {
-                self.hashes.copy_within(start - most_valued..end - most_valued, sent);
-                self.slots.copy_within(start - most_valued..end - most_valued, sent);
+                self.exits.ranks.copy_within(start - most_valued..end - most_valued, sent);
+                self.exits.slots.copy_within(start - most_valued..end - most_valued, sent);
                 sent += end - start;
             }
         }
-        self.hashes.truncate(sent);
-        self.slots.truncate(sent);
+        self.exits.set_len(sent)?;
         target.plan.bytes[header + size_of::<u32>()..][..size_of_val(&*segments)].copy_from_slice(segments.as_bytes());
         Ok(outputs_past(&segments, target.last - 1))
     }
@@ -145,7 +141,17 @@ fn write_blocks<'a, 'b>(
     segments: &[Segment],
     target: &mut Target<'a>,
 ) -> Result<(Vec<usize>, u64)> {
-    let Compiler { hashes, slots, draft, segment_of, arranger, groups, valued_keys, counter, cache, .. } = compiler;
+    let Compiler {
+        exits: Exits { ranks, slots },
+        draft,
+        segment_of,
+        arranger,
+        groups,
+        valued_keys,
+        counter,
+        cache,
+        ..
+    } = compiler;
     let Target { stage, last, circuit, window, ids, .. } = *target;
     let (plan, words) = (&mut *target.plan, draft.words);
     let (mut turns, mut lookups, mut gates) = (Vec::new(), None, 0);
@@ -184,10 +190,9 @@ fn write_blocks<'a, 'b>(
                     }
                 }
             } else if segments[part.segment].stage != 0 {
-                let outputs = hashes[first - first_sent..].iter_mut().zip(&mut slots[first - first_sent..]);
-                for (&visit, (hash, slot)) in order.iter().zip(outputs) {
-                    let input = visits[visit as usize].user.input(ids);
-                    (*hash, *slot) = (ids.hash(input.0), input.1);
+                let outputs = ranks[first - first_sent..].iter_mut().zip(&mut slots[first - first_sent..]);
+                for (&visit, (rank, slot)) in order.iter().zip(outputs) {
+                    (*rank, *slot) = visits[visit as usize].user.input(ids);
                 }
             }
         }

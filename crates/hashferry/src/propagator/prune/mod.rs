@@ -5,6 +5,7 @@
 mod arrange;
 mod compile;
 mod count;
+mod exchange;
 mod gather;
 mod piece;
 mod requests;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use self::compile::{Compiler, Target};
+use self::exchange::Exits;
 use self::gather::Dealer;
 use self::piece::{Draft, Pieces};
 use self::requests::{Requests, User};
@@ -28,7 +30,7 @@ use super::plan::{LOCAL_EXIT, NO_EXIT, Plan, PlannedStage};
 use super::record::{Ids, Record};
 use super::window::Window;
 use super::{Algebra, Circuit};
-use crate::{Buffer, Combine, Ends, Records, Result, Save, World};
+use crate::{Buffer, Ends, Layer, Result, Route, Save, World};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Position {
@@ -55,6 +57,8 @@ pub struct Prune {
     record: Record,
     plan: Plan,
     waiting: Waiting,
+    /// For each visit of a stage.
+    users: Buffer<User>,
     requests: Requests,
     selector: Selector,
     compiler: Compiler,
@@ -68,7 +72,8 @@ impl Prune {
         let (mut requests, value) = (Requests::new(world), User::new(build.stages(), 0, Ids::of(world)));
         let (record, counts) = build.finish(world, words, algebra, |visit| requests.push(visit, value))?;
         let mut waiting = Waiting::new(world.budget(), record.visits())?;
-        requests.send(world, |requests| waiting.add(requests))?;
+        let (exits, mut targets) = (Exits::new(world.budget()), Buffer::new(world.budget()));
+        exchange::run(world, (&exits, &mut targets), (&mut requests, &mut waiting))?;
         let position = Position { inputs: 0, dealt_bytes: 0, is_all_gathered: true, largest_round: 0 };
         let prune = Self::new(world, words, position, record, Plan::new(world), waiting);
         Ok((Self { turn_bytes: turn_bytes(counts[0], world.size()), ..prune }, counts))
@@ -82,6 +87,7 @@ impl Prune {
             record,
             plan,
             waiting,
+            users: Buffer::new(budget),
             requests: Requests::new(world),
             selector: Selector::new(budget),
             compiler: Compiler::new(budget, words),
@@ -141,13 +147,20 @@ impl Prune {
         // A rank with little memory frees the scratch of its blocks before the rounds take theirs.
         if stage.end - start > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS {
             self.selector = Selector::new(world.budget());
+            self.users.release();
             self.compiler.release_scratch(world.budget());
         }
-        if kept.has_pieces {
-            stage.exit = self.make_exit(world, first_sent, kept.is_local)?;
+        if kept.is_local {
+            stage.exit = LOCAL_EXIT;
+            self.plan.bytes.extend_from_slice(self.compiler.exits.slots.as_bytes())?;
+            self.compiler.exits.set_len(0)?;
         }
         if kept.has_requests {
-            self.requests.send(world, |requests| self.waiting.add(requests))?;
+            let exits = (&self.compiler.exits, &mut self.targets);
+            let route = exchange::run(world, exits, (&mut self.requests, &mut self.waiting))?;
+            if kept.has_pieces && !kept.is_local {
+                stage.exit = self.retain(world, &route, first_sent)?.0;
+            }
         }
         self.plan.stages.push(stage)
     }
@@ -155,13 +168,12 @@ impl Prune {
     /// Compiles the last stage where it is or, while all have been small, on the ranks whose turn it is. Returns the place
     /// among its outputs here of the first that a stage needs.
     fn compile(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<(Kept, usize)> {
-        let Self { position, turn_bytes, record, plan, waiting, requests, selector, compiler, .. } = self;
+        let Self { position, turn_bytes, record, plan, waiting, users, requests, selector, compiler, .. } = self;
         let (recorded, stage) = (record.last(), record.stages.len() - 1);
         let (last, window) = (stage + 1 + plan.stages.len(), &Window::load(circuit, recorded.gates())?);
-        let mut segments =
-            compiler.segment_of.find(|| waiting.stages(recorded.first_visit as usize, recorded.visits as usize))?;
-        let (mut selection, mut pieces) =
-            (source::of_last_stage(record, waiting, selector), Pieces::new(world.budget()));
+        waiting.take(recorded.first_visit as usize..(recorded.first_visit + recorded.visits) as usize, users)?;
+        let mut segments = compiler.segment_of.find(|| users.iter().map(|user| user.stage()))?;
+        let (mut selection, mut pieces) = (source::of_last_stage(record, users, selector), Pieces::new(world.budget()));
         let mut kept = Kept { has_pieces: true, has_requests: true, is_local: false };
         // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
         if position.is_all_gathered {
@@ -190,17 +202,11 @@ impl Prune {
         Ok((kept, compiler.compile(segments, &mut source, &mut target)?))
     }
 
-    /// Makes the way from the outputs of the stage that was just compiled to their slots.
-    fn make_exit(&mut self, world: &mut World, first_sent: usize, is_local: bool) -> Result<u64> {
-        let Compiler { hashes, slots, .. } = &mut self.compiler;
-        if is_local {
-            return self.plan.bytes.extend_from_slice(slots.as_bytes()).map(|()| LOCAL_EXIT);
-        }
-        let (records, targets) = (Records::fixed(hashes, slots, 1), &mut self.targets);
-        targets.clear();
-        let route = world.open_round(records, Combine::No, |slots| targets.extend_from_slice(slots.elements()))?;
-        slots.iter_mut().zip(first_sent as u32..).for_each(|(source, output)| *source = output);
-        self.position.largest_round = self.position.largest_round.max(slots.len().max(targets.len()) as u64);
-        Ok(world.retain(&route, Ends::new(slots), Ends::new(targets))?.0)
+    /// Keeps the way from the outputs of the stage that was just compiled to their slots.
+    fn retain(&mut self, world: &mut World, route: &Route, first_sent: usize) -> Result<Layer> {
+        let (sources, targets) = (&mut self.compiler.exits.slots, &self.targets);
+        sources.iter_mut().zip(first_sent as u32..).for_each(|(source, output)| *source = output);
+        self.position.largest_round = self.position.largest_round.max(sources.len().max(targets.len()) as u64);
+        world.retain(route, Ends::new(sources), Ends::new(targets))
     }
 }

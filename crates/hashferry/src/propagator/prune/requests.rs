@@ -4,7 +4,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::propagator::data::bits::{low_bits, width_of};
 use crate::propagator::record::Ids;
-use crate::{Buffer, Combine, Records, Result, World};
+use crate::{Buffer, Result, World};
 
 const INPUT_BITS: u32 = 40;
 
@@ -41,7 +41,7 @@ impl User {
 
 /// Tells the rank of a visit, by its number there, who needs its output.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C)]
+#[repr(C, packed)]
 pub struct Request {
     pub visit: u32,
     pub user: User,
@@ -50,13 +50,14 @@ pub struct Request {
 /// Requests that are yet to be sent.
 pub struct Requests {
     ids: Ids,
-    hashes: Buffer<u32>,
-    requests: Buffer<Request>,
+    /// For each, the rank that it goes to.
+    pub ranks: Buffer<u32>,
+    pub requests: Buffer<Request>,
 }
 
 impl Requests {
     pub fn new(world: &World) -> Self {
-        Self { ids: Ids::of(world), hashes: Buffer::new(world.budget()), requests: Buffer::new(world.budget()) }
+        Self { ids: Ids::of(world), ranks: Buffer::new(world.budget()), requests: Buffer::new(world.budget()) }
     }
 
     pub fn push(&mut self, visit_id: u64, user: User) -> Result<()> {
@@ -65,25 +66,20 @@ impl Requests {
 
     #[inline(always)]
     pub fn extend(&mut self, new: impl ExactSizeIterator<Item = (u64, User)>) -> Result<()> {
-        let (hashes, requests, ids) =
-            (self.hashes.extend_by(new.len())?, self.requests.extend_by(new.len())?, self.ids);
-        for ((visit_id, user), (hash, request)) in new.zip(hashes.iter_mut().zip(requests)) {
+        let (ranks, requests, ids) = (self.ranks.extend_by(new.len())?, self.requests.extend_by(new.len())?, self.ids);
+        for ((visit_id, user), (to, request)) in new.zip(ranks.iter_mut().zip(requests)) {
             let (rank, visit) = ids.split(visit_id);
-            (*hash, *request) = (ids.hash(rank), Request { visit: visit as u32, user });
+            (*to, *request) = (rank, Request { visit: visit as u32, user });
         }
         Ok(())
     }
 
     pub fn len(&self) -> usize {
-        self.hashes.len()
+        self.ranks.len()
     }
 
-    /// Shows `receive` those that arrive here.
-    pub fn send(&mut self, world: &mut World, mut receive: impl FnMut(&[Request]) -> Result<()>) -> Result<()> {
-        let records = Records::fixed(&self.hashes, &self.requests, 1);
-        world.open_round(records, Combine::No, |requests| receive(requests.elements()))?;
-        self.hashes.clear();
+    pub fn clear(&mut self) {
+        self.ranks.clear();
         self.requests.clear();
-        Ok(())
     }
 }

@@ -20,10 +20,9 @@ impl SegmentMap {
     }
 
     /// Moves on to a stage, given the stage that uses each visit. Returns its segments, the last first.
-    /// There is always one for the visits with no output.
     pub fn find<I: Iterator<Item = usize>>(&mut self, stages: impl Fn() -> I) -> Result<Vec<Segment>> {
         let mut places = LEAST_PLACES;
-        while !self.count(stages().chain([0]), places)? {
+        while !self.count(stages(), places)? {
             places *= 4;
         }
         let mut segments: Vec<Segment> = self.places.iter().copied().filter(|segment| segment.visits > 0).collect();

@@ -1,9 +1,8 @@
 //! The kept part of the record's last stage, a block at a time.
 
 use super::piece::{Draft, Pieces};
-use super::requests::Requests;
+use super::requests::{Requests, User};
 use super::select::Selector;
-use super::waiting::Waiting;
 use crate::Result;
 use crate::propagator::limits::SMALL_STAGE;
 use crate::propagator::record::{Record, RecordedBlock};
@@ -13,15 +12,16 @@ pub struct Selection<'a, B, L> {
     /// Sets the next block's `earlier`.
     links: L,
     is_first: bool,
-    waiting: &'a mut Waiting,
+    /// Those of the blocks that are left.
+    users: &'a [User],
     selector: &'a mut Selector,
-    /// The visits and the keys of a block that is selected, and in no draft yet.
-    pending: Option<(usize, &'a [u8])>,
+    /// The users and the keys of a block that is selected, and in no draft yet.
+    pending: Option<(&'a [User], &'a [u8])>,
 }
 
 pub fn of_last_stage<'a>(
     record: &'a Record,
-    waiting: &'a mut Waiting,
+    users: &'a [User],
     selector: &'a mut Selector,
 ) -> Selection<'a, impl Iterator<Item = RecordedBlock<'a>>, impl FnMut(&mut [u64])> {
     let (is_first, mut links, mut seeds) = (record.stages.len() == 1, record.links.last(), record.seeds.iter());
@@ -29,8 +29,7 @@ pub fn of_last_stage<'a>(
         true => earlier.iter_mut().zip(&mut seeds).for_each(|(bits, seed)| *bits = seed.to_bits()),
         false => links.fill(earlier),
     };
-    waiting.start(record.last().first_visit as usize);
-    Selection { blocks: record.last_blocks(), links, is_first, waiting, selector, pending: None }
+    Selection { blocks: record.last_blocks(), links, is_first, users, selector, pending: None }
 }
 
 impl<'a, B: Iterator<Item = RecordedBlock<'a>>, L: FnMut(&mut [u64])> Selection<'a, B, L> {
@@ -38,15 +37,15 @@ impl<'a, B: Iterator<Item = RecordedBlock<'a>>, L: FnMut(&mut [u64])> Selection<
     pub fn add_to(&mut self, draft: &mut Draft, requests: &mut Requests) -> Result<bool> {
         while self.pending.is_none() {
             let Some(block) = self.blocks.next() else { return Ok(false) };
-            let visits = block.visits;
-            self.selector.earlier.set_len(visits)?;
+            let users = self.users.split_off(..block.visits).expect("there is a user for each visit");
+            self.selector.earlier.set_len(users.len())?;
             (self.links)(&mut self.selector.earlier);
-            let keys = self.selector.select(block, self.waiting.take(visits)?, self.is_first, requests)?;
-            self.pending = (self.selector.kept_visits() > 0).then_some((visits, keys));
+            let keys = self.selector.select(block, users, self.is_first, requests)?;
+            self.pending = (self.selector.kept_visits() > 0).then_some((users, keys));
         }
         let has_room = draft.has_room(self.selector.kept_visits());
-        let Some((visits, keys)) = self.pending.take_if(|_| has_room) else { return Ok(false) };
-        self.selector.append(keys, self.waiting.last_taken(visits), draft).map(|()| true)
+        let Some((users, keys)) = self.pending.take_if(|_| has_room) else { return Ok(false) };
+        self.selector.append(keys, users, draft).map(|()| true)
     }
 
     /// Makes pieces of the next blocks, until there are none left or the stage is known not to be small.
