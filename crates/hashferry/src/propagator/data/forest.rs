@@ -32,26 +32,19 @@ impl Forest {
     }
 
     /// Finds only the roots.
-    #[inline(always)]
     pub fn grow(&mut self, visits: usize, pairs: &[Pair]) -> Result<()> {
-        self.join::<false>(visits, pairs, |_, _, _| {}).map(|()| self.flatten::<false>())
+        self.join::<false>(visits, pairs).map(|()| self.flatten::<false>())
     }
 
     #[inline(always)]
     pub fn grow_with_paths(&mut self, visits: usize, pairs: &[Pair]) -> Result<()> {
-        self.join::<true>(visits, pairs, |_, _, _| {}).map(|()| self.flatten::<true>())
-    }
-
-    /// Finds the roots, and shows `edge` some pairs with their numbers. Those that it is shown with `true` span the groups.
-    #[inline(always)]
-    pub fn span(&mut self, visits: usize, pairs: &[Pair], edge: impl FnMut(u32, Pair, bool)) -> Result<()> {
-        self.join::<false>(visits, pairs, edge).map(|()| self.flatten::<false>())
+        self.join::<true>(visits, pairs).map(|()| self.flatten::<true>())
     }
 
     /// Lists the roots in place of each visit's, which is quicker.
     #[inline(always)]
     pub fn list_roots(&mut self, visits: usize, pairs: &[Pair]) -> Result<&[u32]> {
-        self.join::<false>(visits, pairs, |_, _, _| {})?;
+        self.join::<false>(visits, pairs)?;
         let (parents, mut count) = (&mut self.roots[..visits], 0);
         for visit in 0..visits {
             let is_root = parents[visit] == visit as u32;
@@ -63,12 +56,7 @@ impl Forest {
 
     /// Leaves each visit's parent, which comes before it unless it is a root.
     #[inline(always)]
-    fn join<const HAS_PATHS: bool>(
-        &mut self,
-        visits: usize,
-        pairs: &[Pair],
-        mut edge: impl FnMut(u32, Pair, bool),
-    ) -> Result<()> {
+    fn join<const HAS_PATHS: bool>(&mut self, visits: usize, pairs: &[Pair]) -> Result<()> {
         // A spare visit at the end takes the writes of the pairs that name none.
         self.roots.set_len(visits + 1)?;
         self.paths.set_len(if HAS_PATHS { visits + 1 } else { 0 })?;
@@ -85,7 +73,6 @@ impl Forest {
             if HAS_PATHS {
                 paths[child] = paths[low] ^ 1 << (pair.gate % 64);
             }
-            edge(number, pair, is_new);
             bridges[count] = number;
             (named, count) = (named.max(high + 1), count + usize::from(!is_new));
         }
@@ -102,7 +89,6 @@ impl Forest {
             if HAS_PATHS {
                 paths[later] = from_path ^ to_path ^ 1 << (pair.gate % 64);
             }
-            edge(number, pair, from != to);
         }
         self.roots.truncate(visits);
         self.paths.truncate(visits);

@@ -1,10 +1,9 @@
 //! Turns a draft into a block: sorts its visits into parts and its pairs by gate, and finds its roots and its tree.
 
-use super::piece::Draft;
+use super::piece::{Draft, KeptVisit};
 use super::segments::SegmentMap;
-use super::select::list;
+use super::tree::Trees;
 use crate::propagator::data::bits::{SLACK, copy_at_least};
-use crate::propagator::data::forest::Forest;
 use crate::propagator::data::key;
 use crate::propagator::limits::STAGE_GATES;
 use crate::propagator::plan::block::Block;
@@ -12,34 +11,27 @@ use crate::propagator::plan::masks::Groups;
 use crate::propagator::window::Window;
 use crate::{Budget, Buffer, Result};
 
-/// One more edge at a visit, above the sum of the edges' ends.
-const EDGE: u64 = 1 << 32;
-
 pub struct Arranger {
     pub block: Block,
     /// For each visit of the block, which it is in the draft.
     pub order: Buffer<u32>,
     /// The packed keys of the block's roots.
     pub keys: Buffer<u8>,
-    /// For each visit and each pair of the draft, its place in the block.
+    /// For each visit of the draft, its place in the block.
     places: Buffer<u32>,
-    pair_places: Buffer<u32>,
     /// For each segment, the visits with inputs and those without, and then where the next of each go.
     next_places: Buffer<u32>,
     /// For each group, its number among the roots.
     numbers: Buffer<u32>,
-    forest: Forest,
-    /// For each visit of the draft, its edges in the tree.
-    edges: Buffer<u64>,
+    trees: Trees,
     key: Vec<u64>,
 }
 
 impl Arranger {
     pub fn new(budget: &Budget, words: usize) -> Self {
-        let [order, places, pair_places, next_places, numbers] = [(); 5].map(|()| Buffer::new(budget));
-        let (block, keys, forest, edges) =
-            (Block::new(budget), Buffer::new(budget), Forest::new(budget), Buffer::new(budget));
-        Self { block, order, keys, places, pair_places, next_places, numbers, forest, edges, key: vec![0; words] }
+        let [order, places, next_places, numbers] = [(); 4].map(|()| Buffer::new(budget));
+        let (block, keys, trees) = (Block::new(budget), Buffer::new(budget), Trees::new(budget));
+        Self { block, order, keys, places, next_places, numbers, trees, key: vec![0; words] }
     }
 
     /// Sets the parts and the pairs. The stage has so many `segments`, and all visits of stage 0 have inputs.
@@ -84,12 +76,11 @@ impl Arranger {
             block.runs.extend_from_slice(&[gate, end])?;
         }
         block.ends.set_len(2 * draft.pairs.len())?;
-        self.pair_places.set_len(draft.pairs.len())?;
         let (pairs, places) = (block.ends.as_chunks_mut().0, &self.places[..]);
-        for (pair, place) in draft.pairs.iter().zip(self.pair_places.iter_mut()) {
+        for pair in draft.pairs.iter() {
             let next = &mut next_pairs[pair.gate as usize % STAGE_GATES];
             pairs[*next as usize] = [places[pair.from as usize], places[pair.to as usize]];
-            (*place, *next) = (*next, *next + 1);
+            *next += 1;
         }
         Ok(())
     }
@@ -98,8 +89,8 @@ impl Arranger {
     #[inline(always)]
     pub fn find_groups(&mut self, draft: &Draft, groups: &mut Groups) -> Result<()> {
         let visits = &draft.visits[..];
-        let key_of = |visit: u32| visits[visit as usize].key;
-        order_roots(&mut self.block, &self.order, key_of, draft.key_starts.len(), &mut self.numbers)?;
+        let keys = self.order.iter().map(|&visit| visits[visit as usize].key);
+        order_roots(&mut self.block, keys, draft.key_starts.len(), &mut self.numbers)?;
         self.keys.set_len(draft.keys.len() + SLACK)?;
         let (keys, numbers, mut end) = (&mut self.keys[..], &mut self.numbers[..], 0);
         for (&root, number) in self.block.scaling[0].iter().zip(0..) {
@@ -116,40 +107,22 @@ impl Arranger {
     /// For a block with keys: a root with its key for each group of kept pairs, and a tree of those.
     #[inline(always)]
     pub fn find_tree(&mut self, draft: &Draft, window: &Window) -> Result<()> {
-        self.edges.clear();
-        self.edges.resize(draft.visits.len(), 0)?;
-        let edges = &mut self.edges[..];
-        self.forest.span(edges.len(), &draft.pairs, |number, pair, is_edge| {
-            for (visit, end) in [(pair.from, 2 * number), (pair.to, 2 * number + 1)] {
-                edges[visit as usize] += (EDGE + u64::from(end)) * u64::from(is_edge);
+        let Self { block, trees, keys, key, .. } = self;
+        trees.grow(draft, block.ends.as_chunks().0, &self.places, &mut block.scaling[1])?;
+        order_roots(block, trees.labels.iter().map(|label| label - 1), trees.roots.len(), &mut self.numbers)?;
+        keys.clear();
+        for root in block.scaling[0].iter_mut() {
+            *root = trees.roots[*root as usize];
+            let visit = self.order[*root as usize];
+            if let KeptVisit { path: 0, key, .. } = draft.visits[visit as usize] {
+                let (start, length) = (keys.len(), key::length(draft.packed_key(key), draft.words));
+                copy_at_least(draft.packed_key(key), keys.extend_by(length + SLACK)?, length);
+                keys.truncate(start + length);
+            } else {
+                draft.copy_key(visit, window, key);
+                key::append(key, keys)?;
             }
-        })?;
-        let roots = &self.forest.roots[..];
-        order_roots(&mut self.block, &self.order, |visit| roots[visit as usize], roots.len(), &mut self.numbers)?;
-        self.keys.clear();
-        for root in self.block.scaling[0].iter_mut() {
-            draft.copy_key(*root, window, &mut self.key);
-            key::append(&self.key, &mut self.keys)?;
-            // A root never becomes a leaf.
-            edges[*root as usize] += 2 * EDGE;
-            *root = self.places[*root as usize];
         }
-
-        // Leaves are taken off one by one, so a visit goes before its parent. A leaf's sum is its last edge.
-        let (tree, is_leaf) = (&mut self.block.scaling[1], |edges: u64| edges / EDGE == 1);
-        tree.set_len(edges.len() + 1)?;
-        let (queue, pairs, pair_places) = (&mut tree[..], &draft.pairs[..], &self.pair_places[..]);
-        let (mut count, mut done) = (list(queue, edges.iter().map(|&edges| is_leaf(edges))), 0);
-        while done < count {
-            let (leaf, end) = (queue[done], edges[queue[done] as usize] as u32);
-            let parent = pairs[end as usize / 2].from ^ pairs[end as usize / 2].to ^ leaf;
-            let left = &mut edges[parent as usize];
-            *left -= EDGE + u64::from(end ^ 1);
-            (queue[done], queue[count]) = (2 * pair_places[end as usize / 2] + end % 2, parent);
-            (done, count) = (done + 1, count + usize::from(is_leaf(*left)));
-        }
-        tree.truncate(count);
-        tree.reverse();
         Ok(())
     }
 }
@@ -158,8 +131,7 @@ impl Arranger {
 #[inline(always)]
 fn order_roots(
     block: &mut Block,
-    order: &[u32],
-    group_of: impl Fn(u32) -> u32,
+    mut of_visits: impl Iterator<Item = u32>,
     groups: usize,
     are_new: &mut Buffer<u32>,
 ) -> Result<()> {
@@ -169,8 +141,7 @@ fn order_roots(
     are_new.resize(groups, 1)?;
     let (listed, are_new) = (&mut roots[..], &mut are_new[..]);
     for [_, _, end, roots] in block.parts.as_chunks_mut().0 {
-        for &visit in &order[start..*end as usize] {
-            let group = group_of(visit);
+        for group in of_visits.by_ref().take(*end as usize - start) {
             listed[count] = group;
             count += std::mem::take(&mut are_new[group as usize]) as usize;
         }

@@ -12,6 +12,7 @@ mod requests;
 mod segments;
 mod select;
 mod source;
+mod tree;
 mod waiting;
 
 use serde::{Deserialize, Serialize};
