@@ -108,6 +108,10 @@ pub const LARGE_STAGE_BYTES: u64 = 4 << 10;
 /// What a replay may spend on windows that it need not read again, besides an eighth of its other memory.
 pub const WINDOW_CACHE_BYTES: u64 = 256 << 10;
 
+/// Or this much for each time that one of its stages needs a later one's window, if that is more. It takes about 200 stages
+/// whose outputs all wait long, and reading their windows again and again would then take twenty times all other work.
+pub const WINDOW_BYTES_PER_WAIT: u64 = 16;
+
 /// Up to this many parameters, every rank sums all slopes, which takes one reduction. A longer gradient is dealt out.
 pub const WHOLE_PARAMETERS: usize = 8192;
 

@@ -80,11 +80,6 @@ impl Stages {
         self.outline.len()
     }
 
-    /// Those in which this rank has a part, and perhaps others.
-    pub fn iter(&self) -> impl Iterator<Item = &PlannedStage> {
-        self.rows.iter()
-    }
-
     /// Adds the stage before all others.
     pub fn push(&mut self, stage: PlannedStage) -> Result<()> {
         self.origin.all_gates = self.origin.all_gates.max(stage.end_gate);
@@ -131,6 +126,6 @@ mod tests {
         let mut stages = Stages::new(&Budget::unlimited());
         pushed.iter().for_each(|&stage| stages.push(stage).unwrap());
         assert_eq!(Vec::from_iter((0..stages.len()).map(|place| stages.get(place))), pushed);
-        assert_eq!(Vec::from_iter(stages.iter().map(|row| row.end_gate)), [70, 5, 2, 0]);
+        assert_eq!(Vec::from_iter(stages.rows.iter().map(|row| row.end_gate)), [70, 5, 2, 0]);
     }
 }

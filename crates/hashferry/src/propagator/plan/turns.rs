@@ -2,12 +2,16 @@
 
 use std::sync::Arc;
 
-use super::Stages;
+use super::{Segment, Stages};
 use crate::propagator::data::tables::{Lanes, Tables, Xor};
-use crate::propagator::limits::{STAGE_GATES, WINDOW_CACHE_BYTES};
+use crate::propagator::limits::{STAGE_GATES, WINDOW_BYTES_PER_WAIT, WINDOW_CACHE_BYTES};
 use crate::propagator::window::{Tests, Window};
 use crate::propagator::{Angle, Circuit, Point};
 use crate::{Budget, Reservation, Result};
+
+/// What a stage's turns take beside their tests, and what each of its gates adds.
+const TURNS_BYTES: usize = 288;
+const GATE_BYTES: usize = 32;
 
 /// A number for each gate and each point.
 pub type ByGate<const L: usize> = [Lanes<L>; STAGE_GATES];
@@ -60,7 +64,7 @@ impl Turns {
 
     /// At one point. Each further point adds less than half.
     fn memory_bytes(&self) -> u64 {
-        self.window.tests.memory_bytes() + (32 * self.window.len() + 288) as u64
+        self.window.tests.memory_bytes() + (GATE_BYTES * self.window.len() + TURNS_BYTES) as u64
     }
 }
 
@@ -82,6 +86,8 @@ pub struct TurnCache {
     kept: Vec<(usize, Arc<Turns>)>,
     kept_bytes: u64,
     room_bytes: u64,
+    /// How often a stage needs a later one.
+    waits: u64,
     /// The stages that may keep their tables from one block to the next.
     pub near_stages: usize,
     /// What those tables take.
@@ -92,12 +98,21 @@ pub struct TurnCache {
 impl TurnCache {
     pub fn new(budget: &Budget) -> Self {
         let charge = budget.empty("the gates that terms wait through");
-        Self { kept: Vec::new(), kept_bytes: 0, room_bytes: 0, near_stages: 0, other_bytes: 0, charge }
+        Self { kept: Vec::new(), kept_bytes: 0, room_bytes: 0, waits: 0, near_stages: 0, other_bytes: 0, charge }
+    }
+
+    /// Counts the later stages that the outputs of one wait through.
+    pub fn expect_waits(&mut self, stage: usize, segments: &[Segment]) {
+        self.waits += segments.first().map_or(0, |last| u64::from(last.stage).saturating_sub(stage as u64 + 1));
     }
 
     /// Reserves room for the last so many stages at one point, in proportion to the bytes that the cache serves.
     pub fn make_room(&mut self, circuit: &Circuit, stages: usize, served_bytes: u64) -> Result<()> {
-        let room_bytes = (WINDOW_CACHE_BYTES + served_bytes / 8).min(256 * circuit.gate_count() as u64);
+        let tests_bytes = circuit.words() * size_of::<(usize, [u64; 64])>();
+        let all_bytes = stages * (TURNS_BYTES + tests_bytes) + GATE_BYTES * circuit.gate_count();
+        let waits_bytes = (WINDOW_BYTES_PER_WAIT * self.waits).min(all_bytes as u64);
+        let room_bytes = (WINDOW_CACHE_BYTES + served_bytes / 8).max(waits_bytes);
+        let room_bytes = room_bytes.min(256 * circuit.gate_count() as u64);
         let table_bytes = ((circuit.words() + 2) * size_of::<Tables<Xor>>()) as u64;
         self.room_bytes = self.room_bytes.max(room_bytes);
         self.near_stages = stages.min((served_bytes / 8 / table_bytes) as usize);

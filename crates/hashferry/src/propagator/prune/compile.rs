@@ -157,6 +157,7 @@ fn write_blocks<'a, 'b>(
     let (mut turns, mut lookups, mut gates) = (Vec::new(), None, 0);
     if let Some(Some(distinct)) = &compiler.distinct {
         compiler.shifts.set_shifts(window, u64::MAX)?;
+        cache.expect_waits(stage, segments);
         cache.make_room(circuit, last - stage, 32 * outputs_past(segments, 0) as u64)?;
         let own = Arc::new(Turns::new(window.angles.clone(), window.tests.clone(), &[]));
         let course = Course { circuit, stages: &plan.stages, last, points: &[] };

@@ -78,11 +78,15 @@ impl Replay {
             Some(distinct) => Scaling::Counted(Box::new(Counted::new(budget, distinct.angles))),
             None => Scaling::Keyed(Box::new(Keyed::new(budget, circuit.words())?)),
         };
-        for contents in plan.stages.iter().filter_map(|&stage| plan.open(stage)) {
+        for number in 0..plan.stages.len() {
+            let Some(contents) = plan.open(plan.stage(number)) else { continue };
             most_outputs = most_outputs.max(outputs_past(&contents.segments, 0));
             match &mut scaling {
                 Scaling::Counted(counted) => counted.make_room(contents.table)?,
-                Scaling::Keyed(keyed) => keyed.cache.make_room(circuit, plan.stages.len(), plan.bytes.len() as u64)?,
+                Scaling::Keyed(keyed) => {
+                    keyed.cache.expect_waits(number, &contents.segments);
+                    keyed.cache.make_room(circuit, plan.stages.len(), plan.bytes.len() as u64)?;
+                }
             }
             for packed in contents.blocks {
                 scratch.block.make_room(&packed)?;
