@@ -154,3 +154,15 @@ pub fn long_file() -> Value {
     assert!(job.to_string().len() > 3 << 20);
     job
 }
+
+/// Its 2^19 terms are one class in its last stage, in which only the largest of them asks. A sample misses that one.
+pub fn one_asker_in_a_crowd() -> Value {
+    let mut job = doubling(19);
+    let faint = (0..19).map(|qubit| json!({"pauli": format!("X{qubit}"), "angle": 4.5e-8}));
+    // Pairs of another term let the stages grow long again. It then falls silent.
+    let aside = (0..464).map(|gate| json!({"pauli": "X19", "angle": if gate < 64 { 1e-12 } else { 0.6 }}));
+    job["gates"].as_array_mut().unwrap().splice(0..0, faint.chain(aside));
+    job["observable"].as_array_mut().unwrap().push(json!({"pauli": "Z19", "coefficient": 1.0}));
+    (job["qubits"], job["parameters"], job["min_coefficient"]) = (20.into(), json!([0.6]), 1e-9.into());
+    job
+}

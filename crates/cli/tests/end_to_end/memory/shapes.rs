@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use super::jobs::{Random, doubling};
+use super::jobs::{Random, doubling, one_asker_in_a_crowd};
 use super::{exact_peak_bytes, peak_bytes, solve};
 use crate::support::{Scratch, assert_close};
 
@@ -66,6 +66,11 @@ fn many_parameters() {
         random.share_out_parameters(&mut job, parameters, [300, 500]);
         job
     });
+}
+
+#[test]
+fn a_huge_class_that_one_term_calls_for() {
+    assert_promises(11..12, UNDIVIDED_BYTES, |_| one_asker_in_a_crowd());
 }
 
 #[test]

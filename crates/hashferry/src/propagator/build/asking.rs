@@ -32,27 +32,33 @@ impl Asking {
         self.0.resize((askers.max(FREE_BYTES) / 4).min(u32::MAX.into()) as usize, 0)
     }
 
-    /// Sets it to those of all ranks, unless that is not worth a reduction. All ranks must call it.
-    pub fn gather(&mut self, world: &mut World, survey: &Survey, terms: &Terms, lens: &Lens) -> Result<bool> {
+    /// Sets it to those of all ranks. If that is not worth a reduction, it is left with no words. All ranks must call it.
+    pub fn gather(&mut self, world: &mut World, survey: &Survey, terms: &Terms, lens: &Lens) -> Result<()> {
         let own_share = survey.acted.max(survey.rows / 16) / u64::from(world.size());
         let is_small = survey.askers <= FREE_BYTES.max(BYTES_PER_TERM * own_share);
         if survey.may_pair && (2 * survey.askers > survey.acted || own_share < LEAST_TERMS || !is_small) {
-            return Ok(false);
+            self.0.clear();
+            return Ok(());
         }
         self.start(survey.askers)?;
         if survey.may_pair {
             add_own(self, terms, lens);
             world.all_reduce(&mut self.0, |a, b| a | b)?;
         }
-        Ok(true)
+        Ok(())
+    }
+
+    pub fn if_gathered(&self) -> Option<&Self> {
+        (!self.0.is_empty()).then_some(self)
+    }
+
+    /// Whether it was gathered, and no term of any rank asks.
+    pub fn calls_none(&self) -> bool {
+        self.if_gathered().is_some() && self.0.iter().all(|&word| word == 0)
     }
 
     pub fn age(&mut self) {
         self.0.age();
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.iter().all(|&word| word == 0)
     }
 
     #[inline(always)]

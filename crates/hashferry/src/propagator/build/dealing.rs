@@ -59,6 +59,14 @@ pub fn rank_of(tag: u32, dealing: Option<&Dealing>, processes: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::first_hash;
+
+    #[test]
+    fn a_class_stays_whole_where_its_lowest_bit_parts_two_owners() {
+        let asker = first_hash(2, 3) as u32;
+        assert_eq!(asker & ASKS, ASKS);
+        assert_eq!(rank_of(asker, None, 3), rank_of(asker & !ASKS, None, 3));
+    }
 
     #[test]
     fn few_large_classes_are_dealt_evenly_and_many_small_ones_are_hashed() {

@@ -241,8 +241,9 @@ impl Build {
                 stages,
             ),
         };
+        self.scratch.filter.gather(world, &survey, &self.terms, &self.scratch.lens)?;
         // The classes of one gate are its pairs, so that always goes through.
-        if survey.has_flood && extent.gates > 1 {
+        if survey.has_flood && extent.gates > 1 && !self.scratch.filter.calls_none() {
             self.position.reach.shorten(extent);
             return Ok(());
         }
@@ -317,8 +318,7 @@ impl Build {
         self.position.files_zeros |= setting.is_recorded && FILED_ONE_IN * survey.zeros > survey.rows;
         let (keeping, Scratch { lens, block_maps, filter, exchange, arrivals, .. }) =
             (self.keeping(setting), &mut self.scratch);
-        let asking = filter.gather(world, survey, &self.terms, lens)?.then_some(&*filter);
-        let is_alone = !survey.has_mail && asking.is_some_and(Asking::is_empty);
+        let (asking, is_alone) = (filter.if_gathered(), !survey.has_mail && filter.calls_none());
         let fate = match keeping {
             Keeping::Values => Fate::Dropped { fades_under: setting.fades_under },
             Keeping::Files if !is_alone => Fate::Filed(block_maps),

@@ -48,7 +48,7 @@ pub struct Survey {
     /// It is false only if no term can ask.
     pub may_pair: bool,
     pub has_mail: bool,
-    /// Some class is so large that its rank must not be sent it.
+    /// Some class is so large that its rank must not be sent it. One term that the sample missed could call for it.
     pub has_flood: bool,
     /// Of the stage that was surveyed. A shorter one has other classes.
     pub gates: usize,
@@ -58,7 +58,7 @@ pub struct Survey {
 impl Survey {
     /// Whether a stage of so many gates can go by it.
     pub fn serves(&self, gates: usize) -> bool {
-        !self.has_flood && (self.dealing.is_none() || self.gates == gates)
+        self.gates == gates || !self.has_flood && self.dealing.is_none()
     }
 }
 
@@ -115,7 +115,7 @@ impl Tally {
     pub fn survey(&self, words: usize, lens: &Lens, processes: u32, stage: usize) -> Survey {
         let Self { rows, zeros, acted, askers, .. } = *self;
         let (terms, may_pair) = (rows + self.filed, askers + self.unseen_rows > 0);
-        let has_flood = askers > 0 && self.has_flood(class_limit(terms, words) as f64);
+        let has_flood = self.has_flood(class_limit(terms, words) as f64);
         Survey {
             terms,
             rows,
