@@ -40,7 +40,7 @@ def solve(args: argparse.Namespace, program: str, job: Job, processes: int, numb
         while not done.wait(0.25):
             readings.append(held_bytes())
 
-    place = ["--hosts", args.hosts, "--port", str(args.port + number), "--dir", str(folder)]
+    place = ["--dir", str(folder), *(["--hosts", args.hosts, "--port", str(args.port + number)] if args.hosts else [])]
     threading.Thread(target=watch, daemon=True).start()
     try:
         with job_file(job) as path:
@@ -103,7 +103,7 @@ def report(path: Path) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--report", type=Path, help="runs nothing, and prints the table of this file's runs")
-    parser.add_argument("--hosts", help="as for `hashferry solve`")
+    parser.add_argument("--hosts", help="as for `hashferry solve`; without it, jobs run on this machine")
     parser.add_argument("--programs", nargs="+", default=["new=target/release/hashferry"], metavar="LABEL=PATH")
     parser.add_argument("--jobs", nargs="+", default=["ising-91m"], help="examples, shapes or files")
     parser.add_argument("-n", dest="processes", nargs="+", type=int, default=[512])
@@ -117,8 +117,6 @@ def main() -> int:
     if args.report:
         report(args.report)
         return 0
-    if not args.hosts:
-        parser.error("give --hosts or --report")
     return 0 if run_all(args) else 1
 
 

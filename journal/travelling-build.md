@@ -1,0 +1,138 @@
+# Terms travel, and only zeros are filed
+
+## The problem
+
+Stages made evaluations fast and the build slow: 64% to 86% of a real optimisation, and the peak of memory. Each visit went from its
+term's *home* to its class's rank, was reported back with its key, was looked up in a directory of all terms, and got a reply. That was
+about 540 collectives on `ising-91m`. Counters in that engine gave the work to be done, in millions:
+
+| job | stages, and those given up | rows swept | rows sent | pairs |
+| --- | --: | --: | --: | --: |
+| `ising-91m` | 67, 8 | 262 | 136 | 450 |
+| `lattice-large` | | 275 | 79 | 57 |
+| `hub-large` | 38, 11 | 163 | 68 | 27 |
+| `scrambling-large` | | 199 | 199 | 32 |
+| `chemistry-large` | | 67 | 1 | 3.3 |
+| `wide-large` | | 511 | 79 | 114 |
+| `deep-large` | 687, 160 | | | 97 |
+
+So there are three kinds of job. A Clifford circuit is all pairs and zeros. A lattice is a sweep of terms that are too small to ask. A scrambling
+circuit moves every row in every stage.
+
+Unless a table says otherwise, figures are single runs on a shared virtual machine with Zen 5 cores and no hardware counters, beside other work. Runs
+differ by 10 to 20%, so smaller gains were judged by a function's samples in a profile. [The pruning](pruning.md) has a page of its own.
+
+## The design
+
+[The manual](../docs/stages.md#the-build) describes it. These are the questions that the first probe left open, and how each was settled.
+
+| question | answer | why not the other way |
+| --- | --- | --- |
+| A class proves too large after its terms have left | Arrivals are kept until the stage's one reduction. A failed stage drops what its blocks added, and its terms stay where they went | Stopping one class at a gate would give each class its own stages, in the record and in the replay |
+| A class would flood one rank | The same reduction adds up a sample of the *next* stage's classes in 256 parts | Counting first costs a reduction a stage |
+| A question must not find its own later filing | A term has one notice in a stage's passes, which both asks and files | |
+| Nobody knows in time whether a zero exists | Zeros stay rows until a sample shows one row in eight, and all ranks switch together, for good | Asking about every new term costs 100 ns each, on lattices too, which have no zeros |
+| Cosines in an order that nothing changes | They are applied one stage late, in the next sweep, which reads the row anyway | Leaving them for good makes each called row pay for all the stages that it missed, and 30% of a lattice's rows are called in each |
+
+The reduction could not ride on the next pass. That pass's sweep changes and moves rows, so a late verdict would have two stages to undo.
+
+## What each part gained
+
+**The first version was no faster than the engine that it replaced.** It left holes where rows had gone, kept an undo log, and looked rows up where they
+had landed. A row cost 55 ns to sweep, and 62 ns to fetch into a block: one miss in the cache and the TLB each. On `lattice-large`, in ns a pair:
+
+| change | before | after |
+| --- | --: | --: |
+| maps of 128 keys at once, by byte planes and shuffles | 152 | 76 |
+| bins by length, where a row that leaves trades places with the last | 112 | 52 |
+| arrivals dealt into piles by class, so that a block's rows are in the cache | 87 | 50, and 26 for the piles |
+| scratch freed every fourth stage and not after each, and posts in place of open rounds: time in the kernel | 290 | 180 |
+
+Later changes, each by itself:
+
+| change | job | before | after |
+| --- | --- | --: | --: |
+| separate limits on a stage's gates and on its linked gates | `hub-large`, stages given up | 11 | 7 |
+| a stage set up once, and its gates read without allocating | `chemistry-large` at P = 256 on 12 cores | 1.97 s | 1.75 s |
+| few large classes dealt out by size | `deep-large` at P = 12: build, evaluation | 3.55, 0.42 s | 2.67, 0.30 s |
+| a pass lands in the notices' idle memory, and its frames age | `ising-91m` at P = 512, worst rank | 13.3 MiB | 12.6 MiB |
+
+### How small terms are tested
+
+Both ways are in the product, since wide keys and small ranks cannot pay for the planes' tables. They give the same bits. Builds at P = 12, in seconds:
+
+| | lattice | hub | scrambling | chemistry |
+| --- | --: | --: | --: | --: |
+| one key at a time, a lookup for each nibble | 2.91 | 1.67 | 2.96 | 0.43 |
+| byte planes | 2.56 to 3.07 | 1.48 | 2.64 | 0.31 |
+
+Testing by coset alone was not built. On a lattice a coset holds thousands of classes, so nearly every row would be called.
+
+### Which rows to send
+
+The losing design is in [`experiments/askers-first`](../experiments/askers-first). Build in seconds, and worst rank in MiB, on 12 cores:
+
+| P | way | lattice | hub | scrambling | chemistry |
+| --: | --- | --- | --- | --- | --- |
+| 12 | send every row that a gate acts on | 3.32, 75 | 1.56, 57 | 2.34, 65 | 0.57, 18 |
+| | askers go first | 4.14, 76 | 2.02, 58 | 3.37, 84 | 0.58, 13 |
+| | a gathered filter | 2.56, 63 | 1.51, 47 | 2.54, 68 | 0.32, 9.8 |
+| 256 | send every row | 5.99, 5.7 | 3.21, 5.0 | | 2.18, 2.9 |
+| | askers go first | 6.91, 5.7 | 3.44, 5.1 | | 2.72, 2.4 |
+| | a gathered filter | 4.79, 9.7 | 3.03, 6.4 | | 1.63, 2.3 |
+| | the filter while it is small, and else every row | 5.32, 6.3 | 3.21, 5.0 | | 1.68, 2.3 |
+
+The filter is the fastest, but it does not shrink with P, so the product takes the last row. Askers that go first look at every row twice in this patch,
+which a flag in the row would spare. That is about a sixth of their time, and not enough to win.
+
+## What failed
+
+| tried | result |
+| --- | --- |
+| blocks of 512, 1,024 and 2,048 terms | no difference |
+| passes of over 1 MiB | no faster, and more memory |
+| classes of up to 20,000 and 60,000 terms, where ranks have room | a sixth to a half fewer stages, but as many rows move. Hubbard took 8.9, 10.2 and 9.3 s, and the hub 2.8, 3.2 and 3.1. Only scrambling gained, from 8.6 to 5.9 and 7.2 s |
+| smaller classes on a deep circuit, for balance | no gain, and more memory. Dealing them out did what this should have |
+| a hard limit on classes that grows with a rank's share | little gain, and sizes then depend on P |
+| AVX-512 for the whole build, as the compiler uses it | within the noise on five shapes |
+| skipping askers that an earlier one has paired | within the noise, even on `one-coset` |
+| lookups of zeros as one pipelined loop | 70 ns for 54. A prefetch does not retire until its page is found, and a long loop has only a few in flight |
+| their prefetches in loops of their own | 54 ns again |
+
+Wrong guesses: that the kernel's guard against speculative stores slowed the ranks; that waiting meant imbalance, where one slow virtual core made most of
+it; and several more from profiles of builds without link-time optimisation, in which small functions are not inlined.
+
+## What remains
+
+### Time
+
+| work | measured, ns | least, ns | the limit |
+| --- | --: | --: | --- |
+| sweeping a row: its maps 10, scaling and sorting 10, finding askers 4 | 25 | about 6 | three passes over 21 bytes at 5 GB/s a core, and 100 shuffles for 32 rows |
+| moving a row: frame 6, rings 7, pile 14, bin 21, block 20 | 70 | about 25 | five copies of 24 bytes through memory |
+| a pair in a block, and its record | 55 to 85 | about 25 | 250 instructions |
+| a lookup of a zero 54, growing its table 20, its notice and answer 30 | 100 | about 35 | two dependent misses of 11 ns each, measured alone with 12 cores at it |
+
+No function has over a tenth of a build. The next gain is therefore fewer rows and not faster ones: a sixth to a quarter of the stages of the Hubbard, hub and
+scrambling circuits are given up after their rows have moved, and a scrambling circuit moves six rows for each pair.
+
+### Memory
+
+The aim was 2 MiB and 50 bytes a term, which is 10.5 MiB for `ising-91m` at P = 512. A middling rank holds this at its peak, in KiB:
+
+| process | filed zeros | links | pairs and roots' keys | rows | notices and answers | frame | piles | blocks and the rest |
+| --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 1,580 | 2,864 | 2,592 | 2,456 | 436 | 836 | 552 | 400 | 570 |
+
+What lasts is already 48 bytes a term, and a stage's scratch adds 13. The pruning and the replay stay under 8.2 MiB.
+
+| tried | result |
+| --- | --- |
+| passes of 3, 2 and 1 bytes a term, for 4 | 12.5, 12.7 and 12.1 MiB, for 12.6, with 17, 44 and 110 more rounds. A stage of several passes cannot land them in the notices' memory |
+| classes of 2,560 terms | 3.3 MiB for 3.4 on `ising-10m` at P = 448, and 14 more rounds |
+| a link as its distance from the one before in its group | counted, not built: 32% of the Ising circuit's links are near, which saves 0.4 MiB, and 5% of a lattice's |
+| dropping the bits of a fingerprint that its slot implies | on paper, 5 bits with linear probing, since a term may lie 2,000 slots from its first |
+
+The design that would reach the aim stores no link of a zero. The pruning would keep, for each term that matters, who needs it next, under its
+fingerprint, and look each visit up there. The build's answers would shrink to a bit, and its table to 10 bytes a slot. On paper the peak is then 9.4 MiB, for
+a sixth more time, a quarter more bytes and one more round a stage. It is not built.
