@@ -172,7 +172,7 @@ impl<T: Plain> Buffer<T> {
         // The huge page that holds the last element may reach well past it. That is charged whatever room the mapping
         // has, so that a buffer that was restored never comes to charge more than one that grew from nothing.
         let charge = (need + if huge && old > 0 { HUGE_PAGE_BYTES } else { 0 }) as u64;
-        if charge < self.charge.bytes() {
+        if charge < self.charge.bytes() && need <= old {
             // It has aged, and still has the pages.
             self.paid_len = need / size_of::<T>();
             return Ok(());

@@ -22,7 +22,7 @@ pub const BLOCK_VISITS: usize = 2048;
 pub const MOST_DISTINCT_ANGLES: usize = 8;
 
 /// A stage is cut short once a class holds more than one in so many of all terms, and more than the least below. That
-/// is an eighth of a rank's share at P = 4,096. It is the same at every P, so the stages and their sizes are too.
+/// is an eighth of a rank's share at P = 4,096. It is the same at every P.
 const CLASS_SHARE: u64 = 8 * 4096;
 const LEAST_CLASS_LIMIT: u64 = 5120;
 

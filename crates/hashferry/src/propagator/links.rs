@@ -32,20 +32,18 @@ pub struct Links {
     answers: Buffer<u8>,
     /// That of the stage which is being built.
     open: Row,
-    /// The width of the largest id so far.
-    pub id_bits: u32,
 }
 
 impl Links {
     pub fn new(budget: &Budget) -> Self {
         let (rows, open) = (Buffer::new(budget), Row { start: 0, questions: 0 });
-        Self { rows, known: Buffer::new(budget), answers: Buffer::new(budget), open, id_bits: 0 }
+        Self { rows, known: Buffer::new(budget), answers: Buffer::new(budget), open }
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {
         let (rows, known) = (world.restore("linked stages")?, world.restore::<u8>("known links")?);
         let open = Row { start: known.len() as u64, questions: 0 };
-        Ok(Self { rows, known, answers: world.restore("answered links")?, open, id_bits: 0 })
+        Ok(Self { rows, known, answers: world.restore("answered links")?, open })
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
@@ -83,10 +81,10 @@ impl Links {
         self.open.questions = 0;
     }
 
-    /// Adds the next answers, which are all for one stage.
+    /// Adds the next answers, which are all for one stage and have up to `width` bits.
     #[inline(always)]
-    pub fn push_answers(&mut self, answers: impl ExactSizeIterator<Item = u64>) -> Result<()> {
-        let (start, count, width) = (self.answers.len(), answers.len(), self.id_bits);
+    pub fn push_answers(&mut self, answers: impl ExactSizeIterator<Item = u64>, width: u32) -> Result<()> {
+        let (start, count) = (self.answers.len(), answers.len());
         if count == 0 {
             return Ok(());
         }
@@ -194,7 +192,6 @@ mod tests {
             stages in vec((vec(vec((0..1u64 << 38, 0..40u32, any::<bool>()), 1..9), 1..4), any::<bool>(), 1..9usize), 1..6),
         ) {
             let (mut links, mut expected) = (Links::new(&Budget::unlimited()), Vec::new());
-            links.id_bits = 38;
             for (blocks, asks, at_a_time) in &stages {
                 links.push_block(&[7, 0], 1).unwrap();
                 links.give_up_stage();
@@ -208,7 +205,7 @@ mod tests {
                     all.push(ids);
                 }
                 links.end_stage().unwrap();
-                answers.chunks(*at_a_time).for_each(|some| links.push_answers(some.iter().copied()).unwrap());
+                answers.chunks(*at_a_time).for_each(|some| links.push_answers(some.iter().copied(), 38).unwrap());
                 expected.push(all);
             }
             for blocks in expected.iter().rev() {

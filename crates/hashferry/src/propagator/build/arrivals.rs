@@ -9,6 +9,7 @@ use multiversion::multiversion;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::asking::Asking;
+use super::classes::bucket;
 use super::exchange::malformed;
 use super::row;
 use super::sweep::ASKS;
@@ -178,8 +179,7 @@ impl Arrivals {
 
     /// Sorts the terms that were taken into so many parts by their classes, and keeps their order within each.
     fn split(&mut self, count: usize, parts: &mut Vec<Range<usize>>) -> Result<()> {
-        let part =
-            |arrival: Arrival| ((u64::from(arrival.class().wrapping_mul(0x9E37_79B9)) * count as u64) >> 32) as usize;
+        let part = |arrival: Arrival| bucket(arrival.class(), count);
         parts.resize(count, 0..0);
         self.taken.iter().for_each(|&arrival| parts[part(arrival)].end += 1);
         parts.iter_mut().fold(0, |start, part| start + std::mem::replace(part, start..start).end);
@@ -220,6 +220,7 @@ fn take_pile(arrivals: &mut Arrivals, terms: &mut Terms, pile: usize) -> Result<
 fn keep_asking_classes(arrivals: &mut Buffer<Arrival>, start: usize, asking: &mut Asking) -> Result<()> {
     let (all, mut count) = (&mut arrivals[start..], 0);
     let askers = all.iter().filter(|arrival| arrival.asks()).count();
+    // Too few would be dropped to pay for finding them.
     if 4 * askers >= 3 * all.len() {
         return Ok(());
     }

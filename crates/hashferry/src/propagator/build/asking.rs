@@ -2,6 +2,7 @@
 
 use multiversion::multiversion;
 
+use super::classes::bucket;
 use super::lens::{Lens, Numbers};
 use super::seen::Seen;
 use super::survey::Survey;
@@ -62,11 +63,6 @@ impl Asking {
     }
 
     #[inline(always)]
-    fn word(class: u32, words: usize) -> usize {
-        ((u64::from(class.wrapping_mul(0x9E37_79B9)) * u64::from(words as u32)) >> 32) as usize
-    }
-
-    #[inline(always)]
     fn bits(class: u32) -> u32 {
         let hash = class.wrapping_mul(0x85EB_CA6B);
         1 << (hash >> 27) | 1 << (hash >> 22 & 31) | 1 << (hash >> 17 & 31)
@@ -75,7 +71,7 @@ impl Asking {
     #[inline(always)]
     pub fn fetch(&self, classes: &[u32]) {
         let words = &self.0[..];
-        classes.iter().for_each(|&class| prefetch(words, Self::word(class, words.len())));
+        classes.iter().for_each(|&class| prefetch(words, bucket(class, words.len())));
     }
 
     /// Adds those of some classes that ask.
@@ -83,7 +79,7 @@ impl Asking {
     pub fn add(&mut self, classes: &[u32], asks: &[bool]) {
         let words = &mut self.0[..];
         for (&class, &asks) in classes.iter().zip(asks) {
-            words[Self::word(class, words.len())] |= Self::bits(class) * u32::from(asks);
+            words[bucket(class, words.len())] |= Self::bits(class) * u32::from(asks);
         }
     }
 
@@ -91,7 +87,7 @@ impl Asking {
     #[inline(always)]
     pub fn test(&self, classes: &[u32], flags: &mut [bool]) {
         let (words, mut found) = (&self.0[..], [0; BATCH]);
-        found.iter_mut().zip(classes).for_each(|(found, &class)| *found = Self::word(class, words.len()) as u32);
+        found.iter_mut().zip(classes).for_each(|(found, &class)| *found = bucket(class, words.len()) as u32);
         found[..classes.len()].iter_mut().for_each(|found| *found = words[*found as usize]);
         for ((flag, &class), &found) in flags.iter_mut().zip(classes).zip(&found) {
             *flag &= Self::bits(class) & !found == 0;

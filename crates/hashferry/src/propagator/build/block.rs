@@ -113,16 +113,16 @@ impl Block {
         }
     }
 
-    /// Runs some terms, which are expected to grow to so many. Returns the gate at which they grew past the most, if any.
+    /// Runs some terms, which are expected to grow to so many. Returns false if they grow past the most.
     pub fn run(
         &mut self,
         (terms, arrivals): (&Terms, &[Arrival]),
         gates: &Gates<'_>,
         algebra: &mut dyn Algebra,
         [expected, most]: [usize; 2],
-    ) -> Result<Option<usize>> {
+    ) -> Result<bool> {
         if arrivals.len() > most {
-            return Ok(Some(0));
+            return Ok(false);
         }
         self.index.clear();
         self.index.resize((3 * expected.clamp(arrivals.len(), most)).next_power_of_two(), NONE)?;
@@ -401,7 +401,7 @@ fn pass_gates<'a, const WORDS: usize>(
     gates: &Gates<'a>,
     algebra: &mut dyn Algebra,
     most_terms: usize,
-) -> Result<Option<usize>> {
+) -> Result<bool> {
     let words = if WORDS == 0 { block.words } else { WORDS };
     let course = Course { gates, words, has_first_orders: WORDS == 0 && gates.has_first_orders };
     block.verdicts.resize(gates.shown_terms, false);
@@ -415,7 +415,7 @@ fn pass_gates<'a, const WORDS: usize>(
             block.consult(first, gates.shown_terms.min(block.askers.len() - first), shift, algebra)?;
             block.find_partners(gate, course)?;
             if block.cells.len() > most_terms {
-                return Ok(Some(gate));
+                return Ok(false);
             }
             if block.found.is_empty() {
                 continue;
@@ -428,5 +428,5 @@ fn pass_gates<'a, const WORDS: usize>(
         }
         block.move_on(gate, course);
     }
-    Ok(None)
+    Ok(true)
 }

@@ -13,7 +13,7 @@ use crate::propagator::data::bits::set_bits;
 use crate::propagator::data::key::{KeyMaps, flip};
 use crate::propagator::limits::{BATCH, STAGE_GATES};
 use crate::span::{make_blind, reduced_basis};
-use crate::{Budget, Result};
+use crate::{Budget, Result, owner};
 
 /// The maps of a key in a sweep: the gates that acted on it in the last stage, and those that act in this one; a hash
 /// that is 0 on this stage's shifts; and how much of each shift is in the key.
@@ -25,6 +25,12 @@ pub const COORDINATES: usize = 3;
 /// 2^32 over the golden ratio. Its multiples lie more evenly than random numbers do, so a class that every stage has
 /// comes to each rank about as often, at any P.
 const GOLDEN_TURN: u32 = 0x9E37_79B9;
+
+/// Which of so many buckets a class falls into, by all of its bits. Its rank and its pile each go by only a few.
+#[inline(always)]
+pub fn bucket(class: u32, buckets: usize) -> usize {
+    owner(class.wrapping_mul(GOLDEN_TURN), buckets as u32) as usize
+}
 
 /// Spreads a word's bits, one to one.
 #[inline(always)]

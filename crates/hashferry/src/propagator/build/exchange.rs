@@ -41,11 +41,22 @@ pub struct Exchange {
     room: Buffer<u8>,
 }
 
-/// The answers that a pass brings.
+/// The answers that a pass brings, rank by rank, and where each rank's end.
 struct Awaited<'a> {
     ends: &'a [u32],
     bytes: &'a mut [u8],
     arrived_bytes: usize,
+}
+
+impl<'a> Awaited<'a> {
+    /// Makes room for an answer from the rank of each question.
+    fn new(asked: &[u32], packing: Packing, ends: &'a mut [u32], bytes: &'a mut Buffer<u8>) -> Result<Self> {
+        ends.fill(0);
+        asked.iter().for_each(|&rank| ends[rank as usize] += packing.visit_bytes as u32);
+        (1..ends.len()).for_each(|rank| ends[rank] += ends[rank - 1]);
+        bytes.set_len(asked.len() * packing.visit_bytes)?;
+        Ok(Self { ends, bytes, arrived_bytes: 0 })
+    }
 }
 
 impl Exchange {
@@ -91,7 +102,8 @@ impl Exchange {
         }
     }
 
-    /// Returns whether another pass follows.
+    /// Sends the rows that the sweep has listed, some of the notices, and the answers to the last pass's questions. Returns
+    /// whether another pass follows.
     fn pass(
         &mut self,
         world: &mut World,
@@ -109,15 +121,8 @@ impl Exchange {
             cargo.mail.unsent.clear();
         }
 
-        let (ends, visit_bytes) = (&mut self.counts[..], cargo.packing.visit_bytes);
-        ends.fill(0);
-        cargo.mail.asked[..awaited].iter().for_each(|&rank| ends[rank as usize] += visit_bytes as u32);
-        ends.iter_mut().fold(0, |start, end| {
-            *end += start;
-            *end
-        });
-        self.answers.set_len(awaited * visit_bytes)?;
-        let mut answers = Awaited { ends, bytes: &mut self.answers, arrived_bytes: 0 };
+        let mut answers =
+            Awaited::new(&cargo.mail.asked[..awaited], cargo.packing, &mut self.counts, &mut self.answers)?;
         let goes_on = if cargo.mail.unsent.is_empty() {
             // The notices' memory is idle until the blocks run, and about as large as what arrives.
             cargo.mail.unsent.trade(&mut self.room);
@@ -127,7 +132,7 @@ impl Exchange {
         } else {
             post.send(|source, lane| read_lane(cargo, &mut answers, source, lane))?
         };
-        if answers.arrived_bytes != awaited * visit_bytes {
+        if answers.arrived_bytes != answers.bytes.len() {
             return Err(malformed());
         }
         cargo.mail.flush(cargo.packing)?;
@@ -152,6 +157,7 @@ pub fn malformed() -> Error {
     Error::Malformed("what arrived for a stage is not what its sender could have sent".into())
 }
 
+/// Sets the cursors to the lanes' sizes, and the counts to their notices.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn measure<'a>(exchange: &mut Exchange, cargo: &Cargo<'a>, notices: &[Notice]) {
     let (sizes, counts, packing) = (&mut exchange.cursors[..], &mut exchange.counts[..], cargo.packing);
@@ -255,7 +261,7 @@ fn record_answers<'a>(exchange: &mut Exchange, cargo: &mut Cargo<'a>, count: usi
             load(bytes, start as usize) & low_bits(8 * visit_bytes as u32)
         },
     );
-    cargo.links.push_answers(answers)?;
+    cargo.links.push_answers(answers, cargo.packing.visit_bits)?;
     cargo.mail.asked.copy_within(count.., 0);
     cargo.mail.asked.truncate(cargo.mail.asked.len() - count);
     Ok(())

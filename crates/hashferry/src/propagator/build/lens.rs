@@ -121,6 +121,7 @@ impl Lens {
 
     /// Like [`look`](Self::look), but by planes that were [shown](Self::show) the maps if that is quicker.
     pub fn glance(&self, planes: Option<&mut Planes>, terms: &Terms, bin: &Bin, seen: &mut Seen) {
+        // About the instructions that one key's lookups take, by its bytes that are not 0.
         let cost = 40 + 14 * (bin.row_bytes - terms.key_at - self.words);
         match planes.filter(|planes| planes.cost() * seen.len.next_multiple_of(super::planes::ROWS) < cost * seen.len) {
             Some(planes) => look_at_planes(self, planes, terms.key_at, bin, seen),

@@ -63,7 +63,6 @@ use self::terms::Terms;
 pub use self::threshold::Threshold;
 use self::work::{Bounds, Work};
 use super::Point;
-use super::data::bits::width_of;
 use super::data::key::KeyMaps;
 use super::limits::{self, AGING_STAGES, FILED_ONE_IN, STAGE_GATES, class_limit, fewer_if_wide};
 use super::record::{Ids, Record, Stage};
@@ -223,7 +222,7 @@ impl Build {
 
     /// Builds the next stage, or finds out that it must be shorter.
     pub fn step(&mut self, world: &mut World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<()> {
-        let (first, stages) = (self.gates_done(), self.stages());
+        let (first, stages, words) = (self.gates_done(), self.stages(), self.terms.words);
         if !(std::mem::take(&mut self.scratch.has_looked_ahead) && self.scratch.lens.is_within(self.position.reach)) {
             let (last, next) = (self.owed(setting)?, setting.rotations_from(first)?);
             self.scratch.lens.move_to(&last, next, self.position.reach, stages, setting.threshold);
@@ -234,12 +233,7 @@ impl Build {
         }
         let survey = match self.position.survey.take().filter(|survey| survey.serves(extent.gates)) {
             Some(survey) => survey,
-            None => self.tally(world, setting, Tally::new())?.survey(
-                self.terms.words,
-                &self.scratch.lens,
-                world.size(),
-                stages,
-            ),
+            None => self.tally(world, setting, Tally::new())?.survey(words, &self.scratch.lens, world.size(), stages),
         };
         self.scratch.filter.gather(world, &survey, &self.terms, &self.scratch.lens)?;
         // The classes of one gate are its pairs, so that always goes through.
@@ -248,17 +242,14 @@ impl Build {
             return Ok(());
         }
         let bounds = Bounds {
-            class_terms: class_limit(survey.terms, self.terms.words),
-            block_terms: limits::block_terms(
-                algebra.block_terms(),
-                survey.terms / u64::from(world.size()),
-                self.terms.words,
-            ),
+            class_terms: class_limit(survey.terms, words),
+            block_terms: limits::block_terms(algebra.block_terms(), survey.terms / u64::from(world.size()), words),
         };
         self.move_terms(world, setting, &survey, algebra)?;
         let (start, ends) = (self.record.bytes.len() as u64, self.terms.ends());
         let own = self.run_blocks(world, setting, bounds, algebra)?;
 
+        // One reduction brings the verdict and surveys the next stage, so that is taken to be as long as it could be.
         let (lens, reach) = (&mut self.scratch.lens, self.position.reach.at_best(extent));
         let last = std::mem::take(&mut lens.next);
         lens.move_to(&last, setting.rotations_from(first + extent.gates)?, reach, stages + 1, setting.threshold);
@@ -330,14 +321,12 @@ impl Build {
         if is_alone {
             exchange.sweep.finish_alone(&mut self.terms, &rules, algebra, &mut self.mail.unsent)?;
         } else {
-            let packing = Packing::new(world.size(), self.position.largest_visit);
-            self.record.links.id_bits = width_of(self.position.largest_visit);
             let mut cargo = Cargo {
                 terms: &mut self.terms,
                 mail: &mut self.mail,
                 links: &mut self.record.links,
                 arrivals,
-                packing,
+                packing: Packing::new(world.size(), self.position.largest_visit),
                 dealing: survey.dealing.as_ref(),
             };
             let pass_bytes = limits::pass_bytes(survey.terms / u64::from(world.size()));
@@ -360,6 +349,7 @@ impl Build {
             let gates = Gates::new(lens, block_maps, &self.terms, algebra);
             let (terms, record, notices) = (&mut self.terms, &mut self.record, &mut self.mail.unsent);
             let mut sink = Sink { terms, record, notices, ids: Ids::of(world), keeping, visits: 0, pairs: 0 };
+            // A stage of one gate cannot be shortened, so it has no limit.
             let bounds = if gates.sines.len() == 1 { Bounds { class_terms: u64::MAX / 2, ..bounds } } else { bounds };
             own.largest_class = work.run(arrivals, &gates, algebra, bounds, &mut sink)?;
             (own.visits, own.pairs) = (sink.visits, sink.pairs);
@@ -418,14 +408,12 @@ impl Build {
         let Self { position, mut terms, mut mail, mut record, scratch } = self;
         let Scratch { mut exchange, mut arrivals, .. } = { scratch };
         if let Some(survey) = position.survey.filter(|survey| survey.has_mail) {
-            let packing = Packing::new(world.size(), position.largest_visit);
-            record.links.id_bits = width_of(position.largest_visit);
             let mut cargo = Cargo {
                 terms: &mut terms,
                 mail: &mut mail,
                 links: &mut record.links,
                 arrivals: &mut arrivals,
-                packing,
+                packing: Packing::new(world.size(), position.largest_visit),
                 dealing: None,
             };
             // The second run brings the answers to the first one's last pass.

@@ -63,6 +63,7 @@ pub struct Packing {
     /// Those of the fingerprint that are left in the high word.
     pub print_bits: u32,
     pub high_bytes: usize,
+    pub visit_bits: u32,
     pub visit_bytes: usize,
 }
 
@@ -74,6 +75,7 @@ impl Packing {
             processes: processes.into(),
             print_bits,
             high_bytes: high_bytes as usize,
+            visit_bits,
             visit_bytes: visit_bytes as usize,
         }
     }

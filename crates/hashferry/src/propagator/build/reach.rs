@@ -14,7 +14,7 @@ pub const HALVINGS: u32 = 4;
 const GATES_PER_GAINED: usize = 12;
 
 /// The gates of a stage, and those of its largest linked set.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Extent {
     pub gates: usize,
     pub linked: usize,

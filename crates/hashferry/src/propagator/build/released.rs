@@ -44,7 +44,7 @@ pub fn restore(world: &mut World, words: usize) -> Result<Option<(Position, Term
 }
 
 /// The rows of a propagation afresh. Those that the release stored come in its order, so that a finished propagation sums
-/// to the bits that it has reported. They have their numbers in place of visits, where any other has 0.
+/// to the bits that it has reported. They have their numbers in place of visits. A row that a block has written has 0.
 pub fn in_stored_order(terms: &Terms) -> impl Iterator<Item = &[u8]> {
     let (mut taken, mut bin) = (vec![0; terms.bins.len()], 0);
     std::iter::from_fn(move || {

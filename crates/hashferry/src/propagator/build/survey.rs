@@ -134,7 +134,9 @@ impl Tally {
     fn has_flood(&self, limit: f64) -> bool {
         let parts = self.acted_by_part.map(f64::from);
         let mean = parts.iter().sum::<f64>() / PARTS as f64;
+        // The standard deviation, from the mean absolute one, which a single flood raises far less.
         let deviation = 1.25 * parts.iter().map(|part| (part - mean).abs()).sum::<f64>() / PARTS as f64;
+        // Classes within the limit give a deviation of that root at most.
         let chance = 6.0 * deviation.min((mean * limit).sqrt());
         parts.iter().any(|&part| part > mean + chance + FLOOD_CLASSES * limit)
     }

@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use super::arrivals::{Arrival, Arrivals};
 use super::block::Block;
+use super::classes::bucket;
 use super::gates::Gates;
 use super::reach::HALVINGS;
 use super::report::{Reporter, Sink};
 use crate::propagator::Algebra;
 use crate::{Budget, Buffer, Result};
 
-/// The counters by which most classes are seen to be smaller than that.
+/// A block's classes are counted in so many buckets, which shows without sorting that most of them are small.
 const COUNTERS: usize = 256;
 
 /// What a stage is held to.
@@ -43,7 +44,9 @@ impl Work {
         sink: &mut Sink<'_>,
     ) -> Result<u64> {
         let most = (bounds.class_terms as usize).max(2 * bounds.block_terms);
-        let (mut taken, mut grown, mut parts, mut largest) = (1, 4, Vec::new(), 0);
+        // The terms that blocks have taken and those that they grew to, from a first guess of four for one.
+        let (mut taken, mut grown) = (1, 4);
+        let (mut parts, mut largest) = (Vec::new(), 0);
         while largest <= bounds.class_terms {
             let Some(places) = parts.pop() else {
                 match arrivals.take_some(sink.terms, (bounds.block_terms * taken / grown).max(1), &mut parts)? {
@@ -52,8 +55,7 @@ impl Work {
                 }
             };
             let own = &mut arrivals.taken[places.clone()];
-            let overflow = self.block.run((sink.terms, own), gates, algebra, [own.len() * grown / taken, most])?;
-            if overflow.is_some() {
+            if !self.block.run((sink.terms, own), gates, algebra, [own.len() * grown / taken, most])? {
                 match halve(own, places) {
                     Some([first, second]) => parts.extend([second, first]),
                     None => largest = u64::MAX,
@@ -79,7 +81,7 @@ impl Work {
         if classes.len() as u64 <= least {
             return Ok(0);
         }
-        let counter = |class: u32| (class.wrapping_mul(0x9E37_79B9) >> 24) as usize % COUNTERS;
+        let counter = |class: u32| bucket(class, COUNTERS);
         classes.iter().for_each(|&class| counts[counter(class)] += 1);
         if counts.iter().all(|&count| u64::from(count) <= least) {
             return Ok(0);
