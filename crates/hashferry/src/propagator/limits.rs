@@ -105,6 +105,12 @@ pub fn turn_bytes(terms: u64, processes: u32) -> u64 {
 pub const FEW_VISITS: u64 = 1 << 18;
 pub const LARGE_STAGE_BYTES: u64 = 4 << 10;
 
+/// Such a rank frees each array of a block with more visits than this as soon as it is used up. All together, those of the
+/// largest class take over 1 MiB.
+pub fn large_block_visits(record_visits: u64) -> usize {
+    if record_visits < FEW_VISITS { BLOCK_VISITS } else { usize::MAX }
+}
+
 /// What a replay may spend on windows that it need not read again, besides an eighth of its other memory.
 pub const WINDOW_CACHE_BYTES: u64 = 256 << 10;
 

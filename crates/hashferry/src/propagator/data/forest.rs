@@ -31,6 +31,12 @@ impl Forest {
         Self { roots: Buffer::new(budget), paths: Buffer::new(budget), bridges: Buffer::new(budget) }
     }
 
+    pub fn release(&mut self) {
+        self.roots.release();
+        self.paths.release();
+        self.bridges.release();
+    }
+
     /// Finds only the roots.
     pub fn grow(&mut self, visits: usize, pairs: &[Pair]) -> Result<()> {
         self.join::<false>(visits, pairs).map(|()| self.flatten::<false>())

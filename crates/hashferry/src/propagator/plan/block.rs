@@ -50,6 +50,10 @@ impl Block {
         [&mut self.parts, &mut self.runs, &mut self.ends, first, second]
     }
 
+    pub fn release(&mut self) {
+        self.columns().into_iter().for_each(Buffer::release);
+    }
+
     /// `keys` are those of the roots, packed.
     #[inline(always)]
     pub fn pack(&mut self, keys: &[u8], bytes: &mut Buffer<u8>) -> Result<()> {

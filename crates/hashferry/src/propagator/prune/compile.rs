@@ -29,6 +29,8 @@ pub struct Target<'a> {
     pub circuit: &'a Circuit,
     pub window: &'a Window,
     pub ids: Ids,
+    /// A block with more visits frees each array as soon as it is used up.
+    pub large_visits: usize,
     pub plan: &'a mut Plan,
     pub inputs: &'a mut u64,
     pub requests: &'a mut Requests,
@@ -170,7 +172,10 @@ fn write_blocks<'a, 'b>(
     let (mut next_places, first_sent) = (starts(segments), outputs_past(segments, last - 1));
     while !draft.visits.is_empty() {
         arranger.sort(draft, segment_of, segments.len(), stage)?;
-        let visits = &draft.visits[..];
+        let (visits, is_large) = (&draft.visits[..], draft.visits.len() > target.large_visits);
+        if is_large {
+            draft.pairs.release();
+        }
         for part in arranger.block.parts() {
             let (order, first) = (&arranger.order[part.visits], *target.inputs);
             let earlier = order[..part.fed].iter().map(|&visit| visits[visit as usize].earlier);
@@ -200,12 +205,19 @@ fn write_blocks<'a, 'b>(
         gates = arranger.block.runs().fold(gates, |gates, (gate, _)| gates | 1 << gate);
         if let Some(lookups) = &mut lookups {
             arranger.find_groups(draft, groups)?;
+            if is_large {
+                draft.visits.release();
+            }
             counter.count(&arranger.block, groups, lookups, segments, stage)?;
             counter.rewrite(&mut arranger.block, &turns)?;
         } else {
             arranger.find_tree(draft, window)?;
         }
         arranger.block.pack(&arranger.keys, &mut plan.bytes)?;
+        if is_large {
+            arranger.block.release();
+            counter.release();
+        }
         draft.clear();
         source(draft, target.requests)?;
     }

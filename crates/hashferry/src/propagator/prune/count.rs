@@ -73,6 +73,12 @@ impl Counter {
         self.dictionaries[1].look_up(of_outputs, &mut block.scaling[1])
     }
 
+    /// Frees the arrays of a block.
+    pub fn release(&mut self) {
+        self.counts.release();
+        self.masks.release();
+    }
+
     /// Appends the stage's table.
     pub fn pack(&mut self, distinct: &DistinctAngles, bytes: &mut Buffer<u8>) -> Result<()> {
         self.dictionaries.iter_mut().try_for_each(|dictionary| dictionary.pack(distinct, bytes))

@@ -26,7 +26,7 @@ use self::requests::{Requests, User};
 use self::select::Selector;
 use self::waiting::Waiting;
 use super::build::Build;
-use super::limits::{FEW_VISITS, LARGE_STAGE_BYTES, LEAST_TURN_BYTES, turn_bytes};
+use super::limits::{FEW_VISITS, LARGE_STAGE_BYTES, LEAST_TURN_BYTES, large_block_visits, turn_bytes};
 use super::plan::{LOCAL_EXIT, NO_EXIT, Plan, PlannedStage};
 use super::record::{Ids, Record};
 use super::window::Window;
@@ -145,8 +145,9 @@ impl Prune {
         let (kept, first_sent) = self.compile(world, circuit, algebra)?;
         stage.end = self.plan.bytes.len() as u64;
         self.record.pop();
-        // A rank with little memory frees the scratch of its blocks before the rounds take theirs.
-        if stage.end - start > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS {
+        // A rank with little memory frees the scratch of its blocks before the round takes its own, and then that.
+        let is_freed = stage.end - start > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS;
+        if is_freed {
             self.selector = Selector::new(world.budget());
             self.users.release();
             self.compiler.release_scratch(world.budget());
@@ -163,6 +164,11 @@ impl Prune {
                 stage.exit = self.retain(world, &route, first_sent)?.0;
             }
         }
+        if is_freed {
+            (self.requests, self.compiler.exits) = (Requests::new(world), Exits::new(world.budget()));
+            self.targets.release();
+            world.release_scratch();
+        }
         self.plan.stages.push(stage)
     }
 
@@ -174,6 +180,8 @@ impl Prune {
         let (last, window) = (stage + 1 + plan.stages.len(), &Window::load(circuit, recorded.gates())?);
         waiting.take(recorded.first_visit as usize..(recorded.first_visit + recorded.visits) as usize, users)?;
         let mut segments = compiler.segment_of.find(|| users.iter().map(|user| user.stage()))?;
+        let large_visits = large_block_visits(recorded.first_visit);
+        selector.large_visits = large_visits;
         let (mut selection, mut pieces) = (source::of_last_stage(record, users, selector), Pieces::new(world.budget()));
         let mut kept = Kept { has_pieces: true, has_requests: true, is_local: false };
         // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
@@ -199,7 +207,7 @@ impl Prune {
             Ok(())
         };
         let (ids, inputs) = (Ids::of(world), &mut position.inputs);
-        let mut target = Target { stage, last, circuit, window, ids, plan, inputs, requests, algebra };
+        let mut target = Target { stage, last, circuit, window, ids, large_visits, plan, inputs, requests, algebra };
         Ok((kept, compiler.compile(segments, &mut source, &mut target)?))
     }
 

@@ -31,6 +31,8 @@ pub struct Selector {
     listed: Buffer<u32>,
     /// For each root its key's number in the draft, and then for each kept visit its place there.
     places: Buffer<u32>,
+    /// A block with more visits frees each array as soon as it is used up.
+    pub large_visits: usize,
 }
 
 impl Selector {
@@ -44,6 +46,7 @@ impl Selector {
             forest: Forest::new(budget),
             listed: Buffer::new(budget),
             places: Buffer::new(budget),
+            large_visits: usize::MAX,
         }
     }
 
@@ -142,6 +145,9 @@ fn select<'a>(
         return Ok(&[]);
     }
     let keys = block.unpack(&mut selector.pairs, &mut selector.are_new, &mut selector.places)?;
+    if users.len() > selector.large_visits {
+        selector.places.release();
+    }
     selector.forest.grow_with_paths(users.len(), &selector.pairs)?;
     selector.first_kept = selector.pairs.len();
     selector.keep_pairs();
@@ -173,9 +179,19 @@ fn append(selector: &mut Selector, keys: &[u8], users: &[User], draft: &mut Draf
         *to = KeptVisit { earlier: earlier[visit], user: users[visit], path: paths[visit], key };
     }
     kept.iter().zip(first..).for_each(|(&visit, place)| places[visit as usize] = place);
+    if count > selector.large_visits {
+        selector.earlier.release();
+        selector.listed.release();
+        selector.are_new.release();
+        selector.forest.release();
+    }
     let pairs = &selector.pairs[selector.first_kept..];
     for (to, pair) in draft.pairs.extend_by(pairs.len())?.iter_mut().zip(pairs) {
         *to = Pair { from: places[pair.from as usize], to: places[pair.to as usize], gate: pair.gate };
+    }
+    if count > selector.large_visits {
+        selector.pairs.release();
+        selector.places.release();
     }
     Ok(())
 }
