@@ -29,6 +29,7 @@ class Builds:
         self.fields = job if isinstance(job, Mapping) else json.loads(Path(job).read_text(encoding="utf-8-sig"))
         self.cutoff = float(self.fields.get("min_coefficient") or 0)
         self._known: dict[bytes, Sample] = {}
+        self._latest: Sample | None = None
         self._has_ranks = True
 
     def _launch(self, job: str | os.PathLike[str] | Mapping[str, Any], name: str) -> PauliJob:
@@ -42,7 +43,7 @@ class Builds:
         if self.fields.get("min_coefficient") is None:
             return
         self.count += 1
-        self._known.clear()
+        self._known, self._latest = {}, None
         keeps_ranks, self._has_ranks = self._has_ranks and self._dir is None, False
         if keeps_ranks:
             self.job.rebuild(point, **floor)
@@ -54,7 +55,10 @@ class Builds:
         self._has_ranks = True
 
     def replay(self, point: Vector) -> Sample:
-        return Sample(point, *self.job(point))
+        # A search ends at its last replay as a rule, and the next step starts from there.
+        if self._latest is None or not np.array_equal(point, self._latest.point):
+            self._latest = Sample(point, *self.job(point))
+        return self._latest
 
     def at(self, point: Vector) -> Sample:
         """A replay that may be asked for again."""

@@ -214,7 +214,8 @@ class Walk:
         terms need a high floor, and they show as a parameter whose slope hardly follows it.
         """
         fields, cutoff = self.builds.fields, self.builds.cutoff
-        change = self.builds.at(point + self.nudge).slopes - self.builds.at(point).slopes
+        here = self.builds.at(point)
+        change = self.builds.at(point + self.nudge).slopes - here.slopes
         path = math.sqrt(2 * self.tolerance) * math.sqrt(np.abs(change / self.nudge).min()) / HIDDEN_PATHS
         needed = max(cutoff / path if path else math.inf, 2 * math.sqrt(cutoff / largest_coefficient(fields)))
         return float(max(fields.get("slope_floor") or 0, min(needed, CONFIRMING_FLOOR)))
