@@ -47,7 +47,7 @@ into the notes when its build is left, so that a later launch can say `ready` wi
 
 A floor given in a line first held for all later builds. The last build of each optimisation needs the job's own floor again, and so started new ranks.
 
-About 150 ranks were killed at random times in streams of 8 builds and their points: with and without `check`, commits, a kept folder and three machines.
+About 190 ranks were killed at random times in streams of 8 builds and their points: with and without `check`, commits, a kept folder and three machines.
 Each stream had the lines of an undisturbed one.
 
 ## What failed
