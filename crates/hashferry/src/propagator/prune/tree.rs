@@ -95,3 +95,39 @@ impl Sweep<'_> {
         of_from | of_to == 0
     }
 }
+
+#[cfg(test)]
+proptest::proptest! {
+    #![proptest_config(proptest::prelude::ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(7),
+        ..Default::default()
+    })]
+
+    /// Visits have one of three keys, and so few pairs that most of those are split.
+    #[test]
+    fn each_group_gets_one_root_and_parents_come_first(
+        joins in proptest::collection::vec((0..20u32, 1..20u32, 0..3u32), 0..90),
+    ) {
+        use super::piece::KeptVisit;
+        let (budget, places) = (Budget::unlimited(), Vec::from_iter(0..60));
+        let mut draft = Draft::new(&budget, 1);
+        draft.key_starts.set_len(3).unwrap();
+        for key in places.iter().map(|visit| visit % 3) {
+            draft.visits.push(KeptVisit { key, ..zerocopy::FromZeros::new_zeroed() }).unwrap();
+        }
+        let pairs = Vec::from_iter(joins.iter().map(|&(a, step, key)| [3 * a + key, 3 * ((a + step) % 20) + key]));
+        let (mut trees, mut edges) = (Trees::new(&budget), Buffer::new(&budget));
+        trees.grow(&draft, &pairs, &places, &mut edges).unwrap();
+
+        let mut labels = [0; 60];
+        trees.roots.iter().zip(1..).for_each(|(&root, label)| labels[root as usize] = label);
+        for &end in edges.iter() {
+            let [child, parent] = [end, end ^ 1].map(|end| pairs.as_flattened()[end as usize] as usize);
+            assert!(labels[child] == 0 && labels[parent] != 0);
+            labels[child] = labels[parent];
+        }
+        assert_eq!(labels[..], trees.labels[..]);
+        assert!(pairs.iter().all(|&[from, to]| labels[from as usize] == labels[to as usize]));
+        assert!(pairs.iter().all(|&[from, _]| labels[from as usize] != 0));
+    }
+}

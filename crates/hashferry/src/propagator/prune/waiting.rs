@@ -122,3 +122,35 @@ impl Waiting {
         self.add(&earlier)
     }
 }
+
+#[cfg(test)]
+proptest::proptest! {
+    #![proptest_config(proptest::prelude::ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(6),
+        cases: 48,
+        ..Default::default()
+    })]
+
+    /// Each stage asks for every so-manyth of the earlier visits that nobody has asked for.
+    #[test]
+    fn each_visit_gets_the_user_that_asked_for_it(
+        stages in proptest::collection::vec((0..30_000usize, 1..40usize), 1..12),
+    ) {
+        let (budget, mut left) = (Budget::unlimited(), stages.iter().map(|stage| stage.0).sum::<usize>());
+        let (mut waiting, mut users) = (Waiting::new(&budget, left as u64).unwrap(), Buffer::new(&budget));
+        let mut expected = vec![User::NOBODY; left];
+        for (stage, (visits, stride)) in (1..).zip(stages) {
+            let mut requests = Vec::new();
+            for visit in (0..left).rev().step_by(stride) {
+                if expected[visit] == User::NOBODY {
+                    expected[visit] = zerocopy::transmute!(stage << 40 | visit as u64);
+                    requests.push(Request { visit: visit as u32, user: expected[visit] });
+                }
+            }
+            waiting.add(&requests).unwrap();
+            waiting.take(left - visits..left, &mut users).unwrap();
+            left -= visits;
+            assert!(users[..] == expected[left..][..visits]);
+        }
+    }
+}
