@@ -70,17 +70,18 @@ impl Dictionary {
         Self { entries: Buffer::new(budget), places: Buffer::new(budget) }
     }
 
-    /// The place that has these counts, or would have them.
     #[inline(always)]
+    fn first_place(places: &[u32], counts: u64) -> usize {
+        ((counts ^ counts >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) as usize & (places.len() - 1)
+    }
+
+    /// The place that has these counts, or would have them.
     fn place(places: &[u32], entries: &[u64], counts: u64) -> usize {
-        let mut place = ((counts ^ counts >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) as usize;
-        loop {
-            place &= places.len() - 1;
-            if entries.get((places[place] as usize).wrapping_sub(1)).is_none_or(|&entry| entry == counts) {
-                return place;
-            }
-            place += 1;
+        let mut place = Self::first_place(places, counts);
+        while entries.get((places[place] as usize).wrapping_sub(1)).is_some_and(|&entry| entry != counts) {
+            place = (place + 1) & (places.len() - 1);
         }
+        place
     }
 
     /// Sets the entry of each of `all_counts`.
@@ -88,14 +89,20 @@ impl Dictionary {
     pub fn look_up(&mut self, all_counts: &[u64], numbers: &mut Buffer<u32>) -> Result<()> {
         numbers.set_len(all_counts.len())?;
         self.make_room()?;
-        for (&counts, number) in all_counts.iter().zip(numbers.iter_mut()) {
-            let place = Self::place(&self.places, &self.entries, counts);
-            *number = match self.places[place] {
+        let mut rest = all_counts.iter().zip(numbers.iter_mut());
+        loop {
+            let (places, entries) = (&self.places[..], &self.entries[..]);
+            let missed = rest.find_map(|(&counts, number)| {
+                *number = places[Self::first_place(places, counts)].wrapping_sub(1);
+                (entries.get(*number as usize) != Some(&counts)).then_some((counts, number))
+            });
+            let Some((counts, number)) = missed else { return Ok(()) };
+            let place = Self::place(places, entries, counts);
+            *number = match places[place] {
                 0 => self.insert(place, counts)?,
                 entry => entry - 1,
             };
         }
-        Ok(())
     }
 
     #[cold]

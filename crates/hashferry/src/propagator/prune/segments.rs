@@ -46,14 +46,20 @@ impl SegmentMap {
         self.places.clear();
         self.places.resize(places, VACANT)?;
         let (table, mut used) = (&mut self.places[..], 0);
-        stages.for_each(|stage| {
-            if 2 * used <= places {
-                let segment = &mut table[place(table, stage as u32)];
-                used += usize::from(segment.visits == 0);
-                *segment = Segment { stage: stage as u32, visits: segment.visits + 1 };
+        for stage in stages {
+            let first = &mut table[stage & (places - 1)];
+            if first.stage == stage as u32 {
+                first.visits += 1;
+                continue;
             }
-        });
-        Ok(2 * used <= places)
+            let segment = &mut table[place(table, stage as u32)];
+            used += usize::from(segment.visits == 0);
+            *segment = Segment { stage: stage as u32, visits: segment.visits + 1 };
+            if 2 * used > places {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
 
