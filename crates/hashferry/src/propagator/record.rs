@@ -1,7 +1,7 @@
 //! What the build leaves of each stage for the pruning.
 //!
 //! A rank's visits are numbered through all stages, and a visit's *id* is its number times P, plus the rank, plus 1.
-//! A stage's record is its blocks, and then for each visit the id of the same term's visit before, if it had one.
+//! A stage's record is its blocks, and its [`Links`] to the same terms' visits before.
 //! A block's visits are numbered as its pairs first name them. So it has the pairs of each gate, a bit for each end that
 //! names a new visit, a column of the other ends, and then the key of each group's root.
 
@@ -27,7 +27,7 @@ pub struct Stage {
     /// This rank's.
     pub first_visit: u64,
     pub visits: u64,
-    /// Where its blocks start, and where the earlier visits do.
+    /// Where its blocks start and end.
     pub start: u64,
     pub links_start: u64,
 }
