@@ -1,5 +1,6 @@
 //! `time-plain-tcp HOST,HOST,... MACHINE PORT REPEATS VALUES...`, run once on each host, prints the milliseconds in
-//! which all hosts send all others their share of so many 8-byte values, in one, two and three hops.
+//! which all hosts send all others their share of so many 8-byte values, in one, two and three hops. Several numbers
+//! with commas between are a series of rounds, as in a job.
 //!
 //! It only moves bytes, so it shows what the network allows. It trusts whoever connects.
 
@@ -67,20 +68,25 @@ fn cross(links: &Links, stage: GridStage, buffer: &mut [u8]) -> io::Result<()> {
 
 fn main() -> io::Result<()> {
     let words: Vec<String> = std::env::args().skip(1).collect();
-    let numbers: Vec<u32> = words.iter().skip(1).map(|word| word.parse().expect("a number")).collect();
-    let [machine, port, repeats, ref sizes @ ..] = numbers[..] else {
+    let number = |word: &str| word.parse::<u32>().expect("a number");
+    let [hosts, machine, port, repeats, all_series @ ..] = &words[..] else {
         return Err(io::Error::other("usage: time-plain-tcp HOST,HOST,... MACHINE PORT REPEATS VALUES..."));
     };
-    let hosts: Vec<&str> = words[0].split(',').collect();
+    let (hosts, [machine, port, repeats]) =
+        (Vec::from_iter(hosts.split(',')), [machine, port, repeats].map(|word| number(word)));
     let (links, machines) = (connect(&hosts, machine, port as u16)?, hosts.len() as u32);
-    for (&values, hops) in sizes.iter().flat_map(|values| (1..=3).map(move |hops| (values, hops))) {
-        let (stages, mut buffer) =
-            (stages(machine, machines, hops), vec![0; 8 * values as usize / machines as usize + 64]);
-        let share = |stage: &GridStage| (8 * values as usize / (machines * stage.radix) as usize).max(1);
-        let mut round = || stages.iter().try_for_each(|stage| cross(&links, *stage, &mut buffer[..share(stage)]));
-        (0..3).try_for_each(|_| round())?;
+    // One hop among more machines takes many times as long as two.
+    let all_hops = if machines > 64 { 2..=3 } else { 1..=3 };
+    for (series, hops) in all_series.iter().flat_map(|series| all_hops.clone().map(move |hops| (series, hops))) {
+        let (stages, sizes) = (stages(machine, machines, hops), Vec::from_iter(series.split(',').map(number)));
+        let values: u64 = sizes.iter().copied().map(u64::from).sum();
+        let mut buffer = vec![0; 8 * values as usize / machines as usize + 64];
+        let share = |size: u32, stage: &GridStage| (8 * size as usize / (machines * stage.radix) as usize).max(1);
+        let mut round =
+            |&size: &u32| stages.iter().try_for_each(|stage| cross(&links, *stage, &mut buffer[..share(size, stage)]));
+        sizes.iter().cycle().take(3).try_for_each(&mut round)?;
         let start = Instant::now();
-        (0..repeats).try_for_each(|_| round())?;
+        (0..repeats).flat_map(|_| &sizes).try_for_each(round)?;
         if machine == 0 {
             println!(
                 "{values} values in {hops} hops: {:.3} ms",

@@ -1,5 +1,5 @@
-//! `hashferry run -n P --no-commit -- time-rounds REPEATS VALUES...` prints the milliseconds of an open round, of its
-//! replay and of a reduction, for each number of 8-byte values over the whole job, scattered evenly.
+//! `hashferry run -n P --no-commit -- time-rounds REPEATS VALUES...` prints the milliseconds of an open round and of its
+//! replay, for each number of 8-byte values over the whole job, scattered evenly, and then those of three reductions.
 
 use std::time::Instant;
 
@@ -29,9 +29,17 @@ fn measure(world: &mut World, repeats: u32, values: u64) -> Result<()> {
         let replay = world.begin(layer, Direction::Forward, |from, sent| from.read(1, &keys, sent))?;
         replay.finish(|to, arrived| to.add(1, arrived, &mut sums))
     })?;
-    let reduction = time(world, repeats, |world| world.all_reduce(&mut [1u64; 4], u64::wrapping_add))?;
     if world.rank() == 0 {
-        println!("{values} values: open round {build:.3} ms, replay {replay:.3} ms, reduction {reduction:.3} ms");
+        println!("{values} values: open round {build:.3} ms, replay {replay:.3} ms");
+    }
+    Ok(())
+}
+
+fn measure_reduction(world: &mut World, repeats: u32, words: usize) -> Result<()> {
+    let mut sums = vec![1u64; words];
+    let reduction = time(world, repeats, |world| world.all_reduce(&mut sums, u64::wrapping_add))?;
+    if world.rank() == 0 {
+        println!("a reduction of {words} words: {reduction:.3} ms");
     }
     Ok(())
 }
@@ -39,5 +47,8 @@ fn measure(world: &mut World, repeats: u32, values: u64) -> Result<()> {
 fn main() -> std::process::ExitCode {
     let numbers: Vec<u64> = std::env::args().skip(1).map(|word| word.parse().expect("a number")).collect();
     let (&repeats, sizes) = numbers.split_first().expect("usage: time-rounds REPEATS VALUES...");
-    hashferry::run("time-rounds", |world| sizes.iter().try_for_each(|&values| measure(world, repeats as u32, values)))
+    hashferry::run("time-rounds", |world| {
+        sizes.iter().try_for_each(|&values| measure(world, repeats as u32, values))?;
+        [4, 400, 40_000].into_iter().try_for_each(|words| measure_reduction(world, repeats as u32, words))
+    })
 }
