@@ -24,7 +24,7 @@ pub mod wire;
 
 pub use grid::{Grid, GridStage};
 pub use legs::Legs;
-pub use limits::{MAX_PAIRED_RANKS, shared_bytes};
+pub use limits::{MAX_PAIRED_RANKS, credit_bytes, shared_bytes};
 pub use machine::{Call, Loss, Routers, Setting};
 pub use placement::Placement;
 pub use polling::Polling;

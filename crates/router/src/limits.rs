@@ -14,6 +14,16 @@ pub const MAX_ROUTERS: usize = 16;
 /// The most ways out of one hop between routers. A further hop doubles the bytes that the network carries.
 pub const ROUTER_RADIX: u32 = 32;
 
+/// The same on the grid for small spreads. With narrower hops, their latencies would outweigh the messages saved.
+pub const NARROW_ROUTER_RADIX: u32 = 8;
+
+/// A message costs as much as carrying so many bytes. That was 27 KB through a software tunnel, and is about 12 KB over
+/// loopback, so one figure serves both. Tests make it tiny.
+pub const MESSAGE_COST_BYTES: u64 = if cfg!(test) { 256 } else { 16 << 10 };
+
+/// A hop's latency costs as much as four messages.
+pub const HOP_COST_BYTES: u64 = 4 * MESSAGE_COST_BYTES;
+
 /// The least for the ring between a rank and its router, both ways together.
 pub const LEAST_PORT_BYTES: usize = 32 << 10;
 
@@ -29,7 +39,7 @@ pub fn shared_bytes(processes: u32) -> usize {
 
 /// What one rank may have on its way to the ranks of one router, or waiting there until they ask for it.
 pub fn credit_bytes(processes: u32) -> u32 {
-    ((64 << 20) / processes).clamp(64 << 10, 1 << 20)
+    ((64 << 20) / processes).clamp(64 << 10, 2 << 20)
 }
 
 /// A frame travels in pieces of at most this size. A router also reads this much from a socket at once.

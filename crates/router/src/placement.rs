@@ -1,14 +1,14 @@
 //! Which router serves each rank, and which routers are linked.
 
-use crate::Grid;
-use crate::limits::ROUTER_RADIX;
+use crate::limits::{NARROW_ROUTER_RADIX, ROUTER_RADIX};
+use crate::{Grid, GridStage};
 
 /// The routers of one attempt, numbered in order of machine.
 #[derive(Debug)]
 pub struct Placement {
     pub(crate) router_of: Vec<u32>,
     pub(crate) routers: Vec<Seat>,
-    radix: u32,
+    radices: [u32; 2],
 }
 
 /// Where a router runs.
@@ -30,31 +30,32 @@ impl Placement {
         routers.dedup_by_key(|seat| (seat.machine, seat.place));
         routers.shrink_to_fit();
         let number = |at| routers.partition_point(|seat| (seat.machine, seat.place) < at) as u32;
-        Self { router_of: ranks.map(number).collect(), routers, radix: ROUTER_RADIX }
+        Self { router_of: ranks.map(number).collect(), routers, radices: [ROUTER_RADIX, NARROW_ROUTER_RADIX] }
     }
 
-    /// With another limit on the ways out of a hop, so that a few routers can relay as many do.
+    /// With other limits on the ways out of a hop, so that a few routers can relay as many do.
     #[cfg(test)]
-    pub(crate) fn with_radix(self, radix: u32) -> Self {
-        Self { radix, ..self }
+    pub(crate) fn with_radices(self, radices: [u32; 2]) -> Self {
+        Self { radices, ..self }
     }
 
     pub(crate) fn ranks(&self) -> u32 {
         self.router_of.len() as u32
     }
 
-    pub(crate) fn grid(&self, router: u32) -> Grid {
-        Grid::new(router, self.routers.len() as u32, self.radix)
+    /// A router's hops on the grid with the fewest, and on a narrower one.
+    pub(crate) fn grids(&self, router: u32) -> [Vec<GridStage>; 2] {
+        self.radices.map(|radix| Grid::new(router, self.routers.len() as u32, radix).stages().collect())
     }
 
     /// The routers that one is linked to, ascending.
     pub(crate) fn neighbours(&self, router: u32) -> Vec<u32> {
-        neighbours(self.grid(router))
+        neighbours(self.grids(router).concat())
     }
 }
 
-fn neighbours(grid: Grid) -> Vec<u32> {
-    let ways = grid.stages().flat_map(|stage| (1..stage.radix).map(move |digit| (stage, digit)));
+fn neighbours(stages: Vec<GridStage>) -> Vec<u32> {
+    let ways = stages.into_iter().flat_map(|stage| (1..stage.radix).map(move |digit| (stage, digit)));
     let mut all: Vec<_> = ways.flat_map(|(stage, digit)| [stage.target(digit), stage.source(digit)]).collect();
     all.sort_unstable();
     all.dedup();
@@ -67,8 +68,11 @@ mod tests {
 
     #[test]
     fn links_grow_no_faster_than_the_square_root_of_the_routers() {
-        let most_links = |routers| neighbours(Grid::new(0, routers, ROUTER_RADIX)).len();
-        assert_eq!([1, 2, 32, 64, 256, 1024].map(most_links), [0, 1, 31, 14, 30, 62]);
-        assert!((33..3000).all(|routers| most_links(routers) <= 4 * routers.isqrt() as usize));
+        let most_links = |routers| Placement::new((0..routers).map(|machine| (machine, 0))).neighbours(0).len();
+        assert_eq!([1, 2, 32, 64, 256, 1024].map(most_links), [0, 1, 31, 14, 33, 65]);
+        for routers in 33..3000 {
+            let links = |radix| neighbours(Grid::new(0, routers, radix).stages().collect()).len();
+            assert!(links(ROUTER_RADIX).max(links(NARROW_ROUTER_RADIX)) <= 4 * routers.isqrt() as usize);
+        }
     }
 }

@@ -92,7 +92,13 @@ impl Router {
         while !bell.has_left() {
             self.adopt_sockets()?;
             let has_heard = self.read_links(&mut buffer);
-            let (has_read, has_written) = self.serve_ranks()?;
+            let has_read = self.read_ranks()?;
+            // The last router of a spread has its own result at once. Its ranks would take the core while others wait.
+            let has_hurried = self.switch.outlets.is_urgent && {
+                self.release_held(true);
+                self.write_links()
+            };
+            let has_written = self.write_ranks()? | has_hurried;
             let patience = self.release_held(has_heard | has_read);
             let has_moved = self.write_links() | has_heard | has_read | has_written;
             if has_moved {
@@ -181,9 +187,9 @@ impl Router {
         has_moved
     }
 
-    /// Returns whether any ring was read, and whether any was written.
-    fn serve_ranks(&mut self) -> io::Result<(bool, bool)> {
-        let (mut has_read, mut has_written) = (false, false);
+    /// Returns whether there was any news.
+    fn read_ranks(&mut self) -> io::Result<bool> {
+        let mut has_read = false;
         for (port, (ring, post)) in self.rings.iter_mut().zip(self.posts.clone()).enumerate() {
             let bell = self.common.bells.rank(post);
             let (has_left, mut is_read) = (bell.has_left(), false);
@@ -199,14 +205,26 @@ impl Router {
             if has_left {
                 has_read |= self.switch.note_departure(port, ring.available() == 0)?;
             }
-            let is_written = self.switch.write_rank(port, |bytes| ring.write(&[bytes]))?;
-            if is_read || is_written {
+            if is_read {
                 fence(SeqCst);
-                bell.wake_rank(Reasons::ROOM.only_if(is_read) | Reasons::DATA.only_if(is_written));
+                bell.wake_rank(Reasons::ROOM);
             }
-            (has_read, has_written) = (has_read | is_read, has_written | is_written);
+            has_read |= is_read;
         }
-        Ok((has_read, has_written))
+        Ok(has_read)
+    }
+
+    /// Returns whether any ring was written.
+    fn write_ranks(&mut self) -> io::Result<bool> {
+        let mut has_written = false;
+        for (port, (ring, post)) in self.rings.iter_mut().zip(self.posts.clone()).enumerate() {
+            if self.switch.write_rank(port, |bytes| ring.write(&[bytes]))? {
+                fence(SeqCst);
+                self.common.bells.rank(post).wake_rank(Reasons::DATA);
+                has_written = true;
+            }
+        }
+        Ok(has_written)
     }
 
     /// Decides which links to write. Returns how much longer the others may wait.

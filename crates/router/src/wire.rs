@@ -31,7 +31,7 @@ pub enum Kind {
     Spread,
     /// Between routers: the ranks of router `from` have taken `number` bytes of what rank `to` has sent them.
     Credit,
-    /// Between routers: part of one's share of hop `number` of a spread.
+    /// Between routers: part of one's share of hop `number` of a spread, on grid `to`.
     PartOfParcel,
     /// The part that ends it.
     LastOfParcel,

@@ -1,5 +1,6 @@
 //! What a router does, without sockets, shared memory or a clock: bytes go in, and bytes come out.
 
+mod choice;
 mod frames;
 mod queue;
 #[cfg(test)]
@@ -101,9 +102,10 @@ impl Switch {
     pub fn new(placement: Arc<Placement>, router: u32, credit_bytes: u32) -> Self {
         let served = (0..).zip(&placement.router_of).filter(|(_, server)| **server == router);
         let (ranks, neighbours): (Vec<u32>, _) = (served.map(|(rank, _)| rank).collect(), placement.neighbours(router));
-        let stages: Vec<_> = placement.grid(router).stages().collect();
+        let grids = placement.grids(router);
         let next_link = |goal: u32| {
-            let next = stages.iter().map(|stage| stage.target(stage.digit(goal))).find(|&next| next != router);
+            let steps = grids[0].iter().map(|stage| stage.target(stage.digit(goal)));
+            let next = [goal].into_iter().chain(steps).find(|next| neighbours.binary_search(next).is_ok());
             next.and_then(|next| neighbours.binary_search(&next).ok()).unwrap_or(0) as u16
         };
         let outlets = Outlets {
@@ -122,7 +124,7 @@ impl Switch {
             intakes: defaults(outlets.ranks.len()),
             readers: defaults(outlets.neighbours.len()),
             frames: Frames::new(&outlets, credit_bytes),
-            spread: Spread::new(&outlets, stages),
+            spread: Spread::new(&outlets, grids),
             outlets,
         }
     }

@@ -111,7 +111,7 @@ impl World {
         if !is_dealt {
             seats.sort_unstable();
         }
-        let placement = Arc::new(Placement::new(seats.into_iter()).with_radix(rng.u32(2..7)));
+        let placement = Arc::new(Placement::new(seats.into_iter()).with_radices([rng.u32(2..20), rng.u32(2..7)]));
         let switch = |router| Switch::new(placement.clone(), router, CREDIT_BYTES);
         let exchange = |_| {
             let is_spread = rng.u32(0..spread_one_in) == 0;

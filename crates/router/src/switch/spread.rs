@@ -14,6 +14,7 @@ use std::io;
 use hashferry_control::trace::LegKind;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::choice::Choice;
 use super::{Outlets, defaults};
 use crate::GridStage;
 use crate::limits::{PARCEL_PART_BYTES, RESULT_PART_BYTES};
@@ -45,6 +46,8 @@ struct Extremes {
     least: Witness,
     most: Witness,
     maxima: Maxima,
+    /// What the ranks of one router have posted.
+    router_bytes: u32,
 }
 
 const PARCEL_FRONT_BYTES: usize = HEAD_BYTES + size_of::<Extremes>();
@@ -111,7 +114,11 @@ struct Outcome {
 pub(super) struct Spread {
     posts: Vec<Post>,
     posted: usize,
-    hops: Vec<Hop>,
+    /// The hops of each grid.
+    grids: [Vec<Hop>; 2],
+    choice: Choice,
+    /// The grid of the spread under way.
+    grid: usize,
     /// The hops whose parcels have been sent.
     sent_hops: usize,
     /// The open part of each of the next hop's parcels, by digit. The first stays here.
@@ -126,16 +133,19 @@ pub(super) struct Spread {
 }
 
 impl Spread {
-    pub fn new(outlets: &Outlets, stages: Vec<GridStage>) -> Self {
+    pub fn new(outlets: &Outlets, grids: [Vec<GridStage>; 2]) -> Self {
         let inbound =
             |stage: GridStage, digit| Inbound { link: outlets.link_to(stage.source(digit)), ..Inbound::default() };
         let hop =
             |stage: GridStage| Hop { stage, inbound: (1..stage.radix).map(|digit| inbound(stage, digit)).collect() };
+        let choice = Choice::new(&grids);
         Self {
             posts: defaults(outlets.ranks.len()),
             posted: 0,
-            parts: defaults(stages.iter().map(|stage| stage.radix as usize).max().unwrap_or(1)),
-            hops: stages.into_iter().map(hop).collect(),
+            parts: defaults(grids.iter().flatten().map(|stage| stage.radix as usize).max().unwrap_or(1)),
+            grids: grids.map(|stages| stages.into_iter().map(hop).collect()),
+            grid: choice.grid(),
+            choice,
             sent_hops: 0,
             staying: Vec::new(),
             extremes: None,
@@ -157,6 +167,9 @@ impl Spread {
             let rest = self.take_whole_segments(outlets, port, &partial);
             if rest.len() == partial.len() { partial } else { rest.to_vec() }
         };
+        if let Some(Extremes { router_bytes, .. }) = &mut self.extremes {
+            *router_bytes = router_bytes.saturating_add(bytes.len() as u32);
+        }
         let post = &mut self.posts[port];
         if bytes.len() < missing {
             post.partial = rest;
@@ -176,7 +189,7 @@ impl Spread {
         if self.posts[port].terms.is_none() {
             let Ok((Preface { terms, maxima, .. }, segments)) = Preface::read_from_prefix(bytes) else { return bytes };
             let witness = Witness { terms, rank: source };
-            self.note(Extremes { least: witness, most: witness, maxima });
+            self.note(Extremes { least: witness, most: witness, maxima, router_bytes: 0 });
             (self.posts[port].terms, bytes) = (Some(terms), segments);
         }
         let mut rest = Segments::new(bytes, outlets.placement.ranks());
@@ -199,7 +212,8 @@ impl Spread {
 
     pub fn take_part(&mut self, outlets: &mut Outlets, link: usize, part: Vec<u8>) -> io::Result<()> {
         let head = Head::of(&part);
-        let hop = self.hops.get_mut(head.number as usize).filter(|_| part.len() >= PARCEL_FRONT_BYTES);
+        let hop = self.grids.get_mut(head.to as usize).and_then(|hops| hops.get_mut(head.number as usize));
+        let hop = hop.filter(|_| part.len() >= PARCEL_FRONT_BYTES);
         let inbound = hop.and_then(|hop| hop.inbound.iter_mut().find(|inbound| inbound.link == link));
         let inbound = inbound.filter(|inbound| inbound.whole_parcels < 2).ok_or_else(malformed)?;
         inbound.parts.push_back(part);
@@ -207,16 +221,21 @@ impl Spread {
         self.advance(outlets, outlets.first_rank_over(link))
     }
 
+    fn hops(&self) -> &[Hop] {
+        &self.grids[self.grid]
+    }
+
     fn note(&mut self, other: Extremes) {
         let known = self.extremes.get_or_insert(other);
         (known.least, known.most) = (known.least.min(other.least), known.most.max(other.most));
         known.maxima = std::array::from_fn(|at| known.maxima[at].max(other.maxima[at]));
+        known.router_bytes = known.router_bytes.max(other.router_bytes);
     }
 
     /// Adds a bundle to the next hop's parcel toward a router.
     #[inline]
     fn pack(&mut self, outlets: &mut Outlets, router: u32, bundle: &Bundle<'_>) {
-        let digit = self.hops.get(self.sent_hops).map_or(0, |hop| hop.stage.digit(router)) as usize;
+        let digit = self.hops().get(self.sent_hops).map_or(0, |hop| hop.stage.digit(router)) as usize;
         let bytes = 3 * MAX_NUMBER_BYTES + bundle.segments.rest.len();
         if self.parts[digit].len() + bytes > self.parts[digit].capacity() {
             if !self.parts[digit].is_empty() {
@@ -233,9 +252,9 @@ impl Spread {
         if digit == 0 {
             return self.staying.push(part);
         }
-        Head::new(kind, 0, 0, self.sent_hops as u32, part.len() - HEAD_BYTES).rewrite(&mut part);
+        Head::new(kind, 0, self.grid as u32, self.sent_hops as u32, part.len() - HEAD_BYTES).rewrite(&mut part);
         part[HEAD_BYTES..PARCEL_FRONT_BYTES].copy_from_slice(self.extremes.expect("a rank has posted").as_bytes());
-        let link = outlets.link_to(self.hops[self.sent_hops].stage.target(digit as u32));
+        let link = outlets.link_to(self.hops()[self.sent_hops].stage.target(digit as u32));
         outlets.to_links[link].push(part);
         outlets.is_urgent = true;
     }
@@ -244,18 +263,18 @@ impl Spread {
     fn advance(&mut self, outlets: &mut Outlets, mut last_rank: u32) -> io::Result<()> {
         let last_hop = |spread: &Self| spread.sent_hops.checked_sub(1);
         let has_all = |hop: &Hop| hop.inbound.iter().all(|inbound| inbound.whole_parcels > 0);
-        while self.posted == self.posts.len() && last_hop(self).is_none_or(|last| has_all(&self.hops[last])) {
+        while self.posted == self.posts.len() && last_hop(self).is_none_or(|last| has_all(&self.hops()[last])) {
             let last_rank = std::mem::replace(&mut last_rank, outlets.ranks[0]);
             outlets.end_leg(last_hop(self).map(|_| LegKind::Hop { number: self.sent_hops as u32, last_rank }));
-            if last_hop(self).is_some() || self.hops.is_empty() {
+            if last_hop(self).is_some() || self.hops().is_empty() {
                 let held = self.collect(outlets);
-                if self.sent_hops == self.hops.len() {
+                if self.sent_hops == self.hops().len() {
                     return self.deliver(outlets, held).map(|()| outlets.end_leg(Some(LegKind::Sorting)));
                 }
                 self.relay(outlets, held)?;
                 outlets.end_leg(Some(LegKind::Sorting));
             }
-            (1..self.hops[self.sent_hops].stage.radix)
+            (1..self.hops()[self.sent_hops].stage.radix)
                 .for_each(|digit| self.close_part(outlets, digit as usize, Kind::LastOfParcel));
             self.sent_hops += 1;
         }
@@ -266,7 +285,7 @@ impl Spread {
     fn collect(&mut self, outlets: &mut Outlets) -> Vec<Vec<u8>> {
         self.close_part(outlets, 0, Kind::LastOfParcel);
         let (mut held, mut heard) = (std::mem::take(&mut self.staying), Vec::new());
-        for inbound in self.hops[..self.sent_hops].last_mut().into_iter().flat_map(|hop| &mut hop.inbound) {
+        for inbound in self.grids[self.grid][..self.sent_hops].last_mut().into_iter().flat_map(|hop| &mut hop.inbound) {
             let last = inbound.parts.iter().position(|part| Head::of(part).kind() == Some(Kind::LastOfParcel));
             held.extend(inbound.parts.drain(..=last.expect("it has a whole parcel")));
             heard.push(Extremes::read_from_prefix(&held[held.len() - 1][HEAD_BYTES..]).expect("it was checked").0);
@@ -318,7 +337,9 @@ impl Spread {
                 held[index] = Vec::new();
             }
         }
-        let Extremes { least, most, maxima } = self.extremes.take().expect("a rank has posted");
+        let Extremes { least, most, maxima, router_bytes } = self.extremes.take().expect("a rank has posted");
+        self.choice.note(router_bytes);
+        self.grid = self.choice.grid();
         for (port, Outcome { full_parts: mut parts, part, .. }) in outcomes.into_iter().enumerate() {
             let is_least = std::mem::take(&mut self.posts[port]).terms == Some(least.terms);
             let Witness { terms, rank } = if is_least { most } else { least };
@@ -361,7 +382,7 @@ impl Spread {
         let Some(last) = self.sent_hops.checked_sub(1) else {
             return outlets.ranks[self.posts.iter().position(|post| !post.is_whole).unwrap_or(0)];
         };
-        let late = self.hops[last].inbound.iter().find(|inbound| inbound.whole_parcels == 0);
+        let late = self.hops()[last].inbound.iter().find(|inbound| inbound.whole_parcels == 0);
         late.map_or(outlets.ranks[0], |inbound| outlets.first_rank_over(inbound.link))
     }
 }
