@@ -2,7 +2,7 @@
 
 use hashferry_router::{Grid, GridStage};
 
-use crate::limits::{COMBINING_RADIX, GROUP_RANKS, MAX_GRID_PROCESSES, quota_units, units};
+use crate::limits::{COMBINING_RADIX, GROUP_RANKS, MAX_GRID_PROCESSES, MAX_RADIX, quota_units, units};
 
 /// The hops between ranks that an open round takes.
 pub(crate) struct Hops(pub Vec<GridStage>);
@@ -13,10 +13,10 @@ impl Hops {
     /// Equal records can meet only at ranks, if the order of additions is not to depend on placement. Their first hop
     /// stays within a group of consecutive ranks, which usually share a machine.
     pub fn automatic(rank: u32, size: u32, combines: bool, record_bytes: usize) -> Option<Self> {
-        let few = || Self(Grid::new(rank, size, GROUP_RANKS).stages().collect());
+        let few = |radix| Self(Grid::new(rank, size, radix).stages().collect());
         match (size <= MAX_GRID_PROCESSES, combines) {
-            (true, true) => Some(few()),
-            (true, false) => (size == 1 || units(record_bytes) <= quota_units(size)).then(few),
+            (true, true) => Some(few(GROUP_RANKS)),
+            (true, false) => (size == 1 || units(record_bytes) <= quota_units(size)).then(|| few(MAX_RADIX)),
             (false, true) => Some(Self(Grid::new(rank, size, COMBINING_RADIX).stages_after(GROUP_RANKS).collect())),
             (false, false) => None,
         }

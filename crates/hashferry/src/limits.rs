@@ -10,7 +10,7 @@ pub const AUTOMATIC_RADIX: u32 = 0;
 /// Up to this many processes, open rounds cross a grid of ranks, whose frames need no router within a machine.
 pub const MAX_GRID_PROCESSES: u32 = 64;
 
-/// The radix of that grid, and the consecutive ranks that combine or reduce among themselves first.
+/// The radix of that grid in a round that combines, and the consecutive ranks that combine or reduce among themselves first.
 pub const GROUP_RANKS: u32 = 16;
 
 /// The radix of the later hops of a round that combines. The owner of a hot key keeps a record from each way in.
@@ -22,7 +22,7 @@ pub fn shift_radix(processes: u32) -> u32 {
     if processes <= 256 { 16 } else { 8 }
 }
 
-/// The largest radix that a solver may ask for. It leaves room in [`MAX_LANES`] for the lane of merged entries.
+/// The largest radix, which that grid has in other rounds. It leaves room in [`MAX_LANES`] for the lane of merged entries.
 pub const MAX_RADIX: u32 = 32;
 
 /// The ways out of one hop. Their cursors sit in an array on the stack.
@@ -46,6 +46,13 @@ pub fn quota_units(processes: u32) -> usize {
 
 /// What a rank admits at a time of the lanes that exceed the quota. An even pass of wide records fits.
 pub const WINDOW_UNITS: usize = PASS_UNITS + PASS_UNITS / 4;
+
+/// Ranks that are closer than this share a machine, or lie on a few that are linked.
+pub const NEAR_RANKS: u32 = 64;
+
+/// A frame to any other rank seldom shares its packets, and counts as this many. Frames took as long as a spread
+/// with two such lanes a rank, and three times as long with six.
+pub const FAR_LANE_LOAD: usize = 8;
 
 /// Up to this many processes, the lanes of a post travel as frames of their own. Beyond it, routers merge them.
 pub const MAX_DIRECT_POST_PROCESSES: u32 = 32;
@@ -91,8 +98,14 @@ pub const INDEX_STRIDE: usize = 16;
 /// The copies of a rank's frame in a spread that its router and the kernel's sockets hold together.
 pub const ROUTER_COPIES: usize = 2;
 
-/// A reduction of up to this size takes a whole group's values at once. A larger one takes them two by two.
-pub const SMALL_COLLECTIVE_BYTES: usize = 2 << 10;
+/// A reduction of up to this size takes a whole group's values at once. A larger one is cut into slices of this size.
+pub const SMALL_COLLECTIVE_BYTES: usize = 4 << 10;
+
+/// Beyond this many, slices grow. More would add messages, and their holders already lie on all machines of a block.
+pub const MAX_SLICES: usize = 64;
+
+/// The groups that trade small results in one step. A further step costs about as much as four messages.
+pub const REDUCING_RADIX: u32 = 8;
 
 /// How long a rank with its own core polls before it sleeps. Waking an idle core takes about 0.2 ms.
 pub const POLL_TIME: Duration = Duration::from_millis(2);

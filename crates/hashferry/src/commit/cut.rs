@@ -167,7 +167,7 @@ impl World {
         let (handles, kept_layers, new_layers) = self.arena.image(save.omits_layers);
         let counters =
             Counters { round: self.round, radix: self.radix, direct_shifts: self.direct_shifts.clone(), handles };
-        let image = WorldImage { counters, regions, unsent_waves: self.unsent_waves.to_save() };
+        let image = WorldImage { counters, regions, unsent_waves: self.unsent_waves.to_save(), has_old_routes: false };
         let world = image.encode();
         self.commits.regions = image.regions;
         changes.extend([(WORLD_STREAM, vec![(0..0, &world[..])]), (LAYERS_STREAM, vec![(kept_layers, new_layers)])]);

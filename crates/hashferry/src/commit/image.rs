@@ -10,7 +10,10 @@ use crate::wave::Unsent;
 use crate::{Error, Result};
 
 /// The version of an image, of layer records and of the journal.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
+
+/// Its journal follows other routes, and all else is as today.
+const OLD_ROUTES_VERSION: u32 = 3;
 
 /// It has regions without types or checksums, and nothing after them.
 const UNTYPED_VERSION: u32 = 2;
@@ -38,6 +41,7 @@ pub(super) struct WorldImage {
     pub counters: Counters,
     pub regions: ByStream<Stored>,
     pub unsent_waves: Vec<Unsent>,
+    pub has_old_routes: bool,
 }
 
 impl WorldImage {
@@ -48,18 +52,19 @@ impl WorldImage {
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let malformed = |error: postcard::Error| Error::Malformed(format!("the commit does not decode: {error}"));
-        let (counters, regions, unsent_waves) = match postcard::take_from_bytes(bytes).map_err(malformed)? {
-            (FORMAT_VERSION, rest) => postcard::from_bytes(rest).map_err(malformed)?,
-            (UNTYPED_VERSION, rest) => {
+        let (version, rest) = postcard::take_from_bytes(bytes).map_err(malformed)?;
+        let (counters, regions, unsent_waves) = match version {
+            FORMAT_VERSION | OLD_ROUTES_VERSION => postcard::from_bytes(rest).map_err(malformed)?,
+            UNTYPED_VERSION => {
                 let (counters, regions): (_, Vec<_>) = postcard::from_bytes(rest).map_err(malformed)?;
                 (counters, ByStream(regions.into_iter().map(untyped).collect()), Vec::new())
             }
-            (version, _) => {
-                let formats = format!("formats {UNTYPED_VERSION} and {FORMAT_VERSION}");
+            _ => {
+                let formats = format!("formats {UNTYPED_VERSION} to {FORMAT_VERSION}");
                 return Err(Error::Input(format!("the commit has format {version}; this build reads {formats}")));
             }
         };
-        Ok(Self { counters, regions, unsent_waves })
+        Ok(Self { counters, regions, unsent_waves, has_old_routes: version <= OLD_ROUTES_VERSION })
     }
 }
 
@@ -79,7 +84,7 @@ proptest::proptest! {
 
     #[test]
     fn any_bytes_are_refused_or_decode_to_an_image_that_survives_encoding(
-        version in 1u8..5,
+        version in 1u8..6,
         rest in proptest::collection::vec(proptest::prop_oneof![8 => 0u8..3, 1 => 0u8..=255], 0..60),
     ) {
         if let Ok(image) = WorldImage::decode(&[&[version], &rest[..]].concat()) {

@@ -85,7 +85,7 @@ impl World {
         if !self.is_resumed() {
             return self.publish_inherited_result();
         }
-        let WorldImage { counters, regions, unsent_waves } = self.saved().world_image()?;
+        let WorldImage { counters, regions, unsent_waves, has_old_routes } = self.saved().world_image()?;
         (self.round, self.direct_shifts) = (counters.round, counters.direct_shifts);
         (self.commits.regions, self.unsent_waves) = (regions, UnsentWaves::restore(unsent_waves));
         if counters.radix != crate::limits::AUTOMATIC_RADIX {
@@ -95,7 +95,7 @@ impl World {
         self.arena = Arena::restore(counters.handles, layers)?;
         self.restore_peak()?;
         self.mark_between_steps();
-        self.links.journal.replay(self.commits.streams.length(JOURNAL_STREAM));
+        self.links.journal.replay(self.commits.streams.length(JOURNAL_STREAM), has_old_routes);
         Ok(())
     }
 }

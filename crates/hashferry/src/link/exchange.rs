@@ -6,13 +6,13 @@
 
 use std::ops::Range;
 
-use hashferry_router::Port;
+use hashferry_router::{Port, credit_bytes};
 
 use super::frame::{HEADER_BYTES, Header, Transfer};
 use super::wait::Patience;
 use super::{Label, Links};
 use crate::limits::MAX_LANES;
-use crate::memory::Buffer;
+use crate::memory::{Budget, Buffer};
 use crate::vector::prefetch_address;
 use crate::{Error, Result};
 
@@ -43,6 +43,33 @@ impl Links {
     /// Where each frame of a completed exchange landed, in the order in which they were named.
     pub fn received(&self) -> impl Iterator<Item = (u32, Range<usize>)> + Clone {
         self.receives.iter().map(|transfer| (transfer.partner, transfer.pieces[0].clone()))
+    }
+
+    /// Whether frames for a partner go through routers.
+    pub fn is_routed(&self, partner: u32) -> bool {
+        self.port.ring_to(partner) == self.port.router_ring()
+    }
+
+    /// What frames take of a rank's credit.
+    pub fn frame_bytes(frames: usize, payload_bytes: usize) -> usize {
+        frames * HEADER_BYTES + payload_bytes
+    }
+
+    /// Frames that leave before their exchange must take less than this. A journal knows an exchange by its frames.
+    pub fn early_bytes(&self) -> usize {
+        let is_journaled = self.journal.is_replaying() || self.journal.recorded().is_some();
+        if is_journaled { 0 } else { credit_bytes(self.size) as usize }
+    }
+
+    /// Sends routed frames of the next exchanges, which then [leave them out](Self::drop_routed_sends).
+    pub fn send_early(&mut self, label: Label, frames: Vec<(u32, Range<usize>)>, outgoing: &[u8]) -> Result<()> {
+        self.begin(label);
+        self.sends.extend(frames.into_iter().map(|(partner, piece)| Transfer::new(&self.port, partner, Some(piece))));
+        self.complete(outgoing, &mut Buffer::new(&Budget::unlimited()))
+    }
+
+    pub fn drop_routed_sends(&mut self) {
+        self.sends.retain(|transfer| transfer.ring != self.port.router_ring());
     }
 
     /// Sends what can be sent at once.

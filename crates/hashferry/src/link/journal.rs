@@ -18,6 +18,7 @@ pub(crate) struct Journal {
     /// The part of the stored journal that has not been fetched.
     unfetched: std::ops::Range<u64>,
     is_replaying: bool,
+    has_old_routes: bool,
 }
 
 impl Journal {
@@ -28,6 +29,7 @@ impl Journal {
             position: 0,
             unfetched: 0..0,
             is_replaying: false,
+            has_old_routes: false,
         }
     }
 
@@ -63,8 +65,8 @@ impl Journal {
         self.position += bytes.len();
     }
 
-    pub fn replay(&mut self, stored_bytes: u64) {
-        (self.unfetched, self.is_replaying) = (0..stored_bytes, stored_bytes > 0);
+    pub fn replay(&mut self, stored_bytes: u64, has_old_routes: bool) {
+        (self.unfetched, self.is_replaying, self.has_old_routes) = (0..stored_bytes, stored_bytes > 0, has_old_routes);
     }
 
     /// Drops what a recovery has yet to feed, for a solver that starts again from its image in another way.
@@ -75,6 +77,12 @@ impl Journal {
 
     pub fn is_replaying(&self) -> bool {
         self.is_replaying
+    }
+
+    /// Whether open rounds must take the routes of commit format 3 and earlier, since a journal has their frames. Those
+    /// had two hops from 17 processes on, and counted far lanes like near ones.
+    pub fn is_replaying_old_routes(&self) -> bool {
+        self.is_replaying && self.has_old_routes
     }
 
     pub fn read(&mut self, agent: &mut Agent, mut into: &mut [u8]) -> Result<()> {

@@ -11,7 +11,7 @@ use super::route::Lane;
 use super::{Arrivals, Combine, Records, RoundKind, Route, shift, sort};
 use crate::error::require;
 use crate::hops::Hops;
-use crate::limits::{AUTOMATIC_RADIX, MAX_RADIX, PASS_UNITS, quota_units, shift_radix, units};
+use crate::limits::{AUTOMATIC_RADIX, GROUP_RANKS, MAX_RADIX, PASS_UNITS, quota_units, shift_radix, units};
 use crate::link::{Label, Purpose};
 use crate::memory::{Budget, Buffer};
 use crate::{Error, Result, World, owner};
@@ -95,12 +95,15 @@ impl World {
 
     fn run_open_round(&mut self, records: Records<'_>, combine: Combine, receive: Receiver<'_>) -> Result<Route> {
         let label = self.round_label(Purpose::OpenRound, combine as u64, &records)?;
-        let stages = match self.radix {
-            AUTOMATIC_RADIX => {
-                Hops::automatic(self.rank(), self.size(), combine == Combine::Equal, records.width.unwrap_or(0))
-            }
-            radix => Some(Hops(Grid::new(self.rank(), self.size(), radix).stages().collect())),
+        let (rank, size) = (self.rank(), self.size());
+        let grid = |radix| Hops(Grid::new(rank, size, radix).stages().collect());
+        let mut stages = match self.radix {
+            AUTOMATIC_RADIX => Hops::automatic(rank, size, combine == Combine::Equal, records.width.unwrap_or(0)),
+            radix => Some(grid(radix)),
         };
+        if self.links.journal.is_replaying_old_routes() && self.radix == AUTOMATIC_RADIX && size <= MAX_RADIX {
+            stages = stages.map(|_| grid(GROUP_RANKS));
+        }
         match stages {
             Some(stages) => self.run_round(&Plan::of_grid(label, stages, combine), records, receive),
             None => self.spread_round(label, records, receive),

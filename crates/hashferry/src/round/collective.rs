@@ -1,19 +1,19 @@
 //! Reductions and broadcasts.
 //!
 //! The arithmetic follows a binomial tree, which fixes its order. Small values cross several levels of that tree in one
-//! message, since latency is all that they cost.
+//! message, since latency is all that they cost. Large ones that all ranks need do so in [slices](super::slices).
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zerocopy::IntoBytes;
 
 use crate::error::require;
-use crate::limits::{GROUP_RANKS, SMALL_COLLECTIVE_BYTES};
+use crate::limits::{GROUP_RANKS, REDUCING_RADIX, SMALL_COLLECTIVE_BYTES};
 use crate::link::{Label, Purpose};
 use crate::memory::Plain;
 use crate::{Error, Result, World};
 
-type Combiner<'a, T> = &'a dyn Fn(&mut [T], &[T]);
+pub(super) type Combiner<'a, T> = &'a dyn Fn(&mut [T], &[T]);
 
 impl World {
     /// Combines all ranks' values, element by element, into rank 0's. All ranks must call it.
@@ -45,19 +45,21 @@ impl World {
     /// Like [`reduce`](Self::reduce), and every rank gets the same bits. `combine` must be the same on all.
     pub fn all_reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
         let (rank, size, combine) = (self.rank(), self.size(), &each_element(combine));
-        let group = if size_of_val(values) <= SMALL_COLLECTIVE_BYTES { GROUP_RANKS } else { size };
         self.links.trace_collective(self.round);
-        self.reduce_within(group, values, combine)?;
+        if size_of_val(values) > SMALL_COLLECTIVE_BYTES {
+            return self.all_reduce_in_slices(values, combine);
+        }
+        self.reduce_within(GROUP_RANKS, values, combine)?;
         // The groups' first ranks all work out the rest of the tree, which spares the way back.
-        let mut stride = group;
-        while stride < size && rank.is_multiple_of(group) {
+        let mut stride = GROUP_RANKS;
+        while stride < size && rank.is_multiple_of(GROUP_RANKS) {
             let bits = size.div_ceil(stride).next_power_of_two().ilog2();
-            let radix = 1 << bits.div_ceil(bits.div_ceil(GROUP_RANKS.ilog2()));
+            let radix = 1 << bits.div_ceil(bits.div_ceil(REDUCING_RADIX.ilog2()));
             let (sources, targets) = counterparts(rank, size, stride, radix);
             self.merge(values, &sources, &targets, combine)?;
             stride *= radix;
         }
-        self.broadcast_within(group, 0, size_of::<T>(), values.as_mut_bytes())
+        self.broadcast_within(GROUP_RANKS, 0, size_of::<T>(), values.as_mut_bytes())
     }
 
     /// Returns once every rank has called it.
@@ -97,14 +99,7 @@ impl World {
         combine: Combiner<'_, T>,
     ) -> Result<()> {
         self.pass_on(Label::new(self.round, Purpose::Reduce, 0, size_of::<T>()), values.as_bytes(), sources, targets)?;
-        let (parts, len) = (self.mover.incoming.view_mut::<T>(), values.len());
-        for step in (0..sources.len().next_power_of_two().ilog2()).map(|level| 1 << level) {
-            for right in (step..sources.len()).step_by(2 * step) {
-                let (lower, upper) = parts.split_at_mut(right * len);
-                combine(&mut lower[(right - step) * len..][..len], &upper[..len]);
-            }
-        }
-        values.copy_from_slice(&parts[..len]);
+        combine_parts(self.mover.incoming.view_mut(), values, combine);
         Ok(())
     }
 
@@ -139,6 +134,19 @@ impl World {
         }
         self.links.complete(bytes, &mut self.mover.incoming)
     }
+}
+
+/// Combines `parts`, each as long as `result`, in the order of the tree.
+pub(super) fn combine_parts<T: Plain>(parts: &mut [T], result: &mut [T], combine: Combiner<'_, T>) {
+    let len = result.len();
+    let count = parts.len().checked_div(len).unwrap_or(0);
+    for step in (0..count.next_power_of_two().ilog2()).map(|level| 1 << level) {
+        for right in (step..count).step_by(2 * step) {
+            let (lower, upper) = parts.split_at_mut(right * len);
+            combine(&mut lower[(right - step) * len..][..len], &upper[..len]);
+        }
+    }
+    result.copy_from_slice(&parts[..len]);
 }
 
 fn each_element<T: Plain>(combine: impl Fn(T, T) -> T) -> impl Fn(&mut [T], &[T]) {

@@ -38,7 +38,7 @@ impl World {
                 if !pass.direct {
                     after.push(self.mover.behind.to_vec());
                 }
-                self.mover.news.load = chosen(first).min(hop.outbound.len()) as u32;
+                self.mover.news.load = Way::load(&self.links, hop.outbound, chosen(first));
                 self.mover.depart(&mut self.links, hop, Direction::Backward, false)?;
                 self.mover.arrive(&mut self.links, hop, Direction::Backward, false)?;
             }

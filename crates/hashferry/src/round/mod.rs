@@ -3,6 +3,7 @@
 mod build;
 mod collective;
 mod combine;
+mod early;
 mod frames;
 mod keep;
 mod late;
@@ -13,6 +14,7 @@ mod records;
 pub(crate) mod route;
 mod segments;
 mod shift;
+mod slices;
 mod sort;
 mod spread;
 mod timelines;

@@ -10,7 +10,7 @@ use zerocopy::IntoBytes;
 use super::route::{Hop, Lane, Pass};
 use super::segments::{self, FrameWriter, News};
 use super::sort::Lanes;
-use super::{Route, Value, ValueKind};
+use super::{Route, Value, ValueKind, early};
 use crate::error::require;
 use crate::link::{Label, Links, Purpose};
 use crate::memory::{Budget, Buffer};
@@ -66,6 +66,8 @@ pub(crate) struct Mover {
     pub(super) news: News,
     /// Where the frame of each of a hop's spreads lies.
     windows: Vec<Range<usize>>,
+    /// The next passes, whose routed frames have left [early].
+    early_passes: usize,
 }
 
 type Deliver<'a> = &'a mut dyn FnMut(&mut Mover, &Pass) -> Result<()>;
@@ -86,6 +88,7 @@ impl Mover {
             is_check: false,
             news: News::default(),
             windows: Vec::new(),
+            early_passes: 0,
         }
     }
 
@@ -99,7 +102,7 @@ impl Mover {
         layer: u64,
     ) -> Result<()> {
         (self.kind, self.direction, self.round, self.layer) = (kind, direction, round, layer);
-        (self.is_check, self.news) = (false, News::default());
+        (self.is_check, self.news, self.early_passes) = (false, News::default(), 0);
         if route.passes.len() > 1 {
             // Only these two buffers ever hold a whole large layer, or all six would grow as large in turn.
             self.swap_waiting();
@@ -108,13 +111,13 @@ impl Mover {
         self.behind.set_len(if direction.is_backward() { route.arrived() * kind.bytes } else { 0 })
     }
 
-    /// Sends the first frames, without waiting.
+    /// Sends the first frames, without waiting for any.
     pub fn start(&mut self, links: &mut Links, route: &Route) -> Result<()> {
         let Some(first) = route.passes.first() else { return Ok(()) };
         links.enter_round(self.round)?;
         if route.passes.len() > 1 {
             self.swap_waiting();
-            self.load(first, &mut [0, 0])?;
+            self.load(links, route, 0, &mut [0, 0])?;
         }
         if let Some((hop, direction)) = steps(first, self.direction).next() {
             self.depart(links, route.hop(hop), direction, hop == first.hops.start)?;
@@ -128,7 +131,7 @@ impl Mover {
         let mut loaded = route.passes.first().map_or([0, 0], |first| [first.sent, first.arrived]);
         for (number, pass) in route.passes.iter().enumerate() {
             if number > 0 {
-                self.load(pass, &mut loaded)?;
+                self.load(links, route, number, &mut loaded)?;
             }
             for (step, (hop, direction)) in steps(pass, self.direction).enumerate() {
                 let is_at_source = hop == pass.hops.start;
@@ -148,8 +151,13 @@ impl Mover {
         mem::swap(&mut self.behind, &mut self.waiting[1]);
     }
 
-    fn load(&mut self, pass: &Pass, loaded: &mut [usize; 2]) -> Result<()> {
-        let bytes = self.kind.bytes;
+    /// Takes up one of several passes. `loaded` counts the values of those before it, on each side.
+    fn load(&mut self, links: &mut Links, route: &Route, number: usize, loaded: &mut [usize; 2]) -> Result<()> {
+        let (pass, bytes, side) = (&route.passes[number], self.kind.bytes, usize::from(!self.direction.is_forward()));
+        if self.early_passes == 0 {
+            let (passes, values) = ((route, &route.passes[number..]), &self.waiting[side][loaded[side] * bytes..]);
+            self.early_passes = early::send(links, (self.label(), self.direction), passes, values, bytes)?;
+        }
         let sides = [(&mut self.ahead, pass.sent), (&mut self.behind, pass.arrived)];
         for (((values, count), waiting), loaded) in sides.into_iter().zip(&self.waiting).zip(loaded) {
             values.clear();
@@ -206,6 +214,10 @@ impl Mover {
             self.incoming.set_len(incoming_end + dealt_bytes)?;
             self.incoming[incoming_end..][..staying_bytes]
                 .copy_from_slice(&self.outgoing[outgoing_end..][..staying_bytes]);
+        }
+        if self.early_passes > 0 {
+            self.early_passes -= 1;
+            links.drop_routed_sends();
         }
         if hop.way.spreads() > 0 { self.begin_spreads(links, hop, direction) } else { Ok(()) }
     }
@@ -323,7 +335,13 @@ fn steps(pass: &Pass, direction: Direction) -> impl Iterator<Item = (usize, Dire
     hops(direction.is_forward()).map(move |hop| (hop, first)).chain(backward)
 }
 
-fn each_remote(lanes: &[Lane], rank: u32, bytes: usize, mut at: usize, mut visit: impl FnMut(Lane, Range<usize>)) {
+pub(super) fn each_remote(
+    lanes: &[Lane],
+    rank: u32,
+    bytes: usize,
+    mut at: usize,
+    mut visit: impl FnMut(Lane, Range<usize>),
+) {
     for lane in lanes {
         let end = at + lane.count * bytes;
         if lane.rank != rank {

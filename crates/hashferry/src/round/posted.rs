@@ -46,6 +46,11 @@ impl PostedRoute {
         self.outbound.iter().filter(|lane| lane.count > 0).map(|lane| (lane.rank as usize, lane.count))
     }
 
+    /// What the pass's lanes would cost as frames.
+    pub fn load(&self, world: &World) -> u32 {
+        Way::load(&world.links, &self.outbound, usize::MAX)
+    }
+
     /// The entries that stay here. They come before all that arrive.
     pub fn staying(&self) -> usize {
         self.outbound.first().filter(|lane| lane.rank == self.route.rank).map_or(0, |lane| lane.count)
@@ -56,15 +61,15 @@ impl PostedRoute {
         self.inbound.extend((count > 0).then_some(Lane::new(source, count)));
     }
 
-    /// `most_lanes` is the largest number of [`lanes`](Self::lanes) on any rank.
-    pub fn end_pass(&mut self, most_lanes: u32) -> Result<()> {
+    /// `most_load` is the largest [`load`](Self::load) of any rank.
+    pub fn end_pass(&mut self, most_load: u32) -> Result<()> {
         let (outbound, inbound) = (std::mem::take(&mut self.outbound), std::mem::take(&mut self.inbound));
         if self.size <= MAX_RADIX {
             self.route.push_hop(&outbound, &inbound);
         } else {
             self.route.lanes.reserve_exact(outbound.len() + inbound.len());
             self.route.lanes.extend(outbound.iter().chain(&inbound));
-            self.route.claim_wide_hop(outbound.len(), Way::of_spread(most_lanes, 1));
+            self.route.claim_wide_hop(outbound.len(), Way::of_spread(most_load, 1));
         }
         self.route.end_pass(outbound.iter().map(|lane| lane.count).sum(), self.size <= MAX_RADIX)
     }

@@ -13,7 +13,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sort;
 use crate::Result;
-use crate::limits::MAX_RADIX;
+use crate::limits::{FAR_LANE_LOAD, MAX_RADIX, NEAR_RANKS};
+use crate::link::Links;
 use crate::memory::{Budget, Reservation};
 
 /// The entries that go to one rank in a hop, or come from one.
@@ -43,9 +44,16 @@ pub(crate) enum Way {
 }
 
 impl Way {
-    /// For a wide hop in which no rank has more than so many outbound lanes.
-    pub fn of_spread(most_lanes: u32, windows: u32) -> Self {
-        if most_lanes <= MAX_RADIX && windows <= 1 { Self::Pairwise } else { Self::Spread(windows.max(1)) }
+    /// What a rank's lanes would cost as frames, if at most `entries` of them are not empty.
+    pub fn load(links: &Links, lanes: &[Lane], entries: usize) -> u32 {
+        let far = lanes.iter().filter(|lane| lane.rank.abs_diff(links.rank) >= NEAR_RANKS).count();
+        let extra = if links.journal.is_replaying_old_routes() { 0 } else { FAR_LANE_LOAD - 1 };
+        (lanes.len().min(entries) + extra * far.min(entries)) as u32
+    }
+
+    /// For a wide hop in which no rank has more than this [load](Self::load).
+    pub fn of_spread(most_load: u32, windows: u32) -> Self {
+        if most_load <= MAX_RADIX && windows <= 1 { Self::Pairwise } else { Self::Spread(windows.max(1)) }
     }
 
     pub fn spreads(self) -> u32 {

@@ -84,9 +84,8 @@ impl Dealer<'_> {
     /// Writes a pass's first frame, and after it the lane that stays. Returns where the frame ends.
     ///
     /// A segment has its count and whether it is late, and then its size or its bytes.
-    fn offer(&mut self, lanes: &[Lane], has_more: bool, frame: &mut Buffer<u8>) -> Result<usize> {
+    fn offer(&mut self, lanes: &[Lane], mut news: News, frame: &mut Buffer<u8>) -> Result<usize> {
         self.measure(lanes);
-        let mut news = News { has_more_passes: has_more.into(), load: lanes.len() as u32, ..News::default() };
         let mut bytes = 0;
         for lane in lanes {
             news.has_late_lanes |= u32::from(self.is_late(lane));
@@ -208,7 +207,9 @@ impl World {
         by_owner.set_len(size as usize)?;
         let mut dealer = Dealer { records, rank, size, cursors: by_owner };
 
-        let end = dealer.offer(&route.lanes[lanes_from..], has_more, &mut mover.outgoing)?;
+        let load = Way::load(links, &route.lanes[lanes_from..], records.len());
+        let news = News { has_more_passes: has_more.into(), load, ..News::default() };
+        let end = dealer.offer(&route.lanes[lanes_from..], news, &mut mover.outgoing)?;
         let (news, offers) = Carrier::Spread.exchange(links, label, &mover.outgoing[..end], &mut mover.incoming)?;
         let staying = route.lanes.get(lanes_from).filter(|lane| lane.rank == rank).map_or(0, |lane| lane.count);
         held.clear();

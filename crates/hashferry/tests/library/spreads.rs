@@ -28,7 +28,7 @@ const PATTERNS: [Pattern; 6] = [
 /// Sends numbers that name their senders and owners, and follows the route every way. Returns them as they arrived.
 fn check_every_way(world: &mut World, pattern: Pattern) -> Result<Vec<u32>> {
     let (rank, owners) = (world.rank(), pattern(world.rank()));
-    let hashes: Vec<u32> = owners.iter().map(|&owner| first_hash(owner, SIZE) as u32).collect();
+    let hashes: Vec<u32> = owners.iter().map(|&owner| first_hash(owner, world.size()) as u32).collect();
     let sent: Vec<u32> = owners.iter().zip(0..).map(|(owner, index)| owner << 25 | rank << 18 | index).collect();
     let mut arrived = Vec::<u32>::new();
     let route = world.open_round(Records::tagged(&hashes, &sent, 1, &sent), Combine::No, |new| {
@@ -79,6 +79,33 @@ fn even_and_skewed_traffic_arrives_in_one_order_and_replays_every_way() {
         arrived.sort_unstable();
         arrived.dedup();
         assert_eq!(arrived.len(), (0..SIZE).map(|rank| pattern(rank).len()).sum::<usize>());
+    }
+}
+
+#[test]
+fn frames_that_leave_ahead_of_their_pass_arrive_in_order() {
+    // Ranks have different numbers of passes, and rank 0 more than its credit covers.
+    let pattern: Pattern = |rank| {
+        let count = if rank == 0 { 260_000 } else { 70_000 * u64::from(rank % 3) };
+        scattered(rank, count).map(|owner| owner % if rank < 10 { 20 } else { 5 }).collect()
+    };
+    let [first, second] = [Transport::Rings, Transport::Tcp]
+        .map(|transport| local::run_with(20, over(transport), |world| check_every_way(world, pattern)).unwrap());
+    assert!(first == second);
+}
+
+#[test]
+fn many_far_lanes_replay_as_a_spread_and_as_many_near_ones_by_frames() {
+    for (first_owner, messages) in [(1, [6, 1]), (64, [2, 2])] {
+        let counts = local::run(SIZE, |world| {
+            let key = |owner| (0..).find(|&key| world.owner(hash(key)) == owner).unwrap();
+            let keys: Vec<_> = (first_owner..first_owner + 5).filter(|_| world.rank() == 0).map(key).collect();
+            let layer = keyed_layer(world, &keys, Combine::No)?;
+            world.begin(layer, Direction::Forward, |_, out| out.fill(1u8))?.finish(|_, _| {})?;
+            Ok(world.stats()?.messages)
+        });
+        let counts = counts.unwrap();
+        assert_eq!([counts[0], counts[30]], messages);
     }
 }
 
@@ -149,22 +176,28 @@ fn a_rank_that_is_out_of_step_or_gone_is_named() {
 
 #[test]
 fn reductions_follow_the_binomial_tree_at_any_size() {
-    fn expected(first: u32, span: u32, size: u32) -> u64 {
+    fn expected(first: u32, span: u32, size: u32, place: u64) -> u64 {
         match span / 2 {
-            0 => first.into(),
-            half if first + half >= size => expected(first, half, size),
-            half => draw([expected(first, half, size), expected(first + half, half, size), 0]),
+            0 => u64::from(first) + place,
+            half if first + half >= size => expected(first, half, size, place),
+            half => draw([expected(first, half, size, place), expected(first + half, half, size, place), 0]),
         }
     }
-    for size in [16, 17, 70, 290] {
+    for size in [1, 3, 16, 17, 70, 290] {
+        let right: Vec<u64> = (0..40_001).map(|place| expected(0, 512, size, place)).collect();
         local::run(size, |world| {
-            for length in [2, 300] {
-                let [mut all, mut first] = [0; 2].map(|_| vec![u64::from(world.rank()); length]);
+            let own: Vec<u64> = (u64::from(world.rank())..).take(right.len()).collect();
+            for length in [2, 300, 513, 5000, 40_001] {
+                let [mut all, mut first] = [0; 2].map(|_| own[..length].to_vec());
                 world.all_reduce(&mut all, |left, right| draw([left, right, 0]))?;
                 world.reduce(&mut first, |left, right| draw([left, right, 0]))?;
                 world.broadcast(0, &mut first)?;
-                assert!(all == first && all == vec![expected(0, 512, size); length]);
+                assert!(all == first && all == right[..length]);
             }
+            // Wide elements cannot be sliced.
+            let mut wide = own.as_chunks::<3000>().0[..3].to_vec();
+            world.all_reduce(&mut wide, |left, right| std::array::from_fn(|at| draw([left[at], right[at], 0])))?;
+            assert!(wide.concat() == right[..9000]);
             Ok(())
         })
         .unwrap();

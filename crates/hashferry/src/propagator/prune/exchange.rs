@@ -39,6 +39,7 @@ pub fn run(
         let (owners, slots) = (share(&exits.ranks, pass), share(&exits.slots, pass));
         let (asked, questions) = (share(&requests.ranks, pass), share(&requests.requests, pass));
         route.start_pass(owners);
+        let load = route.load(world);
         cursors.fill(0);
         asked.iter().for_each(|&rank| cursors[rank as usize] += size_of::<Request>() as u32);
         route.lanes().for_each(|(rank, count)| cursors[rank] += 4 * count as u32);
@@ -55,9 +56,9 @@ pub fn run(
         deal(frame, &mut cursors, owners.iter().copied().zip(slots.iter().copied()));
         deal(frame, &mut cursors, asked.iter().copied().zip(questions.iter().copied()));
 
-        let (first, staying, lanes) = (targets.len(), route.staying(), route.lanes().count() as u32);
+        let (first, staying) = (targets.len(), route.staying());
         targets.extend_by(staying)?;
-        let (has_more, most_lanes) = post.send_with_most(lanes, |source, lane| {
+        let (has_more, most_load) = post.send_with_most(load, |source, lane| {
             let (slots, requests) =
                 read(lane).ok_or_else(|| Error::Malformed(format!("rank {source} sent a malformed lane")))?;
             if source == rank {
@@ -68,7 +69,7 @@ pub fn run(
             }
             waiting.add(requests)
         })?;
-        route.end_pass(most_lanes)?;
+        route.end_pass(most_load)?;
         if !has_more {
             break;
         }
