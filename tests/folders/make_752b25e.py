@@ -86,6 +86,7 @@ JOBS = {
     "growing": ring(7, 6, ANGLES, gradient=False, evaluate_at=[]),
     "xor": synthetic("xor", "f64"),
     "zipf": synthetic("zipf", "u64"),
+    "uniform": synthetic("uniform", "u64") | {"terms": 6000, "layers": 40, "one_in": 20},
 }
 
 # Where to stop: a phase, which stretch of that phase, and a share of the stretch. Or else the number of a safe point,
@@ -112,6 +113,8 @@ BUNDLED: list[tuple[str, str, dict[str, Stop]]] = [
     ("operator", "-n 2", {"propagating": ("propagation", 0, 0.3), "finished": None}),
     ("xor", "-n 3", {"building": 0.3, "evaluating": 0.9}),
     ("zipf", MACHINES, {"machines-evaluating": 0.92}),
+    ("uniform", "-n 17 --commit-every 1", {"journal-grid": 5}),
+    ("uniform", "-n 66 --commit-every 1", {"journal-spread": 5}),
 ]
 SERVED: dict[str, tuple[str, list[Any]]] = {
     "served": ("gathered", [[0.1, 0.2], [0.7, 1.3]]),

@@ -134,6 +134,11 @@ fn folders_of_synthetic_jobs_on_a_tape_resume() {
     resume_each("752b25e", 3, is_of(&["xor", "zipf"]), matches_the_reference_and_the_release);
 }
 
+#[test]
+fn journals_are_replayed_over_the_routes_that_they_were_recorded_on() {
+    resume_each("752b25e", 2, is_of(&["uniform"]), matches_the_reference_and_the_release);
+}
+
 /// Which pairs a parameter at 0 gets is the release's choice or today's, and never some of each.
 #[test]
 fn folders_with_a_parameter_at_zero_end_under_one_rule() {
