@@ -17,9 +17,9 @@ pub const ROUTER_RADIX: u32 = 32;
 /// The same on the grid for small spreads. With narrower hops, their latencies would outweigh the messages saved.
 pub const NARROW_ROUTER_RADIX: u32 = 8;
 
-/// A message costs as much as carrying so many bytes. That was 27 KB through a software tunnel, and is about 12 KB over
-/// loopback, so one figure serves both. Tests make it tiny.
-pub const MESSAGE_COST_BYTES: u64 = if cfg!(test) { 256 } else { 16 << 10 };
+/// A message costs as much as carrying so many bytes. Plain TCP gave 27 KB, but a router also sorts what it relays, and
+/// at 16 KB the largest spreads on the narrow grid gained nothing. Tests make it tiny.
+pub const MESSAGE_COST_BYTES: u64 = if cfg!(test) { 256 } else { 8 << 10 };
 
 /// A hop's latency costs as much as four messages.
 pub const HOP_COST_BYTES: u64 = 4 * MESSAGE_COST_BYTES;
