@@ -8,14 +8,13 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use postcard::de_flavors::Slice;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 use zerocopy::IntoBytes;
 
 use super::Angle;
 use super::data::key::flip;
-use super::limits::{GATES_PER_RECORD, MOST_GATES, STAGE_GATES, TERMS_PER_RECORD};
+use super::limits::{CIRCUIT_READ_BYTES, GATES_PER_RECORD, MOST_GATES, STAGE_GATES, TERMS_PER_RECORD};
 use crate::error::require;
 use crate::{Error, Result};
 
@@ -142,9 +141,49 @@ impl CircuitWriter {
     }
 }
 
-#[inline]
-fn decode<'a, T: DeserializeOwned>(decoder: &mut postcard::Deserializer<'a, Slice<'a>>) -> Result<T> {
-    T::deserialize(decoder).map_err(|error| Error::Malformed(format!("the circuit does not decode: {error}")))
+type Decoder<'a> = postcard::Deserializer<'a, Slice<'a>>;
+
+/// Like decoding a `Vec`, but into the room that one has.
+#[inline(always)]
+fn decode_bits(decoder: &mut Decoder<'_>, bits: &mut Vec<u32>) -> postcard::Result<()> {
+    bits.clear();
+    (0..usize::deserialize(&mut *decoder)?).try_for_each(|_| u32::deserialize(&mut *decoder).map(|bit| bits.push(bit)))
+}
+
+/// Some records, of which it holds little more than the next item. A record of long strings can take megabytes.
+struct Items<'a> {
+    circuit: &'a Circuit,
+    unread: Range<u64>,
+    bytes: Vec<u8>,
+    taken: usize,
+}
+
+impl Items<'_> {
+    /// `decode` may be called again, with more of the item's bytes.
+    #[inline]
+    fn next<T>(&mut self, mut decode: impl FnMut(&mut Decoder<'_>) -> postcard::Result<T>) -> Result<T> {
+        loop {
+            let mut decoder = Decoder::from_bytes(&self.bytes[self.taken..]);
+            match decode(&mut decoder).and_then(|item| Ok((item, decoder.finalize()?.len()))) {
+                Ok((item, left)) => {
+                    self.taken = self.bytes.len() - left;
+                    return Ok(item);
+                }
+                Err(postcard::Error::DeserializeUnexpectedEnd) if !self.unread.is_empty() => self.read_more()?,
+                Err(error) => return Err(Error::Malformed(format!("the circuit does not decode: {error}"))),
+            }
+        }
+    }
+
+    /// It at least doubles what is left, so a long item is decoded only a few times.
+    fn read_more(&mut self) -> Result<()> {
+        self.bytes.drain(..std::mem::take(&mut self.taken));
+        let (start, left) = (self.unread.start, self.bytes.len());
+        let more = (self.unread.end - start).min(left.max(CIRCUIT_READ_BYTES) as u64);
+        self.unread.start += more;
+        self.bytes.resize(left + more as usize, 0);
+        self.circuit.read_at(start, &mut self.bytes[left..])
+    }
 }
 
 enum Source {
@@ -171,7 +210,7 @@ impl Circuit {
 
     fn open(source: Source) -> Result<Self> {
         let mut circuit = Self { header: Header::default(), source };
-        circuit.header = circuit.read(0, 1)?[0];
+        circuit.header = circuit.items(0..1)?.next(|decoder| Header::deserialize(decoder))?;
         Ok(circuit)
     }
 
@@ -202,22 +241,26 @@ impl Circuit {
         Ok(gates)
     }
 
+    /// Only their angles, which take little room however long their strings are.
+    pub(super) fn angles(&self, range: Range<usize>) -> Result<Vec<Angle>> {
+        let mut angles = Vec::with_capacity(range.len());
+        self.each_gate(range, |gate| angles.push(gate.angle))?;
+        Ok(angles)
+    }
+
     /// Visits some of those gates. Every rank does that for every stage, so it allocates nothing for each.
     pub(super) fn each_gate(&self, range: Range<usize>, mut visit: impl FnMut(&Gate)) -> Result<()> {
         require!(range.end <= self.header.gates, "the circuit has only {} gates", self.header.gates);
         let first = 1 + self.header.terms.div_ceil(TERMS_PER_RECORD);
         let records = first + range.start / GATES_PER_RECORD..first + range.end.div_ceil(GATES_PER_RECORD);
-        let (bytes, mut gate) =
-            (self.records(records)?, Gate { shift: Vec::new(), test: Vec::new(), angle: Angle::Fixed(0.0) });
-        let mut decoder = postcard::Deserializer::from_bytes(&bytes);
+        let mut items = self.items(records)?;
+        let mut gate = Gate { shift: Vec::new(), test: Vec::new(), angle: Angle::Fixed(0.0) };
         for number in range.start / GATES_PER_RECORD * GATES_PER_RECORD..range.end {
-            for bits in [&mut gate.shift, &mut gate.test] {
-                bits.clear();
-                for _ in 0..decode::<usize>(&mut decoder)? {
-                    bits.push(decode(&mut decoder)?);
-                }
-            }
-            gate.angle = decode(&mut decoder)?;
+            gate.angle = items.next(|decoder| {
+                decode_bits(decoder, &mut gate.shift)?;
+                decode_bits(decoder, &mut gate.test)?;
+                Angle::deserialize(decoder)
+            })?;
             if number >= range.start {
                 visit(&gate);
             }
@@ -227,14 +270,14 @@ impl Circuit {
 
     /// Visits the key and the coefficient of each term of the observable.
     pub(super) fn each_term(&self, mut visit: impl FnMut(&[u64], f64) -> Result<()>) -> Result<()> {
-        let mut key = vec![0; self.words()];
-        for (record, first) in (1..).zip((0..self.header.terms).step_by(TERMS_PER_RECORD)) {
-            let count = TERMS_PER_RECORD.min(self.header.terms - first);
-            for (bits, coefficient) in self.read::<(Vec<u32>, f64)>(record, count)? {
-                key.fill(0);
-                flip(&mut key, &bits);
-                visit(&key, coefficient)?;
-            }
+        let mut items = self.items(1..1 + self.header.terms.div_ceil(TERMS_PER_RECORD))?;
+        let (mut key, mut bits) = (vec![0; self.words()], Vec::new());
+        for _ in 0..self.header.terms {
+            let coefficient =
+                items.next(|decoder| decode_bits(decoder, &mut bits).and_then(|()| f64::deserialize(decoder)))?;
+            key.fill(0);
+            flip(&mut key, &bits);
+            visit(&key, coefficient)?;
         }
         Ok(())
     }
@@ -251,8 +294,11 @@ impl Circuit {
             Ok(())
         })?;
         for first in (0..gates).step_by(STAGE_GATES) {
-            let some = self.gates(first..gates.min(first + STAGE_GATES))?;
-            digest = xxh3_64_with_seed(&postcard::to_stdvec(&some).expect("plain data serialises"), digest);
+            // That of these gates as a list in postcard, which starts with their number.
+            let (some, mut hasher) = (first..gates.min(first + STAGE_GATES), Xxh3::with_seed(digest));
+            hasher.update(&[some.len() as u8]);
+            self.each_gate(some, |gate| hasher.update(&postcard::to_stdvec(gate).expect("plain data serialises")))?;
+            digest = hasher.digest();
         }
         Ok(digest)
     }
@@ -267,31 +313,55 @@ impl Circuit {
         if let Source::Memory(bytes) = &self.source { bytes.len() as u64 } else { 0 }
     }
 
-    /// The first items of a record.
-    fn read<T: DeserializeOwned>(&self, record: usize, items: usize) -> Result<Vec<T>> {
-        let bytes = self.records(record..record + 1)?;
-        let mut decoder = postcard::Deserializer::from_bytes(&bytes);
-        (0..items).map(|_| decode(&mut decoder)).collect()
-    }
-
-    fn records(&self, records: Range<usize>) -> Result<Vec<u8>> {
-        let offset = |record: usize| -> Result<u64> {
-            let bytes = self.bytes(8 * record as u64..8 * record as u64 + 8)?;
-            Ok(u64::from_le_bytes(bytes.try_into().expect("eight bytes")))
+    fn items(&self, records: Range<usize>) -> Result<Items<'_>> {
+        let offset = |record: usize| {
+            let mut bytes = [0; 8];
+            self.read_at(8 * record as u64, &mut bytes).map(|()| u64::from_le_bytes(bytes))
         };
-        self.bytes(offset(records.start)?..offset(records.end)?)
+        Ok(Items { circuit: self, unread: offset(records.start)?..offset(records.end)?, bytes: Vec::new(), taken: 0 })
     }
 
-    fn bytes(&self, range: Range<u64>) -> Result<Vec<u8>> {
-        let found = match &self.source {
-            Source::Memory(bytes) => bytes.get(range.start as usize..range.end as usize).map(<[u8]>::to_vec),
-            Source::File { bytes, .. } if range.start > range.end || range.end > *bytes => None,
-            Source::File { file, start, .. } => {
-                let mut bytes = vec![0; (range.end - range.start) as usize];
-                file.read_exact_at(&mut bytes, start + range.start)?;
-                Some(bytes)
+    fn read_at(&self, at: u64, into: &mut [u8]) -> Result<()> {
+        let end = at.saturating_add(into.len() as u64);
+        match &self.source {
+            Source::Memory(bytes) if end <= bytes.len() as u64 => {
+                into.copy_from_slice(&bytes[at as usize..end as usize])
             }
+            Source::File { file, start, bytes } if end <= *bytes => file.read_exact_at(into, start + at)?,
+            _ => return Err(Error::Malformed("a record lies outside the circuit".into())),
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Some of these are longer than a read, and the digest is the one that folders hold.
+    #[test]
+    fn long_strings_read_back_and_a_circuit_that_is_cut_short_is_refused() {
+        let strings = Vec::from_iter((0..300u32).map(|number| Vec::from_iter(0..2 + (number % 50).pow(4) / 600 * 2)));
+        let gate = |bits: &Vec<u32>| Gate { shift: bits.clone(), test: bits.clone(), angle: Angle::Fixed(0.5) };
+        let (gates, mut writer) = (Vec::from_iter(strings[..70].iter().map(gate)), CircuitWriter::new(320, 0));
+        strings.iter().for_each(|bits| writer.term(bits, bits.len() as f64).unwrap());
+        gates.iter().for_each(|gate| writer.gate(gate).unwrap());
+        let bytes = writer.into_bytes();
+        let (circuit, mut found) = (Circuit::from_bytes(bytes.clone()).unwrap(), Vec::new());
+        let note = |key: &[u64], coefficient| {
+            found.push((key.iter().map(|word| word.count_ones() as usize).sum(), coefficient));
+            Ok(())
         };
-        found.ok_or_else(|| Error::Malformed("a record lies outside the circuit".into()))
+        circuit.each_term(note).unwrap();
+        assert_eq!(found, Vec::from_iter(strings.iter().map(|bits| (bits.len(), bits.len() as f64))));
+        assert!(circuit.gates(3..69).unwrap() == gates[3..69]);
+
+        let with = |digest, gates: &[Gate]| xxh3_64_with_seed(&postcard::to_stdvec(gates).unwrap(), digest);
+        let digest = gates.chunks(STAGE_GATES).fold(circuit.digest_up_to(0).unwrap(), with);
+        assert_eq!(circuit.digest_up_to(gates.len()).unwrap(), digest);
+        for length in (0..bytes.len()).step_by(bytes.len() / 40).chain([9, bytes.len() - 1]) {
+            let all = Circuit::from_bytes(bytes[..length].to_vec()).and_then(|circuit| circuit.gates(0..gates.len()));
+            assert!(matches!(all, Err(Error::Malformed(_))), "{length}");
+        }
     }
 }

@@ -8,9 +8,12 @@ pub const MOST_GATES: usize = (1 << 24) - 2;
 /// A mask is one word.
 pub const STAGE_GATES: usize = 64;
 
-/// A rank decodes whole records of a circuit.
+/// A rank decodes a record of a circuit from its start.
 pub const TERMS_PER_RECORD: usize = 256;
 pub const GATES_PER_RECORD: usize = 8;
+
+/// It reads so much of the records at a time, which is all of a stage's unless its strings are long.
+pub const CIRCUIT_READ_BYTES: usize = 32 << 10;
 
 /// The terms that the build takes through a stage together. With their keys, they take about 100 KiB.
 pub const BLOCK_TERMS: usize = 512;

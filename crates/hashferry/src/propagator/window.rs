@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use zerocopy::FromZeros;
+
 use super::data::bits::set_bits;
-use super::data::key::{KeyMaps, flip};
+use super::data::key::KeyMaps;
 use super::{Angle, Circuit};
 use crate::Result;
 
@@ -22,10 +24,36 @@ pub const fn after(gate: usize) -> u64 {
 #[derive(Default)]
 pub struct Window {
     pub angles: Vec<Angle>,
-    /// The bits of all shifts, and where each gate's end.
-    shift_bits: Vec<u32>,
+    /// The words of all shifts, and where each gate's end.
+    shift_words: Vec<(usize, u64)>,
     shift_ends: Vec<u32>,
     pub tests: Tests,
+}
+
+/// The place and the bits of each word that a gate's shift has, ascending. It takes twice a key's room at most.
+#[derive(Clone, Copy)]
+pub struct Shift<'a>(pub &'a [(usize, u64)]);
+
+impl Shift<'_> {
+    #[inline(always)]
+    pub fn add_to(self, key: &mut [u64]) {
+        self.0.iter().for_each(|&(word, bits)| key[word] ^= bits);
+    }
+}
+
+/// Shows `add` each of some bits by its place in its word, with what a list has for that word. The list is ascending from
+/// `start` on, and gains the words that it lacks.
+#[inline(always)]
+fn add_bits<T: FromZeros>(list: &mut Vec<(usize, T)>, start: usize, bits: &[u32], add: impl Fn(&mut T, usize)) {
+    for run in bits.chunk_by(|a, b| a / 64 == b / 64) {
+        let word = run[0] as usize / 64;
+        let place = start + list[start..].partition_point(|&(other, _)| other < word);
+        if list.get(place).is_none_or(|&(other, _)| other != word) {
+            list.insert(place, (word, T::new_zeroed()));
+        }
+        let entry = &mut list[place].1;
+        run.iter().for_each(|&bit| add(entry, bit as usize % 64));
+    }
 }
 
 /// Each word of a key that some gate tests, ascending, and for each of its bits the mask of those gates.
@@ -33,17 +61,6 @@ pub struct Window {
 pub struct Tests(Vec<(usize, [u64; 64])>);
 
 impl Tests {
-    fn add(&mut self, gate: usize, bits: &[u32]) {
-        for &bit in bits {
-            let word = bit as usize / 64;
-            let place = self.0.partition_point(|&(other, _)| other < word);
-            if self.0.get(place).is_none_or(|&(other, _)| other != word) {
-                self.0.insert(place, (word, [0; 64]));
-            }
-            self.0[place].1[bit as usize % 64] ^= 1 << gate;
-        }
-    }
-
     #[inline(always)]
     pub fn columns(&self) -> &[(usize, [u64; 64])] {
         &self.0
@@ -76,10 +93,11 @@ impl Window {
         let (angles, shift_ends) = (Vec::with_capacity(gates.len()), Vec::with_capacity(gates.len()));
         let mut window = Self { angles, shift_ends, ..Self::default() };
         circuit.each_gate(gates, |gate| {
-            window.tests.add(window.angles.len(), &gate.test);
+            let (number, start) = (window.angles.len(), window.shift_words.len());
+            add_bits(&mut window.tests.0, 0, &gate.test, |columns, bit| columns[bit] ^= 1 << number);
+            add_bits(&mut window.shift_words, start, &gate.shift, |word, bit| *word ^= 1 << bit);
             window.angles.push(gate.angle);
-            window.shift_bits.extend_from_slice(&gate.shift);
-            window.shift_ends.push(window.shift_bits.len() as u32);
+            window.shift_ends.push(window.shift_words.len() as u32);
         })?;
         window.tests.0.shrink_to_fit();
         Ok(window)
@@ -96,22 +114,20 @@ impl Window {
         self.tests.0.iter_mut().flat_map(|(_, columns)| columns).for_each(|mask| *mask &= u64::MAX >> (64 - gates));
     }
 
-    /// The bits of a gate's shift.
     #[inline(always)]
-    pub fn shift(&self, gate: usize) -> &[u32] {
+    pub fn shift(&self, gate: usize) -> Shift<'_> {
         let start = gate.checked_sub(1).map_or(0, |earlier| self.shift_ends[earlier]);
-        &self.shift_bits[start as usize..self.shift_ends[gate] as usize]
+        Shift(&self.shift_words[start as usize..self.shift_ends[gate] as usize])
     }
 
-    /// The bits of each gate's shift.
     #[inline(always)]
-    pub fn shifts(&self) -> impl Iterator<Item = &[u32]> {
+    pub fn shifts(&self) -> impl Iterator<Item = Shift<'_>> {
         (0..self.len()).map(|gate| self.shift(gate))
     }
 
     /// Moves a key by the shifts of some gates.
     pub fn walk(&self, key: &mut [u64], path: u64) {
-        set_bits(path).for_each(|gate| flip(key, self.shift(gate)));
+        set_bits(path).for_each(|gate| self.shift(gate).add_to(key));
     }
 
     /// Each gate's sine and cosine.

@@ -1,6 +1,6 @@
 //! On circuits of every awkward shape, the worst rank falls with P until the floor, and an accepted job keeps its budget.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::jobs::{Random, doubling, one_asker_in_a_crowd};
 use super::{exact_peak_bytes, peak_bytes, solve};
@@ -57,6 +57,19 @@ fn deep_and_narrow() {
 #[test]
 fn wide_keys() {
     assert_promises(3..5, UNDIVIDED_WIDE_BYTES, Random::wide_keys);
+}
+
+/// As Majorana strings, each of these terms and gates has about 12,000 bits.
+#[test]
+fn long_strings_keep_the_budget() {
+    let string = |number: u64| format!("{}{}", ['X', 'Y'][number as usize % 2], 6000 - number / 2);
+    let observable = (0..300).map(|number| json!({"pauli": string(number), "coefficient": 1.0}));
+    let gates = (0..200).map(|number| json!({"pauli": string(number), "parameter": number % 9}));
+    let mut job = doubling(1);
+    (job["observable"], job["gates"]) = (observable.collect(), gates.collect());
+    (job["qubits"], job["max_length"], job["parameters"]) = (6001.into(), 2.into(), vec![0.3; 9].into());
+    (job["min_coefficient"], job["check"]) = (1e-3.into(), true.into());
+    assert!(solve_as_planned(&job, 2)["pairs"].as_u64() > Some(0));
 }
 
 #[test]

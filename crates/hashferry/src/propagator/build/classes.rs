@@ -10,7 +10,7 @@ use super::by_byte::Unions;
 use super::rotations::Rotations;
 use super::seen::Seen;
 use crate::propagator::data::bits::set_bits;
-use crate::propagator::data::key::{KeyMaps, flip};
+use crate::propagator::data::key::KeyMaps;
 use crate::propagator::limits::{BATCH, STAGE_GATES};
 use crate::span::{make_blind, reduced_basis};
 use crate::{Budget, Result, owner};
@@ -44,7 +44,7 @@ pub fn mix(word: u64) -> u64 {
 pub fn links(rotations: &Rotations, maps: &KeyMaps) -> Vec<u64> {
     let mut links = vec![0; rotations.window.len()];
     for (gate, shift) in rotations.window.shifts().enumerate().filter(|&(gate, _)| rotations.can_pair(gate)) {
-        let changed = set_bits(maps.of_bits(shift)[MASK]).filter(|&other| other < rotations.window.len());
+        let changed = set_bits(maps.of_words(shift.0)[MASK]).filter(|&other| other < rotations.window.len());
         for other in changed.filter(|&other| rotations.can_pair(other)) {
             links[gate.max(other)] |= 1 << gate.min(other);
         }
@@ -79,7 +79,7 @@ impl Classes {
         let pairing = || rotations.window.shifts().enumerate().filter(|&(gate, _)| rotations.can_pair(gate));
         let basis = reduced_basis(pairing().map(|(gate, shift)| {
             let mut key = vec![0; words];
-            flip(&mut key, shift);
+            shift.add_to(&mut key);
             (key, 1 << gate)
         }));
         let mut columns: Vec<u64> = (0..64 * words as u64).map(|bit| mix(mix(stage) ^ (bit + 1)) >> 32).collect();
@@ -91,7 +91,7 @@ impl Classes {
         let (mut sets, mut moves) = ([0; STAGE_GATES], [0; STAGE_GATES]);
         let sizes = links(rotations, maps).into_iter().enumerate().map(|(gate, links)| link(&mut sets, gate, links));
         self.largest_set = sizes.max().unwrap_or(0);
-        pairing().for_each(|(gate, shift)| moves[gate] = maps.of_bits(shift)[COORDINATES]);
+        pairing().for_each(|(gate, shift)| moves[gate] = maps.of_words(shift.0)[COORDINATES]);
         let free = |set: &u64| set_bits(*set).fold(0, |free, gate| free | moves[gate]);
         self.free.set(sets[..rotations.window.len()].iter().map(free));
         self.has_sets = self.largest_set < pairing().count();

@@ -75,8 +75,9 @@ mod tests {
     fn sparse_keys_differ_in_their_fingerprints_and_spread_evenly() {
         let mut maps = KeyMaps::new(&Budget::unlimited(), 5).unwrap();
         Fingerprint::add_maps(&mut maps, 5);
-        let keys = (0..320).flat_map(|first| (0..first).map(move |second| [first, second]));
-        let scrambled = Vec::from_iter(keys.map(|bits| Fingerprint::of(maps.of_bits(&bits)).scrambled()));
+        let keys = (0..320)
+            .flat_map(|first| (0..first).map(move |second| [first, second].map(|bit| (bit / 64, 1 << (bit % 64)))));
+        let scrambled = Vec::from_iter(keys.map(|words| Fingerprint::of(maps.of_words(&words)).scrambled()));
         assert!(scrambled.iter().all(|print| print.low >> LOW_BITS == 0 && print.high >> HIGH_BITS == 0));
         assert_eq!(BTreeSet::from_iter(scrambled.iter().map(|print| (print.low, print.high))).len(), scrambled.len());
         let parts: [fn(&Fingerprint) -> u64; 3] =

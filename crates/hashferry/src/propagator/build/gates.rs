@@ -6,7 +6,7 @@ use super::rotations::{Rotations, Sines};
 use super::terms::Terms;
 use super::threshold::Threshold;
 use crate::propagator::Algebra;
-use crate::propagator::data::key::{Images, KeyMaps, flip};
+use crate::propagator::data::key::{Images, KeyMaps};
 use crate::propagator::limits::fewer_if_wide;
 
 pub struct Gates<'a> {
@@ -33,14 +33,14 @@ impl<'a> Gates<'a> {
         lens.cosines.set(rotations.cosines());
         rotations.window.tests.set_in(maps, super::fingerprint::MASK);
         let mut shifts = vec![0; words * count];
-        shifts.chunks_mut(words).zip(rotations.window.shifts()).for_each(|(key, bits)| flip(key, bits));
+        shifts.chunks_mut(words).zip(rotations.window.shifts()).for_each(|(key, shift)| shift.add_to(key));
         Self {
             rotations,
             cosines: &lens.cosines,
             threshold: lens.threshold,
             has_first_orders: terms.has_first_orders(),
             shifts,
-            images: rotations.window.shifts().map(|bits| maps.of_bits(bits)).collect(),
+            images: rotations.window.shifts().map(|shift| maps.of_words(shift.0)).collect(),
             maps,
             sines: (0..count).map(|gate| rotations.largest_sines(gate..gate + 1)).collect(),
             sines_from: (0..=count).map(|gate| rotations.largest_sines(gate..count)).collect(),

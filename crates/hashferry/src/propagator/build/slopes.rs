@@ -98,8 +98,8 @@ fn default_floor(circuit: &Circuit, min_coefficient: f64) -> Result<f64> {
 
 fn has_small_gate(circuit: &Circuit, point: &Point<'_>, floor: f64) -> Result<bool> {
     for first in (0..circuit.gate_count()).step_by(STAGE_GATES) {
-        let gates = circuit.gates(first..circuit.gate_count().min(first + STAGE_GATES))?;
-        let (mut angles, radians) = (gates.iter().map(|gate| gate.angle), point.radians());
+        let angles = circuit.angles(first..circuit.gate_count().min(first + STAGE_GATES))?;
+        let (mut angles, radians) = (angles.into_iter(), point.radians());
         if angles.any(|angle| FirstOrder::of_gate(angle, libm::sin(radians(angle)), floor).size() != 0.0) {
             return Ok(true);
         }

@@ -180,11 +180,15 @@ impl KeyMaps {
         self.0.as_flattened()[place][nibble]
     }
 
-    /// The images of the key with these bits.
+    /// The images of the key that has these words at these places.
     #[inline(always)]
-    pub fn of_bits(&self, bits: &[u32]) -> Images {
-        let nibbles = self.0.as_flattened();
-        bits.iter().fold([0; MAPS], |images, &bit| xor(images, nibbles[bit as usize / 4][1 << (bit % 4)]))
+    pub fn of_words(&self, words: &[(usize, u64)]) -> Images {
+        const LOWEST_BITS: u64 = 0x1111_1111_1111_1111;
+        words.iter().fold([0; MAPS], |images, &(word, bits)| {
+            let nibbles = &self.0.as_flattened()[16 * word..][..16];
+            let starts = set_bits((bits | bits >> 1 | bits >> 2 | bits >> 3) & LOWEST_BITS);
+            starts.fold(images, |images, start| xor(images, nibbles[start / 4 % 16][(bits >> start) as usize % 16]))
+        })
     }
 }
 
@@ -224,7 +228,7 @@ mod tests {
             map.clear(0);
             map.add(1, (0..64 * words as u32).map(|bit| (bit, image(bit))));
             let expected = [0, bits.iter().fold(0, |sum, &bit| sum ^ image(bit)), 0, 0];
-            prop_assert_eq!((map.of_packed()(&packed), map.of_bits(&bits)), (expected, expected));
+            prop_assert_eq!((map.of_packed()(&packed), map.of_words(&Vec::from_iter((0..).zip(unpacked)))), (expected, expected));
         }
     }
 }

@@ -28,8 +28,8 @@ impl DistinctAngles {
     pub fn of(circuit: &Circuit) -> Result<Option<Self>> {
         let (mut angles, mut gates) = (Vec::new(), [0; MOST_DISTINCT_ANGLES]);
         for first in (0..circuit.gate_count()).step_by(STAGE_GATES) {
-            for gate in circuit.gates(first..circuit.gate_count().min(first + STAGE_GATES))? {
-                let angle = split(gate.angle).0;
+            for angle in circuit.angles(first..circuit.gate_count().min(first + STAGE_GATES))? {
+                let angle = split(angle).0;
                 if !angles.contains(&angle) {
                     angles.push(angle);
                 }

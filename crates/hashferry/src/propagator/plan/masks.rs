@@ -46,7 +46,7 @@ impl Planes {
         self.resize(window.len())?;
         self.planes.fill(0);
         for (gate, shift) in window.shifts().enumerate().filter(|(gate, _)| gates >> gate & 1 != 0) {
-            shift.iter().for_each(|&bit| self.planes[bit as usize / 64 * self.len + gate] ^= 1 << (bit % 64));
+            shift.0.iter().for_each(|&(word, bits)| self.planes[word * self.len + gate] = bits);
         }
         Ok(())
     }

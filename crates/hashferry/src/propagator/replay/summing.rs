@@ -107,8 +107,8 @@ impl Replay {
                 for (first, slopes) in
                     windows.filter(|(_, slopes)| has_share && slopes.iter().any(|sums| *sums != [0.0; L]))
                 {
-                    let some = circuit.gates(first..gates.end.min(first + STAGE_GATES))?;
-                    some.iter().zip(slopes).for_each(|(gate, sums)| add_slope(gate.angle, sums));
+                    let some = circuit.angles(first..gates.end.min(first + STAGE_GATES))?;
+                    some.iter().zip(slopes).for_each(|(&angle, sums)| add_slope(angle, sums));
                 }
             }
         }
