@@ -66,6 +66,16 @@ impl GridStage {
         }
     }
 
+    /// Who holds a record after this stage, if it set out from this rank for `owner` in the first.
+    pub fn holder(&self, owner: u32) -> u32 {
+        let span = self.stride * self.radix;
+        if self.size.is_power_of_two() {
+            self.rank ^ ((owner ^ self.rank) % span)
+        } else {
+            (self.rank + (owner + self.size - self.rank) % self.size % span) % self.size
+        }
+    }
+
     /// The rank that a digit leads to.
     pub fn target(&self, digit: u32) -> u32 {
         let step = digit * self.stride;
@@ -98,6 +108,7 @@ mod tests {
                     let next = stage(at, index).target(digit);
                     assert!(digit < stage(at, index).radix && stage(at, index).radix <= max_radix);
                     assert_eq!(stage(next, index).source(digit), at);
+                    assert_eq!(stage(origin, index).holder(owner), next);
                     next
                 });
                 assert_eq!(end, owner, "P = {size}, radix {max_radix}");

@@ -80,7 +80,7 @@ impl Journal {
     }
 
     /// Whether open rounds must take the routes of commit format 3 and earlier, since a journal has their frames. Those
-    /// had two hops from 17 processes on, and counted far lanes like near ones.
+    /// had two hops from 17 processes on, counted far lanes like near ones, and had no quota if they combined.
     pub fn is_replaying_old_routes(&self) -> bool {
         self.is_replaying && self.has_old_routes
     }

@@ -353,6 +353,8 @@ impl Sizes {
             // The solver's records and hashes, the records between two hops, and the table that combines.
             total += buffers(1.0, sent * record) + buffers(1.0, sent * 4.0);
             total += route + buffers(1.0, held) + 12.0 * is_combined * pass;
+            // Wide records can crowd a round that combines, which then reduces a load for each rank and hop.
+            total += is_combined * f64::from(may_be_late) * 12.0 * hops * f64::from(processes);
             // The slots at both ends.
             let slot_bytes = if self.layers > 0 || value > 0.0 { 4.0 } else { 0.0 };
             total += buffers(1.0, sent * slot_bytes) + buffers(1.0, arrived * slot_bytes) + merges(slot_bytes);

@@ -6,7 +6,7 @@
 use hashferry_router::{Grid, GridStage};
 
 use super::combine::Combiner;
-use super::frames::{Columns, write_frames};
+use super::frames::{Columns, Sequel, write_frames};
 use super::route::Lane;
 use super::{Arrivals, Combine, Records, RoundKind, Route, shift, sort};
 use crate::error::require;
@@ -19,7 +19,7 @@ use crate::{Error, Result, World, owner};
 /// Buffers that rounds reuse.
 pub(crate) struct BuildScratch {
     pub(super) held: Columns,
-    combiner: Combiner,
+    pub(super) combiner: Combiner,
     /// A count for each rank. The one array here that is P long.
     pub(super) by_owner: Buffer<usize>,
 }
@@ -182,29 +182,46 @@ impl World {
         // A lone process has no hop, but still combines, and hands over records that are aligned.
         let alone = [Step::direct(self.rank(), Vec::new())];
         let steps = if plan.steps.is_empty() { &alone } else { &plan.steps[..] };
+        let (mut pass, mut is_crowded) = (0, false);
         loop {
-            let count = if plan.in_passes { self.pass_length(&rest, plan.combine)? } else { rest.len() };
+            let (count, mut sequel) = self.next_pass(plan, &rest, is_crowded.then_some(pass))?;
             let (own, later) = rest.split_at(count);
-            let mut more = !later.is_empty();
             for (index, step) in steps.iter().enumerate() {
                 let is_last = index + 1 == steps.len();
-                more = self.cross(plan, step, Some(&own).filter(|_| index == 0), &own, is_last, more, &mut route)?;
+                sequel =
+                    self.cross(plan, step, Some(&own).filter(|_| index == 0), &own, is_last, sequel, &mut route)?;
             }
             route.end_pass(count, steps.len() == 1)?;
             self.build.held.hand_to(receive, &own)?;
-            if !more {
+            if sequel == Sequel::None {
                 self.build.held.trade(&mut self.mover.ahead);
                 self.links.leave_round();
                 return Ok(route);
             }
-            rest = later;
+            (rest, pass, is_crowded) = (later, pass + 1, is_crowded || sequel == Sequel::CrowdedPass);
         }
     }
 
-    /// How many records go into the next pass.
+    /// How many records go into the next pass, and what this rank needs after it. A crowded round gives its number.
+    fn next_pass(&mut self, plan: &Plan, rest: &Records<'_>, crowded_pass: Option<u64>) -> Result<(usize, Sequel)> {
+        let mut count = if plan.in_passes { self.pass_length(rest, plan.combine)? } else { rest.len() };
+        if plan.combine == Combine::Equal {
+            let (records, _) = rest.split_at(count);
+            self.build.combiner.find_twins(&records)?;
+            if let Some(pass) = crowded_pass {
+                let stages: Vec<GridStage> = plan.steps.iter().filter_map(|step| step.stage).collect();
+                count = self.admitted(&records, &stages, pass)?;
+            } else if !self.links.journal.is_replaying_old_routes() && !self.is_within_quota(&records)? {
+                return Ok((0, Sequel::CrowdedPass));
+            }
+        }
+        Ok((count, if count < rest.len() { Sequel::Pass } else { Sequel::None }))
+    }
+
+    /// The most records that the next pass can take.
     ///
     /// A relay holds the records of P pairs of sender and owner, so a quota for each pair bounds what any rank holds,
-    /// however the traffic is skewed. Combining bounds it by the keys instead.
+    /// however the traffic is skewed. A round that combines is [bounded](super::crowding) by its different records.
     fn pass_length(&mut self, records: &Records<'_>, combine: Combine) -> Result<usize> {
         let size = self.size();
         let quota = quota_units(size);
@@ -232,7 +249,7 @@ impl World {
         Ok(records.len())
     }
 
-    /// Moves `own`, or else the records that are held, across one hop. Returns whether another pass follows.
+    /// Moves `own`, or else the records that are held, across one hop. Returns what follows the pass.
     #[expect(clippy::too_many_arguments, reason = "one call site, and no two of them belong together")]
     fn cross(
         &mut self,
@@ -241,9 +258,9 @@ impl World {
         own: Option<&Records<'_>>,
         form: &Records<'_>,
         is_last: bool,
-        mut more: bool,
+        mut sequel: Sequel,
         route: &mut Route,
-    ) -> Result<bool> {
+    ) -> Result<Sequel> {
         let Self { links, build: BuildScratch { held, combiner, .. }, mover, .. } = self;
         let records = own.copied().unwrap_or_else(|| held.as_records(form));
         let lanes = step.targets.len();
@@ -251,11 +268,14 @@ impl World {
         route.digits.reserve_exact(records.len());
         assign_digits(step, plan.single_file, links.size, records.hashes, &mut route.digits);
         if plan.combine == Combine::Equal {
+            if own.is_none() {
+                combiner.find_twins(&records)?;
+            }
             combiner.combine(&records, &mut route.digits[digits_from..], lanes, &mut route.merges)?;
         }
         let counts = route.count_digits(lanes + 1);
         let (outgoing, incoming) = (&mut mover.outgoing, &mut mover.incoming);
-        let ends = write_frames(&records, &route.digits[digits_from..], &counts[..=lanes], !is_last, more, outgoing)?;
+        let ends = write_frames(&records, &route.digits[digits_from..], &counts[..=lanes], !is_last, sequel, outgoing)?;
 
         links.begin(plan.label);
         (1..lanes).for_each(|lane| links.send(step.targets[lane], ends[lane - 1]..ends[lane]));
@@ -270,12 +290,12 @@ impl World {
             let head = held.take(&incoming[frame], form, !is_last)?;
             let head = head.ok_or_else(|| Error::Malformed(format!("rank {source} sent a malformed frame")))?;
             inbound.push(Lane::new(source, head.count as usize));
-            more |= head.more != 0;
+            sequel = sequel.max(head.sequel());
         }
         let outbound: Vec<Lane> =
             step.targets.iter().zip(counts).map(|(&rank, count)| Lane::new(rank, count)).collect();
         route.push_hop(&outbound, &inbound);
-        Ok(more)
+        Ok(sequel)
     }
 }
 

@@ -30,6 +30,8 @@ impl Combiner {
     }
 
     /// Moves each record that equals an earlier one to the lane after the last, and appends its twin's place.
+    ///
+    /// The records are those whose twins were found last, or the first of them.
     pub fn combine(
         &mut self,
         records: &Records<'_>,
@@ -37,7 +39,7 @@ impl Combiner {
         lanes: usize,
         merges: &mut Vec<u32>,
     ) -> Result<()> {
-        self.find_twins(records)?;
+        self.twins.truncate(records.len());
         let (twins, merges_from, mut counts) = (&mut self.twins[..], merges.len(), [0u32; MAX_LANES]);
         merges.reserve_exact(twins.iter().zip(0..).filter(|&(&twin, index)| twin != index).count());
         for ((twins, digits), first) in twins.chunks_mut(BLOCK).zip(digits.chunks_mut(BLOCK)).zip((0..).step_by(BLOCK))
@@ -63,7 +65,12 @@ impl Combiner {
         Ok(())
     }
 
-    fn find_twins(&mut self, records: &Records<'_>) -> Result<()> {
+    /// For each record, the index of the first one that equals it.
+    pub fn twins(&self) -> &[u32] {
+        &self.twins
+    }
+
+    pub fn find_twins(&mut self, records: &Records<'_>) -> Result<()> {
         self.twins.set_len(records.len())?;
         records.find_starts(&mut self.starts)?;
         // Only records with one mark can be equal. If those lie together, each group gets a table that fits the cache.

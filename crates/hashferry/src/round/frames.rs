@@ -1,6 +1,6 @@
 //! The frames of a round that is being built.
 //!
-//! A frame holds its record count, a flag for "another pass follows", and then columns: hashes (unless this is the
+//! A frame holds its record count, what follows this pass, and then columns: hashes (unless this is the
 //! last hop), tags or lengths (if the records have them), and the records.
 
 use std::mem;
@@ -18,7 +18,26 @@ use crate::memory::{Budget, Buffer};
 #[repr(C)]
 pub(super) struct FrameHead {
     pub count: u32,
-    pub more: u32,
+    sequel: u32,
+}
+
+impl FrameHead {
+    pub fn sequel(self) -> Sequel {
+        match self.sequel {
+            0 => Sequel::None,
+            1 => Sequel::Pass,
+            _ => Sequel::CrowdedPass,
+        }
+    }
+}
+
+/// What follows a pass. It is the greatest that any rank asks for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Sequel {
+    None,
+    Pass,
+    /// See [`crowding`](super::crowding).
+    CrowdedPass,
 }
 
 /// The records that a rank holds between two hops.
@@ -131,7 +150,7 @@ pub(super) fn write_frames(
     digits: &[u8],
     counts: &[usize],
     with_hashes: bool,
-    more: bool,
+    sequel: Sequel,
     frames: &mut Buffer<u8>,
 ) -> Result<sort::Cursors> {
     let mut record_bytes = [0; MAX_LANES];
@@ -150,7 +169,7 @@ pub(super) fn write_frames(
     }
     frames.set_len(end)?;
     for (&count, &cursor) in counts.iter().zip(&cursors) {
-        let head = FrameHead { count: count as u32, more: more.into() };
+        let head = FrameHead { count: count as u32, sequel: sequel as u32 };
         frames[cursor - mem::size_of_val(&head)..cursor].copy_from_slice(head.as_bytes());
     }
     let merged = counts.last().filter(|&&count| count > 0).map(|_| counts.len() as u8 - 1);

@@ -3,6 +3,7 @@
 mod build;
 mod collective;
 mod combine;
+mod crowding;
 mod early;
 mod frames;
 mod keep;

@@ -1,6 +1,7 @@
 //! The library through its public interface, with each rank in a thread and real links between them.
 
 mod add_tape;
+mod crowding;
 mod layers;
 mod mismatches;
 mod model;
