@@ -6,11 +6,14 @@
 use zerocopy::transmute;
 
 use super::bits::{low_bits, width_of};
-use crate::{Buffer, Result};
+use crate::{Buffer, Result, prefetch};
 
 const LANES: usize = 8;
 type Row = [u32; LANES];
 type Words = [u8; size_of::<Row>()];
+
+/// Columns lie back to back and are read in order, so unpacking one fetches those of the next block, 16 KiB on.
+const AHEAD_WORDS: usize = 512;
 
 fn word_count(len: usize, width: u32) -> usize {
     (len.div_ceil(LANES) * width as usize).div_ceil(32)
@@ -79,6 +82,7 @@ impl<'a> Column<'a> {
             let (mask, mut bit) = (low_bits(self.width) as u32, 0);
             for row in numbers.as_chunks_mut().0 {
                 let (low, high) = (self.words[last.min(bit / 32)], self.words[last.min(bit / 32 + 1)]);
+                prefetch(self.words, bit / 32 + AHEAD_WORDS);
                 let shift = bit as u32 % 32;
                 *row = join(transmute!(low), transmute!(high), |low, high| {
                     (low >> shift | high << 1 << (31 - shift)) & mask

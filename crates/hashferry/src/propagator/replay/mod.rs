@@ -289,8 +289,15 @@ fn cross<const L: usize>(
 ) -> Result<()> {
     if let Some(layer) = stage.layer() {
         let (from, to) = if direction == Direction::Forward { (outputs, inputs) } else { (inputs, outputs) };
-        let replay = world.begin(layer, direction, |entries, values| entries.read(1, from, values))?;
-        return replay.finish(|entries, values| entries.write(values, to));
+        // Outputs lie in the order of their entries.
+        let replay = world.begin(layer, direction, |entries, values| match entries.consecutive() {
+            Some(slots) => values.copy_from_slice(&from[slots]),
+            None => entries.read(1, from, values),
+        })?;
+        return replay.finish(|entries, values| match entries.consecutive() {
+            Some(slots) => to[slots].copy_from_slice(values),
+            None => entries.write(values, to),
+        });
     }
     if stage.exit == LOCAL_EXIT {
         let slots = plan.bytes[stage.end as usize..].as_chunks().0.iter().map(|&slot| u32::from_ne_bytes(slot));
