@@ -86,6 +86,14 @@ The time still grows with the square of the stages, at 2 µs for each two. Two d
   and a plan with counts needs the result before it can pack a block.
 - Give every term a visit without pairs every few hundred stages. That costs about 25 bytes a term each time, more than the cache.
 
+### Evaluations
+
+A replay's profile on `ising-10m` and `one-coset` has the same shape as that of `752b25e`. On `one-coset` its ranks wait for 19% of the time, where
+they waited for 12%, and they did so before pruning was changed. Two changes took 7% off the work on `ising-10m`, measured against the unchanged dealing of
+values into lanes: unpacking a block fetches the next one (5%), and outputs are copied in runs (2%). Fetching the next block's inputs gained nothing that could be measured.
+
+Stages are not merged after pruning, so `ising-91m` still takes 58 rounds each way.
+
 ## What remains
 
 The goal was 3 to 4 times. `deep` has 3.4, and the others 1.8 to 2.2. No one loop takes over a tenth of the time. On `lattice`, in ns for each recorded pair:
