@@ -150,6 +150,9 @@ pub const MOVED_ONE_IN: u64 = 32;
 /// The range of those keys' bytes. Fewer would take too many rounds, and more would not be faster.
 pub const MOVED_BYTES: std::ops::RangeInclusive<u64> = 8 << 10..=512 << 10;
 
+/// Scratch that would free no more than this is left as it is, which spares a system call.
+pub const UNTRIMMED_BYTES: usize = 8 << 10;
+
 /// An array that starts at this size gets huge pages, which spare random access its page-table misses.
 pub const HUGE_FROM_START_BYTES: usize = 4 << 20;
 

@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::pages::Pages;
 use super::{Budget, Reservation, peak};
-use crate::limits::{HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES};
+use crate::limits::{HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, UNTRIMMED_BYTES};
 use crate::{Error, Result};
 
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -128,11 +128,31 @@ impl<T: Plain> Buffer<T> {
         }
     }
 
+    /// Like [`shrink_to_fit`](Self::shrink_to_fit), for a buffer that will grow again. It keeps a few pages, and the
+    /// addresses of the others, since mapping those anew would take longer than their faults.
+    pub(crate) fn trim(&mut self) {
+        let bytes = (self.len * size_of::<T>()).next_multiple_of(page_size());
+        if self.huge || address_space_bytes().is_some() {
+            self.shrink_to_fit();
+        } else if self.charge.bytes() > (bytes + UNTRIMMED_BYTES) as u64 {
+            self.charge.lower_to(bytes as u64);
+            // As above, pages that stay are charged again when they are used.
+            let _ = self.pages.discard_from(bytes);
+            self.paid_len = self.paid_len.min(bytes / size_of::<T>());
+        }
+    }
+
+    /// Empties the buffer, and [trims](Self::trim) it.
+    pub(crate) fn discard(&mut self) {
+        self.clear();
+        self.trim();
+    }
+
     /// Returns the pages that it has not reached since the last call. Scratch that is aged now and then keeps what it
     /// uses again and again, which spares the faults of taking that anew.
     pub(crate) fn age(&mut self) {
         let len = std::mem::replace(&mut self.len, self.paid_len);
-        self.shrink_to_fit();
+        self.trim();
         (self.len, self.paid_len) = (len, len);
     }
 
@@ -254,5 +274,20 @@ mod tests {
         assert!(matches!(buffer.set_len(usize::MAX), Err(Error::Budget(_))));
         drop(buffer);
         assert_eq!((budget.used_bytes(), budget.peak_bytes()), (0, 1 << 20));
+    }
+
+    #[test]
+    fn a_trimmed_or_traded_buffer_pays_for_what_it_holds() {
+        let (budget, page) = (Budget::unlimited(), page_size());
+        let (mut words, mut bytes) = (Buffer::<u64>::new(&budget), Buffer::<u8>::new(&budget));
+        words.resize(page, 7).unwrap();
+        words.truncate(3);
+        words.trim();
+        assert_eq!((budget.used_bytes(), &words[..]), (page as u64, &[7; 3][..]));
+        words.set_len(page).unwrap();
+        assert_eq!((budget.used_bytes(), words[page - 1]), (8 * page as u64, 0));
+        words.trade(&mut bytes);
+        bytes.set_len(8 * page).unwrap();
+        assert_eq!((budget.used_bytes(), words.charged_bytes(), bytes[0]), (8 * page as u64, 0, 7));
     }
 }

@@ -53,6 +53,14 @@ impl Pages {
         Ok(())
     }
 
+    /// Frees the pages from an offset on, which then read as zero. Their addresses stay.
+    pub fn discard_from(&mut self, offset: usize) -> io::Result<()> {
+        assert!(offset <= self.bytes);
+        peak::before_unmapping();
+        // SAFETY: the range lies in the mapping, and `&mut self` rules out borrows of it.
+        Ok(unsafe { madvise(self.start.as_ptr().add(offset).cast(), self.bytes - offset, Advice::LinuxDontNeed) }?)
+    }
+
     /// Asks for huge pages, or for none. A kernel without them refuses, which changes nothing.
     pub fn advise_huge(&mut self, huge: bool) {
         let advice = if huge { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage };

@@ -45,6 +45,12 @@ pub const LEAST_PLANED_ROWS: usize = 8192;
 /// build's time in page faults.
 pub const AGING_STAGES: usize = 4;
 
+/// On many ranks, each frees its scratch after every step of a stage. That saves an eighth of its peak for a tenth more
+/// computing, and such a job mostly waits for the network.
+pub fn is_lean(processes: u32) -> bool {
+    processes > 64
+}
+
 /// What a rank with so many terms sends in a pass. It holds that about three times over.
 pub fn pass_bytes(own_terms: u64) -> usize {
     (4 * own_terms).clamp(128 << 10, 1 << 20) as usize

@@ -81,11 +81,20 @@ impl World {
 
     /// Frees the memory of posts that none has used since the last call.
     pub(crate) fn age_posts(&mut self) {
+        self.empty_posts(Buffer::age);
+    }
+
+    /// Frees all of it.
+    pub(crate) fn trim_posts(&mut self) {
+        self.empty_posts(Buffer::trim);
+    }
+
+    fn empty_posts(&mut self, free: fn(&mut Buffer<u8>)) {
         self.links.exchanges += 1;
         let Mover { outgoing, incoming, ahead, behind, .. } = &mut self.mover;
         for buffer in [outgoing, incoming, ahead, behind] {
             buffer.clear();
-            buffer.age();
+            free(buffer);
         }
     }
 }

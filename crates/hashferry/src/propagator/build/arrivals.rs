@@ -106,6 +106,12 @@ impl Arrivals {
         self.belows.is_empty()
     }
 
+    /// After the stage's verdict.
+    pub fn discard(&mut self) {
+        self.sheets.discard();
+        [&mut self.taken, &mut self.spare].into_iter().for_each(Buffer::discard);
+    }
+
     pub fn age(&mut self) {
         self.sheets.age();
         [&mut self.taken, &mut self.spare].into_iter().for_each(Buffer::age);

@@ -58,6 +58,10 @@ impl Asking {
         self.if_gathered().is_some() && self.0.iter().all(|&word| word == 0)
     }
 
+    pub fn discard(&mut self) {
+        self.0.discard();
+    }
+
     pub fn age(&mut self) {
         self.0.age();
     }

@@ -16,7 +16,7 @@ use super::sweep::{Departure, Rules, Sweep};
 use super::terms::Terms;
 use crate::propagator::Algebra;
 use crate::propagator::data::bits::{load, low_bits};
-use crate::propagator::limits::BATCH;
+use crate::propagator::limits::{BATCH, is_lean};
 use crate::propagator::links::Links;
 use crate::{Budget, Buffer, Error, Result, World, prefetch};
 
@@ -97,6 +97,11 @@ impl Exchange {
             let goes_on = self.pass(world, cargo, sent..end, has_more)?;
             sent = if cargo.mail.unsent.is_empty() { 0 } else { end };
             if !goes_on {
+                if is_lean(world.size()) {
+                    world.trim_posts();
+                    self.answers.discard();
+                    cargo.mail.free_spare();
+                }
                 return Ok(());
             }
         }
@@ -112,11 +117,16 @@ impl Exchange {
         has_more: bool,
     ) -> Result<bool> {
         measure(self, cargo, &cargo.mail.unsent[notices.clone()]);
+        let is_lean = is_lean(world.size());
         let mut post = world.post(&mut self.cursors, has_more)?;
         let awaited = cargo.mail.asked.len();
         write_mail(self, cargo.mail, cargo.packing, notices.clone(), post.frame())?;
         write_rows(self, cargo.terms, cargo.dealing, post.frame());
         self.sweep.clear_departures(cargo.terms);
+        if is_lean {
+            self.sweep.departures.discard();
+            cargo.terms.free_spare();
+        }
         if notices.end == cargo.mail.unsent.len() {
             cargo.mail.unsent.clear();
         }

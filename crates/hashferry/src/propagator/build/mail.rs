@@ -45,6 +45,12 @@ impl Mail {
         self.zeros.save(save);
     }
 
+    pub fn free_spare(&mut self) {
+        self.unsent.trim();
+        self.asked.trim();
+        self.owed.trim();
+    }
+
     pub fn age(&mut self) {
         self.unsent.age();
         self.asked.age();

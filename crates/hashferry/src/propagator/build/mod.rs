@@ -260,15 +260,23 @@ impl Build {
         } else {
             self.confirm(world, setting, extent, start, [&own, &all], bounds)?;
         }
-        if self.stages().is_multiple_of(AGING_STAGES) {
-            self.age();
-            world.age_posts();
-        }
+        self.free_scratch(world, bounds);
         Ok(())
     }
 
-    /// Frees the memory that the last few stages have not used.
-    fn age(&mut self) {
+    /// Frees the memory that the last few stages have not used, and on many ranks that of this stage too.
+    fn free_scratch(&mut self, world: &mut World, bounds: Bounds) {
+        if limits::is_lean(world.size()) {
+            self.scratch.filter.discard();
+            self.scratch.arrivals.discard();
+            if self.scratch.work.is_swollen(bounds) {
+                self.scratch.work = Work::new(world.budget(), self.terms.words);
+            }
+        }
+        if !self.stages().is_multiple_of(AGING_STAGES) {
+            return;
+        }
+        world.age_posts();
         self.terms.age();
         self.mail.age();
         self.scratch.filter.age();

@@ -186,6 +186,11 @@ impl Terms {
         }
     }
 
+    /// Frees the room of the rows that have left.
+    pub fn free_spare(&mut self) {
+        self.bins.iter_mut().for_each(|bin| bin.bytes.trim());
+    }
+
     pub fn age(&mut self) {
         self.bins.iter_mut().for_each(|bin| bin.bytes.age());
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::arrivals::{Arrival, Arrivals};
-use super::block::Block;
+use super::block::{Block, Cell};
 use super::classes::bucket;
 use super::gates::Gates;
 use super::reach::HALVINGS;
@@ -67,6 +67,11 @@ impl Work {
             largest = largest.max(self.largest_class(largest.max(bounds.class_terms >> HALVINGS))?);
         }
         Ok(largest)
+    }
+
+    /// Whether it has the memory of a block far larger than usual, which only a large class makes.
+    pub fn is_swollen(&self, bounds: Bounds) -> bool {
+        self.block.cells.charged_bytes() > (3 * bounds.block_terms * size_of::<Cell>()) as u64
     }
 
     pub fn age(&mut self) {
