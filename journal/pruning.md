@@ -80,7 +80,9 @@ nothing under about 200 stages. For 30,000 commuting gates on one rank:
 | an evaluation with 100 parameters | 29.2 s | 2.5 s |
 | pruning with one parameter | 6.4 s | 0.9 s |
 
-The time still grows with the square of the stages, at 2 µs for each two. Two designs would make it linear, and neither was built:
+Both were timed on a busy machine; on a quieter one that evaluation takes 1.1 s. At 10,000 and 100,000 gates it takes 0.08 and 31 s, though the terms
+grow 37 times too. So the time still grows with the square of the stages, at 1 to 2 µs for each two.
+Two designs would make it linear, and neither was built:
 
 - Pool the few waiting outputs of many stages, and take each pool through the later stages once. A cut would have to save the pool's flows,
   and a plan with counts needs the result before it can pack a block.
@@ -92,7 +94,7 @@ A replay's profile on `ising-10m` and `one-coset` has the same shape as that of 
 they waited for 12%, and they did so before pruning was changed. Two changes took 7% off the work on `ising-10m`, measured against the unchanged dealing of
 values into lanes: unpacking a block fetches the next one (5%), and outputs are copied in runs (2%). Fetching the next block's inputs gained nothing that could be measured.
 
-Stages are not merged after pruning, so `ising-91m` still takes 58 rounds each way.
+Stages are not merged after pruning, so `ising-91m` still takes about 58 rounds each way.
 
 ## What remains
 
