@@ -6,7 +6,7 @@ UCCSD on LiH and H6, from zeros, took `752b25e` 2.6 and 3.8 s on 6 cores, and a 
 worse. Each build started its own ranks. A step that was taken back built its old point again. Each search forgot the curvature, and most of the
 last steps only followed the differences between one build's pairs and the next's.
 
-The target was twice monoprop's speed. It is missed, at 1.8 times on both.
+The target was twice monoprop's speed. It is missed. Four sets of five runs in turn gave 1.5 to 1.8 times on LiH, and 1.7 to 1.9 on H6.
 
 ## What each part gains
 
