@@ -46,7 +46,7 @@ machines stall for 40 to 300 ms at random, so a difference under a quarter means
 - **Waiting for other ranks' frames showed no gain here**, since the ranks of this benchmark hardly compute, and post before the router gets
   the core. It stays for rounds between which they do, and that case was not measured by itself.
 - **Keeping freed buffers** is lost in the noise too. In a profile it removes page faults that took 4% of a core, or 3 ms a round.
-- **Hops by the size of a round were not built.** Two hops win 3 ms on an empty round and lose 13 on a full one, and all routers would have to
+- **Hops by the size of a round were not built** until [later](cost-of-a-round.md). Two hops win 3 ms on an empty round and lose 13 on a full one, and all routers would have to
   agree on the size beforehand. The grid depends only on the number of routers. On 256 machines, three hops took 51 and 145 ms for those
   two rounds, where two hops took 44 and 80.
 
