@@ -65,11 +65,15 @@ A router that comes last in a spread has all that it needs at once, and used to 
 What it costs: an empty round at P = 32 on 32 machines has 31 messages where it had 10, and takes 9 ms for 6. Through the routers of one crowded machine, at P = 256
 on 6 cores, a reduction of 320 KB takes 63 ms for 48, since slices make more frames. With rings it is 2.5 to 13 times as fast.
 
+Frames of 64 KB that left early cost `huge-layers-large` about a tenth of an evaluation with `--tcp`, so only those under 24 KiB do. The narrow grid was first taken
+up to twice its present size of spread, and the table's figures are from then. At those sizes it gained nothing on 32 machines, and lost on 256: 46 ms for 34.
+
 No gain: `SCHED_BATCH` for the router, so that it does not preempt its ranks (3.9 to 4.1 s an evaluation against 3.8 to 4.0).
 
 ## The stalls
 
-On 256 machines the median round fell from 37 ms to between 18 and 27, and an evaluation hardly moved: 3.9 to 6 s. A third to a half of it is a few rounds of 200 to
+On 256 machines the median round fell from 37 ms to between 18 and 27, and an evaluation hardly moved. In turn and without commits, it took
+3.9 to 4.5 s, 3.9 to 4.3 on the wide grid alone, and 4.2 to 5.5 with `752b25e`. A third to a half of it is a few rounds of 200 to
 400 ms. They had passed for other tenants, but the trace shows them in the same rounds of every evaluation, and each time one message on one link is late.
 
 1. BBR's pacing was the first guess, since they follow large rounds. Reno left them as they were.
@@ -85,4 +89,6 @@ avoid that, and would serve no other network, so it was not done. `time-plain-tc
 - **Full rounds on 32 machines are as they were.** In eight groups of 32, `ising-91m` at P = 512 took 4.0 to 5.2 s an evaluation, and `752b25e` 4.0 to 4.8. The slowest machine
   computes for 15 ms of a round's 32, and plain TCP needs about 14 for the bytes, on the same core. Only fewer bytes or rounds can help.
 - **Rounds that combine** still cross three hops between ranks, at about 18 ms a round.
+- **Fast links.** With 8 processes on 8 cores, by `--tcp` or in two machines, evaluations of the 9-million-term jobs take 1.0 to 1.6 times as long as with the
+  direct sockets of `0d72736`. Routers still copy every frame.
 - **The agent** of `xor-90m` at 4,096 has 11 to 12.6 MB resident. Of that, 6.2 are pages of its program, 2.6 to 2.9 one thread's heap (by its size, the router's), and 0.5 rings that its ranks count too.

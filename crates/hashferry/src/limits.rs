@@ -107,6 +107,10 @@ pub const MAX_SLICES: usize = 64;
 /// The groups that trade small results in one step. A further step costs about as much as four messages.
 pub const REDUCING_RADIX: u32 = 8;
 
+/// A pass whose frames are larger than this in the mean does not send them early. Their bytes cost more than their
+/// packets, and over loopback they would only leave the cache while they wait.
+pub const EARLY_FRAME_BYTES: usize = 24 << 10;
+
 /// How long a rank with its own core polls before it sleeps. Waking an idle core takes about 0.2 ms.
 pub const POLL_TIME: Duration = Duration::from_millis(2);
 

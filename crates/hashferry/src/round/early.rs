@@ -10,6 +10,7 @@ use super::mover::each_remote;
 use super::route::Pass;
 use super::{Direction, Route};
 use crate::Result;
+use crate::limits::EARLY_FRAME_BYTES;
 use crate::link::{Label, Links};
 
 /// Sends the routed frames of the first few `passes`, if that is worth it, and returns how many passes those are.
@@ -32,7 +33,7 @@ pub(super) fn send(
             _ => break,
         };
         let bytes = Links::frame_bytes(lanes.len(), (entries - skipped) * width);
-        if hop.way.spreads() > 0 || bytes >= room_bytes {
+        if hop.way.spreads() > 0 || bytes >= room_bytes || bytes > lanes.len() * EARLY_FRAME_BYTES {
             break;
         }
         each_remote(lanes, rank, width, start + skipped * width, |to, piece| {
