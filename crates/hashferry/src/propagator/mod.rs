@@ -208,11 +208,6 @@ impl<A: Algebra> Propagator<A> {
         world.commit(|save| self.state.save(save))
     }
 
-    /// Commits if that is due, and does not wait. Between two [passes](Self::run_pass), a commit is at its smallest.
-    pub fn cheap_safe_point(&mut self, world: &mut World) -> Result<()> {
-        world.cheap_safe_point(|save| self.state.save(save))
-    }
-
     /// Like [`commit`](Self::commit), but leaves the build out unless the job's folder is kept and saving the build
     /// costs at most a tenth of the run.
     pub fn finish(mut self, world: &mut World) -> Result<()> {

@@ -58,7 +58,7 @@ pub fn next_request(world: &mut World) -> Result<Option<(u64, Request)>> {
     Ok(Some((shared.first_id, Request { point, growth })))
 }
 
-/// Answers a request for each point of a pass. All ranks must call it.
+/// Answers a request for each point of a pass. All ranks must call it, after a commit that covers the pass.
 pub fn answer_all(world: &mut World, first_id: u64, pass: &Evaluations) -> Result<()> {
     let mut gathering = pass.gather();
     for (point, id) in (0..pass.len()).zip(first_id..) {

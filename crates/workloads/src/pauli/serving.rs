@@ -96,7 +96,6 @@ pub fn serve(
     propagator.commit(world)?;
     let answer = publish(world, own, Findings::default())?;
     let is_checked = header.method == Method::Checked;
-    let mut has_replayed = false;
     while let Some(shared) = world.share_requests(if is_checked { 1 } else { MOST_POINTS })? {
         let waiting = shared.places.iter().map(|place| Asked::read(&shared, place, header.parameters));
         let (waiting, id) = (waiting.collect::<Result<Vec<_>>>()?, shared.first_id);
@@ -111,7 +110,7 @@ pub fn serve(
         match &points[..] {
             [] => answer_build(world, id, &mut propagator)?,
             [point] if is_checked => answer_checked(world, id, reader, &mut propagator, point)?,
-            points => answer_replays(world, id, &mut propagator, points, &mut has_replayed)?,
+            points => answer_replays(world, id, &mut propagator, points)?,
         }
     }
     Ok(answer)
@@ -159,23 +158,16 @@ fn answer_checked(
     requests::answer(world, id, found, propagator.latest_pass())
 }
 
-/// A replay's answer can be had again from the build, so it need not wait for a commit. An attempt's first one does:
-/// that commit shows the launcher that the job gets further, and holds any build that the point had to bring back.
 fn answer_replays(
     world: &mut World,
     first_id: u64,
     propagator: &mut Propagator<Strings>,
     points: &[Point<'_>],
-    has_replayed: &mut bool,
 ) -> Result<()> {
     let mut done = 0;
     while done < points.len() {
         propagator.run_pass(world, &points[done..])?;
-        if std::mem::replace(has_replayed, true) {
-            propagator.cheap_safe_point(world)?;
-        } else {
-            propagator.commit(world)?;
-        }
+        propagator.commit(world)?;
         let pass = propagator.latest_pass().expect("a pass has ended");
         requests::answer_all(world, first_id + done as u64, pass)?;
         done += pass.len();
