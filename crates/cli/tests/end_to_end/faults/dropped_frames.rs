@@ -1,7 +1,7 @@
 //! A network that drops what two ranks send each other, while their agents notice nothing.
 
 use super::namespace::Namespace;
-use super::{TIMEOUT, scratch, wait_for_commit};
+use super::{TIMEOUT, scratch};
 
 #[test]
 fn a_frame_that_is_sent_again_and_again_is_a_cut_and_no_deadlock() {
@@ -13,8 +13,8 @@ fn a_frame_that_is_sent_again_and_again_is_a_cut_and_no_deadlock() {
         let command = format!("solve endless.json -n 2 --commit-every 6 {place} {TIMEOUT} --max-restarts 0");
         network.start_after("export HASHFERRY_SECRET='a secret of the tests'", &command)
     });
-    (0..5).for_each(|_| wait_for_commit(&mut hosts[0]));
-    // Only the routers' link carries much both ways.
+    // Only the routers' link carries much both ways, but at the first commit the agents' has still carried more.
+    hosts[0].wait_for("300 rounds", |run| (run.committed_round() >= 300).then_some(()));
     network.run("ss -Htin state established dport = :7431 > calls");
     let calls = std::fs::read_to_string(scratch.path("calls")).unwrap().replace("\n\t", " ");
     let count =
