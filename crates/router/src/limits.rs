@@ -17,6 +17,9 @@ pub const ROUTER_RADIX: u32 = 32;
 /// The same on the grid for small spreads. With narrower hops, their latencies would outweigh the messages saved.
 pub const NARROW_ROUTER_RADIX: u32 = 8;
 
+/// The most links of a router among up to 3,000, which is what its descriptors are planned for. Near 1,000 it has 138.
+pub const MAX_ROUTER_LINKS: u32 = 4 * ROUTER_RADIX + 2 * NARROW_ROUTER_RADIX;
+
 /// A message costs as much as carrying so many bytes. Plain TCP gave 27 KB, but a router also sorts what it relays, and
 /// at 16 KB the largest spreads on the narrow grid gained nothing. Tests make it tiny.
 pub const MESSAGE_COST_BYTES: u64 = if cfg!(test) { 256 } else { 8 << 10 };

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use rustix::event::{EventfdFlags, eventfd};
 use socket2::Socket;
 
-use crate::limits::{MAX_ROUTERS, RANKS_PER_ROUTER, ROUTER_RADIX, credit_bytes};
+use crate::limits::{MAX_ROUTER_LINKS, MAX_ROUTERS, RANKS_PER_ROUTER, credit_bytes};
 use crate::shared::{Bells, Layout, Reasons};
 use crate::switch::Switch;
 use crate::thread::Router;
@@ -102,7 +102,7 @@ impl Routers {
         let mut layout = Layout::new(processes, ranks, may_pair && (is_alone || !is_crowded))?;
         if !is_alone || layout.paired_ranks().is_empty() {
             let least = (1 + usize::from(!may_pair)).min(ranks.len().max(1));
-            let affordable = spare_files / u64::from(2 + processes.min(4 * ROUTER_RADIX));
+            let affordable = spare_files / u64::from(2 + processes.min(MAX_ROUTER_LINKS));
             layout.routers =
                 ranks.len().div_ceil(RANKS_PER_ROUTER).min(cores).min(affordable as usize).clamp(least, MAX_ROUTERS);
         }

@@ -65,6 +65,7 @@ fn neighbours(stages: Vec<GridStage>) -> Vec<u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits::MAX_ROUTER_LINKS;
 
     #[test]
     fn links_grow_no_faster_than_the_square_root_of_the_routers() {
@@ -73,6 +74,9 @@ mod tests {
         for routers in 33..3000 {
             let links = |radix| neighbours(Grid::new(0, routers, radix).stages().collect()).len();
             assert!(links(ROUTER_RADIX).max(links(NARROW_ROUTER_RADIX)) <= 4 * routers.isqrt() as usize);
+            // Both grids together. The narrow one adds a few links that the other lacks.
+            let most = (4 * routers.isqrt() + 22).min(MAX_ROUTER_LINKS);
+            assert!(most_links(routers as u16) <= most as usize, "{routers} routers");
         }
     }
 }
