@@ -71,6 +71,8 @@ pub enum ToAgent {
     Exchanges(Vec<Exchange>),
     /// The rank has told of all its exchanges. Answered by `Timeline`.
     TakeTimeline,
+    /// These bytes of the machine's timeline. Answered by `TimelinePart`.
+    ReadTimeline(Range<u64>),
     /// From rank 0: the parts so far are some machine's timeline.
     WriteTimeline {
         /// No other machine's follows.
@@ -114,8 +116,10 @@ pub enum ToRank {
     Release,
     /// The attempt is over, for this reason. It may come at any time between messages.
     Abort(String),
-    /// The machine's timeline for the rank that asks last, and no bytes for the others.
-    Timeline(Vec<u8>),
+    /// The bytes in the machine's timeline for the rank that asks last, and 0 for the others.
+    Timeline(u64),
+    /// No bytes if the timeline lacks those that were asked for.
+    TimelinePart(Vec<u8>),
 }
 
 /// What a rank learns when it joins.

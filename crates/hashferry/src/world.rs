@@ -167,8 +167,8 @@ impl World {
         self.links.check_no_round_is_unfinished()?;
         self.release_scratch();
         self.publish_earlier_result()?;
-        let stats = self.stats()?;
         self.gather_timelines()?;
+        let stats = self.stats()?;
         self.is_finished = true;
         match &mut self.links.agent {
             Some(agent) => agent.tell(&ToAgent::Done(stats), &[]).and_then(|()| agent.expect(&ToRank::Release)),

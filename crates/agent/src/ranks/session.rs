@@ -257,8 +257,13 @@ impl Session {
                 return Ok(());
             }
             (ToAgent::TakeTimeline, _) => {
-                let timeline = self.shared.trace().map(|mut trace| trace.take());
-                self.say(&ToRank::Timeline(timeline.unwrap_or_default()));
+                let bytes = self.shared.trace().map_or(0, |mut trace| trace.take());
+                self.say(&ToRank::Timeline(bytes));
+                return Ok(());
+            }
+            (ToAgent::ReadTimeline(range), _) => {
+                let part = self.shared.trace().and_then(|trace| trace.part(range));
+                self.say(&ToRank::TimelinePart(part.unwrap_or_default()));
                 return Ok(());
             }
             (ToAgent::WriteTimeline { is_last }, _) => {

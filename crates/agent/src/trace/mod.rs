@@ -7,6 +7,7 @@ mod file;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -43,6 +44,8 @@ struct Timeline {
 pub struct Trace {
     pub legs: Arc<Legs>,
     timeline: Timeline,
+    /// The timeline, once all ranks have finished.
+    encoded: Vec<u8>,
     most_spans: usize,
     unfinished_ranks: usize,
     path: PathBuf,
@@ -57,6 +60,7 @@ impl Trace {
             path: site.launch.trace.clone()?,
             legs: Arc::new(Legs::new(LEGS_PER_EXCHANGE * most_spans)),
             timeline: Timeline { machine: site.machine, host, spans: BTreeMap::new(), legs: Vec::new() },
+            encoded: Vec::new(),
             most_spans,
             unfinished_ranks: ranks,
             file: None,
@@ -84,17 +88,22 @@ impl Trace {
         }
     }
 
-    /// A rank has noted all that it will. The last such rank gets the timeline, and the others nothing.
-    pub fn take(&mut self) -> Vec<u8> {
+    /// A rank has noted all that it will. The last such rank gets the timeline's length, and the others 0.
+    pub fn take(&mut self) -> u64 {
         self.unfinished_ranks = self.unfinished_ranks.saturating_sub(1);
         if self.unfinished_ranks > 0 {
-            return Vec::new();
+            return 0;
         }
         self.timeline.legs = self.legs.take();
-        wire::encode(&self.timeline)
+        self.encoded = wire::encode(&self.timeline);
+        self.encoded.len() as u64
     }
 
-    /// Adds what some machine's [`take`](Self::take) returned to the file. An error is reported with the last.
+    pub fn part(&self, range: Range<u64>) -> Option<Vec<u8>> {
+        self.encoded.get(range.start as usize..range.end as usize).map(<[u8]>::to_vec)
+    }
+
+    /// Adds some machine's timeline to the file. An error is reported with the last.
     pub fn write(&mut self, timeline: &[u8], is_last: bool) -> Result<(), String> {
         let file = self.file.get_or_insert_with(|| TraceFile::new(&self.path));
         file.add(wire::receive(timeline));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::support::{Scratch, result_bits};
 
@@ -27,6 +27,18 @@ fn a_trace_shows_every_round_on_every_machine_and_changes_no_bit() {
         let names: BTreeSet<&str> = slices(&trace, process).map(|event| event["name"].as_str().unwrap()).collect();
         assert!(["computing", "posting", "waiting", "hop 1", "sorting"].iter().all(|name| names.contains(name)));
     }
+}
+
+#[test]
+fn a_full_timeline_is_carried_within_the_planned_budget() {
+    let (scratch, options) = (Scratch::new(), "job.json -n 2 --machines 2 --no-commit");
+    let job =
+        json!({"kind": "synthetic", "pattern": "uniform", "terms": 300, "layers": 300, "one_in": 2, "evaluations": 30});
+    scratch.write("job.json", job.to_string());
+    let budget_bytes = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
+    let result = scratch.json(&format!("solve {options} --memory {budget_bytes} --trace trace.json"));
+    assert!(slices(&scratch.read_json("trace.json"), 0).count() >= 16_384);
+    assert!(result["peak_rss_bytes"]["max"].as_u64().unwrap() <= budget_bytes, "{result} is over {budget_bytes}");
 }
 
 #[test]

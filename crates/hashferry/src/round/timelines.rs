@@ -11,23 +11,38 @@ impl World {
         let (Some(tracer), Some(agent)) = (self.links.tracer.take(), &mut self.links.agent) else { return Ok(()) };
         agent.tell(&ToAgent::Exchanges(tracer.batch), &[])?;
         agent.tell(&ToAgent::TakeTimeline, &[])?;
-        let own = agent.answer(|answer| if let ToRank::Timeline(bytes) = answer { Some(bytes) } else { None })?;
+        let own_bytes = agent.answer(|answer| if let ToRank::Timeline(bytes) = answer { Some(bytes) } else { None })?;
 
-        let (rank, size) = (self.rank(), self.size());
+        let (rank, size, messages) = (self.rank(), self.size(), self.links.messages);
         let mut holders = vec![0u8; size.div_ceil(8) as usize];
-        holders[rank as usize / 8] = u8::from(!own.is_empty()) << (rank % 8);
+        holders[rank as usize / 8] = u8::from(own_bytes > 0) << (rank % 8);
         self.reduce(&mut holders, |mine, theirs| mine | theirs)?;
         let holds = |&other: &u32| holders[other as usize / 8] >> (other % 8) & 1 == 1;
         for holder in (0..size).filter(holds).filter(|&holder| rank == 0 || rank == holder) {
-            let mut length = [own.len()];
-            self.hand(holder, &[own.len()], 0, &mut length)?;
-            for start in (0..length[0]).step_by(PART_BYTES) {
-                let mut part = vec![0; PART_BYTES.min(length[0] - start)];
-                let sent = if rank == holder { &own[start..][..part.len()] } else { &part.clone()[..] };
-                self.hand(holder, sent, 0, &mut part)?;
-                self.tell_from_first(&ToAgent::Part(part))?;
-            }
+            self.carry_timeline(holder, own_bytes)?;
             self.tell_from_first(&ToAgent::WriteTimeline { is_last: !(holder + 1..size).any(|later| holds(&later)) })?;
+        }
+        // The job's count of messages is the same with a trace as without.
+        self.links.messages = messages;
+        Ok(())
+    }
+
+    /// Takes a timeline from its holder's agent to rank 0's. A whole one may be larger than what a budget has to spare.
+    fn carry_timeline(&mut self, holder: u32, own_bytes: u64) -> Result<()> {
+        let (mut length, is_holder) = ([own_bytes], self.rank() == holder);
+        self.hand(holder, &[own_bytes], 0, &mut length)?;
+        for start in (0..length[0]).step_by(PART_BYTES) {
+            let range = start..length[0].min(start + PART_BYTES as u64);
+            let (mut part, mut sent) = (vec![0; (range.end - range.start) as usize], Vec::new());
+            if let Some(agent) = self.links.agent.as_mut().filter(|_| is_holder) {
+                agent.tell(&ToAgent::ReadTimeline(range), &[])?;
+                sent = agent.answer(|answer| match answer {
+                    ToRank::TimelinePart(bytes) if bytes.len() == part.len() => Some(bytes),
+                    _ => None,
+                })?;
+            }
+            self.hand(holder, &sent, 0, &mut part)?;
+            self.tell_from_first(&ToAgent::Part(part))?;
         }
         Ok(())
     }
