@@ -37,6 +37,7 @@ RUNNERS = {
     **dict.fromkeys(relaunch.SCENARIOS, relaunch.run),
     "pauses": pauses.run,
     "steps": steps.run,
+    "crowds": steps.run,
 }
 # These judge how soon a fault is named, so they run with no other trial beside them.
 ALONE = ("frames", "timed", "takeover")

@@ -11,7 +11,7 @@ from signal import SIGKILL, SIGTERM
 from typing import Any
 
 from faults import wait_for_death
-from launch import Launch
+from launch import Launch, send
 from record import SAVED, Recorder, logged
 from shapes import Shape
 from trial import PATIENCE_S, Stuck
@@ -89,6 +89,11 @@ class Case:
         for launch in launches:
             # It may have finished just before the kill.
             launch.finish(0 if launch.launcher.wait() == 0 else -SIGKILL)
+
+    def kill_a_rank(self, launch: Launch) -> None:
+        if ranks := launch.ranks():
+            self.recorder.add("fault", name="kill a rank")
+            send([self.random.choice(ranks).pid], SIGKILL)
 
     def finish(self, launches: list[Launch], expected: int = 0) -> None:
         for launch in launches:

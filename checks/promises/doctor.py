@@ -28,7 +28,8 @@ from record import (
 from witness_log import Applied, RankLog
 
 Forgery = Callable[[Record], object]
-STREAMS = ("reader", "queue", "peaks", "grown", "carried", "one_folder", "own_folders", "synced")
+MOVED = ("moved", "moved_resized", "durable_builds")
+STREAMS = ("reader", "queue", "peaks", "grown", "carried", "one_folder", "own_folders", "synced", *MOVED)
 FORGERIES: dict[str, list[tuple[int, Forgery]]] = {}
 
 
@@ -379,7 +380,7 @@ def no_progress_between_kills(record: Record) -> None:
     reword(record, "committed", "")
 
 
-@forges(39, "steps")
+@forges(39, "steps", "crowds")
 def step_lost_in_a_resize(record: Record) -> None:
     result = of_kind(record.events, "stdout")[-1]
     result["line"] = result["line"].replace('"result":"', '"result":"1')
@@ -451,7 +452,7 @@ def disk_called_memory(record: Record) -> None:
     reword(record, "error: ", "error: the job does not fit in memory: ")
 
 
-@forges(42, "durable_steps", "durable_points")
+@forges(42, "durable_steps", "durable_points", "durable_builds")
 def answer_before_its_commit(record: Record) -> None:
     at = record.events.index(of_kind(record.events, "synced")[1])
     record.events.insert(at, of_kind(record.events[at:], "stdout")[0])
@@ -481,6 +482,30 @@ def step_forgotten(record: Record) -> None:
 def step_with_other_bits(record: Record) -> None:
     reply = of_kind(record.events, "reply")[-1]["reply"]
     reply["value"] = math.nextafter(reply["value"], math.inf)
+
+
+@forges(50, *MOVED)
+def answer_from_the_build_before(record: Record) -> None:
+    for case in periods(record.events, "case"):
+        for event in of_kind(case, "moved reply"):
+            if "point" in event:
+                event["reply"] = of_kind(case, "build")[event["build"] - 1]["answers"][event["point"]]
+
+
+@forges(50, "moved", "durable_builds")
+def rebuilt_with_other_bits(record: Record) -> None:
+    reply = next(event for event in of_kind(record.events, "moved reply") if "point" in event)["reply"]
+    reply["value"] = math.nextafter(reply["value"], math.inf)
+
+
+@forges(50, *MOVED)
+def pair_lost_in_a_build(record: Record) -> None:
+    next(event for event in of_kind(record.events, "moved reply") if "built" in event["reply"])["reply"]["pairs"] -= 1
+
+
+@forges(51, "routed")
+def machine_missing_from_the_trace(record: Record) -> None:
+    of_kind(record.events, "trace")[0]["names"].pop()
 
 
 @forges(46, "one_folder", "own_folders", "overwritten")

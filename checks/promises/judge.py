@@ -20,6 +20,7 @@ from record import (
     RESTART,
     WAITING,
     Event,
+    begun_at,
     logged,
     of_kind,
     of_launch,
@@ -357,6 +358,40 @@ def estimates(record: Record) -> Violations:
             yield 44, f"a saved count gave {figure} bytes as its {basis}, and the job needs {least}"
 
 
+def other_builds(record: Record) -> Violations:
+    for case in periods(record.events, "case"):
+        job, builds, is_resized = case[0]["job"], of_kind(case, "build"), bool(of_kind(case, "resize"))
+        for event in of_kind(case, "moved reply"):
+            build, reply = builds[event["build"]], event["reply"]
+            where = f"{case[0]['name']}, build {event['build']}"
+            if (point := event.get("point")) is None:
+                counts = [[each.get(count) for count in ("terms", "pairs")] for each in (reply, build["right"])]
+                if counts[0] != counts[1] or not reply.get("built" if event["build"] else "ready"):
+                    yield 50, f"{where}: the reply is {reply}, and the reference counts {counts[1]}"
+                continue
+            # The reference's first evaluation is at the build's own point.
+            right = build["right"]["evaluations"][1 + point]
+            if "value" not in reply or not agrees(job, reply, right):
+                yield 50, f"{where}: {reply} is not within tolerance of {right}"
+            elif not is_resized and repr(reply) != repr(build["answers"][point]):
+                yield 50, f"{where}: {reply} lacks the bits of a job that was built there, {build['answers'][point]}"
+        for stream, *rest in periods(case, "stream") if builds else []:
+            own, heard = of_launch(case, stream), len(of_kind(rest, "moved reply"))
+            if heard and of_kind(own, "exit")[0]["status"] == 0 and len(of_kind(own, "stdout")) != heard + 1:
+                yield 50, f"{case[0]['name']}: {heard} replies and a result took {len(of_kind(own, 'stdout'))} lines"
+
+
+def traces(record: Record) -> Violations:
+    for trace in of_kind(record.events, "trace"):
+        own = of_launch(record.events, trace)
+        if len(set(trace["names"])) != 1 + trace["machines"]:
+            yield 51, f"a trace of {trace['machines']} machines shows {trace['names']}"
+        # Committed rounds that a journal repeats exchange nothing.
+        due = range(max(begun_at(own), default=0) + 1, printed(own, "rounds")[0]["rounds"] + 1)
+        if missing := sorted(set(due) - set(trace["rounds"])):
+            yield 51, f"the trace lacks the rounds {missing} of the last attempt"
+
+
 def kept_work(record: Record) -> Violations:
     yield from saving.violations(record.events)
 
@@ -378,8 +413,9 @@ def points_in_a_pass(events: list[Event]) -> list[int]:
 
 
 def declared_state(record: Record) -> Violations:
+    right = models.stepper(record.trial["steps"], record.trial["is_crowded"])
     for job in periods(record.events, "afresh"):
-        results, right = [each["result"] for each in printed(job, "result")], models.stepper(record.trial["steps"])
+        results = [each["result"] for each in printed(job, "result")]
         if set(results) != {right}:
             yield 39, f"the results are {results}, and the right one is {right}"
 
@@ -427,7 +463,19 @@ def large_frames(record: Record) -> Violations:
 
 JUDGES = {
     "builds": [endings, pace, resumptions, expectations],
-    "relaunch": [endings, relaunches, expectations, large_frames, streams, budgets, estimates, deadlines, kept_work],
+    "relaunch": [
+        endings,
+        relaunches,
+        expectations,
+        large_frames,
+        streams,
+        budgets,
+        estimates,
+        deadlines,
+        kept_work,
+        other_builds,
+        traces,
+    ],
     "pauses": [pauses],
     "steps": [endings, declared_state],
     "witness": [

@@ -44,7 +44,7 @@ def witness(steps: int) -> tuple[list[list[Send]], int]:
 
 
 @functools.cache
-def stepper(steps: int) -> str:
+def stepper(steps: int, is_crowded: bool) -> str:
     """The result of checks/witness/stepper.rs."""
     values, trail = dict.fromkeys(range(300), 1), 0
 
@@ -57,6 +57,9 @@ def stepper(steps: int) -> str:
             for draw, value in [(mix(salt ^ key), value) for key, value in values.items()]:
                 if draw % 4 == 0:
                     values[draw // 4 % 20_000] = values.get(draw // 4 % 20_000, 1) + mix(value) & MASK
+        if is_crowded:
+            sent = [(mix(mix(outer) ^ key) % 20_000, value) for key, value in values.items()]
+            trail = trail + sum(2 * mix(name) * value for name, value in sent) & MASK
     return f"{trail} {digest()}"
 
 

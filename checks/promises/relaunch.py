@@ -15,6 +15,7 @@ import costs
 import growth
 import hounding
 import operators
+import rebuilding
 import refusals
 import shapes
 import streams
@@ -48,6 +49,26 @@ def kills(case: Case) -> None:
             break
         launch = strike(case, launch, options, 0.5)
     case.finish([launch])
+
+
+def traced(case: Case) -> None:
+    """Enough machines for routers to have two grids. The trace is that of the attempt that ends the job."""
+    machines = min(case.processes, case.random.choice([2, 3, 11, 19, 37]))
+    options = f"--dir state --machines {machines} --trace trace.json" + case.random.choice(["", " --tcp"])
+    launch = case.start(options)
+    for _ in range(2):
+        case.wait_for_commit(launch)
+        if not case.outlasts_a_delay(launch):
+            break
+        launch = strike(case, launch, options, 0.5)
+    case.finish([launch])
+    try:
+        events = json.loads((case.folder / "trace.json").read_text())["traceEvents"]
+    except ValueError:
+        events = []
+    names = [event["args"]["name"] for event in events if event["name"] == "process_name"]
+    rounds = {event["args"]["round"] for event in events if event["ph"] == "X" and event["pid"] == 0}
+    case.recorder.add("trace", machines=machines, names=names, rounds=sorted(rounds), launch=launch.launcher.pid)
 
 
 def hosts(case: Case) -> None:
@@ -327,6 +348,10 @@ SCENARIOS = {
     "peaks": (shapes.million, budgets.peaks),
     "grown": (shapes.growing, growth.grown),
     "carried": (shapes.growing, growth.carried),
+    "moved": (shapes.movable, rebuilding.moved),
+    "moved_resized": (shapes.movable, rebuilding.moved_and_resized),
+    "durable_builds": (shapes.movable_on_two, rebuilding.durable),
+    "routed": (shapes.routed, traced),
     "one_folder": (shapes.with_operator, operators.one_folder),
     "own_folders": (shapes.with_operator, operators.own_folders),
     "synced": (shapes.with_operator, operators.synced),

@@ -238,6 +238,25 @@ def served(draw: Random) -> Shape:
     return Shape(with_points(draw, job, 12), draw.randint(3, 7), draw.choice([None, 7]))
 
 
+def movable(draw: Random) -> Shape:
+    shape = served(draw)
+    shape.job |= {"min_coefficient": draw.choice([0.01, 3e-3]), "check": draw.random() < 0.3}
+    return Shape(shape.job, draw.choice([1, 3, 4, 7, 35]), draw.choice([None, 1, 7]), LONG_TIMEOUT_S)
+
+
+def movable_on_two(draw: Random) -> Shape:
+    return Shape(movable(draw).job, draw.randint(2, 5), None, LONG_TIMEOUT_S)
+
+
+def routed(draw: Random) -> Shape:
+    """Replays of several passes a rank, or else spreads of changing size on many ranks."""
+    few, many = draw.choice([2, 3, 5, 17, 31]), draw.choice([67, 101, 131])
+    processes, terms, layers = draw.choice([(few, few * 150_000, 4), (many, draw.choice([20_000, 600_000]), 24)])
+    kinds = {"pattern": draw.choice(["uniform", "uniform", "zipf"]), "values": draw.choice(["u64", "f64"])}
+    job = synthetic(draw, 1, terms=terms, layers=layers, spread=0 if processes == few else 6, evaluations=6, **kinds)
+    return Shape(job, processes, draw.choice([None, 2, 10]), LONG_TIMEOUT_S)
+
+
 def lasting(draw: Random) -> Shape:
     """It outlasts several launches, since a rank runs only so many cuts ahead of the last commit."""
     return Shape(synthetic(draw, 8, terms=20_000, evaluations=25), draw.randint(4, 8), draw.choice([1, 2]))

@@ -15,7 +15,9 @@ STEPS = 40
 
 def run(binaries: Path, folder: Path, seed: str, seconds: float) -> None:
     recorder, draw, deadline, number = Recorder(folder), random.Random(seed), time.time() + seconds, 0
-    recorder.add("trial", workload="steps", steps=STEPS)
+    is_crowded = seed.startswith("crowds")
+    recorder.add("trial", workload="steps", steps=STEPS, is_crowded=is_crowded)
+    solver = [str(binaries / "stepper"), str(STEPS), *["crowded"] * is_crowded]
     while time.time() < deadline:
         number += 1
         pace, processes = draw.choice(["", "--commit-every 1", "--commit-every 10"]), draw.randint(3, 9)
@@ -23,9 +25,7 @@ def run(binaries: Path, folder: Path, seed: str, seconds: float) -> None:
         for is_last in [False] * 12 + [True]:
             processes = draw.choice([processes, processes, draw.randint(3, 9), draw.randint(3, 9), 70])
             options = f"run -n {processes} --machines 3 --dir state-{number} {pace} --resize --json --".split()
-            launch = Launch(
-                [str(binaries / "hashferry"), *options, str(binaries / "stepper"), str(STEPS)], folder, recorder
-            )
+            launch = Launch([str(binaries / "hashferry"), *options, *solver], folder, recorder)
             end = time.time() + (2 * PATIENCE_S if is_last else draw.uniform(0.1, 1))
             while not launch.has_ended() and time.time() < end:
                 time.sleep(0.01)

@@ -1,4 +1,4 @@
-//! A solver with declared state and nested steps, and no logic for resuming: `stepper STEPS`.
+//! A solver with declared state and nested steps, and no logic for resuming: `stepper STEPS [crowded]`.
 //!
 //! Its table grows in every step, and its integers are the same at every P. `checks/promises/models.py` defines the
 //! same arithmetic.
@@ -7,12 +7,14 @@ mod mix;
 
 use std::time::Duration;
 
-use hashferry::{Buffer, Column, Combine, Keys, Result, Variable, World};
+use hashferry::{Buffer, Column, Combine, Keys, Records, Result, Variable, World};
 use mix::mix;
 
 const FIRST_KEYS: u64 = 300;
 const KEYS: u64 = 20_000;
 const INNER_STEPS: u64 = 7;
+/// With records of 1 KiB, a rank's different ones exceed its quota for one owner.
+const CROWD_WORDS: usize = 128;
 
 /// One key in four sends to another, which may be new.
 fn scatter(world: &mut World, keys: &Keys, values: &Column<u64>, step: u64) -> Result<()> {
@@ -35,6 +37,25 @@ fn scatter(world: &mut World, keys: &Keys, values: &Column<u64>, step: u64) -> R
     Ok(())
 }
 
+/// Every key sends a wide record to one of a few owners, in a round that combines. Values follow it both ways.
+fn crowd(world: &mut World, keys: &Keys, values: &Column<u64>, step: u64) -> Result<u64> {
+    let names: Vec<u64> = keys.table().keys().iter().map(|key| mix(mix(step) ^ key) % KEYS).collect();
+    let hashes: Vec<u32> = names.iter().map(|&name| mix(step) as u32 ^ (mix(name) as u32 >> 5)).collect();
+    let records: Vec<u64> = names.iter().flat_map(|&name| [mix(name); CROWD_WORDS]).collect();
+    let mut arrived = Vec::new();
+    let route = world.open_round(Records::fixed(&hashes, &records, CROWD_WORDS), Combine::Equal, |records| {
+        arrived.extend(records.elements::<u64>().iter().skip(CROWD_WORDS - 1).step_by(CROWD_WORDS));
+        Ok(())
+    })?;
+    let (values, mut sums, mut answers) = (values.read(), Buffer::new(world.budget()), Buffer::new(world.budget()));
+    world.forward(&route, 1, &values, &mut sums)?;
+    world.backward(&route, 1, &arrived, &mut answers)?;
+    let products = sums.iter().zip(&arrived).chain(values.iter().zip(answers.iter()));
+    let mut sum = [products.fold(0u64, |sum, (&value, &weight)| sum.wrapping_add(value.wrapping_mul(weight)))];
+    world.all_reduce(&mut sum, u64::wrapping_add)?;
+    Ok(sum[0])
+}
+
 fn digest(world: &mut World, keys: &Keys, values: &Column<u64>) -> Result<u64> {
     let mut sum = [0u64];
     for (&key, &value) in keys.table().keys().iter().zip(values.read().iter()) {
@@ -46,6 +67,7 @@ fn digest(world: &mut World, keys: &Keys, values: &Column<u64>) -> Result<u64> {
 
 fn main() -> std::process::ExitCode {
     let steps = std::env::args().nth(1).and_then(|steps| steps.parse().ok()).expect("usage: stepper STEPS");
+    let is_crowded = std::env::args().nth(2).is_some();
     hashferry::run("stepper", |world| {
         let keys = Keys::declare(world, "keys", 1)?;
         let (values, trail) = (keys.column(world, "values", 1u64)?, Variable::declare(world, "trail", 0u64)?);
@@ -56,6 +78,10 @@ fn main() -> std::process::ExitCode {
             trail.update(|trail| *trail = mix(*trail ^ outer));
             world.steps(INNER_STEPS, |world, inner| scatter(world, &keys, &values, outer * INNER_STEPS + inner))?;
             trail.update(|trail| *trail = mix(*trail ^ before));
+            if is_crowded {
+                let sum = world.once(|world| crowd(world, &keys, &values, outer))?;
+                trail.update(|trail| *trail = trail.wrapping_add(sum));
+            }
             Ok(())
         })?;
         world.checkpoint()?;
