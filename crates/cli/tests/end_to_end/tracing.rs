@@ -31,11 +31,11 @@ fn a_trace_shows_every_round_on_every_machine_and_changes_no_bit() {
 
 #[test]
 fn a_full_timeline_is_carried_within_the_planned_budget() {
-    let (scratch, options) = (Scratch::new(), "job.json -n 2 --machines 2 --no-commit");
+    let (scratch, options) = (Scratch::new(), "job.json -n 2");
     let job =
-        json!({"kind": "synthetic", "pattern": "uniform", "terms": 300, "layers": 300, "one_in": 2, "evaluations": 30});
+        json!({"kind": "synthetic", "pattern": "uniform", "terms": 300, "layers": 300, "one_in": 2, "evaluations": 40});
     scratch.write("job.json", job.to_string());
-    let budget_bytes = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
+    let budget_bytes = scratch.json(&format!("plan {options}"))["peak_rss_bytes"].as_u64().unwrap();
     let result = scratch.json(&format!("solve {options} --memory {budget_bytes} --trace trace.json"));
     assert!(slices(&scratch.read_json("trace.json"), 0).count() >= 16_384);
     assert!(result["peak_rss_bytes"]["max"].as_u64().unwrap() <= budget_bytes, "{result} is over {budget_bytes}");
