@@ -6,7 +6,8 @@ UCCSD on LiH and H6, from zeros, took `752b25e` 2.6 and 3.8 s on 6 cores, and a 
 worse. Each build started its own ranks. A step that was taken back built its old point again. Each search forgot the curvature, and most of the
 last steps only followed the differences between one build's pairs and the next's.
 
-The target was twice monoprop's speed. It is missed. Four sets of five runs in turn gave 1.5 to 1.8 times on LiH, and 1.7 to 1.9 on H6.
+The target was twice monoprop's speed. It is missed. Four sets of five runs in turn gave 1.5 to 1.8 times on LiH, and 1.7 to 1.9 on H6. Those, and the
+table below, had no commit before an answer. With it, one set gave 1.2 times on LiH and 1.8 on H6.
 
 ## What each part gains
 
@@ -37,7 +38,8 @@ Three costs lay outside the search.
 | each answer waited for a commit | 6.2 ms an answer, and 3.1 under `--no-commit` | 2.8 ms an answer. `heisenberg` takes 0.7 s, from 1.7 |
 | the confirming floor asked for the search's last point again | the list of requests | one evaluation |
 
-A replay changes no state, so its commit protected nothing. It did tell the launcher that an attempt had got further, so an attempt's first answer still has one.
+The second gain was given back. A replay changes no state, and no answer lost a bit without its commit. But answers then came while a machine could not
+sync, which [the independent check](independent-check.md#after-the-new-rounds) forbids. `heisenberg` now takes 2.0 s. The other design is cf5307c.
 
 ## Building again on the same ranks
 
