@@ -42,7 +42,7 @@ The three changes of the second row were made together, and were not timed apart
 ### One post a stage
 
 A stage's outputs must tell their inputs where values will come from, and its inputs must ask earlier visits. Neither waits for the
-other, so they share a post, and each rank writes the replay's route down from its lanes. `ising-91m` takes 61 collectives in pruning, where
+other, so they share a post, and each rank writes the replay's route down from its lanes. `ising-91m` takes 61 rounds in pruning, where
 its 59 stages took two each. On one machine that gains little. The route has one hop at any P, where 17 to 64 ranks took two: an
 evaluation of `ising-10m` went from 0.41 to 0.29 s at 24 ranks, and from 0.69 to 0.59 at 57, all on the 8 cores.
 

@@ -56,6 +56,9 @@ Later changes, each by itself:
 | a stage set up once, and its gates read without allocating | `chemistry-large` at P = 256 on 12 cores | 1.97 s | 1.75 s |
 | few large classes dealt out by size | `deep-large` at P = 12: build, evaluation | 3.55, 0.42 s | 2.67, 0.30 s |
 | a pass lands in the notices' idle memory, and its frames age | `ising-91m` at P = 512, worst rank | 13.3 MiB | 12.6 MiB |
+| on many ranks: frames freed after the passes, and a large class's block after its stage | the same | 12.5 MiB | 11.7 MiB |
+| there too: piles, notices and the room of rows that left | the same | 11.7 MiB | 11.1 MiB |
+| those two by `MADV_DONTNEED`, and not by unmapping | the same, core-seconds over keeping all | 82 | 22 |
 
 ### How small terms are tested
 
@@ -66,7 +69,7 @@ Both ways are in the product, since wide keys and small ranks cannot pay for the
 | one key at a time, a lookup for each nibble | 2.91 | 1.67 | 2.96 | 0.43 |
 | byte planes | 2.56 to 3.07 | 1.48 | 2.64 | 0.31 |
 
-Testing by coset alone was not built. On a lattice a coset holds thousands of classes, so nearly every row would be called.
+Testing by coset alone was not built. On paper it calls far more rows, since a lattice's cosets hold many classes, and a row that moves costs three that stay.
 
 ### Which rows to send
 
@@ -106,7 +109,7 @@ it; and several more from profiles of builds without link-time optimisation, in 
 
 ### Time
 
-| work | measured, ns | least, ns | the limit |
+| work | measured, ns | least on paper, ns | the limit |
 | --- | --: | --: | --- |
 | sweeping a row: its maps 10, scaling and sorting 10, finding askers 4 | 25 | about 6 | three passes over 21 bytes at 5 GB/s a core, and 100 shuffles for 32 rows |
 | moving a row: frame 6, rings 7, pile 14, bin 21, block 20 | 70 | about 25 | five copies of 24 bytes through memory |
@@ -116,15 +119,42 @@ it; and several more from profiles of builds without link-time optimisation, in 
 No function has over a tenth of a build. The next gain is therefore fewer rows and not faster ones: a sixth to a quarter of the stages of the Hubbard, hub and
 scrambling circuits are given up after their rows have moved, and a scrambling circuit moves six rows for each pair.
 
+Python's propagator takes 1.55 times as long as the bundled one, where 1.3 was the aim. Its example's numpy rules alone add a third, and its blocks of 32,768 terms
+leave the cache. Blocks of 16,384, 8,192 and 4,096 took 5.2, 6.3 and 7.1 s on `ising-10m`, against 5.2.
+
+### Separate machines
+
+`ising-91m` on one-core virtual machines with default commits, in turn with `752b25e`: 33 s against 45.5 at P = 512 on 32, and 22 s against 35 at 4,096 on 256. The aims
+were 2.5 and 3.5 times. That release saved nothing during a first build, and this one writes 4 to 20 GB. Timelines without commits, in seconds:
+
+| machines | build | computing: median machine, slowest | posting | bytes, GB | rounds and reductions | from the last rank's arrival to the end | rounds with late lanes, and their extra exchanges |
+| --: | --: | --- | --: | --: | --: | --: | --- |
+| 32 | 29 | 10.1, 16.5 | 1.7 | 17 | 238 | 9.5 | 38, 0.8 s |
+| 256 | 19 | 3.2, 5.7 | 0.2 | 22 | about 215 | 10.3 | 39, 2.0 s |
+
+On 32 machines the slowest core computes for over half of the build, and the tunnel carries 530 MB each way on the same core. On 256, half is the network's latency and its
+[stalls](cost-of-a-round.md#the-stalls). Late lanes are nearly all the pruning's, where a large group's requests go to one rank. A larger quota for a lane would spare
+them, at the cost of the bound on what a rank may be sent. The aim of 200 collectives needs the verdict to ride on a pass.
+
+Collectives of a build at P = 64, from timelines, beside those of the engine with homes:
+
+| | lattice | hub | scrambling | chemistry | deep | wide | one-coset |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| homes | 629 | 597 | 708 | 637 | 4,218 | 1,281 | 197 |
+| travelling | 246 | 210 | 278 | 394 | 2,086 | 522 | 50 |
+
+Chemistry is not halved, since each of its small stages takes three collectives to gather.
+
 ### Memory
 
-The aim was 2 MiB and 50 bytes a term, which is 10.5 MiB for `ising-91m` at P = 512. A middling rank holds this at its peak, in KiB:
+The aim was 2 MiB and 50 bytes a term, which is 10.5 MiB for `ising-91m` at P = 512. It has 10.8. While it still kept its scratch, a middling rank held this at its peak, in KiB:
 
 | process | filed zeros | links | pairs and roots' keys | rows | notices and answers | frame | piles | blocks and the rest |
 | --: | --: | --: | --: | --: | --: | --: | --: | --: |
 | 1,580 | 2,864 | 2,592 | 2,456 | 436 | 836 | 552 | 400 | 570 |
 
-What lasts is already 48 bytes a term, and a stage's scratch adds 13. The pruning and the replay stay under 8.2 MiB.
+What lasts is 48 bytes a term, and a stage's scratch added 13. The pruning and the replay stay under 8.2 MiB. That table was first read as proof
+that the aim was out of reach. But no two large parts of the scratch are in use at once, and freeing each in turn left only 5 bytes a term.
 
 | tried | result |
 | --- | --- |
@@ -133,6 +163,6 @@ What lasts is already 48 bytes a term, and a stage's scratch adds 13. The prunin
 | a link as its distance from the one before in its group | counted, not built: 32% of the Ising circuit's links are near, which saves 0.4 MiB, and 5% of a lattice's |
 | dropping the bits of a fingerprint that its slot implies | on paper, 5 bits with linear probing, since a term may lie 2,000 slots from its first |
 
-The design that would reach the aim stores no link of a zero. The pruning would keep, for each term that matters, who needs it next, under its
-fingerprint, and look each visit up there. The build's answers would shrink to a bit, and its table to 10 bytes a slot. On paper the peak is then 9.4 MiB, for
+The design that would go well under the aim stores no link of a zero. The pruning would keep, for each term that matters, who needs it next, under its
+fingerprint, and look each visit up there. The build's answers would shrink to a bit, and its table to 10 bytes a slot. On paper that saves 3 MiB, for
 a sixth more time, a quarter more bytes and one more round a stage. It is not built.
