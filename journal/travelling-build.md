@@ -58,7 +58,7 @@ Later changes, each by itself:
 | a pass lands in the notices' idle memory, and its frames age | `ising-91m` at P = 512, worst rank | 13.3 MiB | 12.6 MiB |
 | on many ranks: frames freed after the passes, and a large class's block after its stage | the same | 12.5 MiB | 11.7 MiB |
 | there too: piles, notices and the room of rows that left | the same | 11.7 MiB | 11.1 MiB |
-| those two by `MADV_DONTNEED`, and not by unmapping | the same, core-seconds over keeping all | 82 | 22 |
+| those two by `MADV_DONTNEED`, and not by unmapping | the same, core-seconds over keeping all | 80 | 22 |
 
 ### How small terms are tested
 
