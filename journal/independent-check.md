@@ -339,3 +339,42 @@ These were read, and not run.
 | `a_stopped_or_finished_job_carries_on_at_another_process_count`, and the kills in `afresh.rs` | Stricter: each keeps its cases and gains one. `hold_after_commit` does what it did. |
 | `test_afresh.py`, `test_driver.py` | Stricter: each gains an assertion. |
 | `test_slopes_at_every_size_of_start_are_within_one_bound` | As strict: 0.317, 0.1 and 2e-4 are the old limits, the first rounded down. They were not widened for the lower default floor. |
+
+## After the new rounds
+
+A model that wrote none of the product read the new rounds, routers, traces, commit format 4 and rebuilding, and added statements 50 and 51 with
+five kinds of trial: `moved`, `moved_resized`, `durable_builds`, `routed` and `crowds`. No existing trial's limits, workload or judge changed.
+
+| what it found | how | now |
+| --- | --- | --- |
+| A replay's answer came while a machine could not sync, against statement 42. No bit was wrong. | `durable_points-2-0`. Seeds 1 and 3 passed, so one seed can miss it | Each answer has its commit again, and that trial passes unchanged, at [a cost](minimize.md#what-each-part-gains). |
+| Under `--trace`, a rank took 3.7 MB on a budget of 3.2, and the result said 2.6. | reading, and then `/proc` | Timelines travel in parts, before the peak is read. |
+| Among 901 to 1,023 routers, one has up to 138 links, and descriptors were planned for 128. | restoring a test, below | They are planned for 144. |
+| The manual said that a replay waits for every rank beyond 32 lanes. Five far ones are enough. | reading | The manual says so. The promise is narrower than the release's. |
+
+Random jobs found nothing more:
+
+- 84 `synthetic` ones, on 2 to 259 processes and up to 41 machines, with and without `--tcp` and `--trace`.
+- 121 `synthetic` and 36 `pauli` ones that 0d72736 or 752b25e began under `--commit-every`, on up to 131 processes, killed after a random commit.
+- 2,000 builds in one launch, over which the ranks' memory and the folder stayed level.
+
+### Changed tests
+
+| test | verdict |
+| --- | --- |
+| `reductions_follow_the_binomial_tree_at_any_size` | Stricter: more sizes and lengths, and a value of its own at each place. The rest of `spreads.rs` only gains cases. |
+| `links_grow_no_faster_than_the_square_root_of_the_routers` | **Looser**: it held each grid alone. Their total passes the old bound at 861 of 2,967 sizes, by up to 22 links. It now holds the total to that, and to the planned descriptors. |
+| `many_parameters` | Upheld. With half the terms it fails only its own demand that the job be large enough to tell. |
+| the kills in `test_minimize.py` | Stricter: two kills, before a build and after one, and the same history. |
+| `dropped_frames` | As strict. It waits longer before it picks the link, and its cut, limits and messages are the same. |
+
+### The run
+
+At dd35445, with seed 14001 and `--lanes 8` on 16 cores, without full link-time optimisation and at a load average of 20 to 80: 99 of 100 trials
+passed in 530 s, with 1,436 faults, and 398 of 398 forgeries were caught.
+
+**`evaluations-14001-0` stands**, and was neither changed nor run again. With a kill after each 0.79 s of the ranks' CPU time, ten attempts in a row
+died before their first round, and the job gave up with 75 at its last commit. Each has 450 MB to restore. From that very folder, eight
+restores took 0.08 to 1.8 s of CPU time, and a profile of another put nearly all of the ranks' time in the kernel's clearing of new pages. That host is a virtual machine that
+hands free pages back. The release has the same peak on this job. Promise 1 asks for an attempt that lives for a step and its commit, which these did
+not, but statement 40 has no such excuse. Reading a plan's stages only as they are needed might meet it.

@@ -14,7 +14,7 @@ from record import COMMIT, RESUME, logged, of_kind, reached
 from talk import Talk
 
 CUTS = 12
-PASSES = re.compile(rb"stage build|stage pruning|stage replay|propagator")
+PASSES = re.compile(rb"travelling build|stage pruning|stage replay|propagator")
 
 
 def least_budget(case: Case, options: str) -> int:
