@@ -105,6 +105,25 @@ which a flag in the row would spare. That is about a sixth of their time, and no
 Wrong guesses: that the kernel's guard against speculative stores slowed the ranks; that waiting meant imbalance, where one slow virtual core made most of
 it; and several more from profiles of builds without link-time optimisation, in which small functions are not inlined.
 
+## Against the releases
+
+Sixteen processes on an idle machine with AVX2, default commits, shapes at seed 5519, and medians of three runs in turn with `752b25e`. The aims were 3 times
+for the first four rows and twice for the others.
+
+| job | build, s: release, now | ratio | evaluation, s | worst rank, MiB |
+| --- | --- | --: | --- | --- |
+| `ising-91m` | 23.8, 15.0 (15.0 to 18.1) | 1.6 | 0.99, 0.93 | 326, 310 |
+| lattice | 5.22, 2.16 | 2.4 | 0.50, 0.50 | 74, 48 |
+| hub | 3.37, 1.29 | 2.6 | 0.22, 0.20 | 61, 41 |
+| scrambling | 5.47, 2.16 | 2.5 | 0.20, 0.18 | 72, 57 |
+| chemistry | 0.80, 0.29 | 2.8 | 0.016, 0.015 | 12, 7.8 |
+| deep | 4.60, 1.85 | 2.5 | 0.44, 0.32 | 56, 47 |
+| wide | 6.35, 3.36 | 1.9 | 0.53, 0.53 | 123, 88 |
+| one-coset | 0.74, 0.61 | 1.2 | 0.013, 0.016 | 33, 29 |
+
+`0d72736` was not timed in turn. By its earlier figures, its builds are still faster on the first four: 11.6, 1.8, 0.77 and 0.95 s. At seed 907 the worst rank is under that release's
+on every shape but scrambling, which has 55 MiB for 45: all of its rows move in each stage, and are held in the bins and the piles at once.
+
 ## What remains
 
 ### Time
