@@ -29,7 +29,7 @@ class Script:
     """Steps with a few points between them, and the replies of an undisturbed run."""
 
     def __init__(self, case: Case) -> None:
-        self.case, self.lines = case, list[Any]()
+        self.case, self.lines, self.stored_steps = case, list[Any](), 0
         for step in draw_steps(case, STEPS):
             point = [any_angle(case.random, 0) / 2 for _ in case.job["parameters"]]
             self.lines += [step, point] if case.random.random() < 0.3 else [step]
@@ -59,8 +59,15 @@ class Script:
 
     def resume(self, options: str, answered: int) -> Talk:
         talk = Talk(self.case, self.case.start(options))
-        self.case.recorder.add("ready", line=talk.hear(), answered=answered)
+        ready = talk.hear()
+        self.case.recorder.add("ready", line=ready, answered=answered)
+        self.stored_steps = ready.get("grown_steps", 0)
         return talk
+
+    def go_on_from(self, talk: Talk, steps: int) -> None:
+        """Only a launch that found steps in its folder has to be told."""
+        if self.stored_steps:
+            talk.ask({"steps": steps})
 
     def look(self, options: str, answered: int, sent: int) -> None:
         """A launch that only asks for the value. It may also have a step that was sent and never answered."""
@@ -79,7 +86,7 @@ def grown(case: Case) -> None:
         held = answered if how == "on" else 0
         if answered and how == "again":
             case.recorder.add("unannounced", reply=talk.ask(script.lines[0]))
-        talk.ask({"steps": held})
+        script.go_on_from(talk, held)
         script.play(talk, script.places[held], end)
         talk.send(script.lines[end])
         time.sleep(case.random.uniform(0, 0.03))
@@ -91,7 +98,7 @@ def grown(case: Case) -> None:
         script.look(options, answered, script.steps_before(end + 1))
     for last in (options, "--no-commit --points -"):
         talk = script.resume(last, answered)
-        talk.ask({"steps": 0})
+        script.go_on_from(talk, 0)
         script.play(talk, 0, len(script.lines))
         talk.end()
         answered = 0

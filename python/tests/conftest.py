@@ -9,12 +9,15 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 Report = pytest.TestReport | pytest.CollectReport
 
 
-def judge_skip(report: Report) -> Report:
-    """In CI a skip fails. Elsewhere it joins the list that scripts/test.sh shows at its end.
+def is_known_issue(test: pytest.Item) -> bool:
+    """Its mark must be strict, so that CI fails once the issue is gone."""
+    mark = test.get_closest_marker("xfail")
+    return bool(mark and mark.kwargs.get("strict") and mark.kwargs.get("reason", "").startswith("a known issue"))
 
-    The expected failure of a known issue is no skip.
-    """
-    if report.skipped and not getattr(report, "wasxfail", "").startswith("a known issue"):
+
+def judge_skip(report: Report) -> Report:
+    """In CI a skip fails. Elsewhere it joins the list that scripts/test.sh shows at its end."""
+    if report.skipped:
         reason = report.longrepr[2] if isinstance(report.longrepr, tuple) else "it is expected to fail"
         if os.environ.get("CI") == "true":
             report.outcome, report.longrepr = "failed", f"CI may not leave this out. {reason}"
@@ -27,8 +30,9 @@ def judge_skip(report: Report) -> Report:
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
-def pytest_runtest_makereport() -> Generator[None, Report, Report]:
-    return judge_skip((yield))
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Report, Report]:
+    report = yield
+    return report if hasattr(report, "wasxfail") and is_known_issue(item) else judge_skip(report)
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)

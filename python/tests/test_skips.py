@@ -13,6 +13,7 @@ SKIPS = {
     "a mark": "@pytest.mark.skip(reason='no moon')\ndef test_it(): pass",
     "a call": "def test_it(): pytest.skip('no moon')",
     "an expected failure": "@pytest.mark.xfail\ndef test_it(): assert False",
+    "a known issue that may pass": "@pytest.mark.xfail(reason='a known issue: no moon')\ndef test_it(): assert False",
 }
 
 
