@@ -8,17 +8,18 @@ from faults import suspended
 from launch import Launch
 from record import COMMIT, RESUME, logged
 
-HOSTS = [f"127.0.0.{k + 1}" for k in range(3)]
+FIVE_HOSTS = [f"127.0.0.{k + 1}" for k in range(5)]
+HOSTS = FIVE_HOSTS[:3]
+WAYS_TO_PUT_BACK = ["over", "anew", "rename"]
 
 
-def start(case: Case, *machines: int, options: str = "") -> list[Launch]:
-    return [case.start_host(HOSTS, k, f"--dir host-{k} {options}") for k in machines]
+def start(case: Case, *machines: int, options: str = "", hosts: list[str] = HOSTS) -> list[Launch]:
+    return [case.start_host(hosts, k, f"--dir host-{k} {options}") for k in machines]
 
 
-def put_back(case: Case, machine: int) -> None:
+def put_back(case: Case, machine: int, how: str) -> None:
     """With the files' own times: over the folder, in its place, or by a rename."""
-    how, folder = case.random.choice(["over", "anew", "rename"]), case.folder / f"host-{machine}"
-    backup = case.folder / f"backup-{machine}"
+    folder, backup = case.folder / f"host-{machine}", case.folder / f"backup-{machine}"
     case.recorder.add("fault", name=f"put back host {machine}, {how}")
     if how != "over":
         shutil.rmtree(folder)
@@ -28,15 +29,15 @@ def put_back(case: Case, machine: int) -> None:
         shutil.copytree(backup, folder, dirs_exist_ok=True)
 
 
-def back_up_early(case: Case) -> None:
-    advance_all(case)
-    for k in range(len(HOSTS)):
+def back_up_early(case: Case, hosts: list[str] = HOSTS) -> None:
+    advance_all(case, hosts)
+    for k in range(len(hosts)):
         shutil.copytree(case.folder / f"host-{k}", case.folder / f"backup-{k}")
 
 
-def advance(case: Case, *machines: int) -> None:
-    options = "--take-over" if len(machines) < len(HOSTS) else ""
-    seen, launches = len(case.recorder.events), start(case, *machines, options=options)
+def advance(case: Case, *machines: int, hosts: list[str] = HOSTS) -> None:
+    options = "--take-over" if len(machines) < len(hosts) else ""
+    seen, launches = len(case.recorder.events), start(case, *machines, options=options, hosts=hosts)
     case.wait("the resumption", lambda: logged(case.recorder.events[seen:], RESUME))
     for _ in range(4):
         case.wait_for_commit(launches[0])
@@ -44,20 +45,34 @@ def advance(case: Case, *machines: int) -> None:
 
 
 def backups(case: Case) -> None:
-    """One host misses some commits. With another's backup, it would make a majority that knows nothing of them."""
+    """Two hosts of five miss some commits. With two others' backups, they would be enough to take over."""
+    # Hosts 0 and 1 keep each other's copies, and so do 2 and 3.
+    away = [case.random.choice([0, 1]), case.random.choice([2, 3])]
+    witness, *restored = case.random.sample([k for k in range(5) if k not in away], 3)
+    wait_for_witness(case, FIVE_HOSTS, witness, restored, away)
+
+
+def backup_of_three(case: Case) -> None:
+    """Two hosts of three would wait in any case, and must name the backup."""
     witness, restored, away = case.random.sample(range(len(HOSTS)), 3)
-    back_up_early(case)
-    advance(case, witness, restored)
-    put_back(case, restored)
-    case.finish(
-        assert_waits(case, "a backup and an old folder", (restored, away), "", "copied or put back")
-        + start(case, witness)
-    )
+    wait_for_witness(case, HOSTS, witness, [restored], [away])
 
 
-def assert_waits(case: Case, what: str, machines: tuple[int, int], options: str, why: str) -> list[Launch]:
+def wait_for_witness(case: Case, hosts: list[str], witness: int, restored: list[int], away: list[int]) -> None:
+    back_up_early(case, hosts)
+    advance(case, witness, *restored, hosts=hosts)
+    how = case.random.choice(WAYS_TO_PUT_BACK)
+    for machine in restored:
+        put_back(case, machine, how)
+    waiting = assert_waits(case, "backups and old folders", (*restored, *away), "", "copied or put back", hosts)
+    case.finish(waiting + start(case, witness, hosts=hosts))
+
+
+def assert_waits(
+    case: Case, what: str, machines: tuple[int, ...], options: str, why: str, hosts: list[str] = HOSTS
+) -> list[Launch]:
     with case.recorder.expecting(35, what, says=[why], never=[COMMIT.pattern, RESUME.pattern]):
-        launches = start(case, *machines, options=options)
+        launches = start(case, *machines, options=options, hosts=hosts)
         time.sleep(2.5 * case.timeout_s)
     return launches
 
@@ -69,8 +84,8 @@ def bare_majority(case: Case) -> None:
     case.finish(assert_waits(case, "two of three at a launch", (one, other), "", "--take-over") + start(case, late))
 
 
-def advance_all(case: Case) -> None:
-    launches = start(case, 0, 1, 2)
+def advance_all(case: Case, hosts: list[str] = HOSTS) -> None:
+    launches = start(case, *range(len(hosts)), hosts=hosts)
     case.wait_for_commit(launches[0])
     case.kill("kill every host", launches)
 
@@ -115,7 +130,7 @@ def rollback(case: Case) -> None:
     back_up_early(case)
     advance(case, 0, 1, 2)
     for k in range(len(HOSTS)):
-        put_back(case, k)
+        put_back(case, k, case.random.choice(WAYS_TO_PUT_BACK))
     case.recorder.add("loss")
     with case.recorder.expecting(35, "every folder put back", says=["undone"]):
         case.finish(start(case, 0, 1, 2))

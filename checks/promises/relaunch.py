@@ -329,6 +329,7 @@ SCENARIOS = {
     "reader": (shapes.served, streams.reader),
     "unread": (shapes.served, streams.unread),
     "backups": (shapes.lasting, backups.backups),
+    "backup_of_three": (shapes.lasting, backups.backup_of_three),
     "bare_majority": (shapes.lasting, backups.bare_majority),
     "replaced": (shapes.lasting, backups.replaced),
     "stranger": (shapes.lasting, backups.stranger),

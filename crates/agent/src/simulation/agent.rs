@@ -176,6 +176,9 @@ impl World {
                     agent.has_failed = agent.has_failed || agent.runner.execute(epoch, job).is_err();
                 }
                 self.last_directive = Some(agent.node.directive().clone());
+                if let Err(error) = &ending.verdict {
+                    self.oracle.hear_of_loss(&error.message);
+                }
                 self.endings.push((machine, ending));
                 self.agents[usize::from(machine)] = None;
             }

@@ -23,6 +23,17 @@ fn one_misses_and_one_goes_back(machines: u16, how: Restore) -> World {
     world
 }
 
+/// The same on five machines, so that the four others are enough for a launch.
+fn two_miss_and_two_go_back(how: Restore) -> World {
+    let mut world = running(5, |world| world.config.max_restarts = 3);
+    let backups = [1, 2].map(|machine| (machine, world.back_up(machine)));
+    [3, 4].into_iter().for_each(|machine| world.lose_power(machine));
+    world.commit_more(6);
+    world.black_out();
+    backups.iter().for_each(|(machine, backup)| world.put_back(*machine, backup, how));
+    world
+}
+
 #[test]
 fn a_folder_that_was_put_back_does_not_count_toward_a_majority() {
     for how in COPIES {
@@ -37,20 +48,11 @@ fn a_folder_that_was_put_back_does_not_count_toward_a_majority() {
 /// One folder that has gone back is outvoted whether or not it is known for a copy, so it takes two.
 #[test]
 fn trusting_such_folders_is_caught() {
-    let two_are_put_back = || {
-        let mut world = running(5, |world| world.config.max_restarts = 3);
-        let backups = [1, 2].map(|machine| (machine, world.back_up(machine)));
-        [3, 4].into_iter().for_each(|machine| world.lose_power(machine));
-        world.commit_more(6);
-        world.black_out();
-        backups.iter().for_each(|(machine, backup)| world.put_back(*machine, backup, Restore::CopyAll));
-        world
-    };
-    let mut world = two_are_put_back();
+    let mut world = two_miss_and_two_go_back(Restore::CopyAll);
     (1..5).for_each(|machine| world.boot(machine));
     world.fail(ErrorKind::Resumable, &["host0", "were copied or put back"]);
 
-    let mut world = two_are_put_back();
+    let mut world = two_miss_and_two_go_back(Restore::CopyAll);
     ACTIVE.set(Some(Mutation::TrustCopy));
     let verdict = world.finish(Some(0));
     ACTIVE.set(None);
@@ -105,14 +107,20 @@ fn a_job_whose_folders_were_all_copied_resumes_and_says_so() {
     }
 }
 
-/// The user vouches for the folders, and is wrong. Only a machine that returns knows better.
+/// Nothing tells snapshots from machines that were away, until one returns that knows better. It takes two of five
+/// machines, or one of three for which the user has vouched.
 #[test]
 fn a_commit_that_a_snapshot_has_undone_is_named_when_its_witness_returns() {
-    for (restarts, is_running) in [(0, true), (0, false), (3, true), (3, false)] {
-        let mut world = only_machine_zero_knows(Restore::Snapshot);
-        (world.config.max_restarts, world.config.take_over) = (10, true);
-        [1, 2].into_iter().for_each(|machine| world.boot(machine));
-        assert!(world.run_until(5 * TIMEOUT, |world| world.oracle.untold_loss.is_some()).unwrap());
+    let cases = [(0, true), (0, false), (3, true), (3, false)];
+    for (machines, (restarts, is_running)) in [3, 5].into_iter().flat_map(|count| cases.map(|case| (count, case))) {
+        let case = format!("{machines} machines, {restarts} restarts, running: {is_running}");
+        let mut world = match machines {
+            3 => only_machine_zero_knows(Restore::Snapshot),
+            _ => two_miss_and_two_go_back(Restore::Snapshot),
+        };
+        (world.config.max_restarts, world.config.take_over) = (10, machines == 3);
+        (1..machines).for_each(|machine| world.boot(machine));
+        assert!(world.run_until(5 * TIMEOUT, |world| world.oracle.untold_loss.is_some()).unwrap(), "{case}");
         for _ in 0..restarts {
             world.commit_more(2);
             world.kill_rank(1);
@@ -122,14 +130,25 @@ fn a_commit_that_a_snapshot_has_undone_is_named_when_its_witness_returns() {
         if !is_running {
             world.black_out();
         }
-        let witness = world.back_up(0);
+        let (witness, reported) = (world.back_up(0), world.reported_safe_point());
         world.boot_all();
-        assert!(world.run_until(5 * TIMEOUT, |world| !world.endings.is_empty()).unwrap());
-        let error = world.endings[0].1.verdict.clone().unwrap_err();
-        assert!(error.kind == ErrorKind::Usage && error.message.contains("is undone"), "{error}");
-        assert!(world.back_up(0) == witness, "after {restarts} restarts");
-        if is_running {
-            assert!(world.verdict().unwrap().is_ok() && world.was_told("is undone"), "after {restarts} restarts");
+        // A launch is refused as a whole. A running job turns the witness away.
+        let refused = if is_running { 1 } else { usize::from(machines) };
+        assert!(world.run_until(5 * TIMEOUT, |world| world.endings.len() == refused).unwrap(), "{case}");
+        for (_, ending) in std::mem::take(&mut world.endings) {
+            let error = ending.verdict.unwrap_err();
+            assert!(error.kind == ErrorKind::Usage && error.message.contains("is undone"), "{case}: {error}");
         }
+        assert!(world.back_up(0) == witness, "{case}");
+        assert_eq!(world.oracle.untold_loss, None, "{case}");
+        if is_running {
+            assert!(world.verdict().unwrap().is_ok() && world.was_told("is undone"), "{case}");
+        } else {
+            // The user moves the folder away, as the refusal advises.
+            world.destroy(0);
+            world.config.take_over = false;
+            assert!(world.succeed(None).resumed_from_round >= reported, "{case}");
+        }
+        assert_eq!(world.oracle.untold_loss, None, "{case}");
     }
 }

@@ -108,6 +108,11 @@ impl World {
 
     /// Runs the job to its end, as a user would who starts it again wherever it has stopped, but on `lost`.
     pub fn finish(&mut self, lost: Option<u16>) -> Checked<Verdict> {
+        self.finish_with(lost, |_| Ok(()))
+    }
+
+    /// The same in the same time, with a user who may also `step_in` at each look.
+    pub fn finish_with(&mut self, lost: Option<u16>, step_in: impl Fn(&mut Self) -> Checked) -> Checked<Verdict> {
         for _ in 0..100 {
             let is_final =
                 |verdict: &Verdict| verdict.as_ref().err().is_none_or(|error| error.kind != ErrorKind::Resumable);
@@ -119,6 +124,7 @@ impl World {
                     _ => Ok(verdict.clone()),
                 };
             }
+            step_in(self)?;
             self.all().filter(|machine| Some(*machine) != lost).for_each(|machine| self.boot(machine));
             let endings = self.endings.len();
             self.run_until(Duration::from_secs(2), |world| world.endings.len() > endings)?;

@@ -1,6 +1,7 @@
 //! Knows all that the ranks ever cut and the user was ever told, and holds each attempt against that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use crate::store::Epoch;
 
@@ -23,8 +24,8 @@ pub struct Oracle {
     has_put_back: bool,
     /// A disk has gone back without a trace, so the machines may learn of a loss only after it.
     has_snapshot: bool,
-    /// A reported commit that has been undone so, of which the user has yet to be told.
-    pub untold_loss: Option<String>,
+    /// The rounds of reported commits that have been undone so, of which the user has yet to be told.
+    pub untold_loss: Option<RangeInclusive<u64>>,
 }
 
 impl Oracle {
@@ -59,9 +60,15 @@ impl Oracle {
         if !self.has_put_back {
             return Err(format!("a false alarm: {notice}"));
         }
-        self.untold_loss = None;
+        self.hear_of_loss(notice);
         self.warned.extend(epoch);
         Ok(())
+    }
+
+    /// A loss is told by words that name one of its rounds. A power cut can make a witness forget the very last.
+    pub fn hear_of_loss(&mut self, words: &str) {
+        let names = |round: u64| words.contains(&format!("commit of round {round} is undone"));
+        self.untold_loss.take_if(|rounds| rounds.clone().any(names));
     }
 
     pub fn machine_resumes(&mut self, epoch: Epoch, from: Place) -> Result<(), String> {
@@ -71,9 +78,10 @@ impl Oracle {
         let owed = self.owed[&epoch];
         if !self.descends(from, owed) {
             let loss = format!("{epoch:?} resumes from {from:?}, though {owed:?} was reported");
+            let round = |place: Place| place.map_or(0, |(_, safe_point)| safe_point);
             match (self.warned.contains(&epoch), self.has_snapshot) {
                 (true, _) => {}
-                (false, true) => self.untold_loss = Some(loss),
+                (false, true) => self.untold_loss = Some(round(from) + 1..=round(owed)),
                 (false, false) => return Err(loss),
             }
             self.owed.insert(epoch, from);

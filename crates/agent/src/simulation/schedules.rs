@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::disk::Restore;
-use super::world::{Checked, TIMEOUT, World, folder_of, millis};
+use super::world::{Agent, Checked, TIMEOUT, World, folder_of, millis};
 use crate::Pace;
 use crate::mutation::{ACTIVE, Mutation};
 
@@ -91,24 +91,35 @@ fn run_stretched(seed: u64, stretch: u32, timeout: Duration) -> Checked {
     }
     world.cuts.clear();
     world.loss_percent = world.loss_percent.min(1);
-    // Two of three wait for the third if they are launched anew, so the user has to step in.
-    if machines == 3 && lost.is_some() {
-        let is_cold = |world: &World| {
-            let warm = world.agents.iter().flatten().filter(|agent| agent.runner.standing().seats[0].is_warm);
-            warm.count() < 2
-        };
-        if !world.run_until(Duration::from_secs(200), is_cold)? {
-            return Err("the job hangs".into());
-        }
-        // A pair that stayed warm has ended by itself, and the other is about to.
-        world.wait(millis(20))?;
-        world.all().for_each(|machine| world.kill(machine));
-        world.config.take_over = true;
-    }
-    match world.finish(lost)? {
+    let verdict = match lost {
+        Some(lost) if machines == 3 => world.finish_with(Some(lost), |world| vouch_if_asked(world, lost))?,
+        _ => world.finish(lost)?,
+    };
+    match verdict {
         Err(error) if !(is_reckless && error.message.contains("cannot be recovered")) => Err(error.message),
         _ => Ok(()),
     }
+}
+
+/// Two of three wait for the third if either was launched anew. The user steps in only once both say so, and kills
+/// nothing: they must end on a signal.
+fn vouch_if_asked(world: &mut World, lost: u16) -> Checked {
+    let asks = |agent: &&Agent| {
+        let awaited = agent.node.directive().waiting.as_ref();
+        awaited.is_some_and(|culprit| culprit.machine == lost && culprit.detail.contains("give --take-over"))
+    };
+    let asking: Vec<_> = world.agents.iter().flatten().filter(asks).collect();
+    if asking.len() < 2 {
+        return Ok(());
+    }
+    if asking.iter().all(|agent| agent.runner.standing().seats[0].is_warm) {
+        return Err("two machines that kept running ask for --take-over".into());
+    }
+    // An agent that has the flag must go on by itself.
+    let unvouched = world.agents.iter_mut().flatten().filter(|agent| !agent.has_take_over);
+    unvouched.for_each(|agent| agent.node.stop());
+    world.config.take_over = true;
+    Ok(())
 }
 
 #[test]

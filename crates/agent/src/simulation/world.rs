@@ -73,6 +73,7 @@ pub struct Agent {
     pub disk_hang: Range<Duration>,
     pub jobs: VecDeque<(Epoch, Job)>,
     pub has_failed: bool,
+    pub has_take_over: bool,
 }
 
 pub struct World {
@@ -190,6 +191,7 @@ impl World {
             disk_hang: Range::default(),
             jobs,
             has_failed: false,
+            has_take_over: self.config.take_over,
         };
         self.agents[usize::from(machine)] = Some(agent);
         self.after(Duration::ZERO, machine, Due::Beat);

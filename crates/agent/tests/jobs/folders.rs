@@ -6,7 +6,7 @@ use std::path::Path;
 use hashferry_agent::{ErrorKind, Event, Pace, State};
 
 use crate::job::{Job, files};
-use crate::puppet::Trick;
+use crate::puppet::{Trick, log_entry};
 
 crate::tests![
     a_finished_folder_gives_its_result_again,
@@ -90,14 +90,29 @@ fn a_flipped_bit_is_repaired_or_else_named() {
     let mut job = extended(2, 0);
     flip_bits(&job.dir().join("machine-0"));
     job.fails(ErrorKind::Failed, &["machine-0/data", "checksum", "--accept-loss"]);
-    job.launch.accept_loss = true;
-    // The cuts from before the first flipped bit are whole, and the ranks check what they resume from.
-    let round = job.run().unwrap().resumed_from_round;
-    let went_back = format!("going back to round {round}");
-    assert!(
-        (1..20).contains(&round)
-            && job.events.iter().any(|event| matches!(event, Event::Notice(notice) if notice.ends_with(&went_back)))
-    );
+
+    // A rank's log grows with each cut, so the cuts before the flipped bit are whole, and no later one is.
+    for (rank, cut, whole) in [(0, 20, 18), (1, 14, 12), (1, 2, 0)] {
+        let mut job = extended(2, 0);
+        flip_a_bit_in(&job.dir().join("machine-0"), &[log_entry(rank, cut - 1), log_entry(rank, cut)].concat());
+        job.fails(ErrorKind::Failed, &["machine-0/data", "checksum", "--accept-loss"]);
+        job.launch.accept_loss = true;
+        assert_eq!(job.run().unwrap().resumed_from_round, whole);
+        let went_back = format!("going back to round {whole}");
+        assert!(job.events.iter().any(|event| matches!(event, Event::Notice(notice) if notice.ends_with(&went_back))));
+    }
+}
+
+/// The data files must hold these bytes just once.
+fn flip_a_bit_in(folder: &Path, wanted: &[u8]) {
+    let mut flips = 0;
+    for (name, mut bytes) in files(folder).into_iter().filter(|(name, _)| name.to_string_lossy().starts_with("data")) {
+        while let Some(place) = bytes.windows(wanted.len()).position(|window| window == wanted) {
+            (bytes[place], flips) = (bytes[place] ^ 4, flips + 1);
+            fs::write(folder.join(&name), &bytes).unwrap();
+        }
+    }
+    assert_eq!(flips, 1);
 }
 
 fn the_number_of_machines_may_change() {

@@ -56,7 +56,7 @@ fn variable(name: &str) -> String {
     std::env::var(name).unwrap()
 }
 
-fn log_entry(rank: u32, round: u64) -> [u8; 8] {
+pub fn log_entry(rank: u32, round: u64) -> [u8; 8] {
     (round << 16 | u64::from(rank)).to_le_bytes()
 }
 

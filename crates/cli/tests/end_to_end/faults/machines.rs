@@ -1,6 +1,7 @@
 //! Hosts that die, lose their disks, come back or stay away. Each has its own launcher and its own folder.
 
 use std::fs;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -155,26 +156,50 @@ fn a_machine_that_is_away_is_not_taken_for_lost() {
     cluster.assert_unharmed();
 }
 
-#[test]
-fn a_folder_that_was_put_back_does_not_count_toward_a_majority() {
-    // A new folder, every file overwritten, and only the ledger overwritten with its times kept.
-    for put_back in
-        ["rm -r disk-1; cp -a backup disk-1", "cp -r backup/. disk-1", "cp -p backup/machine-1/ledger disk-1/machine-1"]
-    {
-        let mut cluster = Cluster::start(3, TIMEOUT);
-        (0..3).for_each(|machine| cluster.kill(machine));
-        copy_folder(&cluster.scratch, "disk-1", "backup");
-        (0..2).for_each(|machine| cluster.boot(machine, "--take-over"));
+/// A new folder, every file overwritten, and only the ledger overwritten with its times kept.
+const WAYS_TO_PUT_BACK: [&str; 3] = [
+    "rm -r disk-$0; cp -a backup-$0 disk-$0",
+    "cp -r backup-$0/. disk-$0",
+    "cp -p backup-$0/machine-$0/ledger disk-$0/machine-$0",
+];
+
+/// Machine 0 and the `restored` ones commit without the others. Then only machine 0 knows of that, and it comes last.
+fn waits_for_the_only_host_that_knows(machines: usize, restored: &[usize], words: &str) {
+    let play = |put_back: &str| {
+        let mut cluster = Cluster::start(machines, TIMEOUT);
+        (0..machines).for_each(|machine| cluster.kill(machine));
+        restored.iter().for_each(|k| copy_folder(&cluster.scratch, &format!("disk-{k}"), &format!("backup-{k}")));
+        [0].iter().chain(restored).for_each(|machine| cluster.boot(*machine, "--take-over"));
         wait_for_commit(cluster.runs[0].as_mut().unwrap());
         let reported = Log(&kill_everything(cluster.runs[0].take().unwrap())).committed_round();
-        cluster.kill(1);
-        assert!(cluster.scratch.program("sh").args(["-c", put_back]).status().unwrap().success());
+        restored.iter().for_each(|machine| cluster.kill(*machine));
+        for machine in restored {
+            let status = cluster.scratch.program("sh").args(["-c", put_back, &machine.to_string()]).status();
+            assert!(status.unwrap().success());
+        }
 
-        (1..3).for_each(|machine| cluster.boot(machine, ""));
-        cluster.witness().wait_for_log("disk-1/machine-1 on 127.0.1.2 was copied or put back from a backup");
+        (1..machines).for_each(|machine| cluster.boot(machine, ""));
+        cluster.witness().wait_for_log(words);
+        // Hosts that could take over would do so after the timeout.
+        std::thread::sleep(Duration::from_secs(4));
+        assert_eq!(Log(&cluster.witness().stderr()).starts().count(), 0);
         cluster.boot(0, "");
         cluster.finish().into_iter().for_each(|finished| assert_resumed(finished, reported));
-    }
+    };
+    WAYS_TO_PUT_BACK.into_iter().for_each(play);
+}
+
+/// Four sound folders of five would take over.
+#[test]
+fn a_folder_that_was_put_back_does_not_count_toward_a_majority() {
+    let words = "disk-1/machine-1 on 127.0.1.2, disk-2/machine-2 on 127.0.1.3 were copied or put back from a backup";
+    waits_for_the_only_host_that_knows(5, &[1, 2], words);
+}
+
+#[test]
+fn two_of_three_hosts_wait_and_name_the_folder_that_was_put_back() {
+    let words = "disk-1/machine-1 on 127.0.1.2 was copied or put back from a backup";
+    waits_for_the_only_host_that_knows(3, &[1], words);
 }
 
 #[test]
