@@ -46,10 +46,9 @@ def advance(case: Case, *machines: int, hosts: list[str] = HOSTS) -> None:
 
 def backups(case: Case) -> None:
     """Two hosts of five miss some commits. With two others' backups, they would be enough to take over."""
-    # Hosts 0 and 1 keep each other's copies, and so do 2 and 3.
-    away = [case.random.choice([0, 1]), case.random.choice([2, 3])]
-    witness, *restored = case.random.sample([k for k in range(5) if k not in away], 3)
-    wait_for_witness(case, FIVE_HOSTS, witness, restored, away)
+    # Hosts 0 and 1 keep each other's copies, and so do 2 and 3. Of the three that are left, the first holds every rank.
+    (witness, first_away), (restored, second_away) = case.random.sample([0, 1], 2), case.random.sample([2, 3], 2)
+    wait_for_witness(case, FIVE_HOSTS, witness, [restored, 4], [first_away, second_away])
 
 
 def backup_of_three(case: Case) -> None:
