@@ -93,9 +93,17 @@ def is_convex(step: Vector, change: Vector) -> bool:
 
 
 def descend(
-    function: Function, here: Sample, box: tuple[Vector, Vector], curvature: Curvature, least: Callable[[float], float]
+    function: Function,
+    here: Sample,
+    box: tuple[Vector, Vector],
+    curvature: Curvature,
+    least: Callable[[float], float],
+    rounding: float = 0.0,
 ) -> Sample:
-    """Goes down until the next step would gain no more than `least` says at the present value, nor did the last."""
+    """Goes down until the next step would gain no more than `least` says at the present value, nor did the last.
+
+    Values may be off by `rounding`.
+    """
     (low, high), gain = box, 0.0
     for _ in range(MOST_STEPS):
         is_free = np.where(here.slopes > 0, here.point > low, here.point < high)
@@ -107,13 +115,24 @@ def descend(
             move = steepest / np.abs(steepest).max() * (high - low).max() / 8
         elif gain and max(gain, dot(steepest, move) / 2) <= least(here.value):
             break
-        there = along(function, here, move, box, least(here.value))
+        there = along(sharpened(function, here, rounding), here, move, box, least(here.value))
         if there is not None:
             curvature.learn(here, there)
             here, gain = there, here.value - there.value
         elif dot(steepest, move) <= least(here.value) or not curvature.forget():
             break
     return here
+
+
+def sharpened(function: Function, start: Sample, rounding: float) -> Function:
+    """Slopes show a change from `start` that rounding hides in the values."""
+
+    def sample(point: Vector) -> Sample:
+        end = function(point)
+        by_slopes = start.value + dot(start.slopes + end.slopes, point - start.point) / 2
+        return end._replace(value=by_slopes) if abs(by_slopes - end.value) < rounding else end
+
+    return sample
 
 
 def along(function: Function, start: Sample, move: Vector, box: tuple[Vector, Vector], least: float) -> Sample | None:

@@ -13,8 +13,7 @@ from hashferry._builds import Builds
 from hashferry._descent import Curvature, Sample, Vector, descend, dot
 from hashferry._launcher import LOG
 from hashferry._native import BudgetError
-from hashferry._strings import qubits_of
-from hashferry._surroundings import TURN, Promise, Surroundings
+from hashferry._surroundings import TURN, Promise, Surroundings, largest_coefficient
 
 # The default tolerance, as a share of the observable's largest coefficient.
 TOLERANCE = 1e-5
@@ -149,7 +148,7 @@ class Walk:
         floor = max(self.builds.fields.get("slope_floor") or 0, CONFIRMING_FLOOR)
         # Steps that lost may have shrunk the radius until no slope seemed worth following.
         promises = [Promise(*self.search(point, self.slopes, point, True, TURN * self.surroundings.units))]
-        least, doubt = CONFIRMING_SHARE * self.tolerance, promises[0].gain
+        doubt = promises[0].gain
         try:
             if not self.refutes(promises, max_builds):
                 return False
@@ -158,7 +157,7 @@ class Walk:
                     return False
                 self.builds.move_to(point + offset, slope_floor=floor)
                 has_slopes |= bool(self.builds.at(point + offset).slopes.any())
-                promises = self.surroundings.search(self.builds.replay, point, offset, self.slight, least)
+                promises = self.surroundings.search(self.builds.replay, point, offset, self.slight, self.noise)
                 doubt = min(doubt, promises[0].gain)
                 if not self.refutes(promises, max_builds):
                     return False
@@ -297,12 +296,6 @@ class Walk:
 
 def distance(one: Vector, other: Vector) -> float:
     return float(np.abs(one - other).max())
-
-
-def largest_coefficient(fields: Mapping[str, Any]) -> float:
-    """In size, of the observable's terms that are not constant, or 1 if there is none."""
-    sizes = (float(abs(term["coefficient"])) for term in fields["observable"] if qubits_of(term))
-    return max(sizes, default=0.0) or 1.0
 
 
 def offsets(count: int) -> Vector:

@@ -26,8 +26,15 @@ STARTS = (1.0, -0.125)
 WIDENING = 4
 MOST_WIDENINGS = 20
 
-# Once a search has gained, a step that adds less than this share ends it.
+# A search ends at a step that adds less than this share of its gain. While that gain does not count, it goes on
+# down to the same share of truncation's noise, since a valley that starts flat may fall far.
 GAIN_SHARE = 1e-3
+
+# A smaller step ends it in any case. This is a share of the observable's largest coefficient.
+FINEST_SHARE = 1e-18
+
+# Rounding may put a value off by this share of the observable's 1-norm.
+ROUNDING_SHARE = 1e-14
 
 # Multiples of these, modulo 1, are points that keep apart in the unit square: 1/x and 1/x², where x³ = x + 1.
 STRIDES = (0.7548776662466927, 0.5698402909980532)
@@ -56,6 +63,8 @@ class Surroundings:
         self.units: Vector = 1 / np.where(fastest > 1e-100, fastest, 1)
         """The change in each parameter that turns no qubit by more than a radian."""
         self._turns = TURN * np.sqrt(FULL_TURNS / crowd)
+        self._finest = FINEST_SHARE * largest_coefficient(fields)
+        self._rounding = ROUNDING_SHARE * sum(abs(term["coefficient"]) for term in fields["observable"])
 
     def offsets(self) -> Iterator[Vector]:
         """Where to build, from the point. Two gates that undo each other there are parted in one build at least."""
@@ -64,28 +73,33 @@ class Surroundings:
         for stride in STRIDES:
             yield draws.choice([-1, 1], len(places)) * (1 + places * stride % 1) / 2 * self._turns * self.units
 
-    def search(self, replay: Function, point: Vector, offset: Vector, slight: float, least: float) -> list[Promise]:
-        """The ends of searches on the build at an offset, lowest first. A step must gain `least` to count."""
+    def search(self, replay: Function, point: Vector, offset: Vector, slight: float, noise: float) -> list[Promise]:
+        """The ends of searches on the build at an offset, lowest first. A gain of `slight` does not count."""
         centre = replay(point).value
 
         def change(turns: Vector) -> Sample:
             sample = replay(point + turns * self.units)
             return Sample(turns, sample.value - centre, sample.slopes * self.units)
 
-        ends = [
-            free_search(change, share * offset / self.units, 2 * TURN * abs(share), slight, least) for share in STARTS
-        ]
-        ends.sort(key=lambda end: end.value)
+        def least(value: float) -> float:
+            return max(self._finest, GAIN_SHARE * (-value if -value > slight else min(-value, noise)))
+
+        def free_search(share: float) -> Sample:
+            """No wall ends it before it has gained."""
+            here, radius, curvature = change(share * offset / self.units), 2 * TURN * abs(share), Curvature()
+            for _ in range(MOST_WIDENINGS):
+                wall = np.full(len(point), radius)
+                here = descend(change, here, (-wall, wall), curvature, least, self._rounding)
+                if np.abs(here.point).max() < radius or -here.value > WIDENING * slight:
+                    break
+                radius *= WIDENING
+            return here
+
+        ends = sorted(map(free_search, STARTS), key=lambda end: end.value)
         return [Promise(point + end.point * self.units, -end.value) for end in ends]
 
 
-def free_search(change: Function, start: Vector, radius: float, slight: float, least: float) -> Sample:
-    """No wall ends it before it has gained."""
-    here, curvature = change(start), Curvature()
-    for _ in range(MOST_WIDENINGS):
-        wall = np.full(len(start), radius)
-        here = descend(change, here, (-wall, wall), curvature, lambda value: max(least, -GAIN_SHARE * value))
-        if np.abs(here.point).max() < radius or -here.value > WIDENING * slight:
-            break
-        radius *= WIDENING
-    return here
+def largest_coefficient(fields: Mapping[str, Any]) -> float:
+    """In size, of the observable's terms that are not constant, or 1 if there is none."""
+    sizes = (float(abs(term["coefficient"])) for term in fields["observable"] if qubits_of(term))
+    return max(sizes, default=0.0) or 1.0

@@ -56,6 +56,23 @@ def test_it_leaves_a_point_that_only_looks_like_a_minimum(fields: dict, argument
     assert exact_value(fields, best.parameters) == pytest.approx(least, abs=arguments.get("tolerance", 1e-3))
 
 
+# A valley leaves this point so flatly that it has fallen by 1e-7 after 0.4 radians. In the end it falls by 1e-3.
+FLAT_SADDLE = [-0.1, -0.1, 0.001, 0.2, -3.142, 0, 0.674, 1.698, 0.519, 0.562, -0.519, -3.229]
+FLAT_SADDLE += [0, 0, 0, -2.626, 1.571, 1.571, 1.571, -1.57, 0, 0, 0, 0.228]
+
+
+@pytest.mark.parametrize(("unit", "constant"), [(1, 0), (1e-6, 0), (1, -22000)])
+def test_it_leaves_a_flat_saddle_in_any_units(unit: float, constant: float) -> None:
+    strings = [*BONDS[:3], *(f"X{qubit}" for qubit in range(4))]
+    fields = job(dict.fromkeys(strings, -unit) | {"I": constant}, [], FLAT_SADDLE, None, qubits=4)
+    for place in range(len(FLAT_SADDLE)):
+        if place in (8, 16):
+            fields["gates"] += [{"gate": "cx", "qubits": [qubit, qubit + 1]} for qubit in (2, 1, 0)]
+        fields["gates"].append({"pauli": f"{'YZ'[place // 4 % 2]}{place % 4}", "parameter": place})
+    best = minimize(fields)
+    assert best.is_converged and (best.value - constant) / unit == pytest.approx(-4.758669, abs=1e-4)
+
+
 @pytest.mark.parametrize("limit", ["max_weight", "max_length"])
 def test_a_limit_that_leaves_no_slope_is_no_convergence(limit: str) -> None:
     fields = job({"X0 X2 X4": 1}, TURNS, [0.3] * 6, None)
