@@ -41,7 +41,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 
 ## Wrong answers
 
-- [`minimize` can converge on a nearly flat saddle](W1-a-flat-saddle-passes-for-a-minimum.md)
+- [`minimize` converged on a nearly flat saddle](W1-a-flat-saddle-passes-for-a-minimum.md)
 - [`minimize` converged at saddles and on slopes](W1-minimize-converged-at-saddles-and-on-slopes.md)
 - [A call that failed halfway is committed as done](W2-a-failed-call-is-committed.md)
 - [An exception in a Python step is committed as a finished loop](W2-an-exception-passes-for-a-break.md)

@@ -1,18 +1,31 @@
-# `minimize` can converge on a nearly flat saddle
-
-**Still open.**
+# `minimize` converged on a nearly flat saddle
 
 **Found by** a model that did not write the optimiser, running the scripts of faults that earlier releases had fixed.
 
-**How it showed.** A script that minimises one four-qubit job in five units passed on `94b79f1`, and fails after the [fix for saddles](W1-minimize-converged-at-saddles-and-on-slopes.md).
-With a unit of 1e-6 it ends at -4.757548 and says that it has converged. The other units reach -4.758669.
+**How it showed.** A script that minimises one four-qubit job in five units passed on `94b79f1`, and failed after the [fix for saddles](W1-minimize-converged-at-saddles-and-on-slopes.md).
+With a unit of 1e-6 it ended at -4.757548 and said that it had converged. The other units reached -4.758669. The bug was old: that fix had only moved the luck.
 
-**Cause.** The first guess was a threshold that depends on units. That is wrong: a unit of 2^-20 ends where 1 does. Rounding decides which valley the
-walk takes. One ends at a saddle whose slopes are under 5e-5, with four curvatures under 1e-5 in size. SciPy's BFGS leaves it after 369 steps, at a
-point 1.9 radians away. The searches that confirm a minimum start within a quarter of a radian, and find no gain that counts.
+**Cause.** Rounding decides which valley the walk takes. One leads to a ridge of nearly equal values, with four curvatures under 1e-5 in size. From most of it a
+curved valley leads down, by 1e-7 in the first 0.4 radians and by 1e-3 in two. The searches that confirm a minimum gave up on it for three reasons. A step had to gain
+1e-12, and a thousandth of what the search had gained. And the first gains are smaller than the rounding of the values, above all beside a large constant.
 
-So the fix moved the luck, and did not make the bug. In 40 units from 1 to 2, `94b79f1` converged over 1e-3 too high in six, and today's code does in two.
+**Fix.** Those searches now end at 1e-18 of the largest coefficient. Until a gain counts, the thousandth is of truncation's noise if that is less, so a job with no noise
+is searched to the end. Where the two ends' slopes give a change that agrees with the values within rounding, the line search takes that.
 
-**Not tried.** Searches that go on for as long as the value falls at all.
+**Cost.** Evaluations, of whole runs: `heisenberg` 553 to 579, `lih-coarse` 143 to 150, and none on LiH, `lih-frozen`, `h2-631g` and `ising`. At this job's true minimum the four searches take
+304 for 223, and leaving the saddle takes about 1,000.
 
-**Test.** `tests/known_bugs/optimiser/a_flat_saddle_passes_for_a_minimum.py` is expected to fail.
+**Tests.** `test_it_leaves_a_flat_saddle_in_any_units` starts on the saddle, and all three cases end there without the fix. In 120 units from 1 to 2, BFGS on a state vector, started a quarter of a radian away,
+got lower than 14 of the converged results before, and than one now. That one is a local minimum: 30 more such searches, 20 of them from nearer, all came back to it.
+Units can still lead to different local minima, as in 2 of the 120.
+
+**Wrong guesses.** The first was a threshold that depends on units, but a unit of 2^-20 ends where 1 does. These were tried on 20 or 33 points where the walk had ended on the ridge:
+
+| search | leaves | with a constant of -22,000 |
+| --- | --: | --: |
+| again from a radian further along the ridge, in three ways | 0 of 20 | 0 of 20 |
+| down to gains of 1e-14, by values | 13 of 20 | 2 of 20 |
+| the same, by slopes | 22 of 33 | 22 of 33 |
+| down to 1e-18, by slopes | 28 of 33 | 28 of 33 |
+
+The last five are true local minima, with no negative curvature, from which BFGS finds nothing either.
