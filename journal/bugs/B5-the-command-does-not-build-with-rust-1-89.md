@@ -22,5 +22,5 @@ Nothing.
 
 ## Tests
 
-`cargo check --locked -p hashferry-cli -p hashferry-c` passes with conda-forge's Rust 1.89.0. No lint of a newer Rust sees this mistake,
+CI runs `scripts/oldest-rust.sh`, which checks the command and both bindings with conda-forge's Rust 1.89, in 4 minutes of CPU. No lint of a newer Rust sees this mistake,
 so only such a build can.
