@@ -21,9 +21,10 @@ with a cut-off of 0 may have more.
 arithmetic in `a + b √2`. It and `under_a_cut_off_of_0_a_sum_that_cancels_still_asks` are in
 `crates/workloads/src/pauli/tests/numbers.rs`.
 
-**What failed, and what is left.** Any rule has an edge. It now lies at 1 + 1e-9 times the cut-off, where only a cut-off chosen
-for the purpose puts many contributions. Afresh with no cut-off, a sum that cancels still counts as a term or not by rounding. Its
+**What failed, and what is left.** Any rule has an edge, and the value jumps there by what the pair adds. Two runs that round a contribution
+to its two sides cannot agree, and only the same order of all products would rule that out. The edge now lies at 1 + 1e-9 times the cut-off, where only a
+cut-off chosen for the purpose puts many contributions. `only_rounding_at_the_very_edge_can_decide_a_pair`, in `tolerances.rs`, comes within 1e-14 of it. Afresh with no cut-off, a sum that cancels still counts as a term or not by rounding. Its
 coefficient is then 1e-17, so only counts differ.
 
 **A second tester** found that an operator's `above` lacked the margin, so its files had 3,604 rows for 3,522 `terms`. It has it now: see
-`an_operator_leaves_out_the_ties_that_its_count_of_terms_does`. One tie is [still open](W12-an-emptied-heavy-term-lost-its-pairs.md).
+`an_operator_leaves_out_the_ties_that_its_count_of_terms_does`.

@@ -21,7 +21,9 @@ for each of the observable's terms.
 it. It now repeats some gates. Propagations afresh were right only because they did not round quarter turns, so the fix for that
 needed this exception too.
 
-**Still open afresh.** A second tester found that the heavy term lives there only by being not quite 0. After 20 quarter turns it
-underflows, and where its sum cancels, rounding decides: values were 0.26 apart. Release 94b79f1 does the same. The fix is to give
-the observable's heavy terms a first order that no cosine scales, or a flag in the row, so that they are never dropped and always ask.
-There was no time for it. `a_heavy_term_asks_afresh_though_it_is_exactly_0`, in `known_issues.rs`, is expected to fail.
+**Afresh, the first fix was not enough.** A second tester found that the heavy term lived there only by being not quite 0. After 20
+quarter turns it underflowed, and where its sum cancelled, rounding decided: values were 0.26 apart. Now, if the observable has a heavy
+term, a propagation with no cut-off drops no term and lets all ask. So it has the pairs of a recorded build, and can take quarter turns
+exactly. Such a job keeps the rows that are 0, most of which it held before as 1e-17. The plan had been a mark on the heavy terms alone,
+which would have cost 16 bytes in every row, and left the count of pairs to rounding. The tests are
+`a_heavy_term_asks_afresh_though_it_is_exactly_0` and the property test, which now also propagates afresh. Folders keep their rules.

@@ -11,11 +11,6 @@ first square's rounding by half the exponent. The tolerance of slopes had no uni
 **Fix.** A replay's value and slopes, a value afresh and a pool's slopes are compensated sums. Cosines are squared in two floats.
 A pass that an earlier release cut is made again.
 
-Two factors are now stated, since 64-bit floats cannot do without them. A slope of 1e9 lies among floats that are 1.2e-7 apart, so
-its tolerance grows with the largest `|scale|`. And the float nearest to cos 0.002, raised exactly to the power 200,000, is
-4.7e-12 from the true power. A cosine is off by up to 2^-54, so 18,000 gates can use up 1e-12, and the tolerances grow beyond
-10,000 gates on a path.
-
 The reference had the C library's cosines, which differ from the solver's in the last bit for some angles. A second tester found
 slopes 4.5e-10 apart after 2,000 gates. Both now use `libm`; see `the_slope_of_a_gate_that_repeats_agrees_with_the_reference`.
 With 9 to 64 distinct
@@ -29,6 +24,28 @@ EPYC virtual machine, where they vary by a tenth.
 `crates/hashferry/tests/library/propagator.rs`. `values_and_pool_slopes_afresh_are_right_to_the_last_digits`, in
 `crates/workloads/src/pauli/tests/numbers.rs`.
 
-**What failed, and what is left.** With more than eight distinct angles, products come from tables that repeat their rounding in
-each period of a circuit. That is of the size of the cosines' own error, and stays. The finder's script for large scales has the
-old tolerance, and so still fails.
+The tolerances' edges are in `crates/workloads/src/pauli/tests/tolerances.rs`. There the solver at two P, the reference, and whole
+numbers with 96 bits after the point must all agree.
+
+## What 64-bit floats cannot meet
+
+| job | what is off | by |
+| --- | --- | --- |
+| a slope of 1e6 or more | floats of that size lie apart | 1.2e-10 |
+| 0.500001 times the float under 1, 9,100 times over | each product lies almost halfway between two floats, and rounds the same way | 1.0e-12 of the 1-norm |
+| the same, and then 101 gates of one parameter | the slope is 101 times that coefficient | 1.0e-10 of it |
+| 200,000 gates of angle 0.002 | the nearest float to the cosine, raised exactly to that power | 4.7e-12 |
+
+The second and third rows are the definition of a job, carried out in floats: see `floats_that_are_turned_gate_by_gate_come_near_the_tolerances`.
+Past them, two programs agree only if each repeats the other's errors, or both have wider numbers. The solver multiplies cosines in groups, and is
+the nearer to the truth there.
+
+Rounding adds up like that only where a term is scaled again and again and stays large, which takes small angles with no pair. A sine of 0.02 takes
+2e-4 of the term each time, so such gates can leave at most 1,840 roundings. Pairs have the same arithmetic in the solver and the reference, and their
+errors grow as a root, to 5e-13 at the most gates that a job may have. So values keep 1e-12 at any other depth. A slope has a coefficient's error times the sum
+of its scales. In 4,000 drawn circuits of up to 3,900 gates, the worst slope used 0.65 of the manual's bound for that.
+
+**What failed, and what is left.** The first restatement gave away too much: every scale over 1, and every path of over 10,000 gates. It also
+promised too much, since 5,000 tiny gates with no pair and 5,000 of one parameter were 1.7e-10 of the 1-norm apart. Coefficients of two floats would
+lift both limits, for twice the memory of a replay and several times its arithmetic. A job's gate counts cannot tell which jobs need that, short of
+taking in the named `ising` jobs. The finder's script for scales of 1e9 asks for less than the distance between two floats, and so still fails.

@@ -187,7 +187,7 @@ impl<A: Algebra> Propagator<A> {
         world: &mut World,
         read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
     ) -> Result<Propagation> {
-        let (threshold, counts_losses) = (self.fresh_threshold(), self.state.afresh.rules == Rules::Current);
+        let (threshold, counts_losses) = (self.fresh_threshold(), self.state.afresh.rules.allow_for_rounding());
         let run = self.state.afresh.run.as_mut().filter(|(position, _)| position.passed.is_some());
         let (position, build) = run.ok_or_else(|| Error::Usage("no terms have passed their gates".into()))?;
         // They are settled, so this needs no gate.

@@ -93,6 +93,10 @@ pub const BATCH: usize = 256;
 /// The cosine of a Clifford angle takes a typical coefficient below it, and the term then need not travel.
 pub const NEGLIGIBLE_IN_BUILD: f64 = 4.0 * f64::EPSILON;
 
+/// A small gate's sine is raised no further, since terms that the build has rounded to 0 would then have to ask. What its
+/// slope lacks for that is under the slope's own rounding.
+pub const MOST_RAISED_SINE: f64 = 0.5 / NEGLIGIBLE_IN_BUILD;
+
 /// A contribution must exceed `min_coefficient` by this share of it. Angles such as π/4 make many that equal a round
 /// cut-off but for rounding, which depends on P. The margin is far over that rounding, and puts the edge at no round number.
 pub const TIE_MARGIN: f64 = 1e-9;

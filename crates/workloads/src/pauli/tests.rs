@@ -2,6 +2,7 @@
 
 mod known_issues;
 mod numbers;
+mod tolerances;
 
 use std::f64::consts::{FRAC_PI_2, FRAC_PI_4, PI};
 

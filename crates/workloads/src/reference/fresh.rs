@@ -19,7 +19,7 @@ fn operator(
     cut: Cut,
     fits: impl Fn(u64) -> Result<(), TooLarge>,
 ) -> Result<Operator, TooLarge> {
-    let mut job = PauliJob { min_coefficient: job.min_coefficient.or(Some(0.0)), ..job.clone() };
+    let mut job = job.clone();
     job.gates.drain(..cut.rotations);
     job.additions.cliffords.drain(..cut.cliffords);
     job.additions.cliffords.iter_mut().for_each(|gate| gate.after -= cut.rotations);

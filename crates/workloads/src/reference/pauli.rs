@@ -192,7 +192,7 @@ impl FirstOrders {
         match angle {
             Angle::Parameter { index, scale } if scale != 0.0 && libm::sin(angle.at(&job.parameters)).abs() < floor => {
                 let fraction = (u64::from(index) * 2_654_435_769 % (1 << 32)) as f64 / 2f64.powi(32);
-                let raised = (floor * scale.abs().max(1.0)).min(1.0);
+                let raised = (floor * scale.abs().max(1.0)).min(2f64.powi(49));
                 (raised, raised * (1.0 - fraction / 2.0) * scale.signum())
             }
             _ => (0.0, 0.0),
@@ -252,27 +252,35 @@ impl<'a> Circuit<'a> {
         let has_heavy_term = bar(job) == 0.0 && job.observable.iter().any(|term| !is_kept(job, &term.pauli));
         let (unit, mut lost) =
             (values.iter().fold(f64::MIN_POSITIVE, |most, value| value.abs().max(most)), CarefulSum::default());
+        // Afresh with a heavy term, all ask but those of the observable that a cut-off of 0 has found empty and no pair has met.
+        let is_silent = |&term: &usize| job.min_coefficient.is_some() && values[term] == 0.0;
+        let (all_ask, mut silent) =
+            (has_heavy_term && !is_for_replays, HashSet::<usize>::from_iter((0..values.len()).filter(is_silent)));
         if only_marks {
             values.iter_mut().for_each(|value| *value = f64::from(job.min_coefficient.is_none() || *value != 0.0));
         }
         for (number, gate) in job.gates.iter().rev().enumerate() {
-            let exact = gate.angle.quarter_turns().filter(|&(_, cos)| cos != 0.0 || !has_heavy_term);
-            let (mut turn, raise) = match job.min_coefficient {
-                Some(_) => (
+            let exact = gate.angle.quarter_turns().filter(|&(_, cos)| cos != 0.0 || !has_heavy_term || all_ask);
+            let (mut turn, raise) = match job.min_coefficient.is_some() || !is_for_replays {
+                true => (
                     exact.unwrap_or(libm::sincos(gate.angle.at(&job.parameters))),
                     FirstOrders::raise(job, gate.angle, floor),
                 ),
-                None => (exact.unwrap_or((1.0, 1.0)), (0.0, 0.0)),
+                false => (exact.unwrap_or((1.0, 1.0)), (0.0, 0.0)),
             };
             if only_marks {
                 turn = (f64::from(turn.0 != 0.0), f64::from(turn.1 != 0.0));
             }
             let (anticommuting, sine) = (circuit.strings.anticommuting(gate, values.len()), turn.0.abs());
-            let offer = |term: usize| (sine.max(raise.0) * values[term].abs()).max(sine * first_orders.size(term));
+            let offer = |term: usize| match all_ask && !silent.contains(&term) {
+                true => sine,
+                false => (sine.max(raise.0) * values[term].abs()).max(sine * first_orders.size(term)),
+            };
             let pairs = circuit.find_pairs(gate, &anticommuting, offer);
             values.resize(circuit.strings.by_number.len(), 0.0);
             if !is_for_replays {
                 let paired = HashSet::<usize>::from_iter(pairs.iter().flat_map(|pair| [pair.first, pair.second]));
+                silent.retain(|term| !paired.contains(term));
                 let unpaired = anticommuting.iter().filter(|term| !paired.contains(term));
                 unpaired.for_each(|&term| lost.add((sine * values[term] / unit).powi(2)));
             }

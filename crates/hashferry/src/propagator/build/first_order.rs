@@ -27,8 +27,7 @@ impl FirstOrder {
             Angle::Parameter { index, scale } if sin.abs() < floor && scale != 0.0 => {
                 // Parameters differ in weight, so that two gates which undo each other leave something in the sum.
                 let weight = 1.0 - f64::from(index.wrapping_mul(0x9E37_79B9)) / (1u64 << 33) as f64;
-                // The parameter's slope is the angle's times the scale.
-                let raised = if rules == Rules::Current { (floor * scale.abs()).clamp(floor, 1.0) } else { floor };
+                let raised = rules.raised_sine(floor, scale);
                 Self { sum: (weight * raised).copysign(scale), largest: raised }
             }
             _ => Self::default(),

@@ -17,7 +17,8 @@ impl OwnTerms<'_> {
     /// Visits all of them, a batch at a time: the keys back to back, and their coefficients.
     pub fn each_batch(self, mut visit: impl FnMut(&[u64], &[f64]) -> Result<()>) -> Result<()> {
         let mut values = Vec::new();
-        self.0.each_batch(released::in_stored_order(self.0), (BATCH / self.0.words).max(1), |keys, rows| {
+        let rows = released::in_stored_order(self.0).filter(|row| row::value(row) != 0.0);
+        self.0.each_batch(rows, (BATCH / self.0.words).max(1), |keys, rows| {
             values.clear();
             values.extend(rows.iter().map(|row| row::value(row)));
             visit(keys, &values)
@@ -32,11 +33,12 @@ impl OwnTerms<'_> {
 impl Build {
     /// Applies the last stage's cosines, which the next stage would have done.
     pub fn settle(&mut self, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<OwnTerms<'_>> {
-        let last = self.owed(self.complete(setting))?;
+        let setting = self.complete(setting);
+        let last = self.owed(setting)?;
         self.scratch.has_looked_ahead = false;
         let (lens, sweep) = (&mut self.scratch.lens, &mut self.scratch.exchange.sweep);
         lens.move_to(&last, Rotations::default(), Reach::FULL, 0, setting.threshold);
-        let rules = Rules { lens, fate: Fate::Dropped { fades_under: 0.0 }, asking: None, are_most_acted: false };
+        let rules = Rules { lens, fate: Fate::afresh(setting.threshold, 0.0), asking: None, are_most_acted: false };
         sweep.start(&self.terms, lens)?;
         sweep.finish_alone(&mut self.terms, &rules, algebra, &mut self.mail.unsent)?;
         self.losses += std::mem::take(&mut sweep.losses);

@@ -173,10 +173,12 @@ impl Build {
     }
 
     /// Makes stage 0. It involves no other rank.
-    pub fn start(world: &World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<Self> {
+    pub fn start(world: &World, mut setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<Self> {
+        let has_heavy_term = seeds::has_heavy_term(setting, algebra)?;
+        setting.threshold.has_heavy_term = has_heavy_term;
         let (mut terms, mut record) = (Terms::new(world.budget(), setting.circuit.words(), false), Record::new(world));
         seeds::sow(world, setting, &mut terms, &mut record)?;
-        let (visits, links_start) = (terms.len() as u64, record.bytes.len() as u64);
+        let (visits, links_start) = (record.seeds.len() as u64, record.bytes.len() as u64);
         let all_visits = setting.circuit.term_count() as u64;
         record.stages.push(Stage {
             first_gate: 0,
@@ -187,7 +189,6 @@ impl Build {
             start: 0,
             links_start,
         })?;
-        let has_heavy_term = seeds::has_heavy_term(setting, algebra)?;
         Ok(Self { has_heavy_term, ..Self::new(world, Position::START, terms, Mail::new(world.budget()), record)? })
     }
 
@@ -318,7 +319,8 @@ impl Build {
         (own.notices, own.answers) = (self.mail.unsent.len() as u64, self.mail.owed.len() as u64);
         let visits = self.record.visits() + own.visits * u64::from(setting.is_recorded);
         (own.filed, own.largest_visit) = (self.mail.zeros.len() as u64, Ids::of(world).own(visits));
-        own.sample(&self.terms, &self.scratch.lens, self.keeping(setting) == Keeping::Rows);
+        let zeros_travel = self.keeping(setting) == Keeping::Rows || setting.threshold.lets_zeros_ask();
+        own.sample(&self.terms, &self.scratch.lens, zeros_travel);
         let all = own.add_up(world)?;
         let is_numbered = all.largest_visit >> VISIT_BITS == 0 && all.largest_visit / u64::from(world.size()) < 1 << 32;
         require!(is_numbered, "a build has at most 2^{VISIT_BITS} visits, and 2^32 on one process");
@@ -347,7 +349,7 @@ impl Build {
             (self.keeping(setting), &mut self.scratch);
         let (asking, is_alone) = (filter.if_gathered(), !survey.has_mail && filter.calls_none());
         let fate = match keeping {
-            Keeping::Values => Fate::Dropped { fades_under: setting.fades_under },
+            Keeping::Values => Fate::afresh(setting.threshold, setting.fades_under),
             Keeping::Files if !is_alone => Fate::Filed(block_maps),
             _ => Fate::Stays,
         };

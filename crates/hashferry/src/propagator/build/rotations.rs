@@ -1,7 +1,6 @@
 //! A stage's gates as the build applies them.
 
 use super::first_order::FirstOrder;
-use super::rules::Rules;
 use super::threshold::Threshold;
 use crate::propagator::window::Window;
 use crate::propagator::{Angle, Point};
@@ -11,12 +10,14 @@ use crate::propagator::{Angle, Point};
 pub struct Sines {
     raised: f64,
     plain: f64,
+    /// Some sine is not 0, and the threshold [lets zeros ask](Threshold::lets_zeros_ask).
+    all_ask: bool,
 }
 
 impl Sines {
     #[inline(always)]
     pub fn let_value_ask(self, value: f64, least: f64) -> bool {
-        self.raised * value.abs() > least
+        (self.raised * value.abs() > least) | self.all_ask
     }
 
     #[inline(always)]
@@ -32,23 +33,25 @@ pub struct Rotations {
     pub turns: Vec<(f64, f64)>,
     /// See [`FirstOrder::of_gate`].
     pub raises: Vec<FirstOrder>,
+    zeros_ask: bool,
 }
 
 impl Rotations {
     pub fn new(window: Window, point: &Point<'_>, threshold: Threshold) -> Self {
         let radians = point.radians();
-        let mut turns: Vec<_> = match threshold.has_cut_off() {
+        let mut turns: Vec<_> = match threshold.has_cut_off() || threshold.is_afresh {
             true => window.turns(|angle| threshold.rules.built_at(angle, radians(angle))).collect(),
             false => vec![(1.0, 1.0); window.len()],
         };
         // A term that a quarter turn empties must come to exactly 0. A recorded build is for other points too.
-        if threshold.rules == Rules::Current
-            || !threshold.has_cut_off()
-            || (threshold.is_afresh && threshold.least() > 0.0)
-        {
+        let (zeros_ask, was_exact) = (
+            threshold.lets_zeros_ask(),
+            if threshold.is_afresh { threshold.least() > 0.0 } else { !threshold.has_cut_off() },
+        );
+        if threshold.rules.allow_for_rounding() || was_exact {
             for (turn, &angle) in turns.iter_mut().zip(&window.angles) {
                 let exact = if threshold.is_afresh { Angle::Fixed(radians(angle)) } else { angle }.quarter_turns();
-                *turn = exact.filter(|&(_, cos)| cos != 0.0 || !threshold.has_heavy_term).unwrap_or(*turn);
+                *turn = exact.filter(|&(_, cos)| cos != 0.0 || !threshold.has_heavy_term || zeros_ask).unwrap_or(*turn);
             }
         }
         let floor = threshold.slope_floor.value(threshold.rules);
@@ -57,7 +60,7 @@ impl Rotations {
         if threshold.only_marks() {
             turns.iter_mut().for_each(|(sin, cos)| (*sin, *cos) = (f64::from(*sin != 0.0), f64::from(*cos != 0.0)));
         }
-        Self { window, turns, raises }
+        Self { window, turns, raises, zeros_ask }
     }
 
     pub fn truncate(&mut self, gates: usize) {
@@ -81,6 +84,7 @@ impl Rotations {
         gates.fold(Sines::default(), |largest, gate| Sines {
             raised: largest.raised.max(self.raised_sine(gate)),
             plain: largest.plain.max(self.turns[gate].0.abs()),
+            all_ask: largest.all_ask || self.zeros_ask && self.can_pair(gate),
         })
     }
 

@@ -6,9 +6,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::propagator::Angle;
+use crate::propagator::limits::MOST_RAISED_SINE;
 
 /// Commits hold these, so a new one goes last.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Rules {
     /// It had no slope floor.
     Of0_1_0,
@@ -17,12 +18,15 @@ pub enum Rules {
     /// This silenced them too. Its slope floor took no account of scales, or of terms that were written in parts. Like the others, it
     /// left ties to rounding.
     Of94b79f1,
+    /// It raised no sine past 1. Afresh, a term that no other can ask for stopped asking once it was exactly 0.
+    Of6910915,
     Current,
 }
 
 impl Rules {
     /// Where two give a build the same digest, they give it the same pairs.
-    pub const NEWEST_FIRST: [Self; 4] = [Self::Current, Self::Of94b79f1, Self::Of752b25e, Self::Of0_1_0];
+    pub const NEWEST_FIRST: [Self; 5] =
+        [Self::Current, Self::Of6910915, Self::Of94b79f1, Self::Of752b25e, Self::Of0_1_0];
 
     /// The θ that a recorded build takes for a gate whose own is `radians`.
     pub fn built_at(self, angle: Angle, radians: f64) -> f64 {
@@ -36,10 +40,24 @@ impl Rules {
     }
 
     pub fn have_slope_floor(self) -> bool {
-        matches!(self, Self::Of94b79f1 | Self::Current)
+        self >= Self::Of94b79f1
     }
 
     pub fn heed_heavy_terms(self) -> bool {
-        matches!(self, Self::Of0_1_0 | Self::Current)
+        self == Self::Of0_1_0 || self >= Self::Of6910915
+    }
+
+    /// Whether ties have a margin and quarter turns are exact, and no sum of the build overflows or passes for truncation.
+    pub fn allow_for_rounding(self) -> bool {
+        self >= Self::Of6910915
+    }
+
+    /// What a small gate's sine is raised to. The parameter's slope is the angle's times the scale.
+    pub fn raised_sine(self, floor: f64, scale: f64) -> f64 {
+        match self {
+            Self::Current => (floor * scale.abs()).clamp(floor, MOST_RAISED_SINE),
+            Self::Of6910915 => (floor * scale.abs()).clamp(floor, 1.0),
+            _ => floor,
+        }
     }
 }

@@ -34,7 +34,9 @@ pub fn sow(world: &World, setting: Setting<'_>, terms: &mut Terms, record: &mut 
             key::unpack(packed(&alike[0]), key);
             let seed: f64 = alike.iter().map(|&[_, coefficient]| f64::from_bits(coefficient)).sum();
             let value = setting.threshold.seed(seed);
-            terms.push(key, value, FirstOrder::default(), ids.own(record.seeds.len() as u64))?;
+            if !setting.threshold.leaves_out(seed) {
+                terms.push(key, value, FirstOrder::default(), ids.own(record.seeds.len() as u64))?;
+            }
             record.seeds.push(seed)?;
         }
         if record.seeds.len() == first {

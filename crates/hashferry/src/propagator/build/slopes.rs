@@ -40,7 +40,7 @@ impl SlopeFloor {
 
     fn default_of(self, rules: Rules) -> f64 {
         match rules {
-            Rules::Current => self.default,
+            Rules::Current | Rules::Of6910915 => self.default,
             // Only the default floor takes over the work of a release that had none.
             _ if rules.have_slope_floor() || self.given.is_some() => self.released_default,
             _ => 0.0,
@@ -56,8 +56,7 @@ impl SlopeFloor {
 impl<A: Algebra> Propagator<A> {
     /// Gives a gate with a parameter, if its sine is smaller in size than `floor`, the pairs that its slope needs.
     ///
-    /// That slope then lacks only paths that would each add less than `min_coefficient / floor` to it, or less than
-    /// `min_coefficient` times the gate's scale if that is more. With 0, only
+    /// That slope then lacks only paths that would each add less than `min_coefficient / floor` to it. With 0, only
     /// coefficients ask for pairs. The default is `2 sqrt(min_coefficient / c)`, held between 0.001 and 0.02, where `c`
     /// is the size of the observable's largest coefficient but for its constant. A very coarse cut-off takes
     /// `10 min_coefficient / c` if that is more, up to 0.1.

@@ -15,6 +15,7 @@ use super::planes::Planes;
 use super::row::{self, SETTLED};
 use super::seen::Seen;
 use super::terms::{Bin, Terms};
+use super::threshold::Threshold;
 use crate::propagator::Algebra;
 use crate::propagator::data::key::{self, KeyMaps};
 use crate::propagator::limits::{BATCH, LEAST_PLANED_ROWS, MOST_PLANED_WORDS, fewer_if_wide};
@@ -34,12 +35,18 @@ pub struct Departure {
 /// What becomes of a term that is 0.
 #[derive(Clone, Copy)]
 pub enum Fate<'a> {
-    /// It stays a row. So few are 0 that asking about every new term would cost more.
+    /// It stays a row. So few are 0 that asking about every new term would cost more, or it may yet ask.
     Stays,
     /// It is filed under its fingerprint, which these maps give.
     Filed(&'a KeyMaps),
     /// Nothing is recorded, so it is dropped. So is a term under this size, unless it adds to the value.
     Dropped { fades_under: f64 },
+}
+
+impl Fate<'_> {
+    pub fn afresh(threshold: Threshold, fades_under: f64) -> Self {
+        if threshold.lets_zeros_ask() { Self::Stays } else { Self::Dropped { fades_under } }
+    }
 }
 
 /// What a sweep goes by.

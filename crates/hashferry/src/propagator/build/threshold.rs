@@ -48,20 +48,22 @@ impl Threshold {
 
     /// For a build that is recorded. Only its pairs count, so it can keep its coefficients from overflowing.
     pub fn recorded(self, circuit: &Circuit) -> Self {
-        let shrink = if self.rules == Rules::Current { (LARGEST_UNIT_IN_BUILD / circuit.unit()).min(1.0) } else { 1.0 };
+        let shrink =
+            if self.rules.allow_for_rounding() { (LARGEST_UNIT_IN_BUILD / circuit.unit()).min(1.0) } else { 1.0 };
         let least = shrink * self.least();
         Self { shrink, bar: self.with_margin(least), negligible: NEGLIGIBLE_IN_BUILD * least, ..self }
     }
 
     /// For a build whose coefficients are the answer. It has no slopes, and its stages round nothing away. With no
-    /// `min_coefficient`, every term that is not 0 asks.
+    /// `min_coefficient`, every term that is not 0 asks, and [sometimes](Self::lets_zeros_ask) the others.
     pub fn afresh(self, circuit: &Circuit, rules: Rules) -> Self {
-        let plain = Self { rules, is_afresh: true, per_unit: circuit.unit().recip(), ..Self::new(Some(self.least())) };
+        let per_unit = circuit.unit().recip();
+        let plain = Self { rules, is_afresh: true, per_unit, ..Self::new(self.min_coefficient) };
         Self { bar: plain.with_margin(plain.least()), ..plain }
     }
 
     pub(super) fn with_margin(self, least: f64) -> f64 {
-        if self.rules == Rules::Current { least * (1.0 + TIE_MARGIN) } else { least }
+        if self.rules.allow_for_rounding() { least * (1.0 + TIE_MARGIN) } else { least }
     }
 
     /// Differs between thresholds that make different builds.
@@ -72,7 +74,8 @@ impl Threshold {
         match self.rules {
             Rules::Of0_1_0 => xxh3_64_with_seed(b"rules of 0.1.0", digest),
             Rules::Of752b25e | Rules::Of94b79f1 => digest,
-            Rules::Current => xxh3_64_with_seed(b"rules with a margin", digest),
+            Rules::Of6910915 => xxh3_64_with_seed(b"rules with a margin", digest),
+            Rules::Current => xxh3_64_with_seed(b"rules for all scales", digest),
         }
     }
 
@@ -87,7 +90,7 @@ impl Threshold {
         self.bar
     }
 
-    /// Whether the pairs depend on the point.
+    /// Whether the pairs of a recorded build depend on the point.
     pub fn has_cut_off(self) -> bool {
         self.min_coefficient.is_some()
     }
@@ -97,7 +100,18 @@ impl Threshold {
     /// empty, and its sines and cosines are likewise 1 or 0.
     #[inline(always)]
     pub fn only_marks(self) -> bool {
-        self.min_coefficient.is_none_or(|least| least == 0.0 && !self.is_afresh && self.rules == Rules::Current)
+        !self.is_afresh && self.min_coefficient.is_none_or(|least| least == 0.0 && self.rules.allow_for_rounding())
+    }
+
+    /// Afresh, a [heavy term](Self::has_heavy_term) must ask even when it is exactly 0. Rows do not say which terms are
+    /// heavy, so all stay and all ask. The pairs are then those of a recorded build.
+    pub fn lets_zeros_ask(self) -> bool {
+        self.is_afresh && self.has_heavy_term && self.rules == Rules::Current
+    }
+
+    /// Whether the build starts without a term of the observable. Under a cut-off of 0, one that starts as 0 must not ask.
+    pub fn leaves_out(self, coefficient: f64) -> bool {
+        self.lets_zeros_ask() && self.has_cut_off() && coefficient == 0.0
     }
 
     /// Whether a term that a quarter turn has emptied would ask, were its cosine not taken as 0.

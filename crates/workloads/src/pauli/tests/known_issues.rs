@@ -37,17 +37,3 @@ fn a_point_far_from_the_builds_has_its_value() {
     let value = results(&solve(&job, 1)).2[1].value;
     assert!((value - 1.6f64.cos()).abs() < 0.01, "the value is far off: {value}");
 }
-
-/// See `journal/bugs/W12-an-emptied-heavy-term-lost-its-pairs.md`.
-#[test]
-#[should_panic(expected = "the heavy term has lost its pairs")]
-fn a_heavy_term_asks_afresh_though_it_is_exactly_0() {
-    let turns = vec![json!({"pauli": "Z0 Z2", "angle": FRAC_PI_2}); 20];
-    let gates = [vec![json!({"pauli": "X0 Y1", "angle": 0.5}); 2], turns].concat();
-    let job = job(json!({
-        "qubits": 3, "observable": terms(&[("X0 X1", 1.0), ("Z1", 1.0)]), "gates": gates, "max_weight": 1,
-        "gradient": false,
-    }));
-    let Results::Fresh { evaluations, .. } = solve(&job, 1).results else { panic!("it was not propagated afresh") };
-    assert!((evaluations[0].value - 1f64.cos()).abs() < 1e-12, "the heavy term has lost its pairs");
-}

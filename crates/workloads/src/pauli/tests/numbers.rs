@@ -18,11 +18,11 @@ pub(super) fn terms(terms: &[(&str, f64)]) -> Value {
 }
 
 /// The reference's, and the solver's on one process and on three.
-fn answers(job: &PauliJob) -> [Answer; 3] {
+pub(super) fn answers(job: &PauliJob) -> [Answer; 3] {
     [reference::solve(&Job::Pauli(job.clone()), u64::MAX).unwrap().answer, solve(job, 1), solve(job, 3)]
 }
 
-fn first_value(answer: &Answer) -> f64 {
+pub(super) fn first_value(answer: &Answer) -> f64 {
     match &answer.results {
         Results::Fresh { evaluations, .. } => evaluations[0].value,
         _ => results(answer).2[0].value,
@@ -62,7 +62,7 @@ fn strings_that_collide_under_one_map_of_fingerprints_stay_apart() {
 /// A string's X bits and its Z bits.
 type Bits = (u32, u32);
 
-fn bits(string: &PauliString) -> Bits {
+pub(super) fn bits(string: &PauliString) -> Bits {
     let without = |axis| string.iter().filter(|factor| factor.axis != axis).map(|factor| 1 << factor.qubit).sum();
     (without(Axis::Z), without(Axis::X))
 }
@@ -76,7 +76,7 @@ fn partner(gate: Bits, term: Bits) -> Option<(Bits, i8)> {
 
 /// The manual's two steps, for any kind of number. `turn` gives a term's new coefficient from its own and its partner's.
 /// Returns the terms and the number of pairs.
-fn by_the_manual<T: Copy + Default>(
+pub(super) fn by_the_manual<T: Copy + Default>(
     job: &PauliJob,
     mut terms: BTreeMap<Bits, T>,
     asks: impl Fn(T, Bits) -> bool,
@@ -126,7 +126,7 @@ fn a_contribution_that_ties_with_the_cut_off_makes_no_pair() {
     }
 }
 
-fn counts(answer: &Answer) -> (u64, u64) {
+pub(super) fn counts(answer: &Answer) -> (u64, u64) {
     let (Results::Pauli { pairs, .. } | Results::Fresh { pairs, .. }) = answer.results else {
         panic!("it has no pairs")
     };
@@ -147,7 +147,7 @@ proptest! {
             let factor = |qubit: u32| Some(format!("{}{qubit} ", ["X", "Z", "Y"].get(((x >> qubit & 1) + 2 * (z >> qubit & 1)).checked_sub(1)? as usize)?));
             String::from_iter((0..3).filter_map(factor))
         };
-        let job = job(json!({
+        let mut job = job(json!({
             "qubits": 3, "max_weight": max_weight,
             "observable": Vec::from_iter(observable.iter().map(|(&term, own)| json!({"pauli": written(term), "coefficient": own}))),
             "gates": Vec::from_iter(gates.iter().flat_map(|gate| vec![gate; if gate.1 == 0.7 { 2 } else { 1 }]).map(|&(gate, angle)| json!({"pauli": written(gate), "angle": angle}))),
@@ -158,7 +158,10 @@ proptest! {
             |_, (x, z)| x == 0 || (x | z).count_ones() <= max_weight,
             |angle, own, sign, other| angle.at(&[]).cos() * own + f64::from(sign) * angle.at(&[]).sin() * other,
         );
-        assert_value(&job, right.iter().filter(|(term, _)| term.0 == 0).map(|(_, own)| own).sum(), 1e-13);
+        for method in [Method::Replayed, Method::Afresh] {
+            job.additions.method = method;
+            assert_value(&job, right.iter().filter(|(term, _)| term.0 == 0).map(|(_, own)| own).sum(), 1e-13);
+        }
     }
 }
 
@@ -172,6 +175,28 @@ fn an_emptied_heavy_term_asks_in_every_kind_of_job() {
             "min_coefficient": min_coefficient, "gradient": gradient,
         }));
         assert_value(&job, 1.4f64.cos(), 1e-15);
+    }
+}
+
+/// Twenty rounded cosines of π/2 underflow, and the turn by π/4 cancels the heavy term's sum but for rounding.
+#[test]
+fn a_heavy_term_asks_afresh_though_it_is_exactly_0() {
+    let turn = |pauli: &str, angle: f64| json!({"pauli": pauli, "angle": angle});
+    let scalings = (1..=12).map(|tenths| {
+        let scaling = (2..202).map(|number| turn("Y1 X2 X3", f64::from(tenths) / 10.0 / f64::from(number)));
+        Vec::from_iter([turn("X0 Y1", FRAC_PI_4)].into_iter().chain(scaling))
+    });
+    for emptying in scalings.chain([vec![turn("Z0 Z2", FRAC_PI_2); 20], vec![turn("Z0 Z2", FRAC_PI_2); 200]]) {
+        for (heavy, min_coefficient) in [(1.0, None), (-1.0, Some(0)), (0.0, None), (0.0, Some(0))] {
+            let mut job = job(json!({
+                "qubits": 4, "observable": terms(&[("X0 X1", heavy), ("Z1", 1.0)]), "max_weight": 1,
+                "gates": ([vec![turn("X0 Y1", 0.5); 2], emptying.clone()].concat()), "min_coefficient": min_coefficient,
+            }));
+            let replayed = solve(&job, 1);
+            job.additions.method = Method::Afresh;
+            assert_value(&job, first_value(&replayed), 1e-13);
+            assert_eq!(answers(&job).each_ref().map(|answer| counts(answer).1), [counts(&replayed).1; 3]);
+        }
     }
 }
 
@@ -212,6 +237,24 @@ fn a_small_gates_slope_has_the_paths_that_its_scale_makes_large() {
     }));
     for answer in answers(&job) {
         assert!((results(&answer).2[0].gradient[0] - 0.3).abs() < 1e-15, "{answer:?}");
+    }
+}
+
+/// The slope's only path leads through `Y0` and `X0` back to `Z0`, and is just over the bound.
+#[test]
+fn a_small_gates_slope_keeps_its_bound_at_any_scale() {
+    for scale in [1.0, 1e3, 1e9, -1e13] {
+        let (path, later) = (1.01 * 1e-4 / 0.02, 0.5f64);
+        let coefficient = path / scale / later.sin().powi(2);
+        let turns = [json!({"pauli": "Y0", "angle": later}), json!({"pauli": "Z0", "angle": later})];
+        let job = job(json!({
+            "qubits": 2, "observable": terms(&[("Z0", coefficient), ("Z1", 1.0)]), "parameters": [0],
+            "gates": [turns[0], turns[1], {"pauli": "X0", "parameter": 0, "scale": scale}],
+            "min_coefficient": 1e-4, "slope_floor": 0.02,
+        }));
+        for answer in answers(&job) {
+            assert!((results(&answer).2[0].gradient[0].abs() - path).abs() < 1e-15, "{scale}: {answer:?}");
+        }
     }
 }
 
