@@ -39,7 +39,7 @@ has_room() {
 }
 was_getting_on() { [[ $(committed_round) != "$round_before" || $(seen) == *'stopped on a signal'* ]]; }
 
-# Each launch answers a file of points from its first line. If two have run out of time there, so will the next.
+# Where answers cannot be kept, each launch begins a file of points anew. If two have run out of time, so will the next.
 is_stuck_in_points() {
     local log
     log=$(scontrol show job "$SLURM_JOB_ID" | sed -n 's/^ *StdErr=//p')

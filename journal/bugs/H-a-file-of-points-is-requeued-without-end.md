@@ -11,18 +11,25 @@ first line, and the script requeued it up to its limit of 100.
 
 ## The cause
 
-The answers to such points are not stored, and the script took any stop on a signal for progress.
+The answers to such points were not stored, and the script took any stop on a signal for progress.
 
 ## The fix
 
-This is only half a fix. The stop now says up to which line the points have their replies, and the script gives up once two
-allocations have ended so, naming the ways on: `evaluate_at`, whose points are committed, or a shorter file.
+The launcher appends each answer to `DIR/answers`, under a checksum that covers its request, the job, the program and P. A request
+names its build, so an answer can fit no other line. The same command prints the kept answers and asks the ranks for the rest, and
+the file goes once every line has its reply. Damage, or an edit of the points, costs the answers from that place on.
+
+Where the answers cannot be kept, the stop says up to which line the points have their replies, and the script gives up once two
+allocations have ended so.
 
 ## What it cost
 
-The file itself still does not resume. That would take a stored log of answers, with its own share of the disk and its own
-rule for when an answer still holds. There was no time to build and test one.
+40 bytes on the disk beside each answer, and a sync every 2 s. The file stops growing where it would crowd the commits. It has no
+second copy. A line that was refused for memory is tried again in each launch. Points from a pipe are not kept, since a driver has its replies.
+
+Keeping the answers in the ranks' log would have given them a second copy, but a job's memory would grow with its file of points.
 
 ## Tests
 
+`crates/cli/tests/end_to_end/points_files.rs`, a property test of damaged files in `crates/cli/src/commands/points/kept.rs`, and
 `the_slurm_script_requeues_only_a_job_that_another_allocation_can_help` in `crates/cli/tests/end_to_end/launchers.rs`.

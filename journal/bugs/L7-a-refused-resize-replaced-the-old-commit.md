@@ -8,23 +8,22 @@ the status was 3, and the old command was then refused: the finished build was g
 **Cause.** A trial saves its work with ordinary commits, and the store drops the old ranks at the first commit of the new P. So it did before
 the job was known to fit. The same held for own propagators, and for jobs with no gradient, which are admitted before their size is known.
 
-**Fix.** After a resize, safe points store nothing while the job is on trial, or until a job with no gradient has ended one propagation. The
-propagator also leaves out the commits that it makes of its own accord. One rule, `World::spares_old_commit`, decides both. A commit that a solver asks
-for by name is still made, since its later safe points may keep what that wrote. The log says that nothing is being saved.
+**The first fix** stored nothing at the new P until the job was known to fit. A model that tested it found two faults. A solver that commits after each
+evaluation does so before any build, since a resumed run gets its evaluations from the log; `Propagator::commit` now leaves the old commit alone until it has
+something that the old one lacks. And a resized job whose build outlasted each allocation never ended, where it had before.
 
-**What the first fix missed.** A model that tested it found that a solver which commits after each evaluation does so before any build, since a resumed
-run gets its evaluations from the log. So did a served job that was asked nothing new. `Propagator::commit` now leaves the old commit alone until it has
-something that the old one lacks.
+**Fix.** Such cuts are now *provisional*. They are stored, copied and voted for like any other, but the ledger keeps the record of the old commit, and the
+store keeps its ranks. In place of a record, each machine writes the cut's name into a small file. An attempt at the same P surveys the newest such cut beside the
+old commit, fetches what it lacks of both, and goes on from it if all of its ranks are whole. Otherwise it starts from the old commit. Votes, fences and lineage
+never see a provisional cut, so nothing that decides what is lost has changed.
 
-**Cost.** The first build or propagation after a resize is unsaved, so a crash in it starts it again, and SIGTERM waits out `--timeout` unless it
-ends first. For `ising-91m` that is about half a minute. A count at the new P avoids it for a job with a gradient.
+One rule, `World::spares_old_commit`, says which cuts are provisional: those of a trial, and those of a first propagation. A commit that a solver asks for by name never is.
 
-**Test.** `a_resize_that_does_not_fit_leaves_the_old_commit_as_it_was`, in `crates/cli/tests/end_to_end/growing.rs`, for replayed, checked and
-afresh jobs.
+**Cost.** Until the job is known to fit, the disk holds the old commit beside the new cuts, and a resume checks both. Each such cut writes and renames a file, where a record
+is one write. No stored format has changed.
 
-**Still open.** A model that tested the fix showed what the cost comes to: a resized job whose build outlasts each allocation never ends, where it did
-before. The fix stays, since the old bug lost a finished build at one slip. The way to have both is to count the job at the new P in a folder of its own,
-as an ordinary job that saves its work, and to resize on that count. That builds twice, and takes two launches in turn on all hosts.
+**Tests.** In `crates/cli/tests/end_to_end/growing.rs`, `a_resize_that_does_not_fit_leaves_the_old_commit_as_it_was`, for replayed, checked and afresh jobs, and
+`a_resized_job_goes_on_from_what_it_saved_before_it_was_known_to_fit`, which also loses a machine's folder and then gives the resize up.
 
-**Not built.** A store that holds the old commit beside the trial's would keep both. It needs two process counts in one record, and a rule for
-which of them a launch resumes, in the part of the protocol that decides what is lost.
+**Weighed and dropped.** Counting the job in a folder of its own builds twice, takes two launches in turn on all hosts, and does nothing for own propagators. Recording
+the trial's cuts and going back to the old commit on a refusal would have undone recorded commits, which the rules for returning machines take for another history.

@@ -93,6 +93,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A point went to a machine that had woken, and was never answered](H4-a-point-goes-to-a-woken-machine.md)
 - [The launcher read far less than 16 MiB of points ahead, or far more](H4-the-launcher-stops-reading-points.md)
 - [A full disk stayed full of the job's own garbage](H5-a-full-disk-stayed-full-of-garbage.md)
+- [Another build in the folder broke the job's own budget](H5-another-build-broke-the-budget.md)
 - [A job that uses the name of a freed part again can never resume](H5-a-reused-name-cannot-resume.md)
 - [Each resume left a file open for good](H5-each-resume-left-a-file-open.md)
 - [A cut between two machines stopped a job that a majority could carry](H6-a-cut-stops-a-job-that-could-go-on.md)
@@ -120,6 +121,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The formula dealt entries out one by one](B1-the-formula-dealt-entries-one-by-one.md)
 - [The journal took the memory of a declared job](B1-the-journal-took-a-declared-jobs-memory.md)
 - [Two tapes that record in one loop never free their layers](B1-two-tapes-never-free-their-layers.md)
+- [A later line, or a later point of its own, stopped a committed job for memory](B2-a-later-line-stopped-a-committed-job.md)
 - [A take-over filled the disk](B4-a-take-over-filled-the-disk.md)
 - [`plan` asked each host for the mean of their disks](B4-plan-asked-for-the-mean-disk.md)
 - [The command did not build with Rust 1.89](B5-the-command-does-not-build-with-rust-1-89.md)

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from hashferry._launcher import DROPPED_SECONDS, Launcher, Reply
-from hashferry._native import InputError, UsageError
+from hashferry._native import BudgetError, InputError, UsageError
 from hashferry._pipes import above_standard_streams
 from hashferry._start import guard_of
 from hashferry._strings import real
@@ -161,7 +161,8 @@ class PauliJob:
     def rebuild(self, parameters: ArrayLike, *, slope_floor: float | None = None) -> None:
         """Builds at another point on the same ranks, with the job's own `slope_floor` unless one is given.
 
-        Later answers have the bits of a job that was built there. If the build outgrows the budget, the job ends.
+        Later answers have the bits of a job that was built there. A build that outgrows the budget raises
+        `BudgetError`, and the job goes on with the one that it had.
         """
         point = self._checked(parameters)
         floor = {} if slope_floor is None else {"slope_floor": float(slope_floor)}
@@ -172,11 +173,17 @@ class PauliJob:
 
         It is for a job with no gradient. If the last evaluation was at `parameters` too, only the new gates are passed.
         If its `dir` holds steps already, `continue_from` must first say whether these are repeated or added to.
+        A step that outgrows the budget raises `BudgetError`, and is not added.
         """
         request = {"grow": json.loads(json.dumps([dict(gate) for gate in gates], default=plain))}
         if self._guard is not None:
             self._guard.check_gates(request["grow"], "a step")
-        (reply,) = self._ask([request])
+        try:
+            (reply,) = self._ask([request])
+        except BudgetError:
+            # The caller now knows that the step was not added.
+            self.continue_from(self.steps)
+            raise
         return self._result(reply)
 
     def continue_from(self, steps: int) -> None:
@@ -192,7 +199,7 @@ class PauliJob:
         replies = self._launcher.ask(requests)
         for reply in replies:
             if "error" in reply:
-                raise ValueError(reply["error"])
+                raise (BudgetError if reply.get("out_of_memory") else ValueError)(reply["error"])
         return replies
 
     def _checked(self, parameters: ArrayLike) -> object:

@@ -111,7 +111,7 @@ def test_a_kill_within_a_build_resumes_it_and_each_line_gets_one_reply(tmp_path:
     assert json.loads(last)["restarts"] == 1 and json.loads(last)["resumed_from_round"] >= reached
 
 
-def test_a_build_that_outgrows_the_budget_ends_the_job_and_leaves_its_folder_usable(tmp_path: Path) -> None:
+def test_a_build_that_outgrows_the_budget_raises_and_leaves_the_job_and_its_folder_usable(tmp_path: Path) -> None:
     # Each gate doubles the terms, unless its angle is 0.
     gates = [{"pauli": f"X0 X{site}", "parameter": 0} for site in range(1, 20)]
     job = fields(np.zeros(1), qubits=20, observable=[{"pauli": "Z0", "coefficient": 1}], gates=gates, slope_floor=0)
@@ -120,3 +120,13 @@ def test_a_build_that_outgrows_the_budget_ends_the_job_and_leaves_its_folder_usa
             assert (small.terms, small([0.0])[0]) == (1, 1)
             with pytest.raises(hashferry.BudgetError):
                 small.rebuild([np.pi / 4])
+            assert (small.terms, small.parameters.tolist(), small([0.0])[0]) == (1, [0], 1)
+        assert small.summary["restarts"] == 0
+
+
+def test_a_step_that_outgrows_the_budget_raises_and_the_job_grows_on() -> None:
+    job = {"kind": "pauli", "qubits": 24, "observable": [{"pauli": "Z0", "coefficient": 1}], "gates": []}
+    with PauliJob({**job, "gradient": False}, 1, memory="8MiB") as small:
+        with pytest.raises(hashferry.BudgetError, match="does not fit in memory"):
+            small.grow([{"pauli": f"X0 X{site}", "angle": 0.7} for site in range(1, 24)])
+        assert small.grow([{"pauli": "X0", "angle": 0.5}]).value == pytest.approx(np.cos(0.5)) and small.steps == 1

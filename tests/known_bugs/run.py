@@ -17,14 +17,12 @@ LIMIT_S = 300
 STEADY = {
     "a_start_state_ends_up_after_new_gates",
     "a_heavy_term_falls_silent_after_twenty_quarter_turns",
-    "build_line_stops_a_committed_job",
 }
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
     "a_hung_operator_disk_is_never_named",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
-    "a_resized_job_that_is_stopped_keeps_nothing",
     "build_is_not_saved_on_a_small_disk",
     "every_rank_holds_the_whole_pool",
     "idle_ranks_pay_for_every_pass_of_a_layer",

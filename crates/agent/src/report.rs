@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 /// Something that happened. With several hosts, each launcher gets all of them but the other hosts' `Output`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
+    /// Where this launch's commits go. It comes first, and the folder may yet refuse the launch.
+    Folder(PathBuf),
     /// Every rank has joined an attempt.
     Started {
         /// The round of the commit that it resumes from, or 0.
@@ -52,6 +54,13 @@ pub enum Event {
     Published(Vec<u8>),
     /// Rank 0's answer to the oldest request without one. Each request is answered once.
     Answer(Vec<u8>),
+    /// In place of that answer: the request has outgrown the budget. The job goes on from its last commit.
+    TooLarge {
+        /// The one that the ranks knew it by.
+        id: u64,
+        /// What ran out.
+        cause: String,
+    },
 }
 
 /// Where the job is.

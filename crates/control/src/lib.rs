@@ -22,7 +22,7 @@ pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
-pub const PROTOCOL_VERSION: u32 = 7;
+pub const PROTOCOL_VERSION: u32 = 8;
 
 /// The most processes in one job.
 pub const MAX_PROCESSES: u32 = 1 << 20;

@@ -98,6 +98,11 @@ pub enum Sizing {
         /// The last one of the trial.
         safe_point: u64,
     },
+    /// The cut that follows is to leave the commit of the old P in place, since the job may not fit at the new one.
+    Provisional {
+        /// That of the cut. All earlier cuts at this P were provisional too.
+        safe_point: u64,
+    },
 }
 
 /// From an agent to one of its ranks.
@@ -165,6 +170,8 @@ pub struct Resume {
     pub round: u64,
     /// The name and length of each stream that is not empty.
     pub streams: Vec<(String, u64)>,
+    /// It was cut after [`Sizing::Provisional`], so the commit of the old P is still there.
+    pub is_provisional: bool,
 }
 
 /// One rank's state at a safe point, as changes to its previous cut.
@@ -207,6 +214,13 @@ pub enum Failure {
     },
     /// The memory budget cannot be met: exit status 3.
     Budget(String),
+    /// The same for one request, which is refused. The job goes on from its last commit.
+    RequestTooLarge {
+        /// From [`ToRank::Request`].
+        id: u64,
+        /// What ran out.
+        message: String,
+    },
     /// The job itself is bad: exit status 2.
     Input(String),
     /// An error that a restart would only repeat: exit status 1.

@@ -21,6 +21,8 @@ pub(crate) struct Admission {
     is_on_trial: bool,
     /// Once a propagation afresh has begun: whether one has come to its end.
     pub has_fitted: Option<bool>,
+    /// A propagator has built in this attempt.
+    pub has_built: bool,
     /// What the last safe point of the trial has named, with the layers, and the most that any has since the build.
     pub last_image_bytes: u64,
     pub largest_image_bytes: u64,
@@ -126,16 +128,23 @@ impl World {
         self.admission.is_known_to_fit.load(Relaxed)
     }
 
-    /// Whether safe points store nothing, because the first commit after a resize would replace the old one, and the job
-    /// may not fit at the new P. All ranks have the same answer.
+    /// Whether cuts are provisional, because the job was resized and may not fit at the new P. All ranks have the same
+    /// answer.
     pub(crate) fn spares_old_commit(&self) -> bool {
-        self.commits.would_replace_old_size()
-            && (self.is_on_trial() || (self.admission.has_fitted == Some(false) && !self.is_known_to_fit()))
+        let may_not_fit = match self.admission.has_fitted {
+            None => self.is_on_trial(),
+            Some(false) => !self.is_known_to_fit(),
+            // Without a build, the old commit has nothing that the new one lacks.
+            Some(true) => self.is_on_trial() && self.admission.has_built,
+        };
+        self.commits.has_old_commit && may_not_fit
     }
 
-    /// Whether one of the next steps may well run out of memory.
+    /// Whether one of the next steps may well stop the job for memory. A request that is refused only goes back to the
+    /// last commit, and the older that is the better.
     pub(crate) fn is_near_budget(&self) -> bool {
-        !self.is_known_to_fit() && self.budget.peak_bytes() > self.room_bytes() / BUDGET_PER_NEAR_PEAK
+        let is_refusable = self.links.agent.as_ref().is_some_and(|agent| agent.refusable.is_some());
+        !self.is_known_to_fit() && !is_refusable && self.budget.peak_bytes() > self.room_bytes() / BUDGET_PER_NEAR_PEAK
     }
 
     pub(crate) fn has_addressed_size(&self) -> bool {
@@ -162,10 +171,11 @@ impl World {
     ///
     /// Its work is saved like any other. But until it calls [`admit`](Self::admit), the log says that the count was saved,
     /// and not that a round was committed. A job that outgrows its budget goes on from there when it is given more.
-    /// After a resize, safe points save nothing until then, so that a refusal leaves the old commit whole.
+    /// After a resize, the old commit stays whole until then, so the resize can still be given up.
     pub fn begin_trial(&mut self) -> Result<()> {
         (self.admission.is_addressed, self.admission.is_on_trial) = (true.into(), true);
-        self.tell_sizing(Sizing::OnTrial)
+        self.tell_sizing(Sizing::OnTrial)?;
+        if self.commits.has_old_commit { self.report_old_commit_stays() } else { Ok(()) }
     }
 
     /// Admits the job if its need is known and every rank has room for it, and otherwise begins a trial. Returns whether
@@ -205,7 +215,7 @@ impl World {
     }
 
     #[cold]
-    fn tell_sizing(&mut self, news: Sizing) -> Result<()> {
+    pub(crate) fn tell_sizing(&mut self, news: Sizing) -> Result<()> {
         let agent = self.links.agent.as_mut().filter(|_| self.links.rank == 0);
         agent.map_or(Ok(()), |agent| agent.tell(&ToAgent::Sizing(news), &[]))
     }

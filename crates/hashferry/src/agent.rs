@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
 
-use hashferry_control::{Order, PROTOCOL_VERSION, Post, ToAgent, ToRank, Wait, Welcome, wire};
+use hashferry_control::{Failure, Order, PROTOCOL_VERSION, Post, ToAgent, ToRank, Wait, Welcome, wire};
 use hashferry_router::Port;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
@@ -21,6 +21,8 @@ use crate::{Error, Result, signals};
 pub(crate) struct Agent {
     pub post: Post,
     pub requests: RequestFile,
+    /// The request that is refused, in place of the job, if memory runs out.
+    pub refusable: Option<u64>,
     socket: UnixStream,
     /// Why the attempt ended, once it has.
     ended: Option<String>,
@@ -41,7 +43,12 @@ impl Agent {
                 let (post, port) =
                     (Post::open(&board, welcome.post)?, Port::open([rings, doorbell], welcome.post as usize)?);
                 let requests = RequestFile::new(requests, rank, welcome.post);
-                Ok((Self { post, requests, socket, ended: None, process: None }, welcome, payload, port))
+                Ok((
+                    Self { post, requests, refusable: None, socket, ended: None, process: None },
+                    welcome,
+                    payload,
+                    port,
+                ))
             }
             (ToRank::Abort(reason), _) => Err(Error::Aborted(reason)),
             _ => Err(out_of_turn()),
@@ -106,8 +113,12 @@ impl Agent {
     /// Reports an error, and waits to hear what the agents make of it. They may kill the process instead.
     pub fn fail(&mut self, error: Error) -> Error {
         if self.ended.is_none() {
+            let failure = match (Failure::from(&error), self.refusable) {
+                (Failure::Budget(message), Some(id)) => Failure::RequestTooLarge { id, message },
+                (failure, _) => failure,
+            };
             // If this fails the agent has gone, which the verdict will say.
-            let _ = write_all(&self.socket, &[&wire::encode(&ToAgent::Failed((&error).into()))]);
+            let _ = write_all(&self.socket, &[&wire::encode(&ToAgent::Failed(failure))]);
         }
         self.verdict()
     }

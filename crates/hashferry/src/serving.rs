@@ -57,13 +57,19 @@ impl World {
 
     /// Waits for requests, and lets every rank read up to `most` of them from a file, until the next call. That takes
     /// none of a rank's memory, however long they are. `None` says that no more will come. All ranks must call it.
+    ///
+    /// If memory runs out before the next call, and not in a trial, the launcher refuses the first of them, and the job
+    /// goes on from its last commit.
     pub fn share_requests(&mut self, most: usize) -> Result<Option<SharedRequests>> {
         let Some(own) = self.links.agent.as_ref().map(|agent| agent.requests.clone()) else { return Ok(None) };
         // This also waits for a slow rank that is still reading the last ones.
         let mut has_other_files = [u8::from(own.is_own_to_write)];
         self.all_reduce(&mut has_other_files, u8::max)?;
         let waiting = if self.rank() == 0 { self.await_requests()? } else { None };
-        let Some((first_id, lengths)) = self.broadcast_value(&waiting)? else { return Ok(None) };
+        let waiting = self.broadcast_value(&waiting)?;
+        let refusable = waiting.as_ref().filter(|_| !self.is_on_trial()).map(|(id, _)| *id);
+        self.links.agent.iter_mut().for_each(|agent| agent.refusable = refusable);
+        let Some((first_id, lengths)) = waiting else { return Ok(None) };
         let places: Vec<_> = places(&lengths).take(most.max(1)).collect();
         if has_other_files == [1] {
             self.copy_requests(&own, places.last().map_or(0, |place| place.end))?;

@@ -17,6 +17,10 @@ pub fn note(sizing: Sizing, view: &mut CrewView, site: &mut Site) -> Option<Even
             view.trial_until = u64::MAX;
             Some(Event::Notice(ON_TRIAL.into()))
         }
+        Sizing::Provisional { safe_point } => {
+            view.provisional_until = safe_point;
+            None
+        }
         Sizing::Counted(count) => Some(Event::Counted(count)),
         Sizing::Admitted { need_bytes, safe_point } => {
             (site.admitted_bytes, view.trial_until) = (Some(need_bytes), safe_point);

@@ -41,6 +41,7 @@ pub fn run_site(
     let lock = dir.as_deref().filter(|_| is_ours_alone).map(crate::lock::whole).transpose();
     let _lock = lock.map_err(|error| folder_error(&error))?;
     drop(watch);
+    dir.iter().for_each(|dir| events(Event::Folder(dir.clone())));
 
     let (mut has_committed, mut unnamed) = (false, dir.clone().filter(|_| temporary.is_some()));
     let mut events = |event: Event| {

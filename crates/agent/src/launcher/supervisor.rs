@@ -218,6 +218,7 @@ impl<'a> Supervisor<'a> {
             // When the machines split evenly, both halves tell of it.
             Event::Restarting { restarts, .. } if restarts <= self.restarts => return,
             Event::Restarting { restarts, .. } => self.restarts = restarts,
+            Event::TooLarge { id, .. } if !self.requests.settle(id) => return,
             Event::Progress(progress) => self.round = progress.round,
             Event::Committed { round, .. } | Event::Started { round: round @ 1.. } => {
                 (self.site.has_committed, self.round) = (true, round)

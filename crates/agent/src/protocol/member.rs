@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::layout::Layout;
-use super::message::{CrewStage, CrewView, Directive, Ending, Ident, Phase, Report, Setback, Stage, Work};
+use super::message::{Commits, CrewStage, CrewView, Directive, Ending, Ident, Phase, Report, Setback, Stage, Work};
 use super::{Action, Config, CrewOrder};
 use crate::bounds::MAX_PROBES;
-use crate::store::{Commit, Done, Epoch, Job, Point, Record, Standing};
+use crate::store::{Commit, Done, Epoch, Job, Point, Provisional, Record, Standing};
 use crate::{Error, ErrorKind, Fault};
 
 pub struct Member {
@@ -35,6 +35,8 @@ struct Attempt {
     /// A step of recovery is under way.
     is_busy: bool,
     surveying: Option<Commit>,
+    /// The provisional commit that was surveyed with it.
+    provisional: Option<Commit>,
     /// The ranks of the commit that are whole in its own folder.
     owned: BTreeSet<u32>,
     adopted: Option<Record>,
@@ -107,7 +109,7 @@ impl Member {
             // The commit that ends a launch is reported like any other.
             let processes = self.config.processes;
             if let Some((attempt, work)) = directive.epoch.and_then(|epoch| self.current(epoch)) {
-                attempt.settle(work.epoch, processes, directive.commits.committed, actions);
+                attempt.settle(work.epoch, processes, &directive.commits, actions);
             }
             return self.end(Ending { verdict: (**verdict).clone(), has_quorum: directive.has_quorum }, actions);
         }
@@ -146,6 +148,7 @@ impl Member {
             kept,
             is_busy: false,
             surveying: None,
+            provisional: None,
             owned: BTreeSet::new(),
             adopted: None,
             fetches: BTreeMap::new(),
@@ -273,12 +276,12 @@ impl Attempt {
             (Phase::Promise { founding }, Stage::Entered) if work.crew.stage >= CrewStage::Joined => {
                 Job::Promise { founding: *founding }
             }
-            (Phase::Survey { commit, absent }, Stage::Promised) if self.surveying != Some(*commit) => {
-                self.surveying = Some(*commit);
+            (Phase::Survey { commit, provisional, absent }, Stage::Promised) if self.surveying != Some(*commit) => {
+                (self.surveying, self.provisional) = (Some(*commit), *provisional);
                 let members = &self.layout.members;
                 let is_ours = |machine: &u16| members[usize::from(*machine) % members.len()] == config.machine;
                 let absent = absent.iter().copied().filter(is_ours).collect();
-                Job::Survey { commit: *commit, absent, looks_back: config.accept_loss }
+                Job::Survey { commit: *commit, provisional: *provisional, absent, looks_back: config.accept_loss }
             }
             (Phase::Adopt(adoption), Stage::Promised) => {
                 self.adopted = Some(adoption.record);
@@ -286,14 +289,17 @@ impl Attempt {
             }
             (Phase::Enrol, Stage::Prepared) => Job::Enrol { machines: config.machines() },
             (Phase::Prepare(sources), Stage::Adopted) => {
-                // After a change of P, an old rank goes to the new one of the same remainder.
-                for (rank, &source) in (0..).zip(sources.iter()) {
-                    if !self.owned.contains(&rank) && self.kept.binary_search(&(rank % config.processes)).is_ok() {
+                let recorded = self.surveying.map_or(0, |commit| commit.processes);
+                for (rank, &source) in (0u32..).zip(sources.iter()) {
+                    // After a change of P, an old rank goes to the new one of the same remainder.
+                    let heir = rank.checked_sub(recorded).unwrap_or(rank % config.processes);
+                    if !self.owned.contains(&rank) && self.kept.binary_search(&heir).is_ok() {
                         self.fetches.entry(source).or_default().push(rank);
                     }
                 }
                 (work.found, work.findings) = Default::default();
-                Job::Open { processes: config.processes }
+                let provisional = self.provisional.filter(|_| sources.len() > recorded as usize);
+                Job::Open { processes: config.processes, provisional }
             }
             _ => {
                 let (stage, order) = match (phase, work.stage) {
@@ -322,9 +328,12 @@ impl Attempt {
         }
     }
 
-    fn settle(&mut self, epoch: Epoch, processes: u32, committed: Option<Point>, actions: &mut Vec<Action>) {
-        if std::mem::replace(&mut self.committed, committed) != committed {
-            actions.extend(committed.map(|point| Action::Disk(epoch, Job::Settle(commit_at(point, epoch, processes)))));
+    fn settle(&mut self, epoch: Epoch, processes: u32, commits: &Commits, actions: &mut Vec<Action>) {
+        if std::mem::replace(&mut self.committed, commits.committed) != commits.committed
+            && let Some(point) = commits.committed
+        {
+            let job = if point.safe_point <= commits.provisional_until { Job::SettleProvisional } else { Job::Settle };
+            actions.push(Action::Disk(epoch, job(commit_at(point, epoch, processes))));
         }
     }
 
@@ -349,10 +358,15 @@ impl Attempt {
         if std::mem::replace(&mut self.idle_time, commits.idle_time) != commits.idle_time {
             actions.push(Action::Crew(CrewOrder::Idled(commits.idle_time)));
         }
-        self.settle(epoch, config.processes, commits.committed, actions);
+        self.settle(epoch, config.processes, &commits, actions);
         if std::mem::replace(&mut self.proposed, commits.proposed) != commits.proposed {
-            let record = Record { commit: commits.proposed.map(commit), machines: config.machines(), ..adopted };
-            actions.push(Action::Disk(epoch, Job::Record(record)));
+            let job = match (adopted.commit, commits.proposed.map(commit)) {
+                (Some(old), Some(new)) if new.safe_point <= commits.provisional_until => {
+                    Job::RecordProvisional(Provisional { old, new })
+                }
+                (_, commit) => Job::Record(Record { commit, machines: config.machines(), ..adopted }),
+            };
+            actions.push(Action::Disk(epoch, job));
         }
         if self.has_unsynced_cuts && !self.is_syncing {
             (self.has_unsynced_cuts, self.is_syncing) = (false, true);

@@ -98,6 +98,8 @@ pub struct Directive {
     pub phase: Phase,
     pub commits: Commits,
     pub setback: Option<Setback>,
+    /// The request that has ended the last attempt by outgrowing the budget, and how.
+    pub refused_request: Option<(u64, String)>,
     pub experience: Experience,
     pub waiting: Option<Culprit>,
     /// Of this attempt.
@@ -130,11 +132,14 @@ pub enum Phase {
     },
     Survey {
         commit: Commit,
+        /// The newest that stands beside it, at this launch's P.
+        provisional: Option<Commit>,
         /// Machines whose folders the members read for them, on shared storage.
         absent: Vec<u16>,
     },
     Adopt(Arc<Adoption>),
-    /// Fetch what is missing. This gives a machine that has it for each rank of the commit.
+    /// Fetch what is missing. This gives a machine that has it for each rank of the commit, and then for each of the
+    /// provisional one, if that is whole.
     Prepare(Arc<Vec<u16>>),
     /// Every member has stored the fence, so the folders that had no vote get one. It is left out if there are none.
     Enrol,
@@ -161,6 +166,8 @@ pub struct Commits {
     pub committed: Option<Point>,
     /// That commit was cut in a trial.
     pub is_count: bool,
+    /// The cuts up to this safe point get no record, and leave the commit of the old P in place.
+    pub provisional_until: u64,
     /// How long ranks have been held back in this attempt, as of that commit.
     pub held_time: Duration,
     /// Holding them back has become too dear.
@@ -285,6 +292,8 @@ pub struct CrewView {
     pub lacks_requests: bool,
     /// Up to this safe point, the ranks are finding out whether the job fits.
     pub trial_until: u64,
+    /// Up to this one, their cuts are to leave the commit of the old P in place.
+    pub provisional_until: u64,
     /// The solver passes no safe point twice, so each commit is progress.
     pub has_steps: bool,
     pub progress: Option<Progress>,
@@ -303,6 +312,8 @@ pub struct CrewView {
     pub failure: Option<Error>,
     /// The last safe point of a rank that has run out of memory.
     pub failed_after: Option<u64>,
+    /// The request that it was working on, and what ran out.
+    pub refused_request: Option<(u64, String)>,
     /// Once all are done.
     pub stats: Arc<Vec<Stats>>,
     pub result: Option<Arc<Vec<u8>>>,

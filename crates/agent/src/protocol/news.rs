@@ -14,6 +14,7 @@ pub struct News {
     /// When this agent started.
     born: Duration,
     restarts: u32,
+    refused_request: Option<(u64, String)>,
     waiting: Option<(u32, Fault)>,
     progress: Progress,
     epoch: Option<Epoch>,
@@ -41,6 +42,11 @@ impl News {
         {
             self.restarts = setback.count;
             tell(Event::Restarting { culprit: setback.culprit.clone(), restarts: setback.count });
+        }
+        if std::mem::replace(&mut self.refused_request, directive.refused_request.clone()) != self.refused_request
+            && let Some((id, cause)) = self.refused_request.clone()
+        {
+            tell(Event::TooLarge { id, cause });
         }
         for notice in directive.notices.iter().skip(self.notices) {
             self.notices += 1;

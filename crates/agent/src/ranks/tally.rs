@@ -108,6 +108,10 @@ impl Tally {
                 let safe_point = crew.shared.board.read(post as u32).safe_point;
                 view.failed_after = view.failed_after.into_iter().chain([safe_point]).min();
             }
+            News::Failed(Failure::RequestTooLarge { id, message }) => {
+                view.refused_request.get_or_insert((id, format!("rank {rank} on {host}: {message}")));
+                return self.note(crew, post, News::Failed(Failure::Budget(message)), view, now);
+            }
             News::Failed(Failure::Input(message)) => fail(ErrorKind::Usage, message),
             News::Failed(Failure::Fatal(message)) => fail(ErrorKind::Failed, message),
             News::Failed(Failure::Storage(message)) => fail(ErrorKind::Resumable, message),

@@ -198,7 +198,7 @@ impl Guard {
                 self.is_hashing = false;
                 self.admit()?;
             }
-            Job::Record(_) => {
+            Job::Record(_) | Job::RecordProvisional(_) => {
                 self.note(true)?;
                 return self.follow_modules(true);
             }

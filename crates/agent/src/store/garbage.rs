@@ -6,11 +6,12 @@ use std::io;
 use super::disk::{Folder, INDEX, LEDGER};
 use super::format::{Chain, Label};
 use super::index::{Entry, IndexReader};
+use super::provisional::PROVISIONAL;
 use super::segment::SegmentId;
 use crate::bounds::TIDY_SLACK_BYTES;
 
 /// The files with fixed names, besides the ledger.
-const OTHER_FILES: [&str; 6] = [INDEX, "origin", "host", "sources", "status.json", "lock"];
+const OTHER_FILES: [&str; 7] = [INDEX, PROVISIONAL, "origin", "host", "sources", "status.json", "lock"];
 
 /// More than any label takes.
 const LABEL_BYTES: u64 = 128;

@@ -11,6 +11,7 @@ use super::disk::Folder;
 use super::error::{is_limit, proves_damage};
 use super::history::{History, Moment};
 use super::parcel::Parcel;
+use super::provisional::number_beside;
 use super::record::Commit;
 use super::segment::{self, Extent, Streams};
 use super::shares::in_shares;
@@ -71,6 +72,12 @@ impl Inventory {
             inventory.findings.note(&error);
         }
         inventory
+    }
+
+    /// Adds the ranks that are whole at a provisional commit. Any others are no loss, and so no finding.
+    pub fn look_beside(&mut self, folder: &Folder, old: Commit, provisional: Commit) {
+        let parts = Self::survey(folder, provisional).parts;
+        self.parts.extend(parts.into_iter().map(|(rank, streams)| (number_beside(old, rank), streams)));
     }
 
     /// Finds how far back the ranks would have to go that the survey of this folder has left out.

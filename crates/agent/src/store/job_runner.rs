@@ -15,23 +15,24 @@ use super::inventory::Inventory;
 use super::ledger::Ledger;
 use super::live::{Point, Store};
 use super::origin::Origin;
+use super::provisional::{PROVISIONAL, Provisional};
 use super::record::{Commit, Epoch, Record};
 use super::tenure::{Adoption, Seat, Tenure};
 use crate::bounds::{EARLY_FLUSH_BYTES, SIBLINGS_READ};
 use crate::mutation::Mutation;
 
-/// A step of an attempt that needs the disk. They come in this order, the last three many times.
+/// A step of an attempt that needs the disk. They come in this order, the last five many times.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Job {
     /// Refuse older epochs from now on. `founding` means that all machines are there and none knows of a record.
     Promise { founding: bool },
     /// Find which ranks are whole at a commit, here and in the folders of some absent machines. With
-    /// `looks_back`, also find where the other ranks were last whole.
-    Survey { commit: Commit, absent: Vec<u16>, looks_back: bool },
+    /// `looks_back`, also find where the other ranks were last whole. The same for the ranks of a provisional commit.
+    Survey { commit: Commit, provisional: Option<Commit>, absent: Vec<u16>, looks_back: bool },
     /// Write the record with which the attempt starts.
     Adopt(Arc<Adoption>),
-    /// Open a store, into which the missing ranks can be fetched.
-    Open { processes: u32 },
+    /// Open a store, into which the missing ranks can be fetched. The ranks go on from a provisional commit, if one is given.
+    Open { processes: u32, provisional: Option<Commit> },
     /// Make the store durable, and take the cuts of these ranks.
     Seal { ranks: Vec<u32> },
     /// Give the folder a vote in a list of so many machines, if it has none.
@@ -42,6 +43,10 @@ pub enum Job {
     Record(Record),
     /// A commit has been reported, so what it replaces may go.
     Settle(Commit),
+    /// Like `Record`, but the ledger stays at the commit of the old P.
+    RecordProvisional(Provisional),
+    /// Like `Settle`, but that commit stays too.
+    SettleProvisional(Commit),
 }
 
 /// The result of the [`Job`] of the same name.
@@ -66,6 +71,7 @@ pub struct Standing {
     /// The highest epoch counter promised.
     pub promised: u64,
     pub record: Option<Record>,
+    pub provisional: Option<Provisional>,
     /// Its own folder, and those that it has inherited.
     pub seats: Vec<Seat>,
     /// A sign that the job has run before, though this machine has no record of it.
@@ -83,6 +89,7 @@ pub struct JobRunner {
     folder: Folder,
     machine: u16,
     ledger: Ledger,
+    provisional: Option<Provisional>,
     /// The ledgers of the folders left by a launch on more machines, which this machine answers for.
     orphans: BTreeMap<u16, Ledger>,
     /// All such folders. One that has lost its ledger may still hold ranks.
@@ -132,6 +139,7 @@ impl JobRunner {
         let surveyed = Inventory::default();
         Ok((
             Self {
+                provisional: Provisional::read(&folder),
                 folder,
                 machine,
                 ledger,
@@ -173,6 +181,7 @@ impl JobRunner {
         Standing {
             promised: seats.iter().map(|seat| seat.promised).max().unwrap_or(0),
             record: seats.iter().filter_map(|seat| seat.record).max(),
+            provisional: self.provisional,
             seats,
             lost_history: self.lost_history.clone(),
         }
@@ -198,8 +207,8 @@ impl JobRunner {
                 self.change_orphans(|orphan| orphan.promise(epoch))?;
                 Done::Promised
             }
-            Job::Survey { commit, absent, looks_back } => {
-                Done::Surveyed(Arc::new(self.survey(commit, &absent, looks_back)))
+            Job::Survey { commit, provisional, absent, looks_back } => {
+                Done::Surveyed(Arc::new(self.survey(commit, provisional, &absent, looks_back)))
             }
             Job::Adopt(adoption) if !self.ledger.accept(adoption.record) => Done::Refused,
             Job::Record(record) if !self.ledger.accept(record) => Done::Refused,
@@ -216,18 +225,12 @@ impl JobRunner {
                 self.ledger.write(&self.folder)?;
                 Done::Recorded(record.commit.map_or(0, |commit| commit.safe_point))
             }
-            Job::Open { processes } => {
-                let commit = self.ledger.record.and_then(|record| record.commit);
-                self.ledger.reported = commit;
-                if self.adoption.as_ref().is_some_and(|adoption| adoption.moves_fence) {
-                    self.ledger.tenure.fence = epoch.counter;
-                    self.ledger.write(&self.folder)?;
-                }
-                let origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
-                let store =
-                    Store::new(self.folder.clone(), epoch, processes, commit, origin, self.written_bytes.clone());
-                Done::Opened(self.store.insert((Arc::new(store), None)).0.clone())
+            Job::RecordProvisional(provisional) => {
+                self.check_files()?;
+                self.provisional.insert(provisional).write(&self.folder)?;
+                Done::Recorded(provisional.new.safe_point)
             }
+            Job::Open { processes, provisional } => Done::Opened(self.open_store(epoch, processes, provisional)?),
             Job::Seal { ranks } => self.seal(&ranks).map(|()| Done::Sealed)?,
             Job::Enrol { machines } => self.enrol(machines).map(|()| Done::Enrolled)?,
             Job::Sync => Done::Synced(self.sync()?),
@@ -236,6 +239,11 @@ impl JobRunner {
                 self.ledger.tenure.added_to = 0;
                 self.ledger.note_reported(commit, &self.folder)?;
                 self.remove_orphans()?;
+                self.provisional.take().map_or(Ok(()), |_| self.folder.remove(PROVISIONAL))?;
+                Done::Settled(commit.safe_point)
+            }
+            Job::SettleProvisional(commit) => {
+                self.store.as_ref().inspect(|(store, _)| store.settle_beside_origin(commit));
                 Done::Settled(commit.safe_point)
             }
         })
@@ -269,18 +277,32 @@ impl JobRunner {
         Ok(())
     }
 
-    fn survey(&mut self, commit: Commit, absent: &[u16], looks_back: bool) -> Inventory {
+    fn survey(&mut self, commit: Commit, provisional: Option<Commit>, absent: &[u16], looks_back: bool) -> Inventory {
         let survey = |folder: &Folder| {
             let mut inventory = Inventory::survey(folder, commit);
             if looks_back {
                 inventory.look_back(folder, commit);
             }
+            provisional.inspect(|provisional| inventory.look_beside(folder, commit, *provisional));
             inventory
         };
         self.surveyed = survey(&self.folder);
         let mut all = self.surveyed.clone();
         self.inherited.iter().chain(absent).for_each(|machine| all.borrow(survey(&self.folder.sibling(*machine))));
         all
+    }
+
+    fn open_store(&mut self, epoch: Epoch, processes: u32, provisional: Option<Commit>) -> io::Result<Arc<Store>> {
+        let commit = self.ledger.record.and_then(|record| record.commit);
+        self.ledger.reported = commit;
+        if self.adoption.as_ref().is_some_and(|adoption| adoption.moves_fence) {
+            self.ledger.tenure.fence = epoch.counter;
+            self.ledger.write(&self.folder)?;
+        }
+        let origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
+        let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
+        let store = Store::new(folder, epoch, processes, (commit, provisional), origin, written_bytes);
+        Ok(self.store.insert((Arc::new(store), None)).0.clone())
     }
 
     fn seal(&mut self, ranks: &[u32]) -> io::Result<()> {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::disk::Folder;
 use super::index::{Entry, IndexWriter, places};
 use super::parcel::Parcel;
+use super::provisional::number_beside;
 use super::record::{Commit, Epoch};
 use super::segment::{self, Block, Extent, Segment, SegmentId, Streams};
 use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES, MAX_IO_THREADS, STRIPE_BYTES};
@@ -75,6 +76,8 @@ pub struct Store {
     pub(super) processes: u32,
     /// The commit that the attempt started from.
     pub started_from: Option<Commit>,
+    /// If that is of another P: the provisional commit from which the ranks go on instead.
+    pub provisional: Option<Commit>,
     state: Mutex<State>,
     /// The last number given to a segment. It is held while one is made, and the state is not, since a disk may hang.
     pub(super) last_segment: Mutex<u64>,
@@ -94,19 +97,32 @@ pub fn uneven_safe_points(safe_point: u64, round: u64, other_round: u64) -> Stri
     )
 }
 
+fn bytes(streams: &Streams) -> u64 {
+    streams.values().map(|extents| segment::length(extents)).sum()
+}
+
 impl Store {
     pub(super) fn new(
         folder: Folder,
         epoch: Epoch,
         processes: u32,
-        started_from: Option<Commit>,
+        (started_from, provisional): (Option<Commit>, Option<Commit>),
         origin: BTreeMap<u32, Streams>,
         written_bytes: Arc<AtomicU64>,
     ) -> Self {
         let extents = origin.values().flat_map(Streams::values).flatten();
         let segments = extents.map(|extent| (extent.segment.id, extent.segment.clone())).collect();
         let state = Mutex::new(State { origin, segments, ..State::default() });
-        Self { folder, epoch, processes, started_from, state, last_segment: Mutex::default(), written_bytes }
+        Self {
+            folder,
+            epoch,
+            processes,
+            started_from,
+            provisional,
+            state,
+            last_segment: Mutex::default(),
+            written_bytes,
+        }
     }
 
     pub(super) fn state(&self) -> MutexGuard<'_, State> {
@@ -123,9 +139,15 @@ impl Store {
     /// Starts to take the cuts of these ranks.
     pub(super) fn admit(&self, ranks: &[u32]) {
         let state = &mut *self.state();
-        state.settled = self.started_from.filter(|commit| commit.processes == self.processes);
+        state.settled = self.resumed_from();
+        let first_beside = self.started_from.map_or(0, |old| number_beside(old, 0));
+        let mut beside = state.origin.split_off(&first_beside);
         for &rank in ranks {
-            let base = state.settled.and(state.origin.get(&rank).cloned()).unwrap_or_default();
+            let base = match self.provisional {
+                Some(_) => beside.remove(&(first_beside + rank)),
+                None => state.settled.and(state.origin.get(&rank).cloned()),
+            };
+            let base = base.unwrap_or_default();
             let lengths: BTreeMap<_, _> =
                 base.iter().map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
             state.live_bytes += lengths.values().sum::<u64>();
@@ -224,16 +246,21 @@ impl Store {
 
     /// Folds the cuts up to a reported commit into the bases. What they replace becomes garbage.
     pub(super) fn settle(&self, commit: Commit) {
+        self.settle_beside_origin(commit);
+        let state = &mut *self.state();
+        for (rank, streams) in std::mem::take(&mut state.origin) {
+            let is_continued = self.old_processes().is_none() && state.parts.contains_key(&rank);
+            state.dead_bytes += if is_continued { 0 } else { bytes(&streams) };
+        }
+    }
+
+    /// The same for a provisional commit, which does not replace the one that the attempt started from.
+    pub(super) fn settle_beside_origin(&self, commit: Commit) {
         let state = &mut *self.state();
         let count = state.schedule.iter().take_while(|(point, _)| point.safe_point <= commit.safe_point).count();
         state.schedule.drain(..count);
         state.logged = state.logged.saturating_sub(count);
         state.settled = Some(commit);
-        let bytes = |streams: &Streams| streams.values().map(|extents| segment::length(extents)).sum::<u64>();
-        for (rank, streams) in std::mem::take(&mut state.origin) {
-            let is_continued = self.old_processes().is_none() && state.parts.contains_key(&rank);
-            state.dead_bytes += if is_continued { 0 } else { bytes(&streams) };
-        }
         for part in state.parts.values_mut() {
             let mut bytes_in = bytes(&part.base);
             for parcel in part.pending.drain(..count.min(part.pending.len())) {
@@ -254,12 +281,23 @@ impl Store {
         self.started_from.map(|commit| commit.processes).filter(|old| *old != self.processes)
     }
 
+    /// The commit at this P from which the ranks go on, if there is one.
+    pub fn resumed_from(&self) -> Option<Commit> {
+        self.provisional.or(self.started_from.filter(|commit| commit.processes == self.processes))
+    }
+
+    /// The P of the ranks that they inherit from, if they do.
+    pub fn inherited_processes(&self) -> Option<u32> {
+        self.old_processes().filter(|_| self.provisional.is_none())
+    }
+
     /// What a rank resumes from. With `inherited`, a rank of the starting commit, whose P was another.
     pub fn resume(&self, rank: u32, inherited: bool) -> Option<Resume> {
-        let commit = self.started_from.filter(|commit| (commit.processes != self.processes) == inherited)?;
-        let state = self.state();
-        let streams = state.origin.get(&rank)?.iter().map(|(name, extents)| (name.clone(), segment::length(extents)));
-        Some(Resume { safe_point: commit.safe_point, round: commit.round, streams: streams.collect() })
+        let commit = if inherited { self.inherited_processes().and(self.started_from) } else { self.resumed_from() }?;
+        let (state, is_provisional) = (self.state(), self.provisional.is_some());
+        let streams = if is_provisional { &state.parts.get(&rank)?.base } else { state.origin.get(&rank)? };
+        let streams = streams.iter().map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
+        Some(Resume { safe_point: commit.safe_point, round: commit.round, streams, is_provisional })
     }
 
     /// Where a range of a committed stream lies, if the stream has it.

@@ -35,13 +35,15 @@ impl Attempt {
         let record = Record { epoch, commit, machines: 1, fingerprint: [0; 32] };
         let (lineage, newcomers) = Default::default();
         let adoption = Adoption { record, lineage, run: epoch, fence: 0, moves_fence: false, newcomers };
-        let survey = commit.map(|commit| Job::Survey { commit, absent: Vec::new(), looks_back: false });
+        let survey =
+            commit.map(|commit| Job::Survey { commit, provisional: None, absent: Vec::new(), looks_back: false });
         for job in
             [Some(Job::Promise { founding: true }), survey, Some(Job::Adopt(Arc::new(adoption)))].into_iter().flatten()
         {
             runner.execute(epoch, job).unwrap();
         }
-        let Done::Opened(store) = runner.execute(epoch, Job::Open { processes: RANKS }).unwrap() else {
+        let Done::Opened(store) = runner.execute(epoch, Job::Open { processes: RANKS, provisional: None }).unwrap()
+        else {
             unreachable!()
         };
         runner.execute(epoch, Job::Seal { ranks: (0..RANKS).collect() }).unwrap();

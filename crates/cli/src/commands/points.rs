@@ -2,6 +2,7 @@
 
 mod afresh;
 mod feed;
+mod kept;
 mod lines;
 mod replies;
 
@@ -12,20 +13,23 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
-use hashferry_agent::Event;
+use hashferry_agent::{Event, Launch, Pace};
 use hashferry_workloads::answer::{self, Outcome};
 use hashferry_workloads::job::{Method, PauliJob};
-use hashferry_workloads::pauli::Asker;
+use hashferry_workloads::pauli::{Asker, Dialogue};
 use hashferry_workloads::{Answer, Job};
 
+use self::kept::KeptAnswers;
 use self::lines::{Line, Lines, Ticket};
-use self::replies::{Place, Replies, Reply};
+use self::replies::{Place, Reader, Replies, Reply};
 use super::solve::decode;
 use crate::args::Solve;
 use crate::cluster::Cluster;
 use crate::display::{Evaluation, is_unread};
 use crate::error::{Error, ErrorKind, Result, failed, usage};
-use crate::{input, launch, limits};
+use crate::fit::program_key;
+use crate::launch::{self, Launcher};
+use crate::{input, limits};
 
 /// The replies, and what tells their reader that some have been printed.
 #[derive(Clone, Default)]
@@ -35,12 +39,12 @@ impl Server {
     /// Starts to read the job's points, if it has any and this is machine 0. The receiver feeds them to rank 0.
     pub fn start(
         arguments: &Solve,
-        job: &Job,
+        whole_job: &Job,
         cluster: &Cluster<'_>,
-        machine: u16,
+        &Launcher { ref launch, machine, .. }: &Launcher,
     ) -> Result<Option<(Self, Receiver<Vec<u8>>)>> {
         let Some(path) = arguments.points.clone() else { return Ok(None) };
-        let Job::Pauli(job) = job else {
+        let Job::Pauli(job) = whole_job else {
             return Err(usage(format!("--points needs a pauli job, which {} is not", arguments.job.display())));
         };
         if path == Path::new("-") && arguments.job == path {
@@ -58,6 +62,9 @@ impl Server {
         match job.additions.method {
             Method::Afresh => replies.dialogue = Some(answer_sender),
             _ => replies.unannounced = Some(job.parameters.clone()),
+        }
+        if replies.dialogue.is_none() && launch.pace != Pace::Never && file.metadata().is_ok_and(|it| it.is_file()) {
+            replies.kept = Some(kept_answers(whole_job, launch));
         }
         *server.replies() = replies;
         let cannot_start = |error| hashferry_agent::blame("cannot read the points", &error, ErrorKind::Failed);
@@ -109,20 +116,47 @@ impl Server {
         for line in lines.take_while(|_| self.takes_line()) {
             let Line { text, ticket } = line?;
             let asked = job.parse_rebuild(&text).and_then(|rebuild| match rebuild {
-                Some(rebuild) => Ok((asker.rebuild(rebuild), Place::Open(built))),
-                None => Ok((asker.point(&job.parse_point(&text)?), Place::Open(evaluated))),
+                Some(rebuild) => {
+                    let mut moved = Asker::default();
+                    Ok((moved.rebuild(rebuild), built as Reader, Some(moved)))
+                }
+                None => Ok((asker.point(&job.parse_point(&text)?), evaluated as Reader, None)),
             });
             match asked {
-                Ok((request, place)) => {
-                    self.replies().queue.push_back((place, ticket));
-                    if ranks.send(request).is_err() {
-                        break;
-                    }
-                }
+                // Later requests name their build, so they wait to hear whether this one fits.
+                Ok((request, reader, moved)) => match self.ask(ranks, request, (reader, ticket), moved.is_some()) {
+                    Some(fits) => asker = moved.filter(|_| fits).unwrap_or(asker),
+                    None => break,
+                },
                 Err(error) => self.replies().refuse(ticket, error),
             }
         }
         Ok(())
+    }
+
+    /// Gives a line the answer that it had in an earlier launch, or else passes its request on. Returns `None` if the job
+    /// has ended, and false if the request was awaited and did not fit in memory.
+    fn ask(
+        &self,
+        ranks: &SyncSender<Vec<u8>>,
+        request: Vec<u8>,
+        (reader, mut ticket): (Reader, Ticket),
+        mut is_awaited: bool,
+    ) -> Option<bool> {
+        let mut replies = self.replies();
+        if let Some(kept) = &mut replies.kept {
+            if let Some(answer) = kept.recall(*ticket.request.insert(blake3::hash(&request))) {
+                replies.settle(Reply::read(reader, &answer), ticket);
+                return Some(true);
+            }
+            // If it is refused again, the answers that came after it still hold.
+            is_awaited |= kept.has_unasked();
+        }
+        replies.queue.push_back((Place::Open(reader), ticket));
+        drop(replies);
+        ranks.send(request).ok()?;
+        let replies = self.0.1.wait_while(self.replies(), |replies| is_awaited && replies.awaits_ranks());
+        Some(!is_awaited || !replies.unwrap_or_else(PoisonError::into_inner).was_too_large)
     }
 
     /// Fails once a reply has been lost.
@@ -139,8 +173,13 @@ impl Server {
             },
             Event::Answer(bytes) => match &replies.dialogue {
                 Some(dialogue) => drop(dialogue.send(bytes.clone())),
-                None => replies.settle_oldest(bytes),
+                None => replies.settle_oldest(Ok(bytes)),
             },
+            Event::TooLarge { cause, .. } => match &replies.dialogue {
+                Some(dialogue) => drop(dialogue.send(Dialogue::too_large(cause.clone()))),
+                None => replies.settle_oldest(Err(cause)),
+            },
+            Event::Folder(dir) => replies.kept.iter_mut().for_each(|kept| kept.use_folder(dir)),
             _ => {}
         }
         replies.print_settled();
@@ -155,8 +194,16 @@ impl Server {
 
     /// Call when the job has ended.
     pub fn finish(self) -> Result<()> {
-        self.replies().verdict()
+        let mut replies = self.replies();
+        replies.verdict()?;
+        replies.kept.take().into_iter().for_each(KeptAnswers::remove);
+        Ok(())
     }
+}
+
+fn kept_answers(job: &Job, launch: &Launch) -> KeptAnswers {
+    let key = blake3::keyed_hash(&program_key("hashferry answers 1", job), &launch.processes.to_le_bytes());
+    KeptAnswers::open(launch.dir.as_deref(), key.into(), launch.timeout)
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {

@@ -38,7 +38,7 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let job = input::job(&arguments.job)?;
     let cluster = Cluster::new(options)?;
     let mut launcher = Launcher::new(options, &cluster, launch::own_command(RANK_ROLE), job.fingerprint())?;
-    let (server, requests) = Server::start(arguments, &job, &cluster, launcher.machine)?.unzip();
+    let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
     let mode = Mode { serve: arguments.points.is_some(), ..Mode::default() };
     let watch = DiskWatch::over(launcher.launch.dir.as_deref(), launcher.launch.timeout);
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);

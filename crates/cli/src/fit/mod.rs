@@ -10,7 +10,7 @@ use hashferry::Prediction;
 use hashferry_control::MAX_PROCESSES;
 use hashferry_workloads::{Count, Sizer};
 use rustix::process::{Resource, getrlimit};
-pub use saved::SavedCount;
+pub use saved::{SavedCount, program_key};
 use serde::Serialize;
 pub use setting::Setting;
 pub use trial::{Admission, count_and_judge};

@@ -17,9 +17,9 @@ use crate::input;
 const FIRST_LINE: &[u8] = b"hashferry count\n";
 const NAME_IN_FOLDER: &str = "count";
 
-/// A count is what one program's ranks charged, so it holds only for that job, that program and that size of page.
-fn key(job: &Job) -> [u8; 32] {
-    let mut hasher = blake3::Hasher::new_derive_key(COUNT_FORMAT);
+/// For what holds only for one job, one program and one size of page, as a count of what ranks charge does.
+pub fn program_key(format: &str, job: &Job) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new_derive_key(format);
     // A program that may not read itself goes by its release.
     let _ = fs::File::open("/proc/self/exe").and_then(|program| hasher.update_reader(program).map(drop));
     hasher.update(env!("CARGO_PKG_VERSION").as_bytes()).update(&rustix::param::page_size().to_le_bytes());
@@ -45,7 +45,12 @@ impl SavedCount {
         let dir = options.commits.dir.clone().filter(|_| !options.commits.no_commit);
         let is_kept = matches!(job, Job::Pauli(_)) && (named.is_some() || dir.is_some());
         let timeout = options.commits.timeout.unwrap_or(Launch::TIMEOUT);
-        Self { named: named.map(PathBuf::from), dir, key: if is_kept { key(job) } else { [0; 32] }, timeout }
+        Self {
+            named: named.map(PathBuf::from),
+            dir,
+            key: if is_kept { program_key(COUNT_FORMAT, job) } else { [0; 32] },
+            timeout,
+        }
     }
 
     /// `None` if there is none, or only that of another job or program, or a damaged one. A new count replaces those.

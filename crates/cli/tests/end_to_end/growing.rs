@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Scratch, assert_close, committed_round};
+use crate::support::{Scratch, assert_close};
 
 /// Stops a job of 8 processes soon after a round, and carries on with each new P from a copy of its folder.
 fn grow(scratch: &Scratch, job: &str, stop_after_round: u64) {
@@ -132,8 +132,11 @@ fn a_resize_that_does_not_fit_leaves_the_old_commit_as_it_was() {
             scratch.run(&format!("solve job.json --dir {name} --points {points} --commit-every 1 {options}"))
         };
         serve("none", "-n 4").expect(0, &[]);
-        let refused = serve("points", "-n 1 --resize --memory 8MiB").expect(3, &["the old commit stays"]);
-        assert!(refused.stderr.lines().all(|line| committed_round(line).is_none()), "{}", refused.stderr);
+        let status = if name == "afresh" { 1 } else { 3 };
+        let refused =
+            serve("points", "-n 1 --resize --memory 8MiB").expect(status, &["the old commit stays", "memory"]);
+        assert!(refused.stderr.contains("count saved"), "{}", refused.stderr);
+        assert!(!refused.stderr.contains("committed round"), "{}", refused.stderr);
         // It asks for nothing new, and ends with a commit of the solver's own.
         let idle = serve("none", "-n 1 --resize --memory 8MiB");
         idle.expect(if name == "afresh" { 0 } else { 3 }, &["the old commit stays"]);
@@ -142,6 +145,44 @@ fn a_resize_that_does_not_fit_leaves_the_old_commit_as_it_was() {
         assert!(report["resumed_from_round"].as_u64() > Some(0) && report["resumed_from_round"] == report["rounds"]);
         serve("points", "-n 1 --resize").expect(0, &["committed round"]);
     }
+}
+
+#[test]
+fn a_resized_job_goes_on_from_what_it_saved_before_it_was_known_to_fit() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-200k").stdout);
+    let solve = |options: &str| format!("solve job.json --dir state --machines 2 --commit-every 2 {options}");
+    let stop_after = |options: &str, round: u64| {
+        let mut run = scratch.start(&solve(options));
+        run.hold_after_commit(round);
+        let (round, log) = (run.committed_round(), run.stderr());
+        run.kill_all();
+        assert!(!log.contains("committed round"), "{log}");
+        (round, log)
+    };
+    let resumed_from = |log: &str| log.split_once("resumed from round ")?.1.lines().next()?.parse::<u64>().ok();
+    let (old, _) = stop_after("-n 4", 4);
+    for processes in [6, 3] {
+        let (mut saved, resize) = (0, format!("-n {processes} --resize"));
+        for launch in 0..3 {
+            let (round, log) = stop_after(&resize, saved + 4);
+            assert!(resumed_from(&log).unwrap_or(0) >= saved && (launch > 0 || log.contains("from 4 to")), "{log}");
+            saved = round;
+            // The second copy has both commits.
+            if launch == 1 {
+                std::fs::remove_dir_all(scratch.path("state/machine-1")).unwrap();
+            }
+        }
+        let copy = scratch.program("cp").args(["-a", "state", &format!("at-{processes}")]).status().unwrap();
+        assert!(copy.success());
+        let result = scratch.json(&format!("solve job.json --dir at-{processes} --machines 2 {resize}"));
+        assert!(result["resumed_from_round"].as_u64() >= Some(saved));
+        let plain = scratch.json(&format!("solve job.json -n {processes} --no-commit"));
+        assert_eq!(result["evaluations"], plain["evaluations"]);
+    }
+    let given_up = scratch.json(&solve("-n 4"));
+    assert!(given_up["resumed_from_round"].as_u64() >= Some(old));
+    assert_eq!(given_up["evaluations"], scratch.json("solve job.json -n 4 --no-commit")["evaluations"]);
 }
 
 #[test]

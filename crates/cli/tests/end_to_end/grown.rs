@@ -261,9 +261,10 @@ fn a_step_that_outgrows_the_budget_loses_nothing_and_goes_on_with_more() {
     // Each gate doubles the terms.
     let steps = [0..6, 6..12, 12..20].map(|qubits| json!({"grow": Vec::from_iter(qubits.map(turn))}).to_string());
     let stopped =
-        lines_of(&serve(&scratch, &steps, "solve job.json -n 3 --dir state --memory 10MiB --points").expect(3, &[]));
+        lines_of(&serve(&scratch, &steps, "solve job.json -n 3 --dir state --memory 10MiB --points").expect(0, &[]));
+    assert_eq!(stopped[3]["out_of_memory"], true);
     let (ready, replies, _) = served(&scratch, &steps, SERVE);
-    assert_eq!((&ready["grown_steps"], &replies[..2]), (&json!(2), &stopped[1..]));
+    assert_eq!((&ready["grown_steps"], &replies[..2]), (&json!(2), &stopped[1..3]));
     assert_eq!((&replies, &replies[2]["terms"]), (&unharmed(&scratch, &steps), &json!(1 << 20)));
 }
 

@@ -25,6 +25,7 @@ mod pagerank;
 mod pauli_stops;
 mod platform;
 mod points;
+mod points_files;
 mod preparation;
 mod safe_defaults;
 mod saved_state;

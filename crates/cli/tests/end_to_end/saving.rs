@@ -61,7 +61,7 @@ fn a_job_that_is_refused_after_its_count_goes_on_without_building_again() {
 
 #[test]
 fn a_signal_keeps_the_finished_points_of_a_job_that_propagates_afresh() {
-    for (method, report) in [("gradient", "committed round"), ("check", "count saved at round")] {
+    for method in ["gradient", "check"] {
         // It would take many minutes to finish.
         let points: Vec<_> = (1..100_000).map(|step| json!([0.7 + 1e-6 * f64::from(step), 1.4])).collect();
         let scratch = Scratch::new();
@@ -73,8 +73,10 @@ fn a_signal_keeps_the_finished_points_of_a_job_that_propagates_afresh() {
             run.wait_for_log(&if saved_round == 0 { "started".into() } else { format!("from round {saved_round}\n") });
             sleep(Duration::from_millis(500));
             run.launcher().signal(Signal::TERM);
-            let earlier_round =
-                std::mem::replace(&mut saved_round, last_saved_round(&run.finish().expect(75, &[report]).stderr));
+            let earlier_round = std::mem::replace(
+                &mut saved_round,
+                last_saved_round(&run.finish().expect(75, &["count saved"]).stderr),
+            );
             (earlier_round > 4 * rounds_of_one && saved_round > earlier_round).then_some(())
         });
     }
@@ -88,7 +90,8 @@ fn a_time_series_that_outgrows_its_budget_goes_on_when_given_more() {
     let whole = scratch.json("solve job.json -n 2 --no-commit");
     let bytes = whole["peak_rss_bytes"]["max"].as_u64().unwrap() * 3 / 4;
     let stopped = scratch.run(&format!("solve job.json -n 2 --dir state --commit-every 1 --memory {bytes}"));
-    let stderr = stopped.expect(3, &["committed round", "budget"]).stderr;
+    let stderr = stopped.expect(3, &["count saved", "budget"]).stderr;
+    assert!(!stderr.contains("committed round"), "{stderr}");
 
     let resumed = scratch.json("solve job.json -n 2 --dir state");
     assert_eq!((result_bits(&resumed), &resumed["rounds"]), (result_bits(&whole), &whole["rounds"]));

@@ -119,11 +119,7 @@ impl World {
             self.commits.check_values_were_found()?;
             self.report_what_was_read()?;
         }
-        let (is_near_budget, is_spared) =
-            (self.is_near_budget(), occasion != Occasion::Awaited && self.spares_old_commit());
-        if is_spared {
-            self.report_old_commit_stays()?;
-        }
+        let is_near_budget = self.is_near_budget();
         let (Some(agent), commits) = (&mut self.links.agent, &mut self.commits) else { return Ok(None) };
         agent.post.show_near_budget(is_near_budget);
         // What a resumed rank does before its first safe point is mostly reading its state back.
@@ -140,7 +136,7 @@ impl World {
             }
         }
         // Rounds that a journal repeats are committed already.
-        if !commits.enabled || is_spared || self.round < commits.last_cut_round {
+        if !commits.enabled || self.round < commits.last_cut_round {
             return Ok(None);
         }
         let order = commits.reach(agent, occasion, now)?;
@@ -180,6 +176,7 @@ impl World {
     }
 
     fn cut_image(&mut self, save: Save<'_>, occasion: Occasion, is_awaited: bool) -> Result<()> {
+        let is_provisional = self.announce_image(occasion)?;
         let (result, peak) = (self.commits.take_unsaved_result(), self.peak()?);
         let (regions, mut changes) = self.commits.compare(&save, occasion);
         let (handles, kept_layers, new_layers) = self.arena.image(save.omits_layers);
@@ -206,8 +203,9 @@ impl World {
             self.links.return_to_own_core();
         }
         self.arena.mark_saved(save.omits_layers);
-        // A journal may replay layers, so it cannot follow an image that lacks them. In a trial it would be counted.
-        if save.omits_layers || self.is_on_trial() {
+        // A journal may replay layers, so it cannot follow an image that lacks them. In a trial it would be counted,
+        // and only an image says whether it is provisional.
+        if save.omits_layers || self.is_on_trial() || is_provisional {
             self.links.journal.abandon()
         } else {
             self.restart_journal()

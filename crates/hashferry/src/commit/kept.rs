@@ -1,7 +1,8 @@
-//! Telling the user what a resize has kept.
+//! What a resize has kept, and for how long the old commit stays.
 
-use hashferry_control::ToAgent;
+use hashferry_control::{Sizing, ToAgent};
 
+use super::{Occasion, Save};
 use crate::link::JOURNAL_STREAM;
 use crate::{Result, World};
 
@@ -22,9 +23,27 @@ impl World {
         if std::mem::replace(&mut self.commits.has_said_old_commit_stays, true) {
             return Ok(());
         }
-        self.notify(
-            "the old commit stays, and nothing is saved, until the job is known to fit at this number of processes",
-        )
+        self.notify("the old commit stays until the job is known to fit at this number of processes")
+    }
+
+    /// Like [`commit`](Self::commit), but provisional if the job was resized and may not fit.
+    pub(crate) fn save_work<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
+        self.commits.is_saving_work = true;
+        let saved = self.commit(save);
+        self.commits.is_saving_work = false;
+        saved
+    }
+
+    /// Call before each image. Returns whether that is provisional, and so leaves the commit of the old P in place.
+    /// A commit that a solver asks for by name never is.
+    pub(super) fn announce_image(&mut self, occasion: Occasion) -> Result<bool> {
+        let is_unasked = occasion != Occasion::Awaited || self.commits.is_saving_work;
+        self.commits.has_old_commit = is_unasked && self.spares_old_commit();
+        if self.commits.has_old_commit {
+            self.report_old_commit_stays()?;
+            self.tell_sizing(Sizing::Provisional { safe_point: self.commits.safe_point })?;
+        }
+        Ok(self.commits.has_old_commit)
     }
 
     /// Puts rank 0's sentence into the job's log.

@@ -18,6 +18,7 @@ mod restore;
 mod result;
 mod save;
 mod saved;
+mod spare;
 
 use std::time::Instant;
 
@@ -33,6 +34,7 @@ use self::rehearsal::Rehearsal;
 use self::result::Publication;
 pub use self::save::Save;
 pub use self::saved::Saved;
+pub(crate) use self::spare::Spare;
 
 const WORLD_STREAM: &str = "world";
 const LAYERS_STREAM: &str = "layers";
@@ -48,11 +50,16 @@ pub(crate) struct Commits {
     /// The round of the commit that this attempt started from.
     resumed_round: Option<u64>,
     is_resume_of_this_launch: bool,
+    /// That commit's spare work, and whether there is room to read it back.
+    pub spare: Option<(Spare, bool)>,
     earlier_peak: Peak,
     /// The old P and this rank's share of the old ranks, until the first cut after a resize.
     inherited: Option<(u32, Vec<(u32, Resume)>)>,
-    is_resized: bool,
+    /// The commit of the old P is still there, since all cuts at this one have been provisional.
+    pub has_old_commit: bool,
     has_said_old_commit_stays: bool,
+    /// The commit under way was not asked for by the solver.
+    is_saving_work: bool,
     /// The regions of old ranks that the solver has read.
     inherited_names: Vec<String>,
     pub has_moved_layers: bool,
@@ -93,13 +100,16 @@ impl Commits {
             every_rounds: welcome.and_then(|welcome| welcome.commit_every),
             resumed_round: resume.map(|resume| resume.round),
             is_resume_of_this_launch: welcome.is_some_and(|welcome| welcome.is_resume_of_this_launch),
+            spare: None,
             earlier_peak: Peak::default(),
             safe_point: resume.map_or(0, |resume| resume.safe_point),
             last_cut_round: resume.map_or(0, |resume| resume.round),
             last_cut_safe_point: 0,
             inherited: welcome.and_then(|welcome| welcome.inherited.clone()),
-            is_resized: welcome.is_some_and(|welcome| welcome.inherited.is_some()),
+            has_old_commit: welcome.is_some_and(|welcome| welcome.inherited.is_some())
+                || resume.is_some_and(|resume| resume.is_provisional),
             has_said_old_commit_stays: false,
+            is_saving_work: false,
             inherited_names: Vec::new(),
             has_moved_layers: false,
             has_reported_kept: false,
@@ -118,11 +128,6 @@ impl Commits {
             image_bytes: [0; 3],
             checked_time: None,
         }
-    }
-
-    /// Whether the next cut is the first after a resize.
-    pub fn would_replace_old_size(&self) -> bool {
-        self.is_resized && self.last_cut_safe_point == 0
     }
 }
 

@@ -5,12 +5,14 @@ use serde::de::DeserializeOwned;
 use super::contents::Contents;
 use super::image::WorldImage;
 use super::saved::{Saved, Source};
-use super::{Commits, LAYERS_STREAM, WORLD_STREAM, region_name, region_stream};
+use super::{Commits, LAYERS_STREAM, Spare, WORLD_STREAM, region_name, region_stream};
 use crate::layer::Arena;
 use crate::link::JOURNAL_STREAM;
 use crate::memory::{Buffer, Plain};
 use crate::wave::UnsentWaves;
 use crate::{Error, Result, World};
+
+const LAYERS: &str = "the retained layers";
 
 impl World {
     /// Whether this attempt carries on from a commit.
@@ -77,6 +79,11 @@ impl World {
         (self.commits.regions.0, self.commits.inherited) = (Vec::new(), None);
     }
 
+    /// The same for one region, at this P.
+    pub(crate) fn forget_saved_region(&mut self, name: &str) {
+        self.commits.regions.set(&region_stream(name), None);
+    }
+
     /// For a part of the library that a solver may make many times. Only the first of its `kind`, made before the
     /// first safe point, carries on from the commit.
     pub(crate) fn saved_for_first(&mut self, kind: &'static str) -> Saved<'_> {
@@ -101,7 +108,11 @@ impl World {
         (self.round, self.direct_shifts) = (counters.round, counters.direct_shifts);
         (self.commits.regions, self.unsent_waves) = (regions, UnsentWaves::restore(unsent_waves));
         self.use_radix(counters.radix);
-        let layers = self.saved().whole_stream(LAYERS_STREAM, "the retained layers")?;
+        self.commits.spare = self.weigh_spare_work()?;
+        let layers = match self.commits.spare {
+            Some((Spare { has_build: true, .. }, false)) => Buffer::named(&self.budget, LAYERS),
+            _ => self.saved().whole_stream(LAYERS_STREAM, LAYERS)?,
+        };
         self.arena = Arena::restore(counters.handles, layers)?;
         self.restore_peak()?;
         self.mark_between_steps();

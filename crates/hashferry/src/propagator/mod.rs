@@ -135,6 +135,12 @@ impl<A: Algebra> Propagator<A> {
         self.name_build()
     }
 
+    /// Says that what is built or propagated from now on is for [requests](World::share_requests). A later attempt that
+    /// has no room to read such work back goes on without it. The solver must retain no layers of its own.
+    pub fn begin_serving(&mut self) {
+        self.state.is_serving = true;
+    }
+
     /// Says how many evaluations are to come, for the progress display.
     pub fn expect(&mut self, evaluations: u64) {
         self.evaluations[1] = evaluations;
@@ -184,6 +190,7 @@ impl<A: Algebra> Propagator<A> {
             self.forget_build(world)?;
         }
         self.clock = Instant::now();
+        world.admission.has_built = true;
         let mut done = 0.0;
         while !self.is_built() {
             self.state.afresh.drop_terms(world);
@@ -216,7 +223,7 @@ impl<A: Algebra> Propagator<A> {
     /// After a resize the old commit holds them, and so it stays until something has been built or propagated at the new P.
     pub fn commit(&mut self, world: &mut World) -> Result<()> {
         let has_news = self.is_built() || world.admission.has_fitted == Some(true) || self.has_new_notes();
-        if world.commits.would_replace_old_size() && !has_news {
+        if world.commits.has_old_commit && !has_news {
             return world.report_old_commit_stays();
         }
         world.commit(|save| self.state.save(save))
@@ -286,7 +293,7 @@ impl<A: Algebra> Propagator<A> {
         let earlier_phase = std::mem::discriminant(&phase);
         self.state.phase = match phase {
             Phase::Unbuilt => {
-                self.state.origin = Origin::of(circuit);
+                (self.state.origin, self.state.is_build_spare) = (Origin::of(circuit), self.state.is_serving);
                 (progress.first_layer, progress.seconds) = (world.arena.handles().next().0, 0.0);
                 Phase::Building(Box::new(Build::start(world, setting, algebra)?))
             }

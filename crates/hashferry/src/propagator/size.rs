@@ -112,9 +112,9 @@ impl<A: Algebra> Propagator<A> {
         Ok(Size { processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes })
     }
 
-    /// A commit that the solver has not asked for, and so must not replace that of another P too soon.
+    /// A commit that the solver has not asked for, and that so must not replace that of another P too soon.
     pub(super) fn save_work(&mut self, world: &mut World) -> Result<()> {
-        if world.spares_old_commit() { Ok(()) } else { self.commit(world) }
+        if world.spares_old_commit() { world.save_work(|save| self.state.save(save)) } else { self.commit(world) }
     }
 
     /// Ends a trial with [`World::admit`]. A job that does not fit first saves its work, for a launch with more memory.

@@ -11,7 +11,8 @@ use super::prune::Prune;
 use super::replay::Replay;
 use super::summaries::Summaries;
 use super::{Circuit, Summary, evaluation};
-use crate::{Result, Save, World};
+use crate::commit::Spare;
+use crate::{Budget, Result, Save, World};
 
 pub enum Phase {
     Unbuilt,
@@ -62,6 +63,11 @@ pub struct State {
     pub log: Log,
     pub summaries: Summaries,
     pub afresh: Afresh,
+    /// What is built or propagated from now on is for requests.
+    pub is_serving: bool,
+    /// The build was begun for one.
+    pub is_build_spare: bool,
+    budget: Budget,
 }
 
 impl State {
@@ -74,6 +80,9 @@ impl State {
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         self.save_results(save);
         self.afresh.save_terms(save);
+        if self.is_serving || self.is_build_spare {
+            Spare::save(save, &self.budget, self.is_build_spare);
+        }
         match &self.phase {
             Phase::Unbuilt => {}
             Phase::Building(build) => build.save(save),
@@ -88,6 +97,9 @@ impl State {
 
     /// `build` is what release 752b25e called the build that the program would make first.
     pub fn restore(world: &mut World, circuit: &Circuit, build: u64) -> Result<Self> {
+        if let Some((spare, false)) = world.commits.spare {
+            forget_spare_work(world, spare)?;
+        }
         let mut state = Self::restore_work(world, circuit, build)?;
         let has_build = state.progress.summary.is_some() || state.log.ahead() > 0;
         state.afresh.restore_rules(world, has_build).map(|()| state)
@@ -100,7 +112,17 @@ impl State {
         }
         let (log, afresh) = (Log::restore(world, origin.parameters)?, Afresh::restore(world, circuit)?);
         let summaries = Summaries::restore(world)?;
-        let mut state = Self { progress: Progress::default(), origin, phase: Phase::Unbuilt, log, summaries, afresh };
+        let mut state = Self {
+            progress: Progress::default(),
+            origin,
+            phase: Phase::Unbuilt,
+            log,
+            summaries,
+            afresh,
+            is_serving: false,
+            is_build_spare: matches!(world.commits.spare, Some((Spare { has_build: true, .. }, true))),
+            budget: world.budget().clone(),
+        };
         if !world.saved().has("propagator")? {
             if world.is_resumed() {
                 // The layers and the journal are those of another circuit, or of the engine of release 0.1.0.
@@ -147,6 +169,21 @@ pub fn common_value<T: Serialize + DeserializeOwned>(world: &mut World, region: 
     }
     let old = if world.rank() == 0 { world.inherited(0)?.optional_value(region)? } else { None };
     world.broadcast_value(&old)
+}
+
+/// Leaves the commit as if it had been made without that work.
+fn forget_spare_work(world: &mut World, spare: Spare) -> Result<()> {
+    if world.saved().has("propagation")? {
+        ["propagation", "travelling build"].into_iter().for_each(|region| world.forget_saved_region(region));
+    }
+    if spare.has_build {
+        ["travelling build", "stage pruning", "planned stages"]
+            .into_iter()
+            .for_each(|region| world.forget_saved_region(region));
+        world.discard_saved_work();
+    }
+    world.discard_journal();
+    Ok(())
 }
 
 fn restore_phase(world: &mut World, words: usize, progress: &mut Progress, is_afresh: bool) -> Result<Phase> {

@@ -45,14 +45,15 @@ pub fn run(world: &mut World) -> Result<()> {
 /// Returns `None` if the launch only counts.
 fn answer(world: &mut World) -> Result<Option<Answer>> {
     let payload = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
-    sizing::begin(world, &payload.header)?;
     let (header, mut propagator) = (payload.header, payload.propagator(world)?);
+    sizing::begin(world, &header, &propagator)?;
     if let Some(summary) = released_summary(world)? {
         propagator.assume(summary);
     }
     propagator.expect(if header.mode.only_counts { 0 } else { header.points as u64 });
     let reader = Reader::new(world, &payload)?;
-    if world.is_on_trial() && !sizing::try_out(world, &payload, &reader, &mut propagator)? {
+    let counts_first = header.method != Method::Afresh || header.mode.only_counts;
+    if world.is_on_trial() && counts_first && !sizing::try_out(world, &payload, &reader, &mut propagator)? {
         return Ok(None);
     }
     match (header.method, header.mode.serve) {

@@ -93,6 +93,7 @@ pub fn serve(
     mut propagator: Propagator<Strings>,
 ) -> Result<Answer> {
     let own = own_summary(world, header, &mut propagator)?;
+    propagator.begin_serving();
     propagator.commit(world)?;
     let answer = publish(world, own, Findings::default())?;
     let is_checked = header.method == Method::Checked;

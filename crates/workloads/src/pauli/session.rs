@@ -29,9 +29,9 @@ pub use self::place::Input;
 pub(super) use self::servant::serve;
 use super::afresh::Reader;
 use super::circuit::Payload;
-use super::replayed;
 use super::results::{Findings, publish};
 use super::strings::Strings;
+use super::{replayed, sizing};
 use crate::answer::Answer;
 use crate::job::Method;
 
@@ -63,6 +63,7 @@ pub(super) fn solve(
         // A job with no build has the counts of its first point.
         found(world, &propagator, 0).map(|first| Summary { terms: first.terms, pairs: first.pairs, seconds: 0.0 })?
     };
+    sizing::note_own_points_done(world)?;
     if draft.is_some() {
         // Until the files are in place, a restart needs the terms.
         propagator.commit(world)?;

@@ -40,12 +40,17 @@ impl Sizer {
     }
 }
 
-/// Admits the job, or begins its trial. One with no gradient learns its size as it goes.
-pub fn begin(world: &mut World, header: &Header) -> Result<()> {
-    if header.method == Method::Afresh && !header.mode.only_counts {
-        return world.admit_for_now(header.mode.need_bytes.unwrap_or(0));
-    }
-    world.admit_or_begin_trial(header.mode.need_bytes).map(drop)
+/// Admits the job, or begins its trial.
+pub fn begin(world: &mut World, header: &Header, propagator: &Propagator<Strings>) -> Result<()> {
+    // Its notes begin with the answer at its own point, and no count says what the next line takes.
+    let grows = header.method == Method::Afresh && header.mode.serve;
+    let is_admitted = (grows && propagator.notes_bytes() > 0) || world.admit_or_begin_trial(header.mode.need_bytes)?;
+    if grows && is_admitted { world.admit_for_now(0) } else { Ok(()) }
+}
+
+/// With no gradient, a job's own points are its trial, and nothing is left to judge once they are done.
+pub fn note_own_points_done(world: &mut World) -> Result<()> {
+    if world.is_on_trial() { world.admit_for_now(0) } else { Ok(()) }
 }
 
 /// Builds, and judges the count as `plan` would. Returns whether the job goes on.

@@ -49,6 +49,8 @@ pub struct Attempt {
     fingerprint: [u8; 32],
     /// Where each rank of the adopted commit can be had.
     sources: Arc<Vec<u16>>,
+    /// The commit beside it from which the ranks go on, after a resize.
+    provisional: Option<Commit>,
     /// Why the newest commit is given up, if it is.
     loss: Option<String>,
     resumed_from_round: u64,
@@ -78,6 +80,7 @@ impl Attempt {
             began: now,
             fingerprint: [0; 32],
             sources: Arc::default(),
+            provisional: None,
             loss: None,
             resumed_from_round: 0,
             resumed_from_safe_point: 0,
@@ -187,12 +190,17 @@ impl Attempt {
     ) -> Option<Turn> {
         let config = &*self.config;
         if let Some(error) = works.iter().find_map(|(_, work)| work.crew.failure.clone()) {
+            let refused_request = works.iter().find_map(|(_, work)| work.crew.refused_request.clone());
             return Some(match error.kind {
                 ErrorKind::Budget if self.is_takeover() => {
                     Turn::TooFew(self.layout.members.clone(), "the others have too little memory to take over".into())
                 }
                 ErrorKind::Limit if self.is_takeover() => {
                     Turn::TooFew(self.layout.members.clone(), format!("the others cannot take over: {error}"))
+                }
+                ErrorKind::Budget if refused_request.is_some() => {
+                    directive.refused_request = refused_request;
+                    Turn::Regroup
                 }
                 _ => Turn::End(Err(error)),
             });
@@ -261,26 +269,14 @@ impl Attempt {
                 }
                 self.resume_from(commit, works)
             }
-            Phase::Survey { commit, .. }
+            Phase::Survey { commit, provisional, .. }
                 if works.iter().all(|(_, work)| work.found.as_ref().is_some_and(|found| found.0 == commit)) =>
             {
-                self.judge_survey(commit, works, directive)?
+                self.judge_survey(commit, provisional, works, directive)?
             }
             Phase::Adopt(ref adoption) if have(Stage::Adopted) => {
-                let record = adoption.record;
                 self.has_newcomers = !adoption.newcomers.is_empty();
-                let continued = record.commit.filter(|commit| commit.processes == self.config.processes);
-                self.resumed_from_safe_point = continued.map_or(0, |commit| commit.safe_point);
-                self.resumed_from_round = record.commit.map_or(0, |commit| commit.round);
-                let fruitful = record.commit.map_or(0, |commit| commit.epoch.counter);
-                self.fruitless = self.epoch.counter.saturating_sub(fruitful + 1).try_into().unwrap_or(u32::MAX);
-                let mut round = self.resumed_from_round;
-                // Rounds count from 0 at a new P, and only the solver knows how much of its work it keeps.
-                if let Some(old) = record.commit.filter(|commit| commit.processes != self.config.processes) {
-                    directive.notices.push(format!("resizing from round {round} of {} processes", old.processes));
-                    round = 0;
-                }
-                (directive.progress.round, directive.progress.committed_round) = (round, round);
+                self.start_from(self.provisional.or(adoption.record.commit), directive);
                 Phase::Prepare(self.sources.clone())
             }
             Phase::Prepare(_) if have(Stage::Prepared) && self.has_newcomers => Phase::Enrol,
@@ -294,7 +290,7 @@ impl Attempt {
             }
             Phase::Start(_) if have(Stage::Started) => {
                 (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
-                self.pacer.prices = directive.experience.prices;
+                (self.pacer.prices, directive.refused_request) = (directive.experience.prices, None);
                 if self.is_restart {
                     self.pacer.hurry(directive.failures_in_a_row().max(self.fruitless), directive.experience.respite);
                 }
@@ -305,6 +301,21 @@ impl Attempt {
             }
             _ => return Err(Turn::Stay),
         })
+    }
+
+    fn start_from(&mut self, commit: Option<Commit>, directive: &mut Directive) {
+        let continued = commit.filter(|commit| commit.processes == self.config.processes);
+        self.resumed_from_safe_point = continued.map_or(0, |commit| commit.safe_point);
+        self.resumed_from_round = commit.map_or(0, |commit| commit.round);
+        let fruitful = commit.map_or(0, |commit| commit.epoch.counter);
+        self.fruitless = self.epoch.counter.saturating_sub(fruitful + 1).try_into().unwrap_or(u32::MAX);
+        let mut round = self.resumed_from_round;
+        // Rounds count from 0 at a new P, and only the solver knows how much of its work it keeps.
+        if let Some(old) = commit.filter(|commit| commit.processes != self.config.processes) {
+            directive.notices.push(format!("resizing from round {round} of {} processes", old.processes));
+            round = 0;
+        }
+        (directive.progress.round, directive.progress.committed_round) = (round, round);
     }
 
     /// Only what the members say once they have promised is final, so this is asked again then.
@@ -323,9 +334,11 @@ impl Attempt {
 
     fn resume_from(&self, commit: Option<Commit>, works: &Works<'_>) -> Phase {
         match commit {
-            Some(commit) => {
-                Phase::Survey { commit, absent: if self.config.shared_storage { self.away() } else { Vec::new() } }
-            }
+            Some(commit) => Phase::Survey {
+                commit,
+                provisional: survey::newest_provisional(&self.config, commit, works),
+                absent: if self.config.shared_storage { self.away() } else { Vec::new() },
+            },
             None => self.adopt(None, works),
         }
     }
@@ -334,10 +347,20 @@ impl Attempt {
         Phase::Adopt(Arc::new(recovery::adoption(&self.config, &reports(works), self.epoch, commit, self.fingerprint)))
     }
 
-    fn judge_survey(&mut self, commit: Commit, works: &Works<'_>, directive: &mut Directive) -> Result<Phase, Turn> {
+    fn judge_survey(
+        &mut self,
+        commit: Commit,
+        provisional: Option<Commit>,
+        works: &Works<'_>,
+        directive: &mut Directive,
+    ) -> Result<Phase, Turn> {
         match survey::judge(&self.config, &self.layout, commit, works) {
-            Judgement::Whole { sources, notices } => {
+            Judgement::Whole { mut sources, notices } => {
                 directive.notices.extend(notices);
+                if let Some(more) = provisional.and_then(|new| survey::provisional_sources(commit, new, works)) {
+                    sources.extend(more);
+                    self.provisional = provisional;
+                }
                 self.sources = Arc::new(sources);
                 self.tell_loss(Some(commit), directive);
                 Ok(self.adopt(Some(commit), works))
@@ -431,7 +454,9 @@ impl Attempt {
         }
         commits.committed = commits.proposed;
         if let Some(point) = commits.committed {
-            commits.is_count = works.iter().any(|(_, work)| point.safe_point <= work.crew.trial_until);
+            commits.is_count = works
+                .iter()
+                .any(|(_, work)| point.safe_point <= work.crew.trial_until.max(work.crew.provisional_until));
             directive.experience.has_committed = true;
             // A solver with safe points of its own may commit the state that it has resumed from.
             let has_steps = works.iter().any(|(_, work)| work.crew.has_steps);
@@ -453,6 +478,7 @@ impl Attempt {
                 let message = format!("one rank {}", uneven_safe_points(point.safe_point, point.round, other.round));
                 return Err(Error::new(ErrorKind::Failed, message));
             }
+            commits.provisional_until = works.iter().map(|(_, work)| work.crew.provisional_until).max().unwrap_or(0);
             commits.proposed = Some(point);
         }
         Ok(())

@@ -4,7 +4,7 @@ use crate::protocol::Config;
 use crate::protocol::layout::Layout;
 use crate::protocol::message::{Report, Work};
 use crate::protocol::recovery;
-use crate::store::Commit;
+use crate::store::{Commit, number_beside};
 use crate::{Error, ErrorKind};
 
 /// How many damaged files a message names.
@@ -69,6 +69,18 @@ pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report
         return Judgement::End(recovery::loss(&what));
     }
     Judgement::GoBack { what, older: next_to_try(commit, &missing, works) }
+}
+
+/// The newest provisional commit at this launch's P that any member knows to stand beside `old`.
+pub fn newest_provisional(config: &Config, old: Commit, works: &[(&Report, &Work)]) -> Option<Commit> {
+    let known = works.iter().filter_map(|(report, _)| report.standing.provisional);
+    known.filter(|one| one.old == old && one.new.processes == config.processes).map(|one| one.new).max()
+}
+
+/// A machine that holds it for each rank of a provisional commit, if all are whole.
+pub fn provisional_sources(old: Commit, provisional: Commit, works: &[(&Report, &Work)]) -> Option<Vec<u16>> {
+    let both = Commit { processes: number_beside(old, provisional.processes), ..old };
+    Some(recovery::sources(both, works).ok()?.split_off(old.processes as usize))
 }
 
 /// The newest earlier commit that could be whole: one at which some machine has a missing rank, or one of another P,

@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::lines::{Ahead, Ticket};
 use super::{Place, Server, evaluated};
 use crate::display::{Evaluation, operator_name, say};
-use crate::error::{failed, usage};
+use crate::error::{budget, failed, usage};
 
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -80,6 +80,9 @@ impl Server {
                     self.replies().settle(answer(steps, found), line.ticket)
                 }
                 Ok(pauli::Reply::Overflow) => self.replies().settle(super::Reply::overflow(), line.ticket),
+                Ok(pauli::Reply::TooLarge(cause)) => {
+                    self.replies().settle(super::Reply::too_large(line.ticket.number, &cause), line.ticket)
+                }
                 Ok(pauli::Reply::Place(steps)) => {
                     self.replies().steps = steps;
                     self.replies().settle(super::Reply::Afresh(Reply::Place { steps }), line.ticket)
@@ -113,6 +116,7 @@ impl Server {
             // The reply that is missing makes the verdict.
             Broken::Ended => self.replies().queue.push_back((Place::Open(evaluated), Ticket::default())),
             Broken::Unreadable => _ = self.replies().broken.get_or_insert(failed(broken.to_string())),
+            Broken::TooLarge(cause) => _ = self.replies().broken.get_or_insert(budget(cause)),
         }
         Ok(())
     }

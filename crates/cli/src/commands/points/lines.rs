@@ -21,6 +21,8 @@ pub struct Line {
 pub struct Ticket {
     /// From 1.
     pub number: usize,
+    /// The hash of its request, if its answer is to be kept.
+    pub request: Option<blake3::Hash>,
     _share: Option<Share>,
 }
 
@@ -62,7 +64,8 @@ impl Lines {
             let mut text = Vec::new();
             self.count += 1;
             let bytes = self.input.by_ref().take(FILE_BYTES + 1).read_until(b'\n', &mut text)?;
-            let ticket = Ticket { number: self.count, _share: self.feed.as_ref().map(|feed| feed.share(bytes)) };
+            let ticket =
+                Ticket { number: self.count, request: None, _share: self.feed.as_ref().map(|feed| feed.share(bytes)) };
             match bytes as u64 {
                 0 => return Ok(None),
                 1..=FILE_BYTES => text.truncate(text.trim_ascii_end().len()),

@@ -7,6 +7,7 @@ use hashferry_workloads::job::JobError;
 use serde::Serialize;
 
 use super::afresh;
+use super::kept::KeptAnswers;
 use super::lines::Ticket;
 use crate::display::{Evaluation, json, print, say};
 use crate::error::{Error, ErrorKind, Result, failed, usage};
@@ -35,18 +36,37 @@ pub enum Reply {
     Failure {
         error: String,
     },
+    /// The same, and more memory would help.
+    TooLarge {
+        error: String,
+        out_of_memory: bool,
+    },
 }
 
+/// Turns what the ranks say into a reply.
+pub type Reader = fn(&[u8]) -> postcard::Result<Reply>;
+
 impl Reply {
+    pub fn read(reader: Reader, answer: &[u8]) -> Self {
+        reader(answer)
+            .unwrap_or_else(|error| Self::Failure { error: format!("rank 0 gave no readable answer: {error}") })
+    }
+
     pub fn overflow() -> Self {
         Self::Failure { error: "the answer overflowed: it does not fit in a 64-bit float".into() }
+    }
+
+    pub fn too_large(line: usize, cause: &str) -> Self {
+        // The rest is advice for a job that has stopped.
+        let cause = cause.split("; ").next().unwrap_or(cause);
+        Self::TooLarge { error: format!("line {line}: it does not fit in memory: {cause}"), out_of_memory: true }
     }
 }
 
 /// A line's place among the replies.
 pub enum Place {
     /// The ranks have yet to answer, and this will read what they say.
-    Open(fn(&[u8]) -> postcard::Result<Reply>),
+    Open(Reader),
     Settled(Reply),
 }
 
@@ -57,6 +77,10 @@ pub struct Replies {
     pub queue: VecDeque<(Place, Ticket)>,
     /// Takes the ranks' answers in a job with no gradient, which waits for each.
     pub dialogue: Option<Sender<Vec<u8>>>,
+    /// The answers to a regular file, in a job with a gradient.
+    pub kept: Option<KeptAnswers>,
+    /// The last line that the ranks were asked has outgrown the budget.
+    pub was_too_large: bool,
     /// Why no more points are taken, if that is not the end of the input.
     pub broken: Option<Error>,
     /// Why a reply could not be printed. No later one is, and the job stops.
@@ -95,15 +119,22 @@ impl Replies {
         self.print_settled();
     }
 
-    /// Takes the ranks' answer to the oldest line that waits for one.
-    pub fn settle_oldest(&mut self, answer: &[u8]) {
+    pub fn awaits_ranks(&self) -> bool {
+        self.queue.iter().any(|(place, _)| matches!(place, Place::Open(_)))
+    }
+
+    /// Takes the ranks' answer to the oldest line that waits for one, or else what ran out.
+    pub fn settle_oldest(&mut self, answer: std::result::Result<&[u8], &str>) {
         let open = |(index, (place, ticket)): (usize, &(Place, Ticket))| match place {
-            Place::Open(read) => Some((index, *read, ticket.number)),
+            Place::Open(read) => Some((index, *read, ticket.number, ticket.request)),
             Place::Settled(_) => None,
         };
-        let Some((index, read, number)) = self.queue.iter().enumerate().find_map(open) else { return };
-        let unreadable = |error| Reply::Failure { error: format!("rank 0 gave no readable answer: {error}") };
-        let reply = read(answer).unwrap_or_else(unreadable);
+        let Some((index, read, number, request)) = self.queue.iter().enumerate().find_map(open) else { return };
+        if let (Some(kept), Some(request), Ok(answer)) = (&mut self.kept, request, answer) {
+            kept.keep(request, answer);
+        }
+        let reply = answer.map_or_else(|cause| Reply::too_large(number, cause), |answer| Reply::read(read, answer));
+        self.was_too_large = answer.is_err();
         self.count_if_bad(&reply, number);
         self.queue[index].0 = Place::Settled(reply);
     }
@@ -116,6 +147,7 @@ impl Replies {
         let mistake = match reply {
             Reply::Refusal { error } => usage(error),
             Reply::Failure { error } => failed(format!("line {number}: {error}")),
+            Reply::TooLarge { error, .. } => failed(error),
             _ => return,
         };
         // Its reply waits for the build, which may be long.
@@ -147,10 +179,11 @@ impl Replies {
         if error.kind != ErrorKind::Resumable || error.message.is_empty() {
             return error;
         }
+        let is_kept = self.kept.as_ref().is_some_and(KeptAnswers::is_complete);
         let Self { steps, last_line, .. } = self;
         if *steps > 0 && !self.is_file {
             error.message += &format!("; to grow on from the last reply, begin the input with {{\"steps\": {steps}}}");
-        } else if *last_line > 0 && self.is_file && self.dialogue.is_none() {
+        } else if *last_line > 0 && self.is_file && self.dialogue.is_none() && !is_kept {
             error.message += &format!(
                 "; the points up to line {last_line} have their replies, and would be evaluated again, unlike those in \
                  \"evaluate_at\""

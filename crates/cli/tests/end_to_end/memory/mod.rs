@@ -3,6 +3,7 @@
 mod accepted;
 mod falling;
 mod jobs;
+mod lines;
 mod machine;
 mod parameters;
 mod routing;

@@ -19,6 +19,9 @@ pub enum Broken {
     /// The notes or a report do not decode.
     #[error("rank 0 gave no readable answer")]
     Unreadable,
+    /// An order has outgrown the budget. Within a line, that costs only the line.
+    #[error("{0}")]
+    TooLarge(String),
 }
 
 /// The job as its folder has it.
@@ -41,6 +44,8 @@ pub enum Reply {
     Place(usize),
     /// To a step whose answer does not fit in a float. It is not added.
     Overflow,
+    /// To a point or a step that has outgrown the budget, with what ran out. Such a step is not added.
+    TooLarge(String),
     /// To a bad line.
     Refusal(JobError),
 }
@@ -84,6 +89,11 @@ pub struct Dialogue<'a> {
 }
 
 impl<'a> Dialogue<'a> {
+    /// What stands for rank 0's answer to a request that has outgrown the budget.
+    pub fn too_large(cause: String) -> Vec<u8> {
+        postcard::to_stdvec(&Report::TooLarge(cause)).expect("plain data serialises")
+    }
+
     /// Takes up the steps that the job's commit holds. Its operator is then that of their circuit, at `parameters`.
     pub fn begin(job: PauliJob, input: Input, ask: Ask<'a>) -> Result<(Self, Standing), Broken> {
         let (point, notes) = (job.parameters.clone(), Notes::default());
@@ -129,6 +139,7 @@ impl<'a> Dialogue<'a> {
         match reply {
             Ok(reply) => Ok(reply),
             Err(Stop::Refused(error)) => Ok(Reply::Refusal(error)),
+            Err(Stop::Broken(Broken::TooLarge(cause))) => Ok(Reply::TooLarge(cause)),
             Err(Stop::Broken(broken)) => Err(broken),
         }
     }
@@ -179,8 +190,19 @@ impl<'a> Dialogue<'a> {
             self.grown.sizes_with(steps, &step)?;
             return Ok(Reply::Overflow);
         }
-        let number =
-            self.place.of_step(&self.grown, &step).inspect_err(|why| self.place = Place::Unknown(why.clone()))?;
+        let number = self.place.of_step(&self.grown, &step).inspect_err(|why| {
+            if !matches!(self.place, Place::Before(_)) {
+                self.place = Place::Unknown(why.clone());
+            }
+        })?;
+        let reply = self.take_step(number, step, next);
+        if matches!(reply, Err(Stop::Broken(Broken::TooLarge(_)))) {
+            self.place = Place::Before(number - 1);
+        }
+        reply
+    }
+
+    fn take_step(&mut self, number: usize, step: Step, next: Option<&[u8]>) -> Result<Reply, Stop> {
         let point = self.grown.job().parameters.clone();
         let found = if number > self.grown.count() {
             self.grown.push(step)?;
@@ -289,6 +311,9 @@ impl<'a> Dialogue<'a> {
     fn order(&mut self, point: &[f64], order: &Order) -> Result<Report, Broken> {
         let growth = postcard::to_stdvec(order).expect("plain data serialises");
         let report = (self.ask)(Request::encode(point, &growth)).ok_or(Broken::Ended)?;
-        postcard::from_bytes(&report).map_err(|_| Broken::Unreadable)
+        match postcard::from_bytes(&report).map_err(|_| Broken::Unreadable)? {
+            Report::TooLarge(cause) => Err(Broken::TooLarge(cause)),
+            report => Ok(report),
+        }
     }
 }

@@ -79,4 +79,6 @@ pub enum Report {
     Elsewhere(Option<u64>),
     /// There is no such operator, or nothing has been read since the last restart.
     Missing,
+    /// From the launcher itself: the order has outgrown the budget, and the ranks are back at their last commit.
+    TooLarge(String),
 }

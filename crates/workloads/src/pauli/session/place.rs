@@ -59,6 +59,8 @@ pub enum Place {
     Unsaid,
     /// After so many steps.
     After(usize),
+    /// The same, and the next step did not fit in memory. Later steps may be meant to follow that one.
+    Before(usize),
     /// Every line is refused, and this is why.
     Unknown(String),
 }
@@ -96,7 +98,7 @@ impl Place {
     pub fn of_point(&self, grown: &Grown) -> Result<usize, String> {
         match self {
             Self::Unsaid => Ok(grown.count()),
-            Self::After(steps) => Ok(*steps),
+            Self::After(steps) | Self::Before(steps) => Ok(*steps),
             Self::Unknown(why) => Err(why.clone()),
         }
     }
@@ -110,6 +112,10 @@ impl Place {
                 Err(refusal(count, &format!("these are not the gates of step {}", steps + 1)))
             }
             Self::After(steps) => Ok(steps + 1),
+            Self::Before(steps) => Err(format!(
+                "step {} did not fit in memory; first send {{\"steps\": {steps}}} to grow on without it",
+                steps + 1
+            )),
             Self::Unknown(ref why) => Err(why.clone()),
         }
     }

@@ -9,6 +9,7 @@ use crate::pauli::afresh::Reader;
 use crate::pauli::operator::Draft;
 use crate::pauli::requests::{Request, next_request};
 use crate::pauli::results::{Findings, publish};
+use crate::pauli::sizing::note_own_points_done;
 use crate::pauli::strings::Strings;
 
 pub struct Servant<'a> {
@@ -30,13 +31,15 @@ pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>
     let mut propagator = servant.propagator;
     let counts =
         propagator.read_notes(world, propagator.notes_bytes().saturating_sub(COUNTS_BYTES as u64), COUNTS_BYTES)?;
+    note_own_points_done(world)?;
     propagator.commit(world)?;
     let [terms, pairs] = last_counts(counts.try_into().unwrap_or_default());
     publish(world, Summary { terms, pairs, seconds: 0.0 }, Findings::default())
 }
 
 impl<'a> Servant<'a> {
-    pub fn new(reader: &'a Reader, propagator: Propagator<Strings>) -> Self {
+    pub fn new(reader: &'a Reader, mut propagator: Propagator<Strings>) -> Self {
+        propagator.begin_serving();
         Self { reader, propagator, unkept: None }
     }
 
@@ -92,6 +95,7 @@ impl<'a> Servant<'a> {
         let (Propagation { value, dropped, values, sums, terms, pairs, .. }, (draft, operator)) =
             (propagation, draft.unzip());
         self.unkept = Some(draft);
+        note_own_points_done(world)?;
         let found = Found { value, dropped, values, slopes: sums, terms, pairs, operator };
         Ok(Report::Read { found, notes_bytes: self.propagator.notes_bytes() })
     }

@@ -1,0 +1,111 @@
+//! A job's own points are its start-up. A later line that outgrows the budget gets an error, and the job serves on.
+
+use serde_json::{Value, json};
+
+use crate::support::Scratch;
+
+const SMALL: [f64; 2] = [0.1, 0.5];
+const LARGE: [f64; 2] = [0.8, 0.8];
+const BUDGET: &str = "--memory 10MiB";
+
+/// Steps of a kicked ring, whose size grows quickly with the first of its two angles.
+fn steps(count: usize, angle: impl Fn(usize) -> (&'static str, Value)) -> Vec<Value> {
+    let gate = |pauli: String, (field, value): (&str, Value)| json!({"pauli": pauli, field: value});
+    let kicks = (0..16).map(|qubit| gate(format!("X{qubit}"), angle(0)));
+    let step: Vec<_> =
+        kicks.chain((0..16).map(|qubit| gate(format!("Z{qubit} Z{}", (qubit + 1) % 16), angle(1)))).collect();
+    step.iter().cycle().take(count * step.len()).cloned().collect()
+}
+
+fn ring(fields: Value) -> Scratch {
+    let scratch = Scratch::new();
+    let job = json!({
+        "kind": "pauli", "qubits": 16, "observable": [{"pauli": "Z0", "coefficient": 1}],
+        "gates": steps(9, |parameter| ("parameter", json!(parameter))), "preparation": [],
+        "parameters": SMALL, "min_coefficient": 1e-6,
+    });
+    scratch.write("ring.json", job.to_string());
+    scratch.vary("ring.json", "job.json", fields);
+    scratch
+}
+
+/// The replies, without the first line and the result. No attempt may count as a failure.
+fn serve(scratch: &Scratch, options: &str, lines: &[Value]) -> Vec<Value> {
+    scratch.write("lines", lines.iter().map(|line| format!("{line}\n")).collect::<String>());
+    let done = scratch.run(&format!("solve job.json -n 2 --points lines --max-restarts 0 {options}")).expect(0, &[]);
+    let replies: Vec<Value> = done.stdout.lines().skip(1).map(|line| line.parse().unwrap()).collect();
+    assert_eq!(replies.len(), lines.len(), "{}", done.stdout);
+    replies
+}
+
+#[track_caller]
+fn assert_too_large(reply: &Value, line: usize) {
+    let is_named =
+        reply["error"].as_str().is_some_and(|text| text.starts_with(&format!("line {line}: it does not fit")));
+    assert!(is_named && reply["out_of_memory"] == true, "{reply}");
+}
+
+#[test]
+fn a_build_that_does_not_fit_leaves_the_job_with_the_one_that_it_had() {
+    let scratch = ring(json!({}));
+    let (point, near, far) = (json!([0.11, 0.4]), json!({"build": [0.12, 0.5]}), json!({"build": LARGE}));
+    let wanted = serve(&scratch, "--no-commit", &[point.clone(), near.clone(), point.clone()]);
+    assert_ne!(wanted[0], wanted[2]);
+    let lines = [&far, &point, &near, &far, &point].map(Value::clone);
+    // With frequent commits, part of the build that fails has replaced the last one.
+    for options in ["", "--commit-every 1 --machines 2", "--no-commit"] {
+        let replies = serve(&scratch, &format!("{BUDGET} {options}"), &lines);
+        assert_too_large(&replies[0], 1);
+        assert_too_large(&replies[3], 4);
+        assert_eq!([&replies[1], &replies[2], &replies[4]], [&wanted[0], &wanted[1], &wanted[2]], "{options}");
+    }
+}
+
+#[test]
+fn a_point_that_does_not_fit_afresh_costs_only_its_own_answer() {
+    for fields in [json!({"check": true}), json!({"gradient": false})] {
+        let (scratch, point) = (ring(fields), json!([0.11, 0.4]));
+        let wanted = serve(&scratch, "--no-commit", std::slice::from_ref(&point));
+        let replies = serve(&scratch, &format!("{BUDGET} --commit-every 1"), &[json!(LARGE), point]);
+        assert_too_large(&replies[0], 1);
+        assert_eq!(replies[1], wanted[0]);
+    }
+}
+
+#[test]
+fn a_step_that_does_not_fit_is_not_added_and_no_later_one_takes_its_place_unasked() {
+    let scratch = ring(json!({"gradient": false}));
+    let step = |count, angle: f64| json!({"grow": steps(count, |_| ("angle", json!(angle)))});
+    let (small, large) = (step(1, 0.01), step(9, 0.8));
+    let wanted = serve(&scratch, "--no-commit", &[small.clone(), small.clone()]);
+    let lines = [&small, &large, &small, &json!(SMALL), &json!({"steps": 1}), &small].map(Value::clone);
+    let replies = serve(&scratch, &format!("{BUDGET} --dir state"), &lines);
+    assert_too_large(&replies[1], 2);
+    assert!(replies[2]["error"].as_str().unwrap().contains(r#"first send {"steps": 1}"#), "{}", replies[2]);
+    assert_eq!([&replies[0], &replies[3], &replies[5]], [&wanted[0], &wanted[0], &wanted[1]]);
+}
+
+#[test]
+fn a_job_with_no_gradient_reports_no_committed_round_until_its_own_points_have_fitted() {
+    for (fields, options) in [(json!({"evaluate_at": [LARGE]}), ""), (json!({"parameters": LARGE}), "--points none")] {
+        let scratch = ring(fields);
+        scratch.vary("job.json", "job.json", json!({"gradient": false}));
+        scratch.write("none", "");
+        let refused = scratch.run(&format!("solve job.json -n 2 --commit-every 2 {BUDGET} {options}"));
+        let refused = refused.expect(3, &["count saved", "does not fit in memory"]);
+        assert!(!refused.stderr.contains("committed round") && refused.stdout.is_empty(), "{refused:?}");
+    }
+}
+
+#[test]
+fn another_build_in_the_folder_does_not_stop_a_job_that_fits() {
+    let scratch = ring(json!({}));
+    let solve = format!("solve job.json -n 2 --dir state {BUDGET}");
+    let (first, point) = (scratch.json(&solve), [json!(SMALL)]);
+    let far = [json!({"build": [0.7, 0.6]})];
+    assert_too_large(&serve(&scratch, BUDGET, &[far[0].clone(), point[0].clone()])[0], 1);
+    serve(&scratch, "--dir state", &far);
+    assert_eq!(scratch.json(&solve)["evaluations"], first["evaluations"]);
+    serve(&scratch, "--dir state", &far);
+    assert_eq!(serve(&scratch, &format!("--dir state {BUDGET}"), &point)[0], first["evaluations"][0]);
+}
