@@ -11,8 +11,9 @@ votes for a cut before its index has it, so no commit is touched. An agent that 
 link keeps its end, which may be part of another folder's commit.
 
 **What failed.** At first a launch that had no room for its claim swept the folder without one, after 3 s of silence. A model that tested the fix paused a running launch for that
-long, and the other deleted its cut in flight. Now only the holder of a folder sweeps it. So if a launch is killed on a disk too full for an empty file, the user must free some room.
+long, and the other deleted its cut in flight. Now only the holder of a folder sweeps it. That left a launch which was killed on a disk too full for an empty file unable to resume. Its successor now renames the void claim
+to its own, which takes no room, and then sweeps as the holder.
 
 **Cost.** One more reading of the index in each attempt.
 
-**Test.** `what_no_index_names_is_freed_before_an_attempt_writes`, in `crates/agent/src/store/tests.rs`.
+**Tests.** `a_launch_that_was_killed_with_no_room_for_an_empty_file_frees_its_garbage`, in `crates/cli/tests/end_to_end/faults/disks.rs`, and `what_no_index_names_is_freed_before_an_attempt_writes`, in `crates/agent/src/store/tests.rs`.

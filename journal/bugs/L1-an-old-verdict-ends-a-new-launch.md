@@ -19,8 +19,8 @@ Hosts are started one by one, so a launch has no name that all could know. But e
 leader has heard, and an agent obeys only if it is listed, or has been in an attempt with that leader. The news of an attempt is told on the same
 terms. An agent that has taken part in a run follows no leader of another.
 
-A launch that is refused before any attempt still ends the agents that come too late to be heard, if they have had no attempt either. So such a refusal
-can still reach the next launch through a frozen host. It is never a result.
+A launch that is refused before any attempt still ends the agents that come too late to be heard, if they have had no attempt either. At first such a refusal
+could reach the next launch through a frozen host. Now an agent that has slept passes it on in that form only over links from before its sleep. One whose clock stood still, as in some paused virtual machines, cannot know.
 
 ## What it cost
 
@@ -29,4 +29,4 @@ A new launch that is still gathering may follow the dead leader for up to one `-
 
 ## The tests
 
-`the_last_words_of_an_earlier_launch_mean_nothing_to_this_one` in `simulation/votes.rs`.
+`the_last_words_of_an_earlier_launch_mean_nothing_to_this_one` and `a_host_that_slept_through_a_refusal_does_not_hand_it_to_the_next_launch`, in `simulation/votes.rs`.

@@ -20,7 +20,7 @@ each other before any promise. Two clash if their runs differ, or if the newer o
 have been reported. The second test finds a copy of a run that has gone on by itself, which has the same name. For its sake the line is no longer cut
 when all machines meet.
 
-A launch with a clash exits with 2, names the folders and changes none. A running job turns the one host away, and heeds none of its errors or counters.
+A launch with a clash exits with 2, and names the folders. Each keeps what it holds, though a reordered host has renamed its own by then. A running job turns the one host away, and heeds none of its errors or counters.
 Another run's folder that has no commit counts as empty.
 
 A folder of an earlier release gets a name at its first attempt. The name binds only once a commit was made under it, since an attempt that was cut

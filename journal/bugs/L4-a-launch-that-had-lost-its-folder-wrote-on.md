@@ -19,8 +19,11 @@ SMB, would not fence it.
 
 **Cost.** Two `stat` calls and an `open` for each check, about six checks a commit. On NFS each `open` is a round trip. A launch on a network disk copies 8 KiB and syncs twice more.
 
-**Limit.** An heir removes the files of an inherited folder by name. If it is suspended for a whole lease between a check and one `unlink`, and a launch on more machines has
-refilled that folder by then, that one file goes. A running agent puts its index or data file back. No real NFS or Lustre was tried.
+**A later repair.** An heir still removed the files of an inherited folder by name. If it was suspended for a whole lease between a check and one `unlink`, a file of the next launch
+went. It now moves each file into a bin first, a folder that bears its launch's name and is made before the check. A successor removes the bin with the drafts, so a late move fails. That costs three more calls a file, once
+(`an_heir_that_was_about_to_remove_a_file_cannot_once_its_folder_is_taken`).
+
+**Limit.** No real NFS or Lustre was tried.
 
 **Tests.** `a_launch_whose_folder_was_deleted_leaves_the_next_one_alone` and `a_second_launch_is_kept_out_though_the_lock_files_are_purged`, in
 `crates/cli/tests/end_to_end/platform/locks.rs`, and `changes_that_were_under_way_do_not_reach_a_successor` in `fence.rs`.

@@ -17,11 +17,11 @@ use crate::bounds::{UNFORESEEN_CUT_BYTES, open_files_needed};
 use crate::launcher_messages::ToLauncher;
 use crate::net::{Copier, Endpoint, Routes};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
-use crate::ranks::{Crew, News, RankListener, Tally, Teardown, Terms};
+use crate::ranks::{Crew, DiskWaits, News, RankListener, Tally, Teardown, Terms};
 use crate::site::Site;
 use crate::store::{Epoch, Inventory, Store};
 use crate::trace::Trace;
-use crate::{Error, ErrorKind, Event, system};
+use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
 
 pub const RANK_LISTENER_TOKEN: usize = 0;
 
@@ -30,6 +30,7 @@ pub struct Attempt {
     pub layout: Arc<Layout>,
     pub crew: Crew,
     pub tally: Tally,
+    disk_waits: DiskWaits,
     pub copier: Arc<Copier>,
     /// What other machines may fetch, until all have.
     pub inventory: Arc<Inventory>,
@@ -89,7 +90,8 @@ impl Attempt {
         let inbox = fixtures.inbox.clone();
         let copier = Copier::new(endpoint.clone(), epoch, config.beat(), move |news| inbox.send(news.into()));
         let routes = Routes::new(endpoint.clone(), routers);
-        Ok(Self { epoch, layout, crew, tally, copier, inventory: Arc::default(), store: None, routes })
+        let (disk_waits, inventory) = Default::default();
+        Ok(Self { epoch, layout, crew, tally, disk_waits, copier, inventory, store: None, routes })
     }
 
     pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, view: &mut CrewView) {
@@ -179,9 +181,19 @@ impl Attempt {
         if is_beat {
             self.routes.look();
             self.tally.look(&self.crew, view, now);
+            view.stopped = view.stopped.take().or_else(|| self.stalled_rank(&fixtures.site, view, now));
         }
         // After a failure, cuts may come before the first beat.
         view.lacks_disk = self.crew.is_building() && !self.has_room_to_spare(fixtures, view);
+    }
+
+    fn stalled_rank(&mut self, site: &Site, view: &CrewView, now: Duration) -> Option<(Culprit, Duration)> {
+        let timeout = site.launch.timeout;
+        let (rank, path, age) = self.disk_waits.look(&self.crew, now).filter(|(.., age)| *age >= timeout)?;
+        let file = path.map_or(String::new(), |path| format!(", on {}", path.display()));
+        let detail = format!("a disk has not answered a call of its own for {timeout:?}{file}");
+        let round = view.progress.map_or(0, |progress| progress.round);
+        Some((site.config().culprit(rank, site.machine, round, Fault::Stalled, detail), age))
     }
 
     /// Whether the folder would take at most half of its share of the disk after an ordinary cut.

@@ -15,6 +15,7 @@ use crate::bounds::{FLUSH_INTERVAL, FREE_SPACE_INTERVAL, stop_patience};
 use crate::launcher_messages::ToLauncher;
 use crate::lock::{self, Lock};
 use crate::mailbox::Mailbox;
+use crate::renumber::NewerFolder;
 use crate::site::Site;
 use crate::sources::{Guard, GuardSettings, Watch};
 use crate::store::{Disk, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, sweep};
@@ -47,14 +48,20 @@ impl DiskThread {
         let (site, outbox) = (&fixtures.site, fixtures.outbox.clone());
         let _watch = DiskWatch::over(site.dir.as_deref(), site.launch.timeout);
         let host = site.hosts[usize::from(site.machine)].clone();
+        let turn = renumber::take_turn(site);
         let renumbered = renumber::reclaim_folder(site)?;
         let lock =
             site.dir.as_deref().map(|dir| lock::parts(dir, site.machine, site.hosts.len() as u16)).transpose()?;
+        drop(turn);
         let disk = lock.as_ref().map_or(Arc::new(NoDisk) as Arc<dyn Disk>, Lock::disk);
         let folder =
             Folder::new(disk, site.dir.as_deref().unwrap_or(Path::new("")), site.machine, site.launch.identity);
         let (mut runner, damage) =
             JobRunner::open(folder.clone(), site.machine, site.hosts.len() as u16, fixtures.written_bytes.clone())?;
+        // A launch that was killed could not free what had filled the disk.
+        if lock.as_ref().is_some_and(Lock::is_cramped) {
+            sweep(&folder)?;
+        }
         if site.has_committed {
             runner.expect_history();
         }
@@ -78,6 +85,7 @@ impl DiskThread {
             tell: Box::new(move |what| _ = outbox.send(ToLauncher::Event(Event::Notice(format!("on {host}, {what}"))))),
             note_host: Box::new(renumber::note_host(site)),
             not_shared: not_shared_warning(site),
+            newer_folder: NewerFolder::beside(site)?,
             free_bytes: site.dir.is_some().then(|| fixtures.free_bytes.clone()),
             folder_bytes: Arc::default(),
             next_look: Instant::now(),
@@ -130,6 +138,7 @@ struct Worker {
     tell: Box<dyn Fn(String) + Send>,
     note_host: Box<dyn Fn() + Send>,
     not_shared: Option<String>,
+    newer_folder: Option<NewerFolder>,
     /// `None` if nothing is stored.
     free_bytes: Option<Arc<AtomicU64>>,
     folder_bytes: Arc<AtomicU64>,
@@ -158,6 +167,7 @@ impl Worker {
     fn execute(&mut self, epoch: Epoch, job: Job) -> io::Result<()> {
         self.epoch = epoch;
         let refusal = self.folder.counted(|| self.guard.before(&job, &self.runner.standing()))?;
+        let refusal = refusal.or_else(|| self.newer_folder.as_ref()?.refuse(&job));
         if self.pass_on(refusal) {
             return Ok(());
         }

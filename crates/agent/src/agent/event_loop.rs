@@ -289,7 +289,7 @@ impl<'a> Agent<'a> {
 
     fn receive(&mut self, arrival: Arrival, now: Duration) {
         match arrival {
-            Arrival::Up(machine) => self.node.link_up(machine),
+            Arrival::Up(machine) => self.node.link_up(machine, now),
             Arrival::Down(machine) => self.node.link_down(machine),
             Arrival::Gossip(from, gossip) => self.node.hear(from, gossip, now),
             Arrival::Gone(agent) => self.node.mourn(agent, now),

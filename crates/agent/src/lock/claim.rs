@@ -18,26 +18,34 @@ use crate::{DiskWatch, system};
 
 const PREFIX: &str = "held-by+";
 
-/// Refuses if any claim but our `own` lives, and else removes them, with their launches' drafts. Returns whether any of
-/// those launches may still wake. `is_local` says that the caller holds the folders with `flock` on a local disk.
+/// Refuses if any claim but our `own` lives, and else removes them, with their launches' drafts and bins. Returns whether
+/// any of those may still wake. `is_local` says that the caller holds the folders with `flock` on a local disk.
 pub fn clear(folders: &[PathBuf], own: &[PathBuf], is_local: bool) -> io::Result<bool> {
     let mut rivals = claims_in(folders, is_local)?;
     // Whoever holds no claim may be about to lose the race for the folder, and must leave this host's agents alone.
     rivals.retain(|rival| !(own.contains(&rival.path) || own.is_empty() && rival.is_outlocked));
-    if let Some(rival) = find_living(&mut rivals, LOCK_PATIENCE, LEASE) {
-        return Err(in_use(rival.folder(), &format!(", on {}", rival.field(HOST))));
-    }
-    let remove = |path: &Path| {
-        fs::remove_file(path).or_else(|error| if is_gone(&error) { Ok(()) } else { Err(at(path)(error)) })
-    };
-    for void in &rivals {
-        remove(&void.path)?;
-        let (names, ending) =
-            (RealDisk.list(void.folder()).map_err(at(void.folder()))?, format!(".new-{}", void.field(NONCE)));
-        names.iter().filter(|name| name.ends_with(&ending)).try_for_each(|name| remove(&void.folder().join(name)))?;
-    }
+    refuse_living(&mut rivals)?;
+    rivals.iter().try_for_each(|void| remove(&void.path).and_then(|()| void.remove_drafts()))?;
     let table = process_table();
     Ok(rivals.iter().any(|void| !void.is_known_dead(table.as_deref())))
+}
+
+/// Turns a void claim into the new one `own`, which takes no room. Returns whether there was one.
+pub fn reuse_void(own: &Path, is_local: bool) -> io::Result<bool> {
+    let mut rivals = claims_in(&[own.parent().unwrap_or(own).into()], is_local)?;
+    refuse_living(&mut rivals)?;
+    let Some(void) = rivals.iter().find(|void| fs::rename(&void.path, own).is_ok()) else { return Ok(false) };
+    void.remove_drafts().map(|()| true)
+}
+
+fn refuse_living(rivals: &mut [Claim]) -> io::Result<()> {
+    let living = find_living(rivals, LOCK_PATIENCE, LEASE);
+    living.map_or(Ok(()), |rival| Err(in_use(rival.folder(), &format!(", on {}", rival.field(HOST)))))
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+    removed.or_else(|error| if is_gone(&error) { Ok(()) } else { Err(at(path)(error)) })
 }
 
 pub fn is_any_alive(folders: &[PathBuf], is_local: bool) -> bool {
@@ -101,6 +109,12 @@ impl Claim {
 
     fn folder(&self) -> &Path {
         self.path.parent().unwrap_or(&self.path)
+    }
+
+    fn remove_drafts(&self) -> io::Result<()> {
+        let (folder, ending) = (self.folder(), format!(".new-{}", self.field(NONCE)));
+        let names = RealDisk.list(folder).map_err(at(folder))?;
+        names.iter().filter(|name| name.ends_with(&ending)).try_for_each(|name| remove(&folder.join(name)))
     }
 
     fn is_known_dead(&self, own_table: Option<&str>) -> bool {

@@ -9,8 +9,10 @@
 //! | replacing a file | The draft has this launch's name, and is made before the check. A successor removes it. |
 //! | writing the ledger in place | It is opened before the check. A successor puts a new file in its place. |
 //! | removing or shortening a data file | Only what the stored index does not name goes, through an open descriptor. |
+//! | removing a file of an inherited folder | It is first moved into a bin, which is made and removed like a draft. |
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
@@ -40,12 +42,20 @@ impl FencedDisk {
         self.renewed.lock().expect("no thread panics while it holds the set")
     }
 
+    /// Where a file may be moved for as long as its folder is this launch's, and no longer.
+    fn place_in_bin(&self, file: &Path) -> io::Result<PathBuf> {
+        let bin = file.with_file_name(self.draft_name("bin"));
+        fs::create_dir(&bin).or_else(|error| if bin.is_dir() { Ok(()) } else { Err(error) })?;
+        self.check_beside(file).inspect_err(|_| drop(fs::remove_dir(&bin)))?;
+        Ok(bin.join("file"))
+    }
+
     /// Puts a copy of a ledger in its place, the first time that it is to be written.
     fn renew(&self, path: &Path) -> io::Result<()> {
         if !self.tenure.may_have_old_writer.load(SeqCst) || self.renewed().contains(path) {
             return Ok(());
         }
-        let (bytes, draft) = (std::fs::read(path)?, path.with_file_name(self.draft_name(LEDGER)));
+        let (bytes, draft) = (fs::read(path)?, path.with_file_name(self.draft_name(LEDGER)));
         let copy = self.create(&draft)?;
         copy.write_at(&bytes, 0)?;
         copy.sync()?;
@@ -93,11 +103,14 @@ impl Disk for FencedDisk {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        self.check_beside(path)?;
-        match path.strip_prefix(&self.tenure.path) {
-            Ok(name) => Ok(unlinkat(&self.tenure.folder, name, AtFlags::empty())?),
-            Err(_) => RealDisk.remove(path),
+        if let Ok(name) = path.strip_prefix(&self.tenure.path) {
+            self.check_beside(path)?;
+            return Ok(unlinkat(&self.tenure.folder, name, AtFlags::empty())?);
         }
+        let binned = self.place_in_bin(path)?;
+        let removed = RealDisk.rename(path, &binned).and_then(|()| RealDisk.remove(&binned));
+        let _ = binned.parent().map(fs::remove_dir);
+        removed
     }
 
     fn sync_folder(&self, folder: &Path) -> io::Result<()> {
@@ -119,8 +132,6 @@ impl Disk for FencedDisk {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::super::lease::Lease;
     use super::*;
 
@@ -140,6 +151,24 @@ mod tests {
         disk.rename(&draft, &ledger).unwrap();
         disk.open(&ledger, true).unwrap().write_at(b"new", 0).unwrap();
         assert_eq!(file.bytes().unwrap(), 3);
+    }
+
+    #[test]
+    fn an_heir_that_was_about_to_remove_a_file_cannot_once_its_folder_is_taken() {
+        let (own, inherited) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let lease = Lease::take(own.path(), &[inherited.path().into()], &[], true).unwrap();
+        let (heir, index) = (FencedDisk::new(lease.tenure.clone()), inherited.path().join("index"));
+        let names = || RealDisk.list(inherited.path()).unwrap();
+        let before = names();
+        fs::write(&index, "old").unwrap();
+        heir.remove(&index).unwrap();
+        assert_eq!(names(), before);
+
+        let binned = heir.place_in_bin(&index).unwrap();
+        let _successor = hold(inherited.path());
+        fs::write(&index, "new").unwrap();
+        assert!(RealDisk.rename(&index, &binned).is_err() && heir.remove(&index).is_err());
+        assert_eq!((fs::read(&index).unwrap(), names().len()), (b"new".to_vec(), 2));
     }
 
     /// The first launch is suspended just after its checks. A claim that says "local" is void at once to another such.

@@ -20,10 +20,12 @@ use super::file::LOCK;
 use crate::bounds::LEASE_BEAT;
 use crate::disk_watch::exit_to_resume;
 use crate::mailbox;
-use crate::store::{DiskFile, at};
+use crate::store::{DiskFile, at, is_full};
 
 pub struct Lease {
     pub tenure: Arc<Tenure>,
+    /// The disk had no room for a new claim.
+    pub is_cramped: bool,
     _keeps_it_beating: Sender<()>,
 }
 
@@ -55,8 +57,17 @@ impl Lease {
             is_over: false.into(),
         });
         let (beating, dropped) = channel();
-        let lease = Self { tenure: tenure.clone(), _keeps_it_beating: beating };
-        tenure.claims.iter().try_for_each(|claim| File::create_new(claim).map(drop).map_err(at(claim)))?;
+        let mut lease = Self { tenure: tenure.clone(), is_cramped: false, _keeps_it_beating: beating };
+        for claim in &tenure.claims {
+            match File::create_new(claim) {
+                Err(error) if is_full(&error) && claim::reuse_void(claim, is_local)? => {
+                    lease.is_cramped = true;
+                    // Only an agent's own folder is itself under `flock`.
+                    tenure.may_have_old_writer.fetch_or(*claim != tenure.claims[0], SeqCst);
+                }
+                made => made.map(drop).map_err(at(claim))?,
+            }
+        }
         // A claim that cannot beat would let others in.
         claim::touch(&tenure.claims[0]).map_err(at(&tenure.claims[0]))?;
         mailbox::spawn("lease", move || {

@@ -17,8 +17,8 @@ use std::sync::Arc;
 use std::sync::mpsc::channel;
 
 use fence::FencedDisk;
-pub use file::is_in_use;
-use file::{LOCK, LockedFile};
+use file::LOCK;
+pub use file::{LockedFile, is_in_use};
 use lease::Lease;
 pub use owner::check as check_owner;
 
@@ -33,6 +33,11 @@ pub struct Lock {
 }
 
 impl Lock {
+    /// Whether the disk was too full for an empty file.
+    pub fn is_cramped(&self) -> bool {
+        self.lease.as_ref().is_some_and(|lease| lease.is_cramped)
+    }
+
     /// The disk, for as long as the folder is this launch's.
     pub fn disk(&self) -> Arc<dyn Disk> {
         match &self.lease {

@@ -136,7 +136,8 @@ impl Diagnosis {
                 return Some(Finding::Guilty(culprit.clone(), false));
             }
         }
-        let suspects = [silent, scene.stopped_rank(), scene.cut_pair(self.last_silent), self.absent_rank(scene)];
+        let suspects =
+            [silent, scene.held_rank(Fault::Stopped), scene.cut_pair(self.last_silent), self.absent_rank(scene)];
         if let Some((culprit, age)) = suspects.into_iter().flatten().reduce(|first, next| {
             if first.1 < scene.config.timeout && next.1 >= scene.config.timeout { next } else { first }
         }) {
@@ -161,7 +162,7 @@ impl Diagnosis {
             return Some(Finding::Guilty(scene.deadlock(&knot), true));
         }
         // A long sync on a slow disk looks the same, and a restart would only queue behind it, so this ends no attempt.
-        scene.hung_disk().map(Finding::Suspect)
+        scene.hung_disk().or_else(|| Some(scene.held_rank(Fault::Stalled)?.0)).map(Finding::Suspect)
     }
 
     /// A machine's links fall silent one by one, and until all have, the first of them points to its far end.
@@ -246,9 +247,11 @@ impl Scene<'_> {
         Some(Finding::Guilty(culprit, true))
     }
 
-    fn stopped_rank(&self) -> Option<(Culprit, Duration)> {
+    /// The rank that has been held up in this way for longest.
+    fn held_rank(&self, fault: Fault) -> Option<(Culprit, Duration)> {
         let stopped = self.works.iter().filter_map(|(_, work)| work.crew.stopped.as_ref());
         stopped
+            .filter(|(culprit, _)| culprit.fault == fault)
             .max_by_key(|(_, age)| *age)
             .filter(|(_, age)| *age >= self.config.beat())
             .map(|(culprit, age)| (self.dated(culprit.clone()), *age))

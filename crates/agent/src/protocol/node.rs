@@ -34,6 +34,8 @@ pub struct Node {
     /// The agents said to have ended, and when that was heard.
     gone: BTreeMap<Ident, Duration>,
     links: BTreeSet<u16>,
+    /// Those that have lasted since before this agent last slept, if it has. The others may lead to a later launch.
+    links_from_before_sleep: Option<BTreeSet<u16>>,
     /// When each linked machine was last heard.
     heard: BTreeMap<u16, Duration>,
     is_leader_late: bool,
@@ -61,6 +63,7 @@ impl Node {
             newest_reports: BTreeMap::new(),
             gone: BTreeMap::new(),
             links: BTreeSet::new(),
+            links_from_before_sleep: None,
             heard: BTreeMap::new(),
             is_leader_late: false,
             last_isolated: now,
@@ -140,10 +143,12 @@ impl Node {
         self.member.report.fatal.get_or_insert(error);
     }
 
-    pub fn link_up(&mut self, machine: u16) {
+    pub fn link_up(&mut self, machine: u16, now: Duration) {
+        self.notice_pause(now);
+        self.link_down(machine);
         self.links.insert(machine);
         if self.directive.serial > 0 {
-            self.actions.push(Action::Send(machine, Gossip::Directive(self.directive.clone())));
+            self.send_directive(machine, self.directive.clone());
         }
         if self.leader.is_none() && machine == self.parent.0 {
             self.actions.push(Action::Send(machine, Gossip::Report(self.report.clone())));
@@ -152,6 +157,7 @@ impl Node {
 
     pub fn link_down(&mut self, machine: u16) {
         self.links.remove(&machine);
+        self.links_from_before_sleep.iter_mut().for_each(|links| _ = links.remove(&machine));
     }
 
     /// An agent's process is known to have ended.
@@ -208,7 +214,7 @@ impl Node {
                     self.follow(directive, Some(from));
                 } else if self.directive.serial > 0 {
                     // It need not wait for a beat to learn of a better leader.
-                    self.actions.push(Action::Send(from, Gossip::Directive(self.directive.clone())));
+                    self.send_directive(from, self.directive.clone());
                 }
             }
             Gossip::Report(report) => {
@@ -278,12 +284,22 @@ impl Node {
     }
 
     fn follow(&mut self, directive: Arc<Directive>, from: Option<u16>) {
-        self.flood(&Gossip::Directive(directive.clone()), from);
+        for machine in self.links.clone().into_iter().filter(|machine| Some(*machine) != from) {
+            self.send_directive(machine, directive.clone());
+        }
         if directive.epoch.is_none() || self.member.is_addressed(&directive) {
             self.news.read(&directive, &self.config, self.last_step, &mut self.actions);
         }
         self.member.obey(&directive, &mut self.actions);
         self.directive = directive;
+    }
+
+    fn send_directive(&mut self, machine: u16, mut directive: Arc<Directive>) {
+        let may_be_later_launch = self.links_from_before_sleep.as_ref().is_some_and(|links| !links.contains(&machine));
+        if directive.audience.is_open && may_be_later_launch {
+            Arc::make_mut(&mut directive).audience.is_open = false;
+        }
+        self.actions.push(Action::Send(machine, Gossip::Directive(directive)));
     }
 
     fn send_report(&mut self, is_beat: bool, now: Duration) {
@@ -362,6 +378,9 @@ impl Node {
     fn notice_pause(&mut self, now: Duration) {
         let pause = now - std::mem::replace(&mut self.last_step, now);
         self.leader.iter_mut().for_each(|leader| leader.membership.lapse = leader.membership.lapse.max(pause));
+        if pause > self.config.lull() {
+            self.links_from_before_sleep = Some(self.links.clone());
+        }
         if pause > self.directive.patience(&self.config) / 2 {
             self.parent.1 = now.min(self.parent.1 + pause);
             self.member.forgive_pause(pause, now);

@@ -135,7 +135,8 @@ pub fn check(config: &Config, reports: &[&Report]) -> Result<(), Error> {
         folder.seat.commit().is_some() && strangers.iter().all(|stranger| stranger.seat.machine != folder.seat.machine)
     };
     let others: Vec<_> = census::folders(reports).filter(is_other).collect();
-    let remedy = "No folder was changed. Move away those that are not meant, or give their hosts the right --dir";
+    let remedy =
+        "Each still holds what it did. Move away those that are not meant, or give their hosts the right --dir";
     Err(Error::new(ErrorKind::Usage, format!("{}. {remedy}", explain(config, &strangers, &others, clash))))
 }
 

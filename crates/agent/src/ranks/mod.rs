@@ -1,6 +1,7 @@
 //! The ranks of one machine in one attempt: their processes, sockets, output and board.
 
 mod crew;
+mod disk_waits;
 mod output;
 mod rank_io;
 mod rank_listener;
@@ -13,6 +14,7 @@ mod tests;
 mod watch;
 
 pub use crew::{Crew, Teardown};
+pub use disk_waits::DiskWaits;
 pub use rank_listener::RankListener;
 pub use session::Terms;
 pub use shared::News;

@@ -52,10 +52,10 @@ impl World {
     /// Beyond a full mesh, a buddy need not be a neighbour.
     fn link_to_the_needed(&mut self, machine: u16) {
         let needed: Vec<_> = self.agent(machine).expect("it lives").node.needed().collect();
-        let near = neighbours(machine, self.config.machines());
+        let (near, now) = (neighbours(machine, self.config.machines()), self.now);
         for other in needed.into_iter().filter(|other| !near.contains(other)) {
             for (one, far) in [(machine, other), (other, machine)] {
-                self.agent(one).into_iter().for_each(|agent| agent.node.link_up(far));
+                self.agent(one).into_iter().for_each(|agent| agent.node.link_up(far, now));
             }
         }
     }

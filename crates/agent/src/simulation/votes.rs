@@ -427,6 +427,25 @@ fn the_last_words_of_an_earlier_launch_mean_nothing_to_this_one() {
     assert_eq!(world.succeed(None).resumed_from_round, 0);
 }
 
+#[test]
+fn a_host_that_slept_through_a_refusal_does_not_hand_it_to_the_next_launch() {
+    // Machine 2 freezes as the launch is refused, and the verdict waits in its socket.
+    let mut world = World::new(1, 3, 6, Pace::EveryRounds(1));
+    world.boot_these(&[0, 2]);
+    world.wait(millis(100)).unwrap();
+    world.pause(2, 3 * TIMEOUT);
+    world.agent(0).unwrap().node.fail(crate::Error::new(ErrorKind::Usage, "a mistake"));
+    world.wait(2 * TIMEOUT).unwrap();
+    assert!(matches!(std::mem::take(&mut world.endings)[..], [(0, _)]));
+
+    world.boot(1);
+    let woken = world.agent(2).unwrap().paused_until;
+    world.run_until(woken - world.now - millis(1), |_| false).unwrap();
+    world.agent(2).unwrap().node.link_up(1, woken);
+    world.wait(TIMEOUT).unwrap();
+    assert!(matches!(world.endings[..], [(2, _)]), "{:?}", world.endings);
+}
+
 /// Machines fail and disks are exchanged at random. Between two attempts on all machines, one disk may be lost, go
 /// back to a snapshot, give way to one that was replaced, or be another run's. No reported commit may be undone.
 fn run_exchanges(seed: u64) -> Checked {

@@ -176,7 +176,7 @@ impl World {
         let (config, life) = (Arc::new(Config { machine, ..self.config.clone() }), self.rng.u64(..));
         let mut node = Node::new(config, life, runner.standing(), None, self.now);
         for other in crate::protocol::neighbours(machine, self.config.machines()) {
-            node.link_up(other);
+            node.link_up(other, self.now);
         }
         let (ident, jobs) = (Ident { machine, life }, VecDeque::new());
         let agent = Agent {

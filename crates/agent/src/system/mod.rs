@@ -1,6 +1,7 @@
 //! What the agent asks of Linux about processes and memory.
 
 mod cgroup;
+mod file_call;
 mod heap;
 mod limits;
 mod lookup;
@@ -14,6 +15,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
 pub use cgroup::is_frozen;
+pub use file_call::{FileCall, file_call};
 pub use heap::keep_freed_memory;
 pub use limits::{blame, limit_behind};
 pub use lookup::addresses_of;

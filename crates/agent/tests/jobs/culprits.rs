@@ -14,6 +14,7 @@ crate::tests![
     a_suspended_rank_is_named_also_in_the_folder,
     the_others_take_over_from_a_frozen_machine,
     a_busy_rank_is_no_fault,
+    a_rank_that_a_disk_holds_up_is_named_and_waited_for,
     a_cycle_of_waits_is_named,
     a_rank_that_never_joins_is_named,
     a_solver_that_always_crashes_ends_the_job_with_its_own_words,
@@ -74,6 +75,13 @@ fn the_others_take_over_from_a_frozen_machine() {
     job.launch.max_restarts = 5;
     assert_eq!(job.run().unwrap().result.unwrap(), b"result");
     assert!(matches!(job.culprits()[..], [culprit] if (culprit.machine, culprit.fault) == (0, Fault::CutOff)));
+}
+
+fn a_rank_that_a_disk_holds_up_is_named_and_waited_for() {
+    let mut job = Job::new(4, 2).once(3, 7, Trick::HangOnFile(Duration::from_secs(6))).impatient();
+    assert_eq!(job.run().unwrap().restarts, 0);
+    let is_named = |event: &Event| matches!(event, Event::Waiting(it) if (it.rank, it.fault) == (3, Fault::Stalled));
+    assert!(job.events.iter().any(is_named), "{:?}", job.events);
 }
 
 fn a_busy_rank_is_no_fault() {

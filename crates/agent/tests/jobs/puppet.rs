@@ -2,10 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::fd::AsRawFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hashferry_control::{Cut, Edit, PROTOCOL_VERSION, Post, Resume, Stats, ToAgent, ToRank, Wait, Welcome, env, wire};
@@ -39,6 +40,8 @@ pub enum Trick {
     CutAlone,
     /// Moves its machine's folder away from under the agent.
     LoseFolder,
+    /// Stays in a call on a file for so long.
+    HangOnFile(Duration),
 }
 
 const PIECE_BYTES: usize = 1 << 16;
@@ -84,6 +87,22 @@ pub fn main(arguments: &[String]) -> io::Result<()> {
     puppet
         .ask(&ToAgent::Done(Stats { rounds: puppet.script.rounds, messages: rank.into(), ..Stats::default() }))
         .map(drop)
+}
+
+/// Opening a file waits for whoever has a lease on it.
+#[allow(unsafe_code)]
+fn hang_on_file(path: &Path, time: Duration) -> io::Result<()> {
+    let leased = File::open(path)?;
+    // SAFETY: both calls take only numbers.
+    unsafe {
+        libc::signal(libc::SIGIO, libc::SIG_IGN);
+        assert_eq!(libc::fcntl(leased.as_raw_fd(), libc::F_SETLEASE, libc::F_WRLCK), 0);
+    }
+    std::thread::spawn(move || {
+        std::thread::sleep(time);
+        drop(leased);
+    });
+    File::create(path).map(drop)
 }
 
 impl Puppet {
@@ -159,6 +178,7 @@ impl Puppet {
                     scratch.join("lost"),
                 )?;
             }
+            Trick::HangOnFile(time) => hang_on_file(self.script.once.as_ref().unwrap(), time)?,
             Trick::CutAlone => self.cut(round)?,
             Trick::Deadlock => {
                 post.show_wait(Wait::Receive((self.rank + 1) % size), 1);

@@ -36,6 +36,21 @@ fn a_full_disk_is_named_and_the_previous_commit_resumes() {
 }
 
 #[test]
+fn a_launch_that_was_killed_with_no_room_for_an_empty_file_frees_its_garbage() {
+    let scratch = scratch();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    mounts.run("mkdir state && mount -t tmpfs -o size=64m,nr_inodes=100,mode=700 small state");
+    let command = format!("{LOAD} --dir state");
+    let mut run = mounts.start(&command);
+    wait_for_commit(&mut run);
+    let reported = Log(&kill_everything(run)).committed_round();
+    // As if it had begun these files for cuts that it never made.
+    let garbage = |number| File::create(mounts.path(&format!("state/machine-0/data-1-{number}")));
+    assert_eq!((1000..).find_map(|number| garbage(number).err()).unwrap().kind(), io::ErrorKind::StorageFull);
+    assert_resumed(mounts.start(&command).finish(), reported);
+}
+
+#[test]
 fn a_first_build_asks_for_the_disk_that_it_uses_and_finishes_on_that() {
     let scratch = scratch();
     let Some(mounts) = Namespace::new(&scratch) else { return };

@@ -2,6 +2,7 @@
 
 mod floor;
 mod folders;
+mod leftovers;
 mod limits;
 mod locks;
 mod missing_calls;

@@ -1,0 +1,44 @@
+//! Finds a rank that a disk holds up in a call of its own, as when it writes the operator or a solver's output.
+
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use hashferry_control::Wait;
+
+use super::crew::Crew;
+use crate::system::{FileCall, file_call};
+
+/// Each look tries so many ranks, in turn. A disk that hangs seldom holds up only one.
+const RANKS_TRIED: usize = 2;
+
+#[derive(Default)]
+pub struct DiskWaits {
+    next_post: usize,
+    /// The post that is followed for as long as it stays in one call, and since when.
+    followed: Option<(usize, FileCall, Duration)>,
+}
+
+impl DiskWaits {
+    /// A rank that has been in one call since an earlier look, the file if that is known, and for how long.
+    pub fn look(&mut self, crew: &Crew, now: Duration) -> Option<(u32, Option<PathBuf>, Duration)> {
+        let shared = &*crew.shared;
+        let busy_thread = |post: usize| {
+            let (reading, pid) = (shared.board.read(post as u32), shared.pids[post].load(Relaxed));
+            (reading.wait == Wait::Busy && pid != 0).then_some((post, pid, reading.thread))
+        };
+        let call_of = |(post, pid, thread)| Some((post, file_call(pid, thread)?, now));
+        if let Some((post, call, since)) = &self.followed
+            && busy_thread(*post).and_then(call_of).is_some_and(|(_, current, _)| current == *call)
+        {
+            return Some((shared.ranks[*post], call.path.clone(), now - *since));
+        }
+        let (first, posts) = (self.next_post, shared.ranks.len());
+        let mut tried = (first..posts).chain(0..first).filter_map(busy_thread).take(RANKS_TRIED);
+        self.followed = tried.find_map(|thread| {
+            self.next_post = thread.0 + 1;
+            call_of(thread)
+        });
+        None
+    }
+}

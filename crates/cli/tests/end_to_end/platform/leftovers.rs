@@ -1,0 +1,94 @@
+//! Hosts that see more than one machine's folder, though storage is not said to be shared.
+
+use std::fs;
+
+use crate::own_solvers::example;
+use crate::support::{Finished, Port, Running, Scratch};
+
+const RUN: &str = "run -n 5 --commit-every 5";
+
+struct Job {
+    scratch: Scratch,
+    port: Port,
+}
+
+impl Job {
+    fn new() -> Self {
+        Self { scratch: Scratch::new(), port: Port::claim() }
+    }
+
+    fn start(&self, options: &str) -> Running {
+        let command = format!("{RUN} {options} -- {} round", example("plodding"));
+        Running::start(&mut self.scratch.command_after("export HASHFERRY_SECRET='a secret of the tests'", &command))
+    }
+
+    fn start_hosts(&self, order: &[u8], dir: impl Fn(u8) -> String) -> Vec<Running> {
+        let list = order.iter().map(|host| format!("127.0.2.{host}")).collect::<Vec<_>>().join(",");
+        let start = |(machine, host): (usize, &u8)| {
+            self.start(&format!("--hosts {list} --port {} --machine {machine} --dir {}", self.port, dir(*host)))
+        };
+        order.iter().enumerate().rev().map(start).collect()
+    }
+
+    fn shell(&self, line: &str) {
+        assert!(self.scratch.program("sh").args(["-c", line]).status().unwrap().success());
+    }
+}
+
+fn own_disk(host: u8) -> String {
+    format!("disk-{host}")
+}
+
+fn rounds_after(words: &str, log: &str) -> Vec<u64> {
+    let number = |rest: &str| rest.split(|letter: char| !letter.is_ascii_digit()).next()?.parse().ok();
+    log.split(words).skip(1).filter_map(number).collect()
+}
+
+/// Kills the launchers after a commit, and returns the round that they resumed from and one that was reported.
+fn commit(mut runs: Vec<Running>) -> (u64, u64) {
+    // The ledgers have noted the first by the time of the second.
+    runs[0].wait_for("commits", |run| (rounds_after("committed round ", &run.stderr()).len() > 1).then_some(()));
+    let log = runs[0].stderr();
+    runs.into_iter().for_each(|run| _ = run.kill_all());
+    (rounds_after("resumed from round ", &log).pop().unwrap_or(0), rounds_after("committed round ", &log)[0])
+}
+
+/// Every host gets a copy of all machines' folders, and the job goes on in one of each.
+fn moved_to_three_hosts() -> (Job, u64) {
+    let job = Job::new();
+    commit(vec![job.start("--machines 3 --dir state")]);
+    job.shell("rm state/*/held-by*; for k in 1 2 3; do cp -a state disk-$k; done");
+    let (_, reported) = commit(job.start_hosts(&[1, 2, 3], own_disk));
+    (job, reported)
+}
+
+#[test]
+fn a_reordered_host_takes_its_own_folder_and_not_a_leftover() {
+    let (job, reported) = moved_to_three_hosts();
+    assert!(commit(job.start_hosts(&[2, 3, 1], own_disk)).0 >= reported);
+}
+
+#[test]
+fn hosts_with_new_names_do_not_go_back_to_leftovers() {
+    let (job, reported) = moved_to_three_hosts();
+    let disk = |host: u8| own_disk(host - 3);
+    let refused: Vec<Finished> = job.start_hosts(&[5, 6, 4], disk).into_iter().map(Running::finish).collect();
+    refused.into_iter().for_each(|host| _ = host.expect(2, &["holds a later commit"]));
+    assert!(commit(job.start_hosts(&[4, 5, 6], disk)).0 >= reported);
+}
+
+#[test]
+fn hosts_that_see_one_folder_do_not_rename_it_from_under_each_other() {
+    let job = Job::new();
+    for trial in 0..3 {
+        let dir = format!("state-{trial}");
+        let (_, reported) = commit(vec![job.start(&format!("--dir {dir}"))]);
+        // They all come to the folder at once.
+        let lock = fs::File::open(job.scratch.path(&format!("{dir}/lock"))).unwrap();
+        lock.lock().unwrap();
+        let hosts = job.start_hosts(&[1, 2, 3, 4, 5], |_| dir.clone());
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        lock.unlock().unwrap();
+        assert!(commit(hosts).0 >= reported);
+    }
+}
