@@ -328,7 +328,7 @@ SCENARIOS = {
     "regrown": (shapes.staged, budgets.regrown),
     "reader": (shapes.served, streams.reader),
     "unread": (shapes.served, streams.unread),
-    "backups": (shapes.lasting, backups.backups),
+    "backups": (lambda draw: shapes.lasting(draw, fewest=5), backups.backups),
     "backup_of_three": (shapes.lasting, backups.backup_of_three),
     "bare_majority": (shapes.lasting, backups.bare_majority),
     "replaced": (shapes.lasting, backups.replaced),

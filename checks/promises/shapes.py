@@ -257,9 +257,9 @@ def routed(draw: Random) -> Shape:
     return Shape(job, processes, draw.choice([None, 2, 10]), LONG_TIMEOUT_S)
 
 
-def lasting(draw: Random) -> Shape:
+def lasting(draw: Random, fewest: int = 4) -> Shape:
     """It outlasts several launches, since a rank runs only so many cuts ahead of the last commit."""
-    return Shape(synthetic(draw, 8, terms=20_000, evaluations=25), draw.randint(4, 8), draw.choice([1, 2]))
+    return Shape(synthetic(draw, 8, terms=20_000, evaluations=25), draw.randint(fewest, 8), draw.choice([1, 2]))
 
 
 def narrow_circuit(draw: Random, qubits: int, gates: int) -> Job:

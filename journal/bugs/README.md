@@ -38,6 +38,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Default folders under `mpirun` could not be resumed](L10-default-folders-under-mpirun-cannot-be-resumed.md)
 - [The default folder was held in memory without a word](L10-the-default-folder-is-held-in-memory.md)
 - [Lines of committed steps died in a rank's own buffer](L-lines-die-in-a-ranks-own-buffer.md)
+- [A host took a leftover folder by its number, and ignored its newer one](L-a-leftover-folder-was-taken-by-its-number.md)
 
 ## Wrong answers
 
@@ -111,9 +112,10 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The end of a rank's `with` block hung or crashed](H9-the-end-of-a-ranks-with-block-hung-or-crashed.md)
 - [A folder that others can write was resumed](H10-a-folder-that-others-can-write-was-resumed.md)
 - [A file of points was requeued without end](H-a-file-of-points-is-requeued-without-end.md)
-- [A hung disk under the operator is not named](H-a-hung-disk-under-the-operator-is-not-named.md)
+- [A hung disk under the operator was not named](H-a-hung-disk-under-the-operator-is-not-named.md)
 - [A large result reached only the first host](H-a-large-result-reaches-only-the-first-host.md)
 - [An ordinary user's job ran out of descriptors in flight](H-descriptors-in-flight-end-the-job.md)
+- [Hosts renamed one folder from under each other](H-hosts-raced-to-rename-a-folder.md)
 
 ## Broken bounds and promises
 

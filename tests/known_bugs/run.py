@@ -20,7 +20,6 @@ STEADY = {
 }
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
-    "a_hung_operator_disk_is_never_named",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",

@@ -49,7 +49,7 @@ fn commit(mut runs: Vec<Running>) -> (u64, u64) {
     // The ledgers have noted the first by the time of the second.
     runs[0].wait_for("commits", |run| (rounds_after("committed round ", &run.stderr()).len() > 1).then_some(()));
     let log = runs[0].stderr();
-    runs.into_iter().for_each(|run| _ = run.kill_all());
+    runs.into_iter().for_each(Running::kill_all);
     (rounds_after("resumed from round ", &log).pop().unwrap_or(0), rounds_after("committed round ", &log)[0])
 }
 
