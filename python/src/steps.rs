@@ -9,10 +9,12 @@ use hashferry::{Section, World};
 use pyo3::PyTypeInfo;
 use pyo3::exceptions::{PyGeneratorExit, PySystemExit};
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::PyBytes;
 
 use crate::world::{PyWorld, Session};
 
+const LOOPS: &str = "hashferry._loops";
 const RAISED: &str = "an exception left a step half done";
 pub const EXITED: &str = "`sys.exit` left a step half done";
 const ABANDONED: &str = "a loop of steps was left in the middle, and not by a plain `break`; \
@@ -24,6 +26,8 @@ pub struct OpenSection {
     left: Option<Left>,
     /// The code that has its `for`.
     caller: Option<Py<PyAny>>,
+    /// Where the program stood when it asked for the step that is under way.
+    request: Option<Py<PyAny>>,
 }
 
 /// How a `for` has left the step that is under way.
@@ -51,6 +55,11 @@ impl Session {
         {
             self.broken_step.get_or_insert(RAISED);
         }
+        if let Some(request) = self.open_sections.last().and_then(|open| open.request.as_ref())
+            && py.import(LOOPS)?.call_method1("has_left", (request,))?.is_truthy()?
+        {
+            self.broken_step.get_or_insert(ABANDONED);
+        }
         Ok(())
     }
 
@@ -59,7 +68,7 @@ impl Session {
         self.prepare_for_section(py)?;
         self.call(py, |world| section.begin(world))?;
         self.sections_begun += 1;
-        self.open_sections.push(OpenSection { number: self.sections_begun, left: None, caller: None });
+        self.open_sections.push(OpenSection { number: self.sections_begun, left: None, caller: None, request: None });
         Ok(self.sections_begun)
     }
 
@@ -117,6 +126,9 @@ impl PySteps {
         let step = session.next_step(py)?;
         if step.is_none() {
             session.end_section(py, Vec::new())?;
+        } else if let Some(open) = session.open_section(self.number) {
+            static REQUEST: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+            open.request = Some(REQUEST.import(py, LOOPS, "request")?.call0()?.unbind());
         }
         Ok(step)
     }

@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -165,15 +166,82 @@ def test_the_next_section_ends_a_named_loop_that_a_break_has_left() -> None:
         assert list(steps) == []
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a known issue: the wrapper's name keeps the loop alive, and hides the exception"
+class Counted:
+    def __init__(self, steps):
+        self.steps = iter(steps)
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        return next(self.steps)
+
+
+WRAPPERS = [lambda steps: zip(steps, "abcde", strict=False), enumerate, through_a_generator, by_next, Counted]
+
+
+def commit_in_a_finally(world, loop):
+    try:
+        for _ in loop:
+            raise KeyError
+    finally:
+        world.checkpoint()
+
+
+def commit_after_the_handler(world, loop):
+    with contextlib.suppress(KeyError):
+        for _ in loop:
+            raise KeyError
+    world.checkpoint()
+
+
+def commit_in_the_caller(world, loop):
+    def fail():
+        for _ in loop:
+            raise KeyError
+
+    with contextlib.suppress(KeyError):
+        fail()
+    world.checkpoint()
+
+
+def commit_after_a_map(world, loop):
+    results = map({}.__getitem__, loop)
+    try:
+        list(results)
+    finally:
+        world.checkpoint()
+
+
+@pytest.mark.parametrize("wrap", WRAPPERS)
+@pytest.mark.parametrize(
+    "commit", [commit_in_a_finally, commit_after_the_handler, commit_in_the_caller, commit_after_a_map]
 )
-def test_a_finally_commits_nothing_after_a_loop_over_a_named_wrapper_has_raised() -> None:
-    with contextlib.suppress(hashferry.UsageError, KeyError), hashferry.join("raise") as world:
-        pairs = zip(world.steps(5), "abcde", strict=True)
-        try:
-            for _ in pairs:
+def test_nothing_is_committed_after_a_loop_over_a_named_wrapper_has_raised(wrap, commit) -> None:
+    with contextlib.suppress(hashferry.UsageError), hashferry.join("raise") as world:
+        loop = wrap(world.steps(5))
+        with pytest.raises(hashferry.UsageError, match="out of step"):
+            commit(world, loop)
+
+
+@pytest.mark.parametrize("wrap", WRAPPERS)
+def test_a_step_of_a_wrapped_loop_may_hold_sections_anywhere(wrap) -> None:
+    def evaluations(world):
+        for step in wrap(world.steps(2)):
+            yield step
+            world.checkpoint()
+
+    with hashferry.join("nested") as world, ThreadPoolExecutor(1) as threads:
+        loop, done = wrap(world.steps(3)), []
+        for _ in loop:
+            try:
                 raise KeyError
-        finally:
-            with pytest.raises(hashferry.UsageError):
-                world.checkpoint()
+            except KeyError:
+                done.append(world.once(lambda: "handler"))
+            finally:
+                done.extend(world.once(lambda: "comprehension") for _ in world.steps(1))
+            done.append(threads.submit(world.once, lambda: "thread").result())
+        assert done == ["handler", "comprehension", "thread"] * 3
+        results = evaluations(world)
+        next(results)
+        assert len(list(results)) == 1
