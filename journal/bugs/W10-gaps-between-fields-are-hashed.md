@@ -12,11 +12,12 @@ Rows are hashed, compared and sent as bytes, gaps included.
 
 ## The fix
 In Python, rows with gaps are copied with zeros there, for `mixing_hash`, rounds and replies. So are the unused bytes of a
-`longdouble`, which the first fix missed. In C and C++ the library cannot know a
-struct's padding, so that stays the solver's duty.
+`longdouble`, which the first fix missed. The C++ header does the same for structs, with GCC's
+`__builtin_clear_padding`. In C, and with a compiler that lacks that, the library gets only bytes, and a byte of padding looks like one of a
+field. There it stays the solver's duty.
 
 ## What it cost
-A copy, for such dtypes only.
+A copy, for such types only.
 
-## The test
-`test_gaps_between_fields_are_neither_hashed_nor_sent`.
+## The tests
+`test_gaps_between_fields_are_neither_hashed_nor_sent`, and `the_padding_of_a_struct_is_neither_hashed_nor_sent`.

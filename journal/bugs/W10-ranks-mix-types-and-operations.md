@@ -13,14 +13,24 @@ Frames compared only the size of a value.
 Every frame already carries a digest of the choices that ranks must make alike. The type of each reduction, broadcast, move and replay
 now goes into it. C and Python add the operation, and Python the dtype of records and replies. Python's own check of scalars is gone.
 
-Nothing can compare two Rust closures, or the types of records and broadcasts in C, which are bytes. Rust records have only their size compared.
+So do the type of records in Rust and C++, the name of a Rust function such as `f64::max` in a reduction, the shapes of Python's arrays, and the
+`LinearHash` of a table or a `PairTape`. A table's hash is a closure, so it is tried on the keys 0 to 3, and counts if it is linear there. C's records and
+broadcasts are bytes, and have a type only if the solver gives one to `hf_name_type`, as the C++ header does.
+
+## What cannot be compared
+- **Two closures.** `|a, b| a + b` on one rank and `|a, b| b + a` on another is a right program, so their identities cannot decide. Whether two
+  functions agree cannot be computed, and trying them on made-up values can overflow, or index a table that only real values fit.
+- **Hashes that the solver computes itself.** Equal records with different hashes are also how a rank sends one message to several owners. The
+  library sees the same calls in both programs.
+
+Each has a `known_issue_*` test in `crates/hashferry/tests/library/mismatches.rs`.
 
 ## What it cost
-Two short hashes for each call. Frames and journals are as they were.
+Up to three short hashes for each call. Frames and journals are as they were.
 
 ## The tests
 `values_of_one_size_and_different_types`, `ranks_that_differ_in_an_operation_are_refused` and
-`test_ranks_that_differ_in_a_dtype_or_an_operation_are_refused`.
+`test_ranks_that_differ_in_a_dtype_or_an_operation_are_refused`, with their neighbours for records, functions, shapes and seeds.
 
 ## What failed
 Dtypes were first compared as numpy prints them, and a model that tested the fix found equal ones refused. Their fields and offsets are

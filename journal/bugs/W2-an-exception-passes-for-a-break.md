@@ -18,16 +18,19 @@ leaves in good order, and commits nothing.
 
 A traceback can keep a loop alive, so a new section also looks whether the exception that is being handled has left the loop's code.
 
-One case is still open: a wrapper such as `zip` that has a name, and whose exception is handled in the function that has the `for`. A
-checkpoint there still commits the half-done step.
+A wrapper that has a name, such as a `zip`, keeps the loop alive too, and then nothing is dropped. So each step notes which frames asked
+for it, and a section that would be nested in the step looks where they now stand. It is refused if their `for` has been left, which the
+function's bytecode shows: the place can be reached without entering the loop's body. With no `for`, as in `list(map(...))`, it is refused while
+that function handles a newer exception.
 
 ## What it cost
-Programs that leave such a hidden loop early must call `stop()`. The test of an outer loop that ends an inner one used `next`. It
+Programs that leave such a hidden loop early must call `stop()`, also after a `break` from a named wrapper. Each step makes one more Python call. The test of an outer loop that ends an inner one used `next`. It
 now uses `break`, and its old form is a test of the refusal.
 
 ## The tests
 `test_nothing_is_committed_after_an_exception_has_left_a_loop` has eight ways to hold the loop.
-`test_a_loop_ends_early_by_break_return_stop_or_exit` has the ways that work.
+`test_a_loop_ends_early_by_break_return_stop_or_exit` has the ways that work. `test_nothing_is_committed_after_a_loop_over_a_named_wrapper_has_raised`
+has five wrappers and four places for the checkpoint, and `test_a_step_of_a_wrapped_loop_may_hold_sections_anywhere` what must stay allowed.
 
 ## What failed
 A model that tested the first fix found that it missed generator expressions, that `sys.exit(0)` forgave an earlier exception, and that a

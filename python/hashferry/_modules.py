@@ -1,7 +1,7 @@
 """Lists the modules that a rank loads, so that its agent can refuse to resume with changed ones.
 
 The list is a file with no path, which the agent finds among the rank's descriptors. Each entry is a name that does not
-depend on the host, and a path, both ended by a zero byte.
+depend on the host, a path, and the file's size and times as it is loaded, each ended by a zero byte.
 """
 
 import contextlib
@@ -38,7 +38,8 @@ def _entry(file: str, standard_library: str, paths: dict[str, str]) -> bytes:
     # The name stays when a module becomes a package or an extension.
     name = re.sub(r"(/__init__)?\.[^/]*$", "", path[start:])
     name = name if paths.setdefault(name, path) == path else path
-    return os.fsencode(f"{name}\0{path}\0")
+    stamp = os.stat(path)
+    return os.fsencode(f"{name}\0{path}\0{stamp.st_size} {stamp.st_mtime_ns} {stamp.st_ctime_ns}\0")
 
 
 @functools.cache
@@ -72,6 +73,6 @@ def list_from_now_on() -> None:
     sys.addaudithook(hear)
 
 
-# A rank that `hashferry run` has started. One inside MPI begins when it joins.
-if "HASHFERRY_AGENT" in os.environ:
+# A rank that `hashferry run` or MPI has started. Any other begins when it joins.
+if not os.environ.keys().isdisjoint(["HASHFERRY_AGENT", "OMPI_COMM_WORLD_RANK", "PMI_RANK", "PMIX_RANK"]):
     list_from_now_on()

@@ -106,6 +106,11 @@ impl Array {
         })
     }
 
+    /// The [`long_axes`] from `first` on.
+    pub fn axes(&self, py: Python<'_>, first: usize) -> Vec<usize> {
+        long_axes(&self.object.bind(py).shape()[first..])
+    }
+
     pub fn row_bytes(&self) -> usize {
         self.width * self.element_bytes
     }
@@ -173,6 +178,11 @@ impl Array {
         shape[0] = buffer.as_bytes().len() / self.row_bytes();
         wrap(buffer, self.dtype(py), &shape)
     }
+}
+
+/// What ranks must agree on in a shape. An axis of length 1 changes no element's place.
+pub fn long_axes(shape: &[usize]) -> Vec<usize> {
+    if shape.contains(&0) { Vec::new() } else { shape.iter().copied().filter(|&length| length > 1).collect() }
 }
 
 /// Keeps an array's memory, and its charge to the budget, for as long as the array lives.

@@ -1,11 +1,11 @@
 //! Reductions and broadcasts.
 
 use hashferry::World;
-use numpy::PyUntypedArray;
+use numpy::{PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::array::Array;
+use crate::array::{self, Array};
 use crate::error::ensure;
 use crate::number::{Number, with_number};
 use crate::world::PyWorld;
@@ -50,7 +50,8 @@ impl PyWorld {
         let is_scalar = copy.getattr("ndim")?.extract::<usize>()? == 0;
         let mut flat = Array::writable("values", &copy.call_method0("ravel")?)?;
         let kind = flat.number(py)?;
-        with_number!(kind, V => self.call(py, |world| {
+        let axes = array::long_axes(copy.cast::<PyUntypedArray>()?.shape());
+        with_number!(kind, V => self.call_with_dtype(&flat.dtype(py), &axes, |world| {
             world.expect_alike(&[operation as u8]);
             world.all_reduce(flat.elements_mut::<V>(), |left, right| operation.apply(left, right))
         }))?;
@@ -65,7 +66,9 @@ impl PyWorld {
     fn broadcast(&self, values: &Bound<'_, PyAny>, root: u32) -> PyResult<()> {
         ensure!(root < self.size, PyValueError, "there is no rank {root} among {}", self.size);
         let (py, mut values) = (values.py(), Array::writable("values", values)?);
-        self.call_with_dtype(&values.dtype(py), |world| world.broadcast(root, values.elements_mut::<u8>()))
+        self.call_with_dtype(&values.dtype(py), &values.axes(py, 0), |world| {
+            world.broadcast(root, values.elements_mut::<u8>())
+        })
     }
 
     fn barrier(&self, py: Python<'_>) -> PyResult<()> {

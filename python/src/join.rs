@@ -141,7 +141,7 @@ impl PyWorld {
             return Ok(());
         }
         flush_output(py);
-        let mut session = self.last_session(py)?;
+        let mut session = self.last_session(py, exception.as_ref().filter(|exception| !is_clean_exit(exception)))?;
         // A step may end the program with `sys.exit(0)`. Leaving commits nothing.
         if exception.as_ref().is_some_and(is_clean_exit) && session.broken_step.is_none_or(|cause| cause == EXITED) {
             (session.broken_step, session.open_sections) = (None, Vec::new());

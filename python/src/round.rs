@@ -6,6 +6,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyList};
+use zerocopy::IntoBytes;
 
 use crate::array::Array;
 use crate::error::{UsageError, ensure, raise};
@@ -81,6 +82,7 @@ impl PyWorld {
     pub fn call_with_dtype<T: Send>(
         &self,
         dtype: &Bound<'_, PyArrayDescr>,
+        axes: &[usize],
         call: impl FnOnce(&mut World) -> Result<T> + Send,
     ) -> PyResult<T> {
         let name = match Kind::of(dtype) {
@@ -89,6 +91,7 @@ impl PyWorld {
         };
         self.call(dtype.py(), |world| {
             world.expect_alike(&name);
+            world.expect_alike(axes.as_bytes());
             call(world)
         })
     }
@@ -101,7 +104,7 @@ impl PyWorld {
         let (records, mut arrived) = (Array::without_gaps("records", records)?, Buffer::<u8>::new(&self.budget));
         records.check_rows(hashes.rows, "hash")?;
         let sent = Records::fixed::<u8>(hashes.elements(), records.elements(), records.row_bytes());
-        let route = self.call_with_dtype(&records.dtype(py), |world| {
+        let route = self.call_with_dtype(&records.dtype(py), &records.axes(py, 1), |world| {
             round.run(world, sent, &mut |some| arrived.extend_from_slice(some.elements()))
         })?;
         Ok((PyRoute::new(self, route), records.like(py, arrived)?))
@@ -147,7 +150,9 @@ impl PyWorld {
         values.check_rows(route.sent(), "record that was sent")?;
         with_number!(values.number(py)?, V => {
             let mut arrived = Buffer::<V>::new(&self.budget);
-            self.call(py, |world| world.forward(route, values.width, values.elements(), &mut arrived))?;
+            self.call_with_dtype(&values.dtype(py), &values.axes(py, 1), |world| {
+                world.forward(route, values.width, values.elements(), &mut arrived)
+            })?;
             values.like(py, arrived)
         })
     }
@@ -157,7 +162,7 @@ impl PyWorld {
         let (py, route, replies) = (replies.py(), route.of(self)?, Array::without_gaps("replies", replies)?);
         replies.check_rows(route.arrived(), "record that arrived")?;
         let mut answers = Buffer::<u8>::new(&self.budget);
-        self.call_with_dtype(&replies.dtype(py), |world| {
+        self.call_with_dtype(&replies.dtype(py), &replies.axes(py, 1), |world| {
             world.backward(route, replies.row_bytes(), replies.elements(), &mut answers)
         })?;
         replies.like(py, answers)

@@ -6,14 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, TryLockError};
 use std::time::{Duration, Instant};
 
-use hashferry::{Budget, Result, World};
+use hashferry::{Alarm, Budget, Result, World};
 use pyo3::prelude::*;
 
 use crate::budget::PyBudget;
-use crate::error::{UsageError, ensure, raise};
+use crate::error::{UsageError, ensure, raise, report};
 use crate::steps::OpenSection;
 
-/// Another thread's call may last as long as a partner is busy. After this, the rank ends as if it had crashed.
+/// Another thread's call may last as long as a partner is busy. A launcher ends the rank sooner.
 const LONGEST_WAIT_TO_LEAVE: Duration = Duration::from_secs(5);
 
 #[pyclass(frozen, name = "World", module = "hashferry")]
@@ -29,6 +29,7 @@ pub struct PyWorld {
     owner: u32,
     /// The end of the `with` block waits for another thread's call, and no further one may begin.
     is_leaving: AtomicBool,
+    alarm: Option<Alarm>,
 }
 
 pub struct Session {
@@ -93,7 +94,7 @@ impl Session {
 impl PyWorld {
     pub fn new(world: World) -> Self {
         let (rank, size, is_resumed, budget) = (world.rank(), world.size(), world.is_resumed(), world.budget().clone());
-        let owner = std::process::id();
+        let (owner, alarm) = (std::process::id(), world.alarm());
         let session = Session {
             owner,
             world: Some(world),
@@ -105,17 +106,35 @@ impl PyWorld {
             broken_step: None,
             sections_begun: 0,
         };
-        Self { rank, size, is_resumed, budget, session: Mutex::new(session), owner, is_leaving: AtomicBool::new(false) }
+        Self {
+            rank,
+            size,
+            is_resumed,
+            budget,
+            session: Mutex::new(session),
+            owner,
+            is_leaving: AtomicBool::new(false),
+            alarm,
+        }
     }
 
     pub fn is_inherited(&self) -> bool {
         self.owner != std::process::id()
     }
 
-    /// The session, once no other thread is within a call. One that was has put the rank out of step.
-    pub fn last_session(&self, py: Python<'_>) -> PyResult<MutexGuard<'_, Session>> {
+    /// The session, once no other thread is within a call. One that was has put the rank out of step, and the launcher
+    /// hears of that or of the `exception` at once.
+    pub fn last_session(
+        &self,
+        py: Python<'_>,
+        exception: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<MutexGuard<'_, Session>> {
         self.session().or_else(|refusal| {
             self.is_leaving.store(true, Ordering::SeqCst);
+            if let Some(alarm) = &self.alarm {
+                let error = report(exception.unwrap_or(refusal.value(py)));
+                py.detach(|| alarm.raise(&error));
+            }
             let deadline = Instant::now() + LONGEST_WAIT_TO_LEAVE;
             py.detach(|| {
                 while matches!(self.session.try_lock(), Err(TryLockError::WouldBlock)) && Instant::now() < deadline {

@@ -42,6 +42,23 @@ def test_an_edited_module_is_refused(edited, tmp_path, monkeypatch):
     assert [launch(*options).stdout for options in [["--accept-changes"], []]] == ["6\n"] * 2
 
 
+def test_a_module_that_is_edited_between_its_import_and_the_join_is_refused(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    edit = "import early\nif early.FACTOR == 2:\n    open('early.py', 'w').write('FACTOR = 50')\n"
+    for name, text in [
+        ("solver", SOLVER.replace("import early\n", edit)),
+        ("early", "FACTOR = 2"),
+        ("late", "FACTOR = 3"),
+    ]:
+        Path(f"{name}.py").write_text(text)
+    assert launch(processes=1).stdout == "6\n"
+    refused = launch(processes=1)
+    assert refused.returncode == 2 and "early.py has changed" in refused.stderr
+    assert launch("--accept-changes", processes=1).stdout == "6\n"
+    Path("early.py").touch()
+    assert launch(processes=1).stdout == "6\n"
+
+
 def test_a_module_that_the_job_generates_blocks_nothing(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     generate = "import os, time\ntime.sleep(0.02)\nopen('early.py', 'w').write(f'FACTOR = 2 # {os.getpid()}')\n"

@@ -138,6 +138,24 @@ def test_ranks_that_differ_in_a_dtype_or_an_operation_are_refused(call: str) -> 
         run_in_threads(2, solver)
 
 
+@pytest.mark.parametrize("call", ["all_reduce", "broadcast", "open_round", "forward", "backward"])
+def test_ranks_that_differ_in_a_shape_are_refused(call: str) -> None:
+    def solver(world: World, shapes: list[tuple[int, ...]]) -> None:
+        hashes, own = np.array([0, 2**32 - 1], np.uint32), np.ones(shapes[world.rank])
+        route, _ = world.open_round(hashes, own if call == "open_round" else hashes)
+        if call != "open_round":
+            getattr(world, call)(*([route] if call.endswith("ward") else []), own)
+
+    run_in_threads(2, lambda world: solver(world, [(2, 6), (2, 1, 6)]))
+    with pytest.raises(UsageError, match="different types"):
+        run_in_threads(2, lambda world: solver(world, [(2, 2, 3), (2, 3, 2)]))
+
+
+def test_ranks_that_differ_in_the_seed_of_a_tables_hash_are_refused() -> None:
+    with pytest.raises(UsageError, match="different types"):
+        run_in_threads(2, lambda world: hashferry.Keys(world, "keys", hash=hashferry.LinearHash(seed=world.rank)))
+
+
 def test_gaps_between_fields_are_neither_hashed_nor_sent() -> None:
     inner = np.dtype([("small", "u1"), ("large", "u4")], align=True)
     rows = np.zeros(60, [("site", "u4"), ("weight", "f8"), ("pair", inner, 2)])

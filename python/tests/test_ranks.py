@@ -97,8 +97,8 @@ if world.rank == 0:
     raise KeyError('meanwhile')
 signal.pause()
 """
-    ended = run_ranks("-n 2 --max-restarts 0", SOLVERS / "failing.py", statement)
-    assert ended.returncode != 0 and "meanwhile" in ended.stderr, ended.stderr
+    ended = run_ranks("-n 2 --max-restarts 1", SOLVERS / "failing.py", statement)
+    assert ended.returncode == 1 and "meanwhile" in ended.stderr and "restart" not in ended.stderr, ended.stderr
 
 
 def test_an_exception_takes_its_usual_course_without_a_launcher() -> None:

@@ -567,6 +567,10 @@ hf_status hf_finish(struct hf_world *world);
 // is NULL, and takes its exit status from `status`. It may kill this process before the call returns.
 hf_status hf_fail(struct hf_world *world, hf_status status, const char *message);
 
+// Names the type of what the next collective call sends as mere bytes, such as records. Ranks that differ in that name,
+// or in whether they give one, get an error.
+hf_status hf_name_type(struct hf_world *world, const char *name);
+
 // This process's number, from 0. `UINT32_MAX` if `world` is NULL.
 uint32_t hf_rank(const struct hf_world *world);
 

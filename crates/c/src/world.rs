@@ -1,11 +1,11 @@
 //! The handle of a world, which refuses what Rust's borrows would have ruled out.
 
-use std::ffi::c_void;
+use std::ffi::{c_char, c_void};
 use std::sync::{Mutex, MutexGuard};
 
 use hashferry::{Budget, Error, Reservation, Result, World};
 
-use crate::foreign::{array, one, out};
+use crate::foreign::{array, one, out, text};
 use crate::replay::Pending;
 use crate::status::{Failure, HF_OK, catch, guard, hf_status, require};
 
@@ -29,6 +29,8 @@ pub(crate) struct State {
     pub is_out_of_step: bool,
     /// What left it.
     pub failure: Option<Failure>,
+    /// What `hf_name_type` has said of the next call.
+    type_name: Option<String>,
 }
 
 impl hf_world {
@@ -40,7 +42,7 @@ impl hf_world {
             inherited_size: world.inherited_size().unwrap_or(0),
             budget: world.budget().clone(),
             reserved: Mutex::new(world.budget().reserve(0)?),
-            state: Mutex::new(State { world, replay: None, is_out_of_step: false, failure: None }),
+            state: Mutex::new(State { world, replay: None, is_out_of_step: false, failure: None, type_name: None }),
         })))
     }
 
@@ -71,6 +73,9 @@ impl State {
     pub fn exchange<T>(&mut self, body: impl FnOnce(&mut World) -> Result<T>) -> Result<T> {
         self.idle()?;
         self.is_out_of_step = true;
+        if let Some(name) = self.type_name.take() {
+            self.world.expect_alike(name.as_bytes());
+        }
         let result = body(&mut self.world)?;
         self.is_out_of_step = false;
         Ok(result)
@@ -93,10 +98,18 @@ pub(crate) unsafe fn enter(world: *const hf_world, body: impl FnOnce(&mut State)
         return failure.clone().report();
     }
     let Err(failure) = catch(|| body(&mut state)) else { return HF_OK };
+    state.type_name = None;
     if state.is_out_of_step || (state.replay.is_none() && !state.world.can_go_on()) {
         state.failure = Some(failure.clone());
     }
     failure.report()
+}
+
+/// Names the type of what the next collective call sends as mere bytes, such as records. Ranks that differ in that name,
+/// or in whether they give one, get an error.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_name_type(world: *mut hf_world, name: *const c_char) -> hf_status {
+    enter(world, |state| text(name, "name").map(|name| state.type_name = Some(name.to_owned())))
 }
 
 /// This process's number, from 0. `UINT32_MAX` if `world` is NULL.

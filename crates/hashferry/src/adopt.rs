@@ -20,6 +20,7 @@ use zerocopy::IntoBytes;
 
 use crate::agent::write_all;
 use crate::error::require;
+use crate::signals::PassingOn;
 use crate::{Error, Invitation, Result, World};
 
 /// What every rank says first.
@@ -39,6 +40,8 @@ impl World {
     ///
     /// `all_gather(mine, all)` fills `all` with every rank's `mine`, in order of rank, as `MPI_Allgather` does. It is
     /// not used after this returns. Nobody restarts these ranks: a fault ends the job, and launching it again resumes.
+    ///
+    /// While the world lives, SIGTERM makes the job commit and stop, unless the solver has a handler for it.
     pub fn join_among(
         rank: u32,
         size: u32,
@@ -70,7 +73,8 @@ impl World {
         let mut world = Self::join_with(&Invitation { rank, agent, token }, fingerprint)?;
         // If the agent has gone by now, the world's next call says why.
         let _ = process.as_ref().map(|process| process.send(&()));
-        world.links.agent.as_mut().expect("an invitation leads to an agent").process = process;
+        let agent = world.links.agent.as_mut().expect("an invitation leads to an agent");
+        (agent.process, agent.passing_on) = (process, Some(PassingOn::begin()));
         Ok(world)
     }
 }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
+use std::sync::{Arc, Mutex, Weak};
 
 use hashferry_control::{Failure, Order, PROTOCOL_VERSION, Post, ToAgent, ToRank, Wait, Welcome, wire};
 use hashferry_router::Port;
@@ -23,11 +24,38 @@ pub(crate) struct Agent {
     pub requests: RequestFile,
     /// The request that is refused, in place of the job, if memory runs out.
     pub refusable: Option<u64>,
-    socket: UnixStream,
+    line: Arc<Line>,
     /// Why the attempt ended, once it has.
     ended: Option<String>,
     /// The agent's process, if this rank started it. It comes after the socket, which must close first.
     pub process: Option<AgentProcess>,
+    /// For a rank that another launcher has started.
+    pub passing_on: Option<signals::PassingOn>,
+}
+
+/// Ends the job with an error while another thread has the world.
+#[doc(hidden)]
+pub struct Alarm(Weak<Line>);
+
+impl Alarm {
+    /// The agent may kill this process at any time afterwards.
+    pub fn raise(&self, error: &Error) {
+        // If this fails the agent has gone, which the other thread will find.
+        let _ = self.0.upgrade().map(|line| line.write(&[&wire::encode(&ToAgent::Failed(error.into()))]));
+    }
+}
+
+struct Line {
+    socket: UnixStream,
+    /// Held for the whole of a message.
+    writing: Mutex<()>,
+}
+
+impl Line {
+    fn write(&self, pieces: &[&[u8]]) -> io::Result<()> {
+        let _writing = self.writing.lock();
+        write_all(&self.socket, pieces)
+    }
 }
 
 impl Agent {
@@ -43,8 +71,9 @@ impl Agent {
                 let (post, port) =
                     (Post::open(&board, welcome.post)?, Port::open([rings, doorbell], welcome.post as usize)?);
                 let requests = RequestFile::new(requests, rank, welcome.post);
+                let line = Arc::new(Line { socket, writing: Mutex::default() });
                 Ok((
-                    Self { post, requests, refusable: None, socket, ended: None, process: None },
+                    Self { post, requests, refusable: None, line, ended: None, process: None, passing_on: None },
                     welcome,
                     payload,
                     port,
@@ -59,7 +88,7 @@ impl Agent {
     pub fn tell(&mut self, message: &ToAgent, raw: &[&[u8]]) -> Result<()> {
         let frame = wire::encode(message);
         let pieces: Vec<&[u8]> = [&frame[..]].into_iter().chain(raw.iter().copied()).collect();
-        self.waiting(|agent| write_all(&agent.socket, &pieces).map_err(|_| agent.verdict()))
+        self.waiting(|agent| agent.line.write(&pieces).map_err(|_| agent.verdict()))
     }
 
     /// Waits for the answer to the last message. `pick` takes it apart, if it is of the right kind.
@@ -81,7 +110,7 @@ impl Agent {
         let range: Range<u64> = from..from + into.len() as u64;
         self.tell(&ToAgent::Read { inherited_rank, stream: stream.to_owned(), range }, &[])?;
         self.expect(&ToRank::Data)?;
-        self.waiting(|agent| agent.socket.read_exact(into).map_err(gone))
+        self.waiting(|agent| (&agent.line.socket).read_exact(into).map_err(gone))
     }
 
     /// Waits at a safe point until no hold is on and `must_wait` lets the rank go, given its post and the
@@ -104,7 +133,7 @@ impl Agent {
 
     /// Fails if the agent has ended the attempt, or has gone.
     pub fn check(&mut self) -> Result<()> {
-        match poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&Timespec::default())) {
+        match poll(&mut [PollFd::new(&self.line.socket, PollFlags::IN)], Some(&Timespec::default())) {
             Ok(1) => Err(self.verdict()),
             _ => Ok(()),
         }
@@ -118,9 +147,13 @@ impl Agent {
                 (failure, _) => failure,
             };
             // If this fails the agent has gone, which the verdict will say.
-            let _ = write_all(&self.socket, &[&wire::encode(&ToAgent::Failed(failure))]);
+            let _ = self.line.write(&[&wire::encode(&ToAgent::Failed(failure))]);
         }
         self.verdict()
+    }
+
+    pub fn alarm(&self) -> Alarm {
+        Alarm(Arc::downgrade(&self.line))
     }
 
     pub fn has_ended(&self) -> bool {
@@ -133,7 +166,7 @@ impl Agent {
     }
 
     fn receive(&mut self) -> Result<ToRank> {
-        let reason = match wire::receive(&self.socket) {
+        let reason = match wire::receive(&self.line.socket) {
             Ok(ToRank::Abort(reason)) => reason,
             Ok(message) => return Ok(message),
             Err(error) => gone(error).to_string(),
@@ -155,7 +188,7 @@ impl Agent {
 
 impl AsFd for Agent {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.line.socket.as_fd()
     }
 }
 

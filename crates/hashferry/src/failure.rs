@@ -2,7 +2,8 @@
 
 use std::panic::{self, AssertUnwindSafe};
 
-use crate::{Error, Result, World};
+use crate::agent::Agent;
+use crate::{Alarm, Error, Result, World};
 
 /// The first piece of such work that failed.
 pub(crate) struct Failure {
@@ -28,6 +29,12 @@ impl World {
     /// not after a step or a collective call that failed halfway.
     pub fn can_go_on(&self) -> bool {
         self.links.check_no_round_is_unfinished().is_ok()
+    }
+
+    /// For a binding. A world with no launcher has none.
+    #[doc(hidden)]
+    pub fn alarm(&self) -> Option<Alarm> {
+        self.links.agent.as_ref().map(Agent::alarm)
     }
 
     /// For a binding: the inner error is a refusal of the call's arguments, after which the world can go on.

@@ -47,6 +47,8 @@ mod vector;
 mod wave;
 mod world;
 
+#[doc(hidden)]
+pub use agent::Alarm;
 pub use commit::{Save, Saved, Untyped};
 pub use error::{Error, Result};
 pub use hashferry_control::{Settings, Stats};

@@ -1,12 +1,13 @@
 //! The code that ranks have really loaded, whatever their command looked like.
 //!
 //! The kernel shows a rank's program and shared libraries. An interpreter's binding lists its modules in a file that
-//! the rank keeps open, as a name and a path for each, all ended by zero bytes.
+//! the rank keeps open, as a name, a path and a stamp for each, all ended by zero bytes.
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::Read;
+use std::ops::Deref;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -41,6 +42,34 @@ pub enum Maker {
 /// By a name that does not depend on where a host keeps the file.
 pub type CodeFiles = BTreeMap<OsString, CodeFile>;
 
+/// The path of a file that a rank has loaded.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LoadedPath {
+    path: PathBuf,
+    /// For a module, its size and times when it was imported.
+    stamp: Vec<u8>,
+}
+
+impl LoadedPath {
+    fn new(path: &Path) -> Self {
+        Self { path: path.to_owned(), stamp: Vec::new() }
+    }
+
+    /// What the rank runs, if that is the user's and has been edited since its import.
+    fn bygone_content(&self, since: SystemTime) -> Option<Content> {
+        let now = Stamp::of(&self.path)?;
+        now.as_listed(&self.stamp).filter(|then| !then.is_same_data(now) && !then.is_after(since)).map(Content::bygone)
+    }
+}
+
+impl Deref for LoadedPath {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        &self.path
+    }
+}
+
 /// What one rank has loaded, as far as it has been asked.
 pub struct Loader {
     process: PathBuf,
@@ -58,7 +87,7 @@ impl Loader {
     }
 
     /// Its program and its libraries, but for hashferry's and those that come with Python's packages.
-    pub fn native_code(&self) -> Vec<(OsString, PathBuf)> {
+    pub fn native_code(&self) -> Vec<(OsString, LoadedPath)> {
         let maps = fs::read(self.process.join("maps")).unwrap_or_default();
         let program = self.process.join("exe").read_link().ok();
         let is_own = |path: &&Path| {
@@ -70,15 +99,15 @@ impl Loader {
         let libraries = executable_files(&maps).filter(is_own).filter(|path| Some(*path) != program.as_deref());
         // Without its version, so that a new one is a change.
         let name = |path: &Path| Some(path.file_name()?.to_string_lossy().split_inclusive(".so").next()?.into());
-        let libraries = libraries.filter_map(|path| Some((name(path)?, path.to_owned())));
+        let libraries = libraries.filter_map(|path| Some((name(path)?, LoadedPath::new(path))));
         let mut files: Vec<_> = libraries.collect();
-        files.extend(program.map(|path| (PROGRAM.into(), path)));
+        files.extend(program.map(|path| (PROGRAM.into(), LoadedPath::new(&path))));
         files.retain(|(_, path)| self.is_seen_alike(path));
         files
     }
 
     /// The modules that it has listed since the last call.
-    pub fn new_modules(&mut self) -> Vec<(OsString, PathBuf)> {
+    pub fn new_modules(&mut self) -> Vec<(OsString, LoadedPath)> {
         let _ = self.modules.as_ref().map(|mut list| list.read_to_end(&mut self.rest));
         let mut modules = take_entries(&mut self.rest);
         modules.retain(|(_, path)| self.is_seen_alike(path));
@@ -100,12 +129,14 @@ fn executable_files(maps: &[u8]) -> impl Iterator<Item = &Path> {
     })
 }
 
-fn take_entries(bytes: &mut Vec<u8>) -> Vec<(OsString, PathBuf)> {
+fn take_entries(bytes: &mut Vec<u8>) -> Vec<(OsString, LoadedPath)> {
     let fields: Vec<_> =
         bytes.split_inclusive(|byte| *byte == 0).filter_map(|field| field.strip_suffix(&[0])).collect();
-    let pairs = fields.chunks_exact(2);
-    let taken_bytes = pairs.clone().flatten().map(|field| field.len() + 1).sum::<usize>();
-    let entries = pairs.map(|pair| (OsStr::from_bytes(pair[0]).into(), OsStr::from_bytes(pair[1]).into())).collect();
+    let triples = fields.chunks_exact(3);
+    let taken_bytes = triples.clone().flatten().map(|field| field.len() + 1).sum::<usize>();
+    let text = |field: &[u8]| OsStr::from_bytes(field).to_owned();
+    let entry = |one: &[&[u8]]| (text(one[0]), LoadedPath { path: text(one[1]).into(), stamp: one[2].into() });
+    let entries = triples.map(entry).collect();
     bytes.drain(..taken_bytes);
     entries
 }
@@ -136,14 +167,16 @@ impl Code {
     }
 
     /// What has been written `since` the ranks started, the job has generated.
-    pub fn add(&mut self, files: Vec<(OsString, PathBuf)>, since: SystemTime, allowance_bytes: &mut u64) {
-        for (name, path) in files {
+    pub fn add(&mut self, files: Vec<(OsString, LoadedPath)>, since: SystemTime, allowance_bytes: &mut u64) {
+        for (name, loaded) in files {
+            let (bygone, path) = (loaded.bygone_content(since), loaded.path);
             let known = self.others.remove(&name).or_else(|| self.loaded.remove(&name));
             let maker = known.as_ref().map_or(Maker::User, |known| known.maker);
             // A copy of the project has its own.
             let path =
                 std::env::current_dir().ok().and_then(|own| Some(path.strip_prefix(own).ok()?.into())).unwrap_or(path);
-            let content = match known.filter(|known| known.path == path) {
+            let content = match known.filter(|known| known.path == path && known.content.is_hashed()) {
+                _ if bygone.is_some() && maker == Maker::User => bygone,
                 Some(known) => known.content.refreshed(&path),
                 None => Content::read(&path, allowance_bytes),
             };
@@ -195,7 +228,7 @@ mod tests {
                 rest.extend(piece);
                 entries.extend(take_entries(&mut rest));
             }
-            assert_eq!(entries.len(), bytes.iter().filter(|byte| **byte == 0).count() / 2);
+            assert_eq!(entries.len(), bytes.iter().filter(|byte| **byte == 0).count() / 3);
             assert_eq!(entries, take_entries(&mut bytes.clone()));
         }
     }
@@ -203,7 +236,7 @@ mod tests {
     #[test]
     fn the_record_remembers_what_the_job_has_generated() {
         let (file, mut code) = (tempfile::NamedTempFile::new().unwrap(), Code::default());
-        let (files, name) = (vec![("kernel".into(), file.path().to_owned())], OsStr::new("kernel"));
+        let (files, name) = (vec![("kernel".into(), LoadedPath::new(file.path()))], OsStr::new("kernel"));
         code.add(files.clone(), SystemTime::UNIX_EPOCH, &mut 100);
         code.record(true);
         let later = SystemTime::now() + std::time::Duration::from_secs(3600);
@@ -214,6 +247,17 @@ mod tests {
         assert!(code.note_rewrites() && code.record(false));
         code.look_again();
         assert_eq!(code.changes(later).count(), 0);
+    }
+
+    #[test]
+    fn a_stamp_that_cannot_be_read_says_nothing() {
+        let (file, mut random) = (tempfile::NamedTempFile::new().unwrap(), fastrand::Rng::with_seed(1));
+        for _ in 0..2000 {
+            let stamp: Vec<u8> = (0..random.usize(..60)).map(|_| b"0123456789  -x\xff"[random.usize(..15)]).collect();
+            let has_three_fields = stamp.split(|byte| *byte == b' ').count() >= 3;
+            let loaded = LoadedPath { path: file.path().to_owned(), stamp };
+            assert!(loaded.bygone_content(SystemTime::now()).is_none() || has_three_fields);
+        }
     }
 
     #[test]

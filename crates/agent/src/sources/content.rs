@@ -30,6 +30,13 @@ impl Stamp {
         })
     }
 
+    /// What the stamp was when its size and its two times were those in `text`.
+    pub fn as_listed(self, text: &[u8]) -> Option<Self> {
+        let mut numbers = std::str::from_utf8(text).ok()?.split(' ').map(|number| number.parse::<i128>().ok());
+        let bytes = numbers.next()??.try_into().ok()?;
+        Some(Self { bytes, modified: numbers.next()??, changed: numbers.next()??, ..self })
+    }
+
     /// Whether the file has been neither written nor replaced between the two.
     pub fn is_same_data(self, other: Self) -> bool {
         Self { changed: other.changed, ..self } == other
@@ -57,6 +64,15 @@ impl Content {
             Some(blake3::Hasher::new().update_reader(File::open(path).ok()?).ok()?.finalize().into())
         });
         Some(Self { stamp, digest })
+    }
+
+    /// Bytes that have since been overwritten.
+    pub fn bygone(stamp: Stamp) -> Self {
+        Self { stamp, digest: None }
+    }
+
+    pub fn is_hashed(&self) -> bool {
+        self.digest.is_some()
     }
 
     /// What is at the path now. The file is read only if its stamp has changed.

@@ -62,6 +62,20 @@ fn ranks_that_differ_in_an_operation_are_refused() {
 }
 
 #[test]
+fn ranks_that_differ_in_the_type_of_records_or_of_a_broadcast_are_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    for mistake in ["records", "broadcast"] {
+        let (status, log) = fail(launch("run -n 3 --no-commit", folder.path(), &WRAPPED).arg(mistake));
+        assert!(status == 1 && log.contains("different types"), "{log}");
+    }
+}
+
+#[test]
+fn the_padding_of_a_struct_is_neither_hashed_nor_sent() {
+    succeed(command(&*WRAPPED).arg("padding"));
+}
+
+#[test]
 fn keeping_a_region_that_was_never_committed_is_refused_where_no_cut_falls() {
     let folder = tempfile::tempdir().unwrap();
     let (status, log) = fail(launch("run -n 2 --commit-every 100", folder.path(), &WRAPPED).arg("keep"));

@@ -57,6 +57,13 @@ fn a_killed_rank_is_named_in_the_folder_and_launching_again_resumes() {
 }
 
 #[test]
+fn sigterm_to_a_rank_makes_a_last_commit() {
+    let turn = turn();
+    let (_, log) = fail(&mut turn.launch("dir=state machines=2 every=100000 victim=3 at=15 signal=15 idle=1"));
+    assert_eq!(turn.finish("dir=state machines=2"), 15, "{log}");
+}
+
+#[test]
 fn a_rank_that_dies_while_joining_leaves_no_agent_behind() {
     // The fourth all-gather is the last. An agent that stayed would hold its folder, and refuse the next launch.
     for (victim, gather) in [(0, 4), (3, 4), (1, 3)] {

@@ -4,7 +4,7 @@
 // ranks out to N loopback addresses, from the one of turn=K on; job=TEXT; and faults. At step `at`, rank `victim`
 // raises `signal`, or with signal=0 gives up. With odd=1 it has other settings than the rest. With gather=K it dies
 // after its K-th all-gather. With own_dir=PATH it has that for dir, and with latin=1 a host that is not UTF-8.
-// anyway=1 sets accept_changes.
+// anyway=1 sets accept_changes. With idle=1 the job takes empty steps from step `at` on, until it is stopped.
 
 #include <inttypes.h>
 #include <mpi.h>
@@ -115,6 +115,10 @@ int main(int argc, char** argv) {
         if (is_victim && (int)step == number("at", -1)) {
             if (number("signal", 0) != 0) raise(number("signal", 0));
             else hf_fail(world, HF_ERROR_SOLVER, "the solver gives up"), exit(1);
+        }
+        while (text("idle") && (int)step == number("at", -1)) {
+            check(hf_barrier(world));
+            check(hf_safe_point(world, regions, 2, prepare, NULL));
         }
         take_step((uint32_t)rank);
         check((++step % 10 == 0 ? hf_commit : hf_safe_point)(world, regions, 2, prepare, NULL));

@@ -1,6 +1,7 @@
 // Uses each part of hashferry.hpp. With an argument, it makes the mistake that the argument names.
 
 #include <algorithm>
+#include <cstring>
 #include <hashferry.hpp>
 #include <numeric>
 #include <thread>
@@ -153,6 +154,26 @@ struct OneSided {
 // As wider types they would be narrowed in braces, which is an error.
 static_assert(std::is_same_v<decltype(HF_NO_PARAMETER), uint32_t> && std::is_same_v<decltype(HF_ABSENT), uint32_t>);
 
+// Two equal records with other bytes between their fields.
+static void send_padding([[maybe_unused]] hf::World& world) {
+#if __has_builtin(__builtin_clear_padding)
+    struct Payment {
+        uint32_t account;
+        double amount;
+    } payments[2];
+    for (int at = 0; at < 2; at++) {
+        std::memset(&payments[at], at + 1, sizeof(Payment));
+        payments[at].account = 7, payments[at].amount = 0.5;
+    }
+    const Numbers hashes{hf::mixing_hash(std::span(payments, 1)), hf::mixing_hash(std::span(payments + 1, 1))};
+    EXPECT(hashes[0] == hashes[1]);
+    EXPECT(world.open_round(hf::fixed(hashes, payments), hf::Combine::equal, [](auto) {}).arrived() == 1);
+    const hf::Route route = world.open_round(hf::fixed(hashes, hashes), hf::Combine::no, [](auto) {});
+    const std::vector<Payment> replies = world.backward(route, payments);
+    EXPECT(std::memcmp(&replies[0], &replies[1], sizeof(Payment)) == 0 && replies[1].amount == 0.5);
+#endif
+}
+
 static void make_mistake(hf::World& world, std::string_view mistake) {
     const Numbers hashes = to_everyone(world);
     if (mistake == "receive")
@@ -168,6 +189,15 @@ static void make_mistake(hf::World& world, std::string_view mistake) {
         THROWS(hf::Error, world.retain(route, slots, slots));
     }
     if (mistake == "operation") (void)world.all_reduce(1.0, world.rank() ? hf::Operation::sum : hf::Operation::max);
+    if (mistake == "records" || mistake == "broadcast") {
+        const auto send = [&](auto values) {
+            if (mistake == "broadcast") world.broadcast(0, values);
+            else world.open_round(hf::fixed(hashes, values), hf::Combine::no, [](auto) {});
+        };
+        if (world.rank()) send(std::vector<double>(hashes.size()));
+        else send(std::vector<int64_t>(hashes.size()));
+    }
+    if (mistake == "padding") send_padding(world);
     for (int step = 0; mistake == "keep" && step < 10; step++) {
         const hf_region region{"table", &step, sizeof step, hf_change(step == 5 ? HF_KEPT : HF_REWRITTEN)};
         hf::check(hf_safe_point(world.get(), &region, 1, nullptr, nullptr));

@@ -178,7 +178,8 @@ impl Links {
         let (rank, mine) = (self.rank, self.label);
         self.fail(Error::Usage(format!(
             "rank {rank} and rank {partner} are both {mine}, but have used different types of value or different \
-             operations, or have not retained, joined or followed the same routes in the same order, or set the same radix"
+             operations, shapes or hashes, or have not retained, joined or followed the same routes in the same order, \
+             or set the same radix"
         )))
     }
 

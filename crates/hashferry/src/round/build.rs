@@ -164,6 +164,7 @@ impl World {
 
     fn round_label(&mut self, purpose: Purpose, setting: u64, records: &Records<'_>) -> Result<Label> {
         records.check()?;
+        self.expect_alike(records.element.as_bytes());
         let form = u64::from(records.marks.is_some()) | u64::from(records.width.is_none()) << 1;
         Ok(Label::new(self.next_round()?, purpose, setting | form << 32, records.width.unwrap_or(0)))
     }

@@ -3,6 +3,8 @@
 //! The arithmetic follows a binomial tree, which fixes its order. Small values cross several levels of that tree in one
 //! message, since latency is all that they cost. Large ones that all ranks need do so in [slices](super::slices).
 
+use std::any::type_name_of_val;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zerocopy::IntoBytes;
@@ -21,7 +23,7 @@ impl World {
     /// The other ranks' values are left as partial results.
     pub fn reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
         self.links.trace_collective(self.round);
-        self.expect_same_type::<T>();
+        self.expect_same_reduction(&combine);
         self.all_or_fail("a reduction", |world| world.reduce_within(world.size(), values, &each_element(combine)))
     }
 
@@ -47,8 +49,17 @@ impl World {
 
     /// Like [`reduce`](Self::reduce), and every rank gets the same bits. `combine` must be the same on all.
     pub fn all_reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
-        self.expect_same_type::<T>();
+        self.expect_same_reduction(&combine);
         self.all_or_fail("a reduction", |world| world.reduce_for_all(values, &each_element(combine)))
+    }
+
+    /// A function such as `f64::max` is known by its name. Closures that are written apart may well be the same.
+    fn expect_same_reduction<T>(&mut self, combine: &impl Fn(T, T) -> T) {
+        self.expect_same_type::<T>();
+        let name = type_name_of_val(combine);
+        if !name.contains("{{closure}}") {
+            self.expect_alike(name.as_bytes());
+        }
     }
 
     fn reduce_for_all<T: Plain>(&mut self, values: &mut [T], combine: Combiner<'_, T>) -> Result<()> {

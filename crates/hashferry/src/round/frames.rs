@@ -66,7 +66,7 @@ impl Columns {
 
     pub fn as_records(&self, form: &Records<'_>) -> Records<'_> {
         let marks = form.marks.map(|_| self.marks.view());
-        Records { hashes: self.hashes.view(), bytes: &self.bytes, width: form.width, marks }
+        Records { hashes: self.hashes.view(), bytes: &self.bytes, width: form.width, marks, element: form.element }
     }
 
     /// Appends a frame's records, and returns its head. `None` means that the frame is malformed.
@@ -204,7 +204,7 @@ mod tests {
             width in prop::option::of(0usize..9),
             has_hashes: bool,
         ) {
-            let form = Records { hashes: &[], bytes: &[], width, marks: width.is_none().then_some(&[]) };
+            let form = Records { hashes: &[], bytes: &[], width, marks: width.is_none().then_some(&[]), element: "" };
             let mut columns = Columns::new(&Budget::unlimited());
             if columns.take(words.as_bytes(), &form, has_hashes).unwrap().is_some() {
                 prop_assert_eq!(columns.as_records(&form).bytes_of(0..columns.count), columns.bytes.len());

@@ -1,5 +1,6 @@
 //! What goes into a round, and what comes out.
 
+use std::any::type_name;
 use std::ops::Range;
 
 use zerocopy::{FromBytes, IntoBytes};
@@ -29,7 +30,7 @@ pub enum RoundKind {
 
 /// The records that one rank sends in a round. Each goes to the owner of its hash.
 ///
-/// All ranks must use the same form: the same width or none, and tags or none.
+/// All ranks must use the same form: the same type and width or none, and tags or none.
 #[derive(Clone, Copy, Debug)]
 pub struct Records<'a> {
     pub(super) hashes: &'a [u32],
@@ -38,12 +39,15 @@ pub struct Records<'a> {
     pub(super) width: Option<usize>,
     /// Each record's tag, or its length.
     pub(super) marks: Option<&'a [u32]>,
+    /// The name of the elements' type.
+    pub(super) element: &'static str,
 }
 
 impl<'a> Records<'a> {
     /// One record of `width` elements for each hash.
     pub fn fixed<T: Plain>(hashes: &'a [u32], elements: &'a [T], width: usize) -> Self {
-        Self { hashes, bytes: elements.as_bytes(), width: Some(width * size_of::<T>()), marks: None }
+        let width = Some(width * size_of::<T>());
+        Self { hashes, bytes: elements.as_bytes(), width, marks: None, element: type_name::<T>() }
     }
 
     /// Like [`fixed`](Self::fixed), with a number that travels beside each record.
@@ -53,7 +57,7 @@ impl<'a> Records<'a> {
 
     /// Records of any lengths, back to back in `bytes`.
     pub fn ragged(hashes: &'a [u32], bytes: &'a [u8], lengths: &'a [u32]) -> Self {
-        Self { hashes, bytes, width: None, marks: Some(lengths) }
+        Self { hashes, bytes, width: None, marks: Some(lengths), element: type_name::<u8>() }
     }
 
     /// The number of records.

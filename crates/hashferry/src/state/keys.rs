@@ -1,6 +1,7 @@
 //! A table that is declared as state, and knows its owner hash and its columns.
 
 use std::ops::Deref;
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, RwLock, RwLockReadGuard, Weak};
 
 use zerocopy::IntoBytes;
@@ -32,6 +33,8 @@ impl Keys {
     }
 
     /// Like [`declare`](Self::declare), with another owner hash, such as a [`LinearHash`](crate::LinearHash).
+    ///
+    /// It is tried on the keys 0 to 3, to see that all ranks have the same seed.
     pub fn declare_with_hash(
         world: &mut World,
         name: &str,
@@ -39,6 +42,7 @@ impl Keys {
         hash: impl Fn(&[u64]) -> u32 + Send + Sync + 'static,
     ) -> Result<Self> {
         require!(words > 0, "a key needs at least one word");
+        world.expect_alike(mark_of_linear_hash(words, &hash).as_bytes());
         let (shape, budget) = (Shape { name: name.to_owned(), words, hash: Arc::new(hash) }, world.budget().clone());
         let part = KeysPart { shape, table: Table::new(&budget, words), budget, columns: Vec::new() };
         Declared::new(world, name, part).map(Self)
@@ -183,6 +187,19 @@ impl Keys {
         part.columns.retain(|(_, column)| column.strong_count() > 0);
         part.columns.push((name.to_owned(), Arc::downgrade(&rows)));
         Ok(column)
+    }
+}
+
+/// What tells one linear hash from another. It is zero for any other hash, which may know only the rank's own keys.
+fn mark_of_linear_hash(words: usize, hash: impl Fn(&[u64]) -> u32) -> [u32; 2] {
+    let mut key = vec![0; words];
+    let hash_of = |first_word| {
+        key[0] = first_word;
+        hash(&key)
+    };
+    match panic::catch_unwind(AssertUnwindSafe(|| [0, 1, 2, 3].map(hash_of))) {
+        Ok([0, one, two, three]) if one ^ two == three && ![one, two, three].contains(&0) => [one, two],
+        _ => [0; 2],
     }
 }
 

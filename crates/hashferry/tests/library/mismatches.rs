@@ -1,6 +1,9 @@
 //! Ranks that disagree on a route get an error, even where every size matches.
 
-use hashferry::{Combine, Direction, Ends, Error, Records, Result, RoundKind, Route, World, first_hash, local};
+use hashferry::{
+    Combine, Direction, Ends, Error, Keys, LinearHash, PairOptions, PairTape, Records, Result, RoundKind, Route, World,
+    first_hash, local,
+};
 
 use crate::model::buffer;
 
@@ -88,4 +91,72 @@ fn values_of_one_size_and_different_types() {
             _ => call(world, number, [1.0f64; 2]),
         });
     }
+}
+
+#[test]
+fn records_of_one_size_and_different_types() {
+    for kind in [RoundKind::Open(Combine::No), RoundKind::Shift(1 << 31)] {
+        assert_refused(2, "different types", |world| {
+            let hashes = [first_hash(1 - world.rank(), 2) as u32];
+            let (whole, real) = (Records::fixed(&hashes, &[1i64], 1), Records::fixed(&hashes, &[1f64], 1));
+            world.round(kind, if world.rank() == 0 { whole } else { real }, |_| Ok(())).map(drop)
+        });
+    }
+}
+
+#[test]
+fn different_functions_in_a_reduction() {
+    assert_refused(3, "different operations", |world| match world.rank() {
+        0 => world.all_reduce(&mut [1.0], f64::max),
+        _ => world.all_reduce(&mut [1.0], f64::min),
+    });
+}
+
+#[test]
+fn equal_closures_may_be_written_apart() {
+    let sum = |world: &mut World| match world.rank() {
+        0 => world.all_reduce(&mut [1], |a, b| a + b),
+        _ => world.all_reduce(&mut [1], |a, b| b + a),
+    };
+    local::run(3, sum).unwrap();
+}
+
+#[test]
+#[should_panic = "Ok("]
+fn known_issue_different_closures_in_a_reduction() {
+    assert_refused(3, "different operations", |world| match world.rank() {
+        0 => world.all_reduce(&mut [1], |a, b| a + b),
+        _ => world.all_reduce(&mut [1], |a, b| a * b),
+    });
+}
+
+#[test]
+fn different_seeds_of_a_linear_hash() {
+    assert_refused(2, "different types", |world| {
+        let hash = LinearHash::random(64, world.rank().into());
+        Keys::declare_with_hash(world, "keys", 1, move |key| hash.hash(key)).map(drop)
+    });
+    assert_refused(2, "different types", |world| {
+        let options = PairOptions::new(LinearHash::random(64, world.rank().into()));
+        PairTape::<f64>::declare(world, "tape", options).map(drop)
+    });
+}
+
+#[test]
+fn another_hash_need_know_only_its_own_keys() {
+    let declare = |world: &mut World| {
+        let own = first_hash(world.rank(), world.size()) as u32;
+        Keys::declare_with_hash(world, "local", 1, move |_| own)?;
+        Keys::declare_with_hash(world, "few", 1, |key| [7, 8][key[0] as usize]).map(drop)
+    };
+    local::run(2, declare).unwrap();
+}
+
+#[test]
+#[should_panic = "Ok("]
+fn known_issue_different_hashes_that_the_library_never_sees() {
+    assert_refused(2, "different", |world| {
+        let hashes = [LinearHash::random(64, world.rank().into()).hash(&[5])];
+        world.open_round(Records::fixed(&hashes, &[5u64], 1), Combine::No, |_| Ok(())).map(drop)
+    });
 }

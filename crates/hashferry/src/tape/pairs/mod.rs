@@ -204,6 +204,7 @@ impl<V: Value + Send + Sync> PairTape<V> {
     pub fn declare(world: &mut World, name: &str, options: PairOptions) -> Result<Self> {
         let bits = options.hash.columns().len();
         require!(bits > 0 && bits.is_multiple_of(64), "the hash has {bits} columns, which are not whole words");
+        world.expect_alike(zerocopy::IntoBytes::as_bytes(options.hash.columns()));
         let tape = Pairings::new(world.budget(), options);
         Self::new(world, name, tape)
     }
