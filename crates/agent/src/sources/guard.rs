@@ -12,6 +12,7 @@ use super::agreement::{Digest, Digests, RecordState, Role};
 use super::candidates::Candidates;
 use super::code::{Code, Loader, Maker};
 use super::content::{Content, Stamp};
+use super::moved::MovedInputs;
 use super::record::{self, Input, Record};
 use super::usage::{Tracker, Usage};
 use super::{Source, Sources, Watch, accepting_flag, names};
@@ -179,7 +180,7 @@ impl Guard {
                 self.is_resuming = matches!(job, Job::Survey { .. }) || has_commit(standing);
                 if matches!(job, Job::Promise { .. }) {
                     self.note(false)?;
-                    self.ask_ranks();
+                    self.ask_ranks()?;
                 }
                 self.next_poll = Instant::now();
                 self.note(false)?;
@@ -208,19 +209,21 @@ impl Guard {
     }
 
     /// Learns what the ranks that have just joined really run, and which files their own arguments name.
-    fn ask_ranks(&mut self) {
+    fn ask_ranks(&mut self) -> io::Result<()> {
         let (spawned, pids) = self.watch.ranks();
         let started = pids.first().filter(|_| self.is_adopted).and_then(|pid| names::start_of(*pid));
         (self.started, self.loader) = (started.unwrap_or(spawned), pids.first().map(|pid| Loader::of(*pid)));
         let first_started = *self.first_started.get_or_insert(self.started);
         let known: Vec<_> = self.files.iter().filter_map(|file| Stamp::of(file.tracker.source.path.as_ref())).collect();
         let is_new = |path: &Path| Stamp::of(path).is_some_and(|new| known.iter().all(|old| old.inode != new.inode));
+        let mut moved_inputs = MovedInputs::default();
         for path in names::paths_of_ranks(&pids).into_iter().filter(|path| is_new(path.as_ref())) {
             let is_past_unknown = !self.candidates.is_unopened(path.as_ref());
             let is_output = Stamp::of(path.as_ref()).is_some_and(|stamp| stamp.is_after(first_started));
             let source = (!is_output).then(|| Source::read(Some(path.clone()), path, &mut self.allowance_bytes));
-            let named = source.flatten().map(|source| Named::new(source, None, is_past_unknown, &self.watch));
-            self.files.extend(named.map(|named| Named { is_of_ranks: true, ..named }));
+            let Some(source) = source.flatten() else { continue };
+            let input = if self.is_resuming { moved_inputs.find(&self.folder, &source)? } else { None };
+            self.files.push(Named { is_of_ranks: true, ..Named::new(source, input, is_past_unknown, &self.watch) });
         }
         self.code.look_again();
         self.next_library_look = None;
@@ -231,6 +234,7 @@ impl Guard {
             self.code.add(files, self.started, &mut self.allowance_bytes);
         }
         (self.is_admitted, self.is_hashing) = (false, true);
+        Ok(())
     }
 
     /// Checks and records the code that has been loaded since the last look. Libraries take longer to find, so that is
@@ -393,7 +397,8 @@ impl Guard {
             let input = |Named { tracker, recorded, .. }: &Named| {
                 Some(Input { name: tracker.source.name.clone(), content: (*recorded)?, usage: tracker.usage })
             };
-            files.filter_map(input).filter(|input| input.usage != Usage::Written).collect()
+            // Another machine's record may still have a rank's output as an input.
+            files.filter_map(input).filter(|input| are_of_ranks || input.usage != Usage::Written).collect()
         };
         let (code, may_differ) = (self.code.recorded.clone(), self.may_differ);
         record::write(&self.folder, &Record { inputs: inputs(false), rank_inputs: inputs(true), code, may_differ })

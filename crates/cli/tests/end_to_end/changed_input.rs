@@ -256,3 +256,22 @@ fn the_new_input_of_an_accepted_wrapper_is_recorded() {
     scratch.write("b", "22");
     scratch.run(command).expect(2, &["b has changed"]);
 }
+
+#[test]
+fn the_files_of_a_rank_follow_it_to_another_machine() {
+    let scratch = Scratch::new();
+    let files = "part-$HASHFERRY_RANK out-$HASHFERRY_RANK";
+    // The old outputs are written again only once the job has moved.
+    let write = "[ -e moved ] && (sleep 0.05; echo $$ >> out-$HASHFERRY_RANK)";
+    scratch.write("solver.sh", format!("{} {files}\n{write}\ntrue", example("collatz")));
+    shell(&scratch, "for name in part-0 part-1 out-0 out-1; do echo 1 > $name; done");
+    let on =
+        |machines| scratch.run(&format!("run {STORED} -n 2 --shared-storage --machines {machines} -- sh solver.sh"));
+    on(2).expect(0, &[]);
+    scratch.write("part-1", "22");
+    on(1).expect(2, &["part-1 has changed"]);
+    shell(&scratch, "echo 1 > part-1; touch moved");
+    for _ in 0..3 {
+        on(1).expect(0, &[RESUMED]);
+    }
+}
