@@ -77,6 +77,17 @@ impl Digest {
     }
 }
 
+/// A changed file that a host's ranks never opened is left to the other hosts. If a record is missing, it may be that
+/// of the only one that read the file. Then the change counts, unless a host knows the file for the job's output.
+fn unvouched_change<'a>(hosts: &[(&'a str, &'a Digests)]) -> Option<(&'a str, &'a Digest)> {
+    let recorded = || hosts.iter().filter(|(_, own)| own.record == RecordState::Whole);
+    let is_changed = |file: &&Digest| file.role == Role::Unread && file.before != 0 && file.before != file.now;
+    let is_output = |file: &Digest| recorded().any(|(_, own)| own.files.iter().all(|other| other.name != file.name));
+    recorded()
+        .filter(|(_, own)| !own.accepts_changes)
+        .find_map(|(host, own)| Some((*host, own.files.iter().filter(is_changed).find(|file| !is_output(file))?)))
+}
+
 /// Why these hosts must not run as one job, if they must not. `flag` is how the user says that they may.
 pub fn disagreement(hosts: &[(&str, &Digests)], is_everyone: bool, is_takeover: bool, flag: &str) -> Option<Error> {
     let refuse = |message| Some(Error::new(ErrorKind::Usage, message));
@@ -89,6 +100,14 @@ pub fn disagreement(hosts: &[(&str, &Digests)], is_everyone: bool, is_takeover: 
                 ));
             }
         }
+    }
+    let lacks_record = is_takeover || hosts.iter().any(|(_, own)| own.record != RecordState::Whole);
+    if let Some((host, file)) = (is_everyone && lacks_record).then(|| unvouched_change(hosts)).flatten() {
+        return refuse(format!(
+            "on {host}, {} has changed, and a host that may have read it is away or has lost its folder. Undo that, or \
+             carry on anyway with {flag}",
+            file.name
+        ));
     }
     if hosts.windows(2).all(|pair| pair[0].1.files == pair[1].1.files) {
         return None;

@@ -275,3 +275,22 @@ fn the_files_of_a_rank_follow_it_to_another_machine() {
         on(1).expect(0, &[RESUMED]);
     }
 }
+
+#[test]
+fn a_change_is_refused_though_the_only_host_that_read_the_file_has_lost_its_folder() {
+    let scratch = scratch_with("if [ $HASHFERRY_RANK = 0 ]; then read rate < $1; fi", "collatz");
+    let give =
+        |rate| shell(&scratch, &format!("for k in 0 1 2; do mkdir -p host-$k; echo {rate} > host-$k/shard; done"));
+    give(1);
+    expect_of_hosts(&scratch, STORED, 0, &[]);
+    give(2);
+    shell(&scratch, "rm -r host-0/state");
+    for _ in 0..2 {
+        expect_of_hosts(&scratch, STORED, 2, &["shard has changed, and a host that may have read it"]);
+    }
+    give(1);
+    expect_of_hosts(&scratch, STORED, 0, &[RESUMED]);
+    give(2);
+    shell(&scratch, "rm -r host-0/state");
+    expect_of_hosts(&scratch, ACCEPTING, 0, &[RESUMED]);
+}
