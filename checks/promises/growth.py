@@ -90,10 +90,7 @@ def grown(case: Case) -> None:
         script.play(talk, script.places[held], end)
         talk.send(script.lines[end])
         time.sleep(case.random.uniform(0, 0.03))
-        if case.random.random() < 0.3:
-            case.stop("SIGTERM", talk.launch)
-        else:
-            case.kill("kill everything", [talk.launch])
+        halt(case, talk.launch)
         answered = script.steps_before(end)
         script.look(options, answered, script.steps_before(end + 1))
     for last in (options, "--no-commit --points -"):
@@ -103,6 +100,29 @@ def grown(case: Case) -> None:
         talk.end()
         answered = 0
         case.recorder.add("afresh")
+    rerun_a_file(script, options.replace("state --points -", "other --points lines.jsonl"))
+
+
+def rerun_a_file(script: Script, options: str) -> None:
+    """The same command, with no word on where it goes on from, after each of four stops."""
+    case, answered = script.case, 0
+    (case.folder / "lines.jsonl").write_text("".join(json.dumps(line) + "\n" for line in script.lines))
+    for end in [*sorted(case.random.sample(range(len(script.lines)), 4)), len(script.lines)]:
+        talk = script.resume(options, answered)
+        for place in range(end):
+            case.recorder.add("reply", place=place, reply=talk.hear())
+        if end == len(script.lines):
+            talk.end()
+        else:
+            halt(case, talk.launch)
+        answered = script.steps_before(end)
+
+
+def halt(case: Case, launch: Launch) -> None:
+    if case.random.random() < 0.3:
+        case.stop("SIGTERM", launch)
+    else:
+        case.kill("kill everything", [launch])
 
 
 def carried(case: Case) -> None:

@@ -90,6 +90,10 @@ fn a_flipped_bit_is_repaired_or_else_named() {
     let mut job = extended(2, 0);
     flip_bits(&job.dir().join("machine-0"));
     job.fails(ErrorKind::Failed, &["machine-0/data", "checksum", "--accept-loss"]);
+    // Which cuts lie in those bytes depends on timing. The ranks check the state that they get.
+    job.launch.accept_loss = true;
+    let round = job.run().unwrap().resumed_from_round;
+    assert!(round < 20 && says_that_it_went_back(&job, round));
 
     // A rank's log grows with each cut, so the cuts before the flipped bit are whole, and no later one is.
     for (rank, cut, whole) in [(0, 20, 18), (1, 14, 12), (1, 2, 0)] {
@@ -98,9 +102,13 @@ fn a_flipped_bit_is_repaired_or_else_named() {
         job.fails(ErrorKind::Failed, &["machine-0/data", "checksum", "--accept-loss"]);
         job.launch.accept_loss = true;
         assert_eq!(job.run().unwrap().resumed_from_round, whole);
-        let went_back = format!("going back to round {whole}");
-        assert!(job.events.iter().any(|event| matches!(event, Event::Notice(notice) if notice.ends_with(&went_back))));
+        assert!(says_that_it_went_back(&job, whole));
     }
+}
+
+fn says_that_it_went_back(job: &Job, round: u64) -> bool {
+    let went_back = format!("going back to round {round}");
+    job.events.iter().any(|event| matches!(event, Event::Notice(notice) if notice.ends_with(&went_back)))
 }
 
 /// The data files must hold these bytes just once.
