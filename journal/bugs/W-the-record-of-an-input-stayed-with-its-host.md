@@ -21,4 +21,4 @@ unless one of them knows it for an output.
 **Tests.** `the_files_of_a_rank_follow_it_to_another_machine` fails without either part, and `a_change_is_refused_though_the_only_host_that_read_the_file_has_lost_its_folder` covers the second case.
 
 **Still open.** On local disks no other folder is in sight, so the first case remains after a take-over or with a spare. So does the second, if the file is edited while the job runs: the other hosts then take it for an output.
-Both want the digests of what a rank has read to be stored with its cuts, which follow it anywhere. That was not built. `tests/known_bugs/identity` has the first.
+Both want the digests of what a rank has read to be stored with its cuts, which follow it anywhere. That was not built. `tests/known_bugs/operating/a_spare_takes_a_ranks_edited_input.py` shows the first.
