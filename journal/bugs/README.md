@@ -124,10 +124,14 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The formula dealt entries out one by one](B1-the-formula-dealt-entries-one-by-one.md)
 - [The journal took the memory of a declared job](B1-the-journal-took-a-declared-jobs-memory.md)
 - [Two tapes that record in one loop never free their layers](B1-two-tapes-never-free-their-layers.md)
+- [Wide records flooded their owner](B1-wide-records-flooded-their-owner.md)
 - [A later line, or a later point of its own, stopped a committed job for memory](B2-a-later-line-stopped-a-committed-job.md)
+- [Quiet ranks paid for every spread, and the figures hid it](B3-quiet-ranks-paid-for-spreads.md)
 - [A take-over filled the disk](B4-a-take-over-filled-the-disk.md)
 - [`plan` asked each host for the mean of their disks](B4-plan-asked-for-the-mean-disk.md)
 - [The command did not build with Rust 1.89](B5-the-command-does-not-build-with-rust-1-89.md)
+- [Replays waited for ranks that they did not need](B7-replays-waited-for-ranks-that-they-did-not-need.md)
+- [The first half of a replay waited for a late rank](B7-the-first-half-of-a-replay-waited.md)
 - [A misuse of `keep` is an error only where a cut falls](B8-a-misuse-of-keep-depends-on-timing.md)
 - [A wrong length for a tape ends the job](B8-a-wrong-length-for-a-tape-ends-the-job.md)
 - [`test-resume` passes a faulty solver, and fails a sound one](B8-test-resume-misjudges-progress.md)

@@ -47,12 +47,9 @@ pub fn quota_units(processes: u32) -> usize {
 /// What a rank admits at a time of the lanes that exceed the quota. An even pass of wide records fits.
 pub const WINDOW_UNITS: usize = PASS_UNITS + PASS_UNITS / 4;
 
-/// Ranks that are closer than this share a machine, or lie on a few that are linked.
-pub const NEAR_RANKS: u32 = 64;
-
-/// A frame to any other rank seldom shares its packets, and counts as this many. Frames took as long as a spread
-/// with two such lanes a rank, and three times as long with six.
-pub const FAR_LANE_LOAD: usize = 8;
+/// Values follow a pass as a spread only if every rank has so many entries that cross, for each such pass of the route.
+/// The bytes that a rank keeps for a spread are then within the bound on routing bytes.
+pub const ENTRIES_PER_SPREAD: usize = 2;
 
 /// Up to this many processes, the lanes of a post travel as frames of their own. Beyond it, routers merge them.
 pub const MAX_DIRECT_POST_PROCESSES: u32 = 32;
@@ -97,6 +94,9 @@ pub const INDEX_STRIDE: usize = 16;
 
 /// The copies of a rank's frame in a spread that its router and the kernel's sockets hold together.
 pub const ROUTER_COPIES: usize = 2;
+
+/// What a rank holds for each frame of an exchange, besides its payload.
+pub const FRAME_STATE_BYTES: usize = 144;
 
 /// A reduction of up to this size takes a whole group's values at once. A larger one is cut into slices of this size.
 pub const SMALL_COLLECTIVE_BYTES: usize = 4 << 10;

@@ -12,6 +12,7 @@ use super::save::Region;
 use super::{Commits, LAYERS_STREAM, PEAK_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
 use crate::agent::Agent;
 use crate::error::require;
+use crate::hops::Routing;
 use crate::limits::{
     CHECKED_PER_WRITTEN, JOURNAL_CHUNK_BYTES, JOURNAL_PER_IMAGE, JOURNAL_TIME, RESIDENT_CHECK, UNSETTLING_IMAGE_BYTES,
 };
@@ -182,7 +183,8 @@ impl World {
         let (handles, kept_layers, new_layers) = self.arena.image(save.omits_layers);
         let counters =
             Counters { round: self.round, radix: self.radix, direct_shifts: self.direct_shifts.clone(), handles };
-        let image = WorldImage { counters, regions, unsent_waves: self.unsent_waves.to_save(), has_old_routes: false };
+        let image =
+            WorldImage { counters, regions, unsent_waves: self.unsent_waves.to_save(), routing: Routing::Current };
         let world = image.encode();
         self.commits.regions = image.regions;
         changes.extend([(WORLD_STREAM, vec![(0..0, &world[..])]), (LAYERS_STREAM, vec![(kept_layers, new_layers)])]);

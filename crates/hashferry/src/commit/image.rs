@@ -4,16 +4,17 @@ use serde::{Deserialize, Serialize};
 
 use super::by_stream::ByStream;
 use super::contents::Contents;
+use crate::hops::Routing;
 use crate::layer::Handles;
 use crate::round::DirectShifts;
 use crate::wave::Unsent;
 use crate::{Error, Result};
 
 /// The version of an image, of layer records and of the journal.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
-/// Its journal follows other routes, and all else is as today.
-const OLD_ROUTES_VERSION: u32 = 3;
+/// From this one on, formats differ only in the [`Routing`] of their journals.
+const TYPED_VERSION: u32 = 3;
 
 /// It has regions without types or checksums, and nothing after them.
 const UNTYPED_VERSION: u32 = 2;
@@ -41,7 +42,7 @@ pub(super) struct WorldImage {
     pub counters: Counters,
     pub regions: ByStream<Stored>,
     pub unsent_waves: Vec<Unsent>,
-    pub has_old_routes: bool,
+    pub routing: Routing,
 }
 
 impl WorldImage {
@@ -54,7 +55,7 @@ impl WorldImage {
         let malformed = |error: postcard::Error| Error::Malformed(format!("the commit does not decode: {error}"));
         let (version, rest) = postcard::take_from_bytes(bytes).map_err(malformed)?;
         let (counters, regions, unsent_waves) = match version {
-            FORMAT_VERSION | OLD_ROUTES_VERSION => postcard::from_bytes(rest).map_err(malformed)?,
+            TYPED_VERSION..=FORMAT_VERSION => postcard::from_bytes(rest).map_err(malformed)?,
             UNTYPED_VERSION => {
                 let (counters, regions): (_, Vec<_>) = postcard::from_bytes(rest).map_err(malformed)?;
                 (counters, ByStream(regions.into_iter().map(untyped).collect()), Vec::new())
@@ -64,7 +65,12 @@ impl WorldImage {
                 return Err(Error::Input(format!("the commit has format {version}; this build reads {formats}")));
             }
         };
-        Ok(Self { counters, regions, unsent_waves, has_old_routes: version <= OLD_ROUTES_VERSION })
+        let routing = match version {
+            ..=3 => Routing::Format3,
+            4 => Routing::Format4,
+            _ => Routing::Current,
+        };
+        Ok(Self { counters, regions, unsent_waves, routing })
     }
 }
 
@@ -84,7 +90,7 @@ proptest::proptest! {
 
     #[test]
     fn any_bytes_are_refused_or_decode_to_an_image_that_survives_encoding(
-        version in 1u8..6,
+        version in 1u8..7,
         rest in proptest::collection::vec(proptest::prop_oneof![8 => 0u8..3, 1 => 0u8..=255], 0..60),
     ) {
         if let Ok(image) = WorldImage::decode(&[&[version], &rest[..]].concat()) {

@@ -104,7 +104,7 @@ impl World {
         if !self.is_resumed() {
             return self.publish_inherited_result();
         }
-        let WorldImage { counters, regions, unsent_waves, has_old_routes } = self.saved().world_image()?;
+        let WorldImage { counters, regions, unsent_waves, routing } = self.saved().world_image()?;
         (self.round, self.direct_shifts) = (counters.round, counters.direct_shifts);
         (self.commits.regions, self.unsent_waves) = (regions, UnsentWaves::restore(unsent_waves));
         self.use_radix(counters.radix);
@@ -116,7 +116,7 @@ impl World {
         self.arena = Arena::restore(counters.handles, layers)?;
         self.restore_peak()?;
         self.mark_between_steps();
-        self.links.journal.replay(self.commits.streams.length(JOURNAL_STREAM), has_old_routes);
+        self.links.journal.replay(self.commits.streams.length(JOURNAL_STREAM), routing);
         Ok(())
     }
 }

@@ -201,7 +201,8 @@ impl World {
             crossing += crossing_here as u64;
             record_bytes += bytes.len();
             local_bytes += match crossing_here {
-                0 => bytes.len() as f64,
+                // Earlier releases kept spreads in which a rank had no part.
+                0 if route.spreads().is_empty() => bytes.len() as f64,
                 _ => record::local_bits(bytes, &route, lists, local) / 8.0,
             };
         }

@@ -135,7 +135,9 @@ fn read_wide_hop(from: &mut BitReader<'_>, entries: usize, size: u32, route: &mu
 }
 
 fn write_hop(to: &mut BitWriter<'_>, hop: Hop<'_>, rank: u32, size: u32) -> Result<()> {
-    if hop.way != Way::Narrow {
+    // A lone lane is the same as a narrow hop's, which takes fewer bits.
+    let is_lone = hop.way == Way::Pairwise && hop.outbound.len() + hop.inbound.len() == 1;
+    if hop.way != Way::Narrow && !is_lone {
         return write_wide_hop(to, hop);
     }
     let stays = hop.staying(rank) > 0;
@@ -241,8 +243,8 @@ fn read_blocks(from: &mut BitReader<'_>, count: usize, mut take: impl FnMut(&mut
 /// The share of a record's bits that belongs to the `local` entries, which never leave the process.
 pub(super) fn local_bits(bytes: &[u8], route: &Route, [sources, targets, _]: [EndList; 3], local: usize) -> f64 {
     let share = |bits: usize, entries: usize| bits as f64 * (local as f64 / entries.max(1) as f64).min(1.0);
-    let hop_entries = route.passes.iter().flat_map(|pass| route.hops_of(pass)).map(|hop| hop.entries_before());
-    share(sources.position, hop_entries.max().unwrap_or(0))
+    let most_held = |pass| route.hops_of(pass).map(|hop| hop.entries_before().max(hop.entries_after(route.rank))).max();
+    share(sources.position, route.passes.iter().map(|pass| most_held(pass).unwrap_or(pass.sent)).sum())
         + share(targets.position - sources.position, sources.remaining)
         + share(8 * bytes.len() - targets.position, targets.remaining)
 }

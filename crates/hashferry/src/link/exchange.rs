@@ -12,7 +12,7 @@ use super::frame::{HEADER_BYTES, Header, Transfer};
 use super::wait::Patience;
 use super::{Label, Links};
 use crate::limits::MAX_LANES;
-use crate::memory::{Budget, Buffer};
+use crate::memory::Buffer;
 use crate::vector::prefetch_address;
 use crate::{Error, Result};
 
@@ -61,11 +61,10 @@ impl Links {
         if is_journaled { 0 } else { credit_bytes(self.size) as usize }
     }
 
-    /// Sends routed frames of the next exchanges, which then [leave them out](Self::drop_routed_sends).
-    pub fn send_early(&mut self, label: Label, frames: Vec<(u32, Range<usize>)>, outgoing: &[u8]) -> Result<()> {
+    /// Describes an exchange of routed frames of the next ones, which then [leave them out](Self::drop_routed_sends).
+    pub fn begin_early(&mut self, label: Label, frames: Vec<(u32, Range<usize>)>) {
         self.begin(label);
         self.sends.extend(frames.into_iter().map(|(partner, piece)| Transfer::new(&self.port, partner, Some(piece))));
-        self.complete(outgoing, &mut Buffer::new(&Budget::unlimited()))
     }
 
     pub fn drop_routed_sends(&mut self) {

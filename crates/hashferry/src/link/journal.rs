@@ -1,6 +1,7 @@
 //! The frames that arrived since the last cut, and those that a recovery has yet to feed to the solver.
 
 use crate::agent::Agent;
+use crate::hops::Routing;
 use crate::limits::JOURNAL_CHUNK_BYTES;
 use crate::memory::{Budget, Buffer};
 use crate::{Error, Result};
@@ -18,7 +19,7 @@ pub(crate) struct Journal {
     /// The part of the stored journal that has not been fetched.
     unfetched: std::ops::Range<u64>,
     is_replaying: bool,
-    has_old_routes: bool,
+    routing: Routing,
 }
 
 impl Journal {
@@ -29,7 +30,7 @@ impl Journal {
             position: 0,
             unfetched: 0..0,
             is_replaying: false,
-            has_old_routes: false,
+            routing: Routing::Current,
         }
     }
 
@@ -65,8 +66,8 @@ impl Journal {
         self.position += bytes.len();
     }
 
-    pub fn replay(&mut self, stored_bytes: u64, has_old_routes: bool) {
-        (self.unfetched, self.is_replaying, self.has_old_routes) = (0..stored_bytes, stored_bytes > 0, has_old_routes);
+    pub fn replay(&mut self, stored_bytes: u64, routing: Routing) {
+        (self.unfetched, self.is_replaying, self.routing) = (0..stored_bytes, stored_bytes > 0, routing);
     }
 
     /// Drops what a recovery has yet to feed, for a solver that starts again from its image in another way.
@@ -79,10 +80,9 @@ impl Journal {
         self.is_replaying
     }
 
-    /// Whether open rounds must take the routes of commit format 3 and earlier, since a journal has their frames. Those
-    /// had two hops from 17 processes on, counted far lanes like near ones, and had no quota if they combined.
-    pub fn is_replaying_old_routes(&self) -> bool {
-        self.is_replaying && self.has_old_routes
+    /// The rules of a round that starts now. Ask before its first exchange, which may be the journal's last.
+    pub fn routing(&self) -> Routing {
+        if self.is_replaying { self.routing } else { Routing::Current }
     }
 
     pub fn read(&mut self, agent: &mut Agent, mut into: &mut [u8]) -> Result<()> {

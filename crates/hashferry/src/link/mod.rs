@@ -20,7 +20,7 @@ use self::routed::Routed;
 use self::trace::Tracer;
 use crate::agent::Agent;
 use crate::failure::Failure;
-use crate::limits::ROUTER_COPIES;
+use crate::limits::{FRAME_STATE_BYTES, MAX_LANES, ROUTER_COPIES};
 use crate::memory::{Budget, Reservation};
 use crate::{Error, Result};
 
@@ -51,6 +51,8 @@ pub(crate) struct Links {
     routed: Routed,
     /// What this rank's largest spread takes in its router and in the kernel.
     router_share: Reservation,
+    /// What the lists of the exchange with the most frames take. They never shrink.
+    frame_state: Reservation,
     /// The frames have been set on their way.
     is_started: bool,
     /// Counts progress, so that the agent can tell a slow wait from a stuck one.
@@ -67,6 +69,7 @@ impl Links {
             agent,
             journal: Journal::new(budget),
             router_share: budget.empty("this rank's share of its router"),
+            frame_state: budget.empty("a round's frames"),
             tracer: None,
             messages: 0,
             exchanges: 0,
@@ -114,6 +117,13 @@ impl Links {
     /// Charges for a frame of a spread, if it is the largest since the charge was last released.
     pub fn charge_router_for(&mut self, frame_bytes: usize) -> Result<()> {
         self.router_share.resize(self.router_share.bytes().max((ROUTER_COPIES * frame_bytes) as u64))
+    }
+
+    /// Charges for an exchange of so many frames. The floor covers those of a grid.
+    pub fn charge_for_frames(&mut self, frames: usize) -> Result<()> {
+        const { assert!(size_of::<frame::Transfer>() + hashferry_router::wire::HEAD_BYTES <= FRAME_STATE_BYTES) };
+        let bytes = (frames.saturating_sub(2 * MAX_LANES) * FRAME_STATE_BYTES) as u64;
+        if bytes > self.frame_state.bytes() { self.frame_state.resize(bytes) } else { Ok(()) }
     }
 
     pub fn release_router_share(&mut self) {

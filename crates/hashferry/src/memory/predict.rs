@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::buffer::HUGE_PAGE_BYTES;
 use crate::hops::Hops;
 use crate::limits::{
-    ARRIVING_BYTES, BLOCK, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES, PASS_UNITS,
-    ROUTER_COPIES, WINDOW_UNITS, quota_units, units,
+    ARRIVING_BYTES, BLOCK, FRAME_STATE_BYTES, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES,
+    PASS_UNITS, ROUTER_COPIES, WINDOW_UNITS, quota_units, units,
 };
 
 /// The code, stack and fixed tables of a statically linked rank, whose code is mapped a page at a time.
@@ -375,6 +375,9 @@ impl Sizes {
             // A layer of several passes has its values wait at both ends.
             let waiting = if arrived > pass { buffers(1.0, sent * value) + buffers(1.0, arrived * value) } else { 0.0 };
             total += route + merges(value) + waiting + buffers(2.0, frame);
+            // Where some rank is quiet, each lane is a frame.
+            let lanes = [sent, arrived].map(|entries| entries.min(processes.into())).iter().sum::<f64>();
+            total += f64::from(is_spread && is_skewed) * lanes * FRAME_STATE_BYTES as f64;
         }
         // The frames that go out, and those that come in.
         total += buffers(if processes > 1 || value > 0.0 { 2.0 } else { 1.0 }, frame);

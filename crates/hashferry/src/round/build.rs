@@ -10,7 +10,7 @@ use super::frames::{Columns, Sequel, write_frames};
 use super::route::Lane;
 use super::{Arrivals, Combine, Records, RoundKind, Route, shift, sort};
 use crate::error::require;
-use crate::hops::Hops;
+use crate::hops::{Hops, Routing};
 use crate::limits::{AUTOMATIC_RADIX, GROUP_RANKS, MAX_RADIX, PASS_UNITS, quota_units, shift_radix, units};
 use crate::link::{Label, Purpose};
 use crate::memory::{Budget, Buffer};
@@ -101,7 +101,7 @@ impl World {
             AUTOMATIC_RADIX => Hops::automatic(rank, size, combine == Combine::Equal, records.width.unwrap_or(0)),
             radix => Some(grid(radix)),
         };
-        if self.links.journal.is_replaying_old_routes() && self.radix == AUTOMATIC_RADIX && size <= MAX_RADIX {
+        if self.links.journal.routing() == Routing::Format3 && self.radix == AUTOMATIC_RADIX && size <= MAX_RADIX {
             stages = stages.map(|_| grid(GROUP_RANKS));
         }
         match stages {
@@ -205,15 +205,15 @@ impl World {
     /// How many records go into the next pass, and what this rank needs after it. A crowded round gives its number.
     fn next_pass(&mut self, plan: &Plan, rest: &Records<'_>, crowded_pass: Option<u64>) -> Result<(usize, Sequel)> {
         let mut count = if plan.in_passes { self.pass_length(rest, plan.combine)? } else { rest.len() };
+        let (records, _) = rest.split_at(count);
         if plan.combine == Combine::Equal {
-            let (records, _) = rest.split_at(count);
             self.build.combiner.find_twins(&records)?;
-            if let Some(pass) = crowded_pass {
-                let stages: Vec<GridStage> = plan.steps.iter().filter_map(|step| step.stage).collect();
-                count = self.admitted(&records, &stages, pass)?;
-            } else if !self.links.journal.is_replaying_old_routes() && !self.is_within_quota(&records)? {
-                return Ok((0, Sequel::CrowdedPass));
-            }
+        }
+        if let Some(pass) = crowded_pass {
+            let stages: Vec<GridStage> = plan.steps.iter().filter_map(|step| step.stage).collect();
+            count = self.admitted(&records, plan.combine, &stages, pass)?;
+        } else if plan.in_passes && !self.is_within_quota(&records, plan.combine)? {
+            return Ok((0, Sequel::CrowdedPass));
         }
         Ok((count, if count < rest.len() { Sequel::Pass } else { Sequel::None }))
     }
@@ -221,7 +221,7 @@ impl World {
     /// The most records that the next pass can take.
     ///
     /// A relay holds the records of P pairs of sender and owner, so a quota for each pair bounds what any rank holds,
-    /// however the traffic is skewed. A round that combines is [bounded](super::crowding) by its different records.
+    /// however the traffic is skewed. A round that combines, or has records wider than that, is [bounded](super::crowding) too.
     fn pass_length(&mut self, records: &Records<'_>, combine: Combine) -> Result<usize> {
         let size = self.size();
         let quota = quota_units(size);

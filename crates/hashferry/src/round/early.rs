@@ -9,20 +9,19 @@ use std::ops::Range;
 use super::mover::each_remote;
 use super::route::Pass;
 use super::{Direction, Route};
-use crate::Result;
 use crate::limits::EARLY_FRAME_BYTES;
 use crate::link::{Label, Links};
 
-/// Sends the routed frames of the first few `passes`, if that is worth it, and returns how many passes those are.
+/// Describes an exchange of the routed frames of the first few `passes`, if that is worth it, and returns how many
+/// passes those are.
 ///
-/// `values` has those of all `passes` in their lanes, each of `width` bytes.
-pub(super) fn send(
+/// Its outgoing buffer has the values of all `passes` in their lanes, each of `width` bytes.
+pub(super) fn begin(
     links: &mut Links,
     (label, direction): (Label, Direction),
     (route, passes): (&Route, &[Pass]),
-    values: &[u8],
     width: usize,
-) -> Result<usize> {
+) -> usize {
     let (rank, mut room_bytes) = (links.rank, links.early_bytes());
     let (mut frames, mut start, mut count) = (Vec::<(u32, Range<usize>)>::new(), 0, 0);
     for pass in passes.iter().take_while(|pass| pass.hops.len() == 1) {
@@ -42,9 +41,10 @@ pub(super) fn send(
         (room_bytes, start, count) = (room_bytes - bytes, start + entries * width, count + 1);
     }
     if count < 2 || frames.is_empty() {
-        return Ok(0);
+        return 0;
     }
     // A partner's frames then share their packets. Each rank starts with another partner.
     frames.sort_by_key(|(partner, _)| partner.wrapping_sub(rank));
-    links.send_early(label, frames, values).map(|()| count)
+    links.begin_early(label, frames);
+    count
 }

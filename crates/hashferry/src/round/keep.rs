@@ -1,5 +1,6 @@
 //! Narrowing a route to chosen entries.
 
+use super::ballot::Ballot;
 use super::route::{Hop, Lane, Way};
 use super::{Direction, Route, ValueKind};
 use crate::error::require;
@@ -25,7 +26,7 @@ impl World {
         kept.origin = round;
         self.links.note_choice(route.origin);
         self.mover.prepare(&kept, Direction::Backward, ValueKind::of::<u8>(1), round, 0)?;
-        let (mut sent_flags, mut arrived_flags) = (sent_flags, arrived_flags);
+        let (mut sent_flags, mut arrived_flags, mut ballot) = (sent_flags, arrived_flags, Ballot::new(&self.links));
         for pass in &route.passes {
             let first = sent_flags.split_off(..pass.sent).expect("counted above");
             let last = arrived_flags.split_off(..pass.arrived).expect("counted above");
@@ -34,11 +35,17 @@ impl World {
             self.mover.is_check = pass.direct;
             self.mover.behind.clear();
             self.mover.behind.extend_from_slice(last)?;
+            // A wide hop is its pass's only one, so this rank's own flags are all that it needs.
+            let wide = route.hops_of(pass).find(|hop| hop.way != Way::Narrow).map(|hop| {
+                let [outbound, inbound] = narrow_wide(hop, first, last, &mut kept);
+                ballot.count(&inbound);
+                self.mover.news.load = ballot.vote(&outbound, chosen(first));
+                (hop.way, outbound, inbound)
+            });
             for hop in route.hops_of(pass).rev() {
                 if !pass.direct {
                     after.push(self.mover.behind.to_vec());
                 }
-                self.mover.news.load = Way::load(&self.links, hop.outbound, chosen(first));
                 self.mover.depart(&mut self.links, hop, Direction::Backward, false)?;
                 self.mover.arrive(&mut self.links, hop, Direction::Backward, false)?;
             }
@@ -46,17 +53,19 @@ impl World {
             let agree = pairs.fold(true, |all, (&theirs, &mine)| all & ((theirs == 0) == (mine == 0)));
             require!(agree, "rank {} keeps other entries than their owners do", self.rank());
 
-            let mut before = first;
-            for (index, hop) in route.hops_of(pass).enumerate() {
-                let after = if pass.direct { last } else { &after[after.len() - 1 - index] };
-                match hop.way {
-                    Way::Narrow => narrow(hop, before, after, &mut kept)?,
-                    Way::Pairwise => narrow_wide(hop, before, after, Way::Pairwise, &mut kept),
-                    Way::Spread(windows) => {
-                        narrow_wide(hop, before, after, Way::of_spread(self.mover.news.load, windows), &mut kept)
-                    }
+            if let Some((way, mut lanes, inbound)) = wide {
+                let way =
+                    if let Way::Spread(windows) = way { ballot.outcome(self.mover.news.load, windows) } else { way };
+                lanes.retain(|lane| lane.count > 0);
+                kept.lanes.extend(lanes.iter().chain(inbound.iter().filter(|lane| lane.count > 0)));
+                kept.claim_wide_hop(lanes.len(), way);
+            } else {
+                let mut before = first;
+                for (index, hop) in route.hops_of(pass).enumerate() {
+                    let after = if pass.direct { last } else { &after[after.len() - 1 - index] };
+                    narrow(hop, before, after, &mut kept)?;
+                    before = after;
                 }
-                before = after;
             }
             kept.end_pass(chosen(first), pass.direct)?;
         }
@@ -89,7 +98,8 @@ fn narrow(hop: Hop<'_>, before: &[u8], mut after: &[u8], kept: &mut Route) -> Re
     Ok(())
 }
 
-fn narrow_wide(hop: Hop<'_>, before: &[u8], after: &[u8], way: Way, kept: &mut Route) {
+/// Appends the places of the chosen entries. Returns the outbound and the inbound lanes, some of which may now be empty.
+fn narrow_wide(hop: Hop<'_>, before: &[u8], after: &[u8], kept: &mut Route) -> [Vec<Lane>; 2] {
     let mut in_lanes = vec![0; before.len()];
     hop.places.iter().zip(before).for_each(|(&place, &flag)| in_lanes[place as usize] = flag);
     let count_before = |count: &mut u32, &flag: &u8| Some(std::mem::replace(count, *count + u32::from(flag != 0)));
@@ -98,15 +108,9 @@ fn narrow_wide(hop: Hop<'_>, before: &[u8], after: &[u8], way: Way, kept: &mut R
     kept.places.extend(
         hop.places.iter().zip(before).filter(|(_, flag)| **flag != 0).map(|(&place, _)| new_places[place as usize]),
     );
-    let [ways, _] =
-        [(hop.outbound, &in_lanes[..]), (hop.inbound, &after[hop.staying(kept.rank)..])].map(|(lanes, mut flags)| {
-            let from = kept.lanes.len();
-            let narrowed =
-                lanes.iter().map(|lane| Lane { count: flags.split_off(..lane.count).map_or(0, chosen), ..*lane });
-            kept.lanes.extend(narrowed.filter(|lane| lane.count > 0));
-            kept.lanes.len() - from
-        });
-    kept.claim_wide_hop(ways, way);
+    [(hop.outbound, &in_lanes[..]), (hop.inbound, &after[hop.staying(kept.rank)..])].map(|(lanes, mut flags)| {
+        lanes.iter().map(|lane| Lane { count: flags.split_off(..lane.count).map_or(0, chosen), ..*lane }).collect()
+    })
 }
 
 fn narrow_merges(hop: Hop<'_>, flags: &[u8], outbound: &[Lane], kept: &mut Route) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Rounds: records go to their owners, and leave a [`Route`] along which values can follow.
 
+mod ballot;
 mod build;
 mod collective;
 mod combine;

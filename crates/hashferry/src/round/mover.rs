@@ -68,6 +68,8 @@ pub(crate) struct Mover {
     windows: Vec<Range<usize>>,
     /// The next passes, whose routed frames have left [early].
     early_passes: usize,
+    /// The move has started with early frames, in place of those of its first pass.
+    is_first_pass_due: bool,
 }
 
 type Deliver<'a> = &'a mut dyn FnMut(&mut Mover, &Pass) -> Result<()>;
@@ -89,6 +91,7 @@ impl Mover {
             news: News::default(),
             windows: Vec::new(),
             early_passes: 0,
+            is_first_pass_due: false,
         }
     }
 
@@ -102,7 +105,7 @@ impl Mover {
         layer: u64,
     ) -> Result<()> {
         (self.kind, self.direction, self.round, self.layer) = (kind, direction, round, layer);
-        (self.is_check, self.news, self.early_passes) = (false, News::default(), 0);
+        (self.is_check, self.news, self.early_passes, self.is_first_pass_due) = (false, News::default(), 0, false);
         if route.passes.len() > 1 {
             // Only these two buffers ever hold a whole large layer, or all six would grow as large in turn.
             self.swap_waiting();
@@ -116,7 +119,13 @@ impl Mover {
         let Some(first) = route.passes.first() else { return Ok(()) };
         if route.passes.len() > 1 {
             self.swap_waiting();
-            self.load(links, route, 0, &mut [0, 0])?;
+            if self.begin_early(links, route, 0) {
+                // They may need credit that a late rank holds, so the first pass departs in the second half.
+                links.start(&self.waiting[self.side()]);
+                self.is_first_pass_due = true;
+                return Ok(());
+            }
+            self.load(first, &mut [0, 0])?;
         }
         if let Some((hop, direction)) = steps(first, self.direction).next() {
             self.depart(links, route.hop(hop), direction, hop == first.hops.start)?;
@@ -127,14 +136,20 @@ impl Mover {
 
     /// Completes the move. After each pass, `deliver` finds its values in `ahead`, and in their [`Lanes`] in `behind`.
     pub fn finish(&mut self, links: &mut Links, route: &Route, deliver: Deliver<'_>) -> Result<()> {
-        let mut loaded = route.passes.first().map_or([0, 0], |first| [first.sent, first.arrived]);
+        let departed = route.passes.first().filter(|_| !self.is_first_pass_due);
+        let mut loaded = departed.map_or([0, 0], |first| [first.sent, first.arrived]);
         for (number, pass) in route.passes.iter().enumerate() {
-            if number > 0 {
-                self.load(links, route, number, &mut loaded)?;
+            let has_departed = number == 0 && departed.is_some();
+            if !has_departed {
+                if number == 0 || (self.early_passes == 0 && self.begin_early(links, route, number)) {
+                    let side = self.side();
+                    links.complete(&self.waiting[side][loaded[side] * self.kind.bytes..], &mut self.incoming)?;
+                }
+                self.load(pass, &mut loaded)?;
             }
             for (step, (hop, direction)) in steps(pass, self.direction).enumerate() {
                 let is_at_source = hop == pass.hops.start;
-                if (number, step) != (0, 0) {
+                if !has_departed || step > 0 {
                     self.depart(links, route.hop(hop), direction, is_at_source)?;
                 }
                 self.arrive(links, route.hop(hop), direction, is_at_source)?;
@@ -150,13 +165,21 @@ impl Mover {
         mem::swap(&mut self.behind, &mut self.waiting[1]);
     }
 
+    /// Which of the waiting values leave first.
+    fn side(&self) -> usize {
+        usize::from(!self.direction.is_forward())
+    }
+
+    /// Returns whether it has begun an exchange of the [early] frames of the passes from `number` on.
+    fn begin_early(&mut self, links: &mut Links, route: &Route, number: usize) -> bool {
+        let passes = (route, &route.passes[number..]);
+        self.early_passes = early::begin(links, (self.label(), self.direction), passes, self.kind.bytes);
+        self.early_passes > 0
+    }
+
     /// Takes up one of several passes. `loaded` counts the values of those before it, on each side.
-    fn load(&mut self, links: &mut Links, route: &Route, number: usize, loaded: &mut [usize; 2]) -> Result<()> {
-        let (pass, bytes, side) = (&route.passes[number], self.kind.bytes, usize::from(!self.direction.is_forward()));
-        if self.early_passes == 0 {
-            let (passes, values) = ((route, &route.passes[number..]), &self.waiting[side][loaded[side] * bytes..]);
-            self.early_passes = early::send(links, (self.label(), self.direction), passes, values, bytes)?;
-        }
+    fn load(&mut self, pass: &Pass, loaded: &mut [usize; 2]) -> Result<()> {
+        let bytes = self.kind.bytes;
         let sides = [(&mut self.ahead, pass.sent), (&mut self.behind, pass.arrived)];
         for (((values, count), waiting), loaded) in sides.into_iter().zip(&self.waiting).zip(loaded) {
             values.clear();
@@ -183,6 +206,7 @@ impl Mover {
         let staying_bytes = hop.staying(rank) * bytes;
         links.begin(self.label());
         let (outbound, inbound) = if hop.way.spreads() > 0 { Default::default() } else { (hop.outbound, hop.inbound) };
+        links.charge_for_frames(outbound.len() + inbound.len())?;
         let (mut outgoing_end, mut incoming_end) = (0, 0);
         if direction.is_forward() {
             if in_lanes || hop.is_in_order() {

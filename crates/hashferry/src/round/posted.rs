@@ -1,7 +1,8 @@
 //! A route for entries that travel in posts, beside other bytes. Values then follow it in one hop.
 
 use super::Route;
-use super::route::{Lane, Way};
+use super::ballot::Ballot;
+use super::route::Lane;
 use crate::limits::{MAX_RADIX, PASS_UNITS};
 use crate::{Result, World};
 
@@ -9,6 +10,7 @@ use crate::{Result, World};
 pub(crate) struct PostedRoute {
     route: Route,
     size: u32,
+    ballot: Ballot,
     /// Those of the pass under way.
     outbound: Vec<Lane>,
     inbound: Vec<Lane>,
@@ -21,7 +23,8 @@ impl PostedRoute {
     pub fn new(world: &World) -> Self {
         let mut route = Route::new(world.rank(), &world.budget);
         route.origin = world.round + 1;
-        Self { route, size: world.size(), outbound: Vec::new(), inbound: Vec::new() }
+        let ballot = Ballot::new(&world.links);
+        Self { route, size: world.size(), ballot, outbound: Vec::new(), inbound: Vec::new() }
     }
 
     /// Starts a pass, given the rank that each entry goes to.
@@ -46,9 +49,9 @@ impl PostedRoute {
         self.outbound.iter().filter(|lane| lane.count > 0).map(|lane| (lane.rank as usize, lane.count))
     }
 
-    /// What the pass's lanes would cost as frames.
-    pub fn load(&self, world: &World) -> u32 {
-        Way::load(&world.links, &self.outbound, usize::MAX)
+    /// This rank's vote on the way of the pass. Call it once for each.
+    pub fn vote(&mut self) -> u32 {
+        self.ballot.vote(&self.outbound, usize::MAX)
     }
 
     /// The entries that stay here. They come before all that arrive.
@@ -61,15 +64,19 @@ impl PostedRoute {
         self.inbound.extend((count > 0).then_some(Lane::new(source, count)));
     }
 
-    /// `most_load` is the largest [`load`](Self::load) of any rank.
-    pub fn end_pass(&mut self, most_load: u32) -> Result<()> {
+    /// `most` is the largest [`vote`](Self::vote) of any rank.
+    pub fn end_pass(&mut self, world: &mut World, most: u32) -> Result<()> {
         let (outbound, inbound) = (std::mem::take(&mut self.outbound), std::mem::take(&mut self.inbound));
         if self.size <= MAX_RADIX {
             self.route.push_hop(&outbound, &inbound);
         } else {
             self.route.lanes.reserve_exact(outbound.len() + inbound.len());
             self.route.lanes.extend(outbound.iter().chain(&inbound));
-            self.route.claim_wide_hop(outbound.len(), Way::of_spread(most_load, 1));
+            self.ballot.count(&inbound);
+            let way = self.ballot.outcome(most, 1);
+            self.route.claim_wide_hop(outbound.len(), way);
+            // A job is counted before its first replay.
+            world.links.charge_for_frames(if way.spreads() == 0 { outbound.len() + inbound.len() } else { 0 })?;
         }
         self.route.end_pass(outbound.iter().map(|lane| lane.count).sum(), self.size <= MAX_RADIX)
     }

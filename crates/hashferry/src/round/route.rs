@@ -12,8 +12,6 @@ use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sort;
-use crate::limits::{FAR_LANE_LOAD, MAX_RADIX, NEAR_RANKS};
-use crate::link::Links;
 use crate::memory::{Budget, Reservation};
 use crate::{Error, Result, World};
 
@@ -44,18 +42,6 @@ pub(crate) enum Way {
 }
 
 impl Way {
-    /// What a rank's lanes would cost as frames, if at most `entries` of them are not empty.
-    pub fn load(links: &Links, lanes: &[Lane], entries: usize) -> u32 {
-        let far = lanes.iter().filter(|lane| lane.rank.abs_diff(links.rank) >= NEAR_RANKS).count();
-        let extra = if links.journal.is_replaying_old_routes() { 0 } else { FAR_LANE_LOAD - 1 };
-        (lanes.len().min(entries) + extra * far.min(entries)) as u32
-    }
-
-    /// For a wide hop in which no rank has more than this [load](Self::load).
-    pub fn of_spread(most_load: u32, windows: u32) -> Self {
-        if most_load <= MAX_RADIX && windows <= 1 { Self::Pairwise } else { Self::Spread(windows.max(1)) }
-    }
-
     pub fn spreads(self) -> u32 {
         if let Self::Spread(windows) = self { windows } else { 0 }
     }

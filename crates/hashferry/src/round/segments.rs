@@ -17,7 +17,7 @@ use crate::{Error, Result};
 pub(super) struct News {
     pub has_more_passes: u32,
     pub has_late_lanes: u32,
-    /// The [load](super::route::Way::load) of the rank's lanes in an open round, and their bytes in a post.
+    /// The rank's [vote](super::ballot) in an open round, and the bytes of its lanes in a post.
     pub load: u32,
     pub windows: u32,
 }

@@ -5,9 +5,10 @@
 
 use hashferry_router::wire::{MAX_NUMBER_BYTES, number_bytes, put_number, take_number};
 
+use super::ballot::Ballot;
 use super::build::{BuildScratch, Receiver};
 use super::late::{self, Windows};
-use super::route::{Lane, Way};
+use super::route::Lane;
 use super::segments::{Arrived, Carrier, FrameWriter, News, malformed};
 use super::{Records, Route};
 use crate::limits::{PASS_UNITS, UNIT_BYTES, WINDOW_UNITS, quota_units, units};
@@ -171,7 +172,7 @@ fn admit(mut offers: Arrived<'_>, lanes: &mut Vec<Lane>) -> Result<(Vec<Lane>, u
 
 impl World {
     pub(super) fn spread_round(&mut self, label: Label, mut rest: Records<'_>, receive: Receiver<'_>) -> Result<Route> {
-        let mut route = self.open_route(label);
+        let (mut route, mut ballot) = (self.open_route(label), Ballot::new(&self.links));
         loop {
             let count = match (rest.width, rest.lengths()) {
                 (_, Some(lengths)) => {
@@ -182,7 +183,7 @@ impl World {
                 (width, None) => rest.len().min((PASS_UNITS / units(width.unwrap_or(0))).max(1)),
             };
             let (own, later) = rest.split_at(count);
-            if !self.spread_pass(label, own, !later.is_empty(), &mut route, receive)? {
+            if !self.spread_pass(label, own, !later.is_empty(), (&mut route, &mut ballot), receive)? {
                 self.links.leave_round();
                 return Ok(route);
             }
@@ -196,7 +197,7 @@ impl World {
         label: Label,
         records: Records<'_>,
         has_more: bool,
-        route: &mut Route,
+        (route, ballot): (&mut Route, &mut Ballot),
         receive: Receiver<'_>,
     ) -> Result<bool> {
         let Self { links, mover, build: BuildScratch { held, by_owner, .. }, .. } = self;
@@ -207,7 +208,7 @@ impl World {
         by_owner.set_len(size as usize)?;
         let mut dealer = Dealer { records, rank, size, cursors: by_owner };
 
-        let load = Way::load(links, &route.lanes[lanes_from..], records.len());
+        let load = ballot.vote(&route.lanes[lanes_from..], records.len());
         let news = News { has_more_passes: has_more.into(), load, ..News::default() };
         let end = dealer.offer(&route.lanes[lanes_from..], news, &mut mover.outgoing)?;
         let (news, offers) = Carrier::Spread.exchange(links, label, &mover.outgoing[..end], &mut mover.incoming)?;
@@ -237,7 +238,8 @@ impl World {
             late.expect_end()?;
         }
         held.hand_to(receive, &records)?;
-        route.claim_wide_hop(ways, Way::of_spread(news.load, windows));
+        ballot.count(inbound);
+        route.claim_wide_hop(ways, ballot.outcome(news.load, windows));
         route.end_pass(records.len(), false)?;
         Ok(news.has_more_passes != 0)
     }

@@ -1,4 +1,4 @@
-//! Rounds that combine, with more different records for some rank than it should hold at once.
+//! Rounds that combine or have wide records, with more for some rank than it should hold at once.
 
 use hashferry::local::{self, Options};
 use hashferry::{Combine, Records, Result, World, first_hash};
@@ -90,4 +90,34 @@ fn crowded_records_of_any_length_merge_and_arrive_in_one_order() {
     let arrived = run(local::Transport::Rings);
     let sent: usize = (0..37).map(|rank| keys_sent(3, rank, 300, 2000).len()).sum();
     assert!(arrived.concat().len() < sent && arrived == run(local::Transport::Tcp));
+}
+
+#[test]
+fn wide_records_on_a_grid_come_to_their_owner_a_few_at_a_time() {
+    const RECORD_BYTES: usize = 2 << 20;
+    for (size, radix, combine) in [(12, None, Combine::No), (12, Some(4), Combine::No), (64, None, Combine::Equal)] {
+        // The senders are those that are likeliest to draw the first turn together.
+        let mut senders: Vec<u32> = (0..size).collect();
+        senders.sort_by_key(|rank| xxhash_rust::xxh3::xxh3_64_with_seed(&rank.to_le_bytes(), 1) as u32);
+        senders.truncate(8);
+        let arrived = local::run(size, |world| {
+            radix.into_iter().try_for_each(|radix| world.set_radix(radix))?;
+            let count = usize::from(senders.contains(&world.rank()));
+            let (record, lengths) = (vec![world.rank() as u8; count * RECORD_BYTES], [RECORD_BYTES as u32]);
+            let records = match radix {
+                Some(_) => Records::fixed(&[0][..count], &record, RECORD_BYTES),
+                None => Records::ragged(&[0][..count], &record, &lengths[..count]),
+            };
+            let mut shares = Vec::new();
+            world.open_round(records, combine, |records| {
+                shares.push(records.iter().map(|record| u32::from(record[RECORD_BYTES - 1])).collect::<Vec<_>>());
+                Ok(())
+            })?;
+            Ok(shares)
+        });
+        // Twice a room of 4 MiB, and one sender's.
+        let shares = arrived.unwrap().swap_remove(0);
+        assert!(shares.iter().all(|share| share.len() <= 5), "{shares:?} at P = {size}");
+        assert!(shares.concat().len() == 8 && senders.iter().all(|sender| shares.concat().contains(sender)));
+    }
 }

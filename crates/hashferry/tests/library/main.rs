@@ -9,6 +9,7 @@ mod pair_tape;
 mod posts;
 mod prior_faults;
 mod propagator;
+mod quiet_ranks;
 mod rounds;
 mod spreads;
 mod steps;

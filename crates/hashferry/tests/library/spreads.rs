@@ -95,21 +95,6 @@ fn frames_that_leave_ahead_of_their_pass_arrive_in_order() {
 }
 
 #[test]
-fn many_far_lanes_replay_as_a_spread_and_as_many_near_ones_by_frames() {
-    for (first_owner, messages) in [(1, [6, 1]), (64, [2, 2])] {
-        let counts = local::run(SIZE, |world| {
-            let key = |owner| (0..).find(|&key| world.owner(hash(key)) == owner).unwrap();
-            let keys: Vec<_> = (first_owner..first_owner + 5).filter(|_| world.rank() == 0).map(key).collect();
-            let layer = keyed_layer(world, &keys, Combine::No)?;
-            world.begin(layer, Direction::Forward, |_, out| out.fill(1u8))?.finish(|_, _| {})?;
-            Ok(world.stats()?.messages)
-        });
-        let counts = counts.unwrap();
-        assert_eq!([counts[0], counts[30]], messages);
-    }
-}
-
-#[test]
 fn ragged_records_arrive_whole() {
     let length = |hash: u32| if hash.is_multiple_of(50) { 70_000 } else { hash % 9 * 4 };
     let counts = local::run(SIZE, |world| {

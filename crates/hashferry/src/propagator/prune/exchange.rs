@@ -39,7 +39,7 @@ pub fn run(
         let (owners, slots) = (share(&exits.ranks, pass), share(&exits.slots, pass));
         let (asked, questions) = (share(&requests.ranks, pass), share(&requests.requests, pass));
         route.start_pass(owners);
-        let load = route.load(world);
+        let vote = route.vote();
         cursors.fill(0);
         asked.iter().for_each(|&rank| cursors[rank as usize] += size_of::<Request>() as u32);
         route.lanes().for_each(|(rank, count)| cursors[rank] += 4 * count as u32);
@@ -58,7 +58,7 @@ pub fn run(
 
         let (first, staying) = (targets.len(), route.staying());
         targets.extend_by(staying)?;
-        let (has_more, most_load) = post.send_with_most(load, |source, lane| {
+        let (has_more, most) = post.send_with_most(vote, |source, lane| {
             let (slots, requests) =
                 read(lane).ok_or_else(|| Error::Malformed(format!("rank {source} sent a malformed lane")))?;
             if source == rank {
@@ -69,7 +69,7 @@ pub fn run(
             }
             waiting.add(requests)
         })?;
-        route.end_pass(most_load)?;
+        route.end_pass(world, most)?;
         if !has_more {
             break;
         }
