@@ -6,7 +6,7 @@
 
 **Cause.** Each host without a folder took the only one for its own. Nothing held it between the look, the rename and the lock, and it bore no host's name until an attempt began.
 
-**Fix.** Hosts take turns on the job's `lock` file, which the launch on one host has left, until they have locked their own folder. A host that renames a folder puts its name in it at once.
+**Fix.** Hosts take turns on the job's `lock` file, which the launch on one host has left, or else on its folder, until they have locked their own folder. A host that renames a folder puts its name in it at once.
 
 **Cost.** A turn takes milliseconds. No host waits over 2 s for one.
 

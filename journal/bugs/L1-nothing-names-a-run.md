@@ -25,7 +25,7 @@ Another run's folder that has no commit counts as empty.
 
 A folder of an earlier release gets a name at its first attempt. The name binds only once a commit was made under it, since an attempt that was cut
 short may be followed by one that draws another. Among nameless folders, a record is refused if half of the machines never promised its epoch.
-Other nameless leftovers are found only if their reported commit lies within reach of the line.
+[Other nameless leftovers](L-folders-of-earlier-releases-have-no-name.md) are found by the line.
 
 ## What it cost
 
@@ -53,7 +53,7 @@ passed for lost. Now the run that is under way wins, or else the one with most f
 It also found two copies that had run on and were let in: one whose line no longer reached back to the job's commit, and one that had all the commits of
 an idle job. The test of promises now covers both: it is used wherever the line is out of reach, and always for folders whose agents have kept running
 (`a_copy_that_has_run_on_beyond_the_reach_of_its_line_is_refused`, `a_copy_that_has_run_on_is_turned_away_though_the_job_has_not`). So on two machines, a
-snapshot that is over 32 committing attempts old is refused, and must be moved away. A new name for each copy was considered, but then a backup from before it
-would be another run's. At first any report counted as proof, and one seed in 7,000 turned a sound folder away; now only those of the muster do.
+snapshot that is over 32 committing attempts old is refused, and must be moved away. A new name for each copy would make a backup from before it
+another run's, so copies got [branches](L-a-copy-that-ran-on-replaced-its-original.md). At first any report counted as proof, and one seed in 7,000 turned a sound folder away; now only those of the muster do.
 
 The simulation's cases were written after the rules, not before. The old behaviour is shown by switching each rule off.

@@ -26,7 +26,12 @@ nothing, and nor does a job whose launchers keep running. After a power cut that
 ## What is left
 
 File times still err toward waiting: after `chmod`, or a power cut under `lazytime`, sound folders pass for copies. `--take-over` now lets them vote.
-Two folders that go back without a trace can still undo a commit. A host that knows of it is then turned away with its folder whole.
+
+Two folders that go back without a trace can still undo a commit, and no fix is possible. Let three of five hosts commit, and two of them go back. The four that are launched then hold, byte for byte and time for time,
+what they would had the fifth died before that commit, and there the job must go on. The same holds for one that goes back while another is lost. Waiting for every host at each launch would only move the limit, to all holders
+going back, and would stop a large job for any one host. `known_issue_two_folders_that_go_back_unseen_undo_a_commit` compares the bytes, and is expected to fail.
+
+A running job turns away a host that knows of the undone commit, with its folder whole. A launch that includes it exits with 2 until a folder is moved away. That is a cost: `94b79f1` went on with a notice, and overwrote that folder.
 
 ## The tests
 

@@ -39,6 +39,9 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The default folder was held in memory without a word](L10-the-default-folder-is-held-in-memory.md)
 - [Lines of committed steps died in a rank's own buffer](L-lines-die-in-a-ranks-own-buffer.md)
 - [A host took a leftover folder by its number, and ignored its newer one](L-a-leftover-folder-was-taken-by-its-number.md)
+- [A copy that had run on replaced its original](L-a-copy-that-ran-on-replaced-its-original.md)
+- [Folders of earlier releases have no run's name](L-folders-of-earlier-releases-have-no-name.md)
+- [Whole folders passed for lost after a renaming](L-whole-folders-passed-for-lost-after-a-renaming.md)
 
 ## Wrong answers
 
@@ -117,6 +120,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A large result reached only the first host](H-a-large-result-reaches-only-the-first-host.md)
 - [An ordinary user's job ran out of descriptors in flight](H-descriptors-in-flight-end-the-job.md)
 - [Hosts renamed one folder from under each other](H-hosts-raced-to-rename-a-folder.md)
+- [A host that died before the first commit on a longer list stopped the job](H-an-added-host-that-died-stopped-the-job.md)
+- [A host that was restarted beside a cut stopped the job](H-a-restarted-host-beside-a-cut-stopped-the-job.md)
 
 ## Broken bounds and promises
 

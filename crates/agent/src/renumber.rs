@@ -36,7 +36,7 @@ pub fn take_turn(site: &Site) -> Option<LockedFile> {
 }
 
 /// If its host has this machine's folder under another number, renames that, and returns what to tell.
-pub fn reclaim_folder(site: &Site) -> io::Result<Option<String>> {
+pub fn reclaim_folder(site: &Site, has_turn: bool) -> io::Result<Option<String>> {
     let Some(dir) = local_dir(site) else { return Ok(None) };
     let folder = |machine| folder_of(site, dir, machine);
     let (own, name) = (folder(site.machine), &site.hosts[usize::from(site.machine)]);
@@ -64,7 +64,9 @@ pub fn reclaim_folder(site: &Site) -> io::Result<Option<String>> {
     }
     for machine in used {
         let (stray, listed) = (folder(machine).path, site.hosts.get(usize::from(machine)));
-        if listed == Some(name) || (listed.is_some() && listed == last_host(&stray)?.as_ref()) {
+        // Hosts may have exchanged their names. Where they do share the disk, it is all one which of them takes it.
+        let is_free = || has_turn && lock::is_local_disk(dir) && !lock::is_any_held(std::slice::from_ref(&stray));
+        if listed == Some(name) || (listed.is_some() && listed == last_host(&stray)?.as_ref() && !is_free()) {
             continue;
         }
         match lock::parts(dir, machine, u16::MAX) {

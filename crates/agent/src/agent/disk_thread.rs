@@ -49,7 +49,7 @@ impl DiskThread {
         let _watch = DiskWatch::over(site.dir.as_deref(), site.launch.timeout);
         let host = site.hosts[usize::from(site.machine)].clone();
         let turn = renumber::take_turn(site);
-        let renumbered = renumber::reclaim_folder(site)?;
+        let renumbered = renumber::reclaim_folder(site, turn.is_some())?;
         let lock =
             site.dir.as_deref().map(|dir| lock::parts(dir, site.machine, site.hosts.len() as u16)).transpose()?;
         drop(turn);

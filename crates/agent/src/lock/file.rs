@@ -41,16 +41,18 @@ impl LockedFile {
         Self::lock(File::open(folder).map_err(at(folder))?, folder)
     }
 
-    /// Takes a turn among the hosts that see a job's folder, as far as its lock file allows. Turns that change no
-    /// machine's folder's name can be taken together.
+    /// Takes a turn among the hosts that see a job's folder, if that can be had soon. Turns that change no machine's
+    /// folder's name can be taken together.
     pub fn take_turn(dir: &Path, may_rename: bool) -> Option<Self> {
-        let (file, began) = (OpenOptions::new().read(true).write(true).open(dir.join(LOCK)).ok()?, Instant::now());
+        // A network disk locks only files, and a launch on one host has left one.
+        let file = OpenOptions::new().read(true).write(true).open(dir.join(LOCK)).or_else(|_| File::open(dir)).ok()?;
+        let began = Instant::now();
         let try_lock = || if may_rename { file.try_lock() } else { file.try_lock_shared() };
         while matches!(try_lock(), Err(TryLockError::WouldBlock)) && began.elapsed() < 2 * LOCK_PATIENCE {
             DiskWatch::note_life();
             std::thread::sleep(LOCK_PATIENCE / 200);
         }
-        Some(Self(file))
+        try_lock().ok().map(|()| Self(file))
     }
 
     fn lock(file: File, folder: &Path) -> io::Result<Self> {

@@ -111,7 +111,7 @@ fn is_flocked(folder: &Path) -> bool {
 }
 
 /// Whether the file system is one that only this kernel can have mounted.
-fn is_local_disk(folder: &Path) -> bool {
+pub fn is_local_disk(folder: &Path) -> bool {
     use libc::{
         BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC,
     };

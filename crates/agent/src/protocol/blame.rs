@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Config;
 use super::layout::Layout;
 use super::membership::Membership;
-use super::message::{Ident, Report, Stuck, Work};
+use super::message::{Ident, Report, Stage, Stuck, Work};
 use crate::bounds::SYMPTOM_GRACE;
 use crate::{Culprit, Error, ErrorKind, Fault};
 
@@ -265,6 +265,10 @@ impl Scene<'_> {
     }
 
     fn cut_pair(&self, last_silent: Option<u16>) -> Option<(Culprit, Duration)> {
+        // Until then, only the leader is needed.
+        if self.works.len() < self.members.len() || self.works.iter().any(|(_, work)| work.stage < Stage::Adopted) {
+            return None;
+        }
         let is_heard = |report: &&Report| self.membership.silence(report.from.machine, self.now) <= self.config.lull();
         let cuts = cuts(&self.works.iter().map(|(report, _)| *report).filter(is_heard).collect::<Vec<_>>());
         let machine = most_cut(&cuts, |machine, partners| (partners, Some(machine) == last_silent))?;

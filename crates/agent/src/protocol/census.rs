@@ -65,6 +65,11 @@ fn has_missed(seat: &Seat, fence: u64) -> bool {
     seat.record.map_or(0, |record| record.epoch.counter) < fence && !Mutation::SkipFence.is_active()
 }
 
+fn are_quorum(voters: &[Folder<'_>], machines: u16) -> bool {
+    let warm = voters.iter().filter(|folder| folder.seat.is_warm || Mutation::TrustCold.is_active());
+    2 * warm.count() > usize::from(machines) || 2 * voters.len() >= usize::from(machines) + 2
+}
+
 /// The folders of some machines, held against the newest of them.
 pub struct Census<'a> {
     pub newest: &'a Seat,
@@ -97,8 +102,13 @@ impl<'a> Census<'a> {
                 Worth::Sound
             }
         };
-        // Any other folder was left by a launch on more machines, and the job has done without it since.
-        let listed = folders(reports).filter(|folder| folder.seat.machine < machines.max(config.machines()));
+        // Any other folder was left by a launch on more machines, and the job has done without it since. A launch on
+        // more that made no commit may have renamed one.
+        let is_listed = |Folder { seat, .. }: &Folder<'_>| {
+            let was_renamed = seat.record.is_some_and(|own| own.machines == machines && seat.machine >= machines);
+            seat.machine < machines.max(config.machines()) || was_renamed
+        };
+        let listed = folders(reports).filter(is_listed);
         Some(Self { newest, record, fence, folders: listed.map(|folder| (folder, worth(folder.seat))).collect() })
     }
 
@@ -107,9 +117,17 @@ impl<'a> Census<'a> {
     /// Any majority meets that of a commit. But a folder that no running agent has watched may have gone back without
     /// a trace, so unless the watched ones suffice, two folders must have taken part.
     pub fn is_quorum(&self) -> bool {
-        let (sound, machines) = (self.those(Worth::Sound), usize::from(self.record.machines));
-        let warm = sound.iter().filter(|folder| folder.seat.is_warm || Mutation::TrustCold.is_active());
-        2 * warm.count() > machines || 2 * sound.len() >= machines + 2
+        are_quorum(&self.those(Worth::Sound), self.record.machines)
+    }
+
+    /// The same for the commits that a longer list may have made, whose added folders have caught up.
+    pub fn is_quorum_of_longer_list(&self, machines: u16) -> bool {
+        let mut added = self.those(Worth::Blank);
+        added.retain(|Folder { seat, .. }| {
+            let is_enrolled = seat.has_caught_up && seat.tenure.added_to == machines;
+            is_enrolled && seat.tenure.run == self.newest.tenure.run && !seat.is_copy && !has_missed(seat, self.fence)
+        });
+        !added.is_empty() && are_quorum(&[added, self.those(Worth::Sound)].concat(), machines)
     }
 
     /// Whether they would be, on the user's word that none has gone back.

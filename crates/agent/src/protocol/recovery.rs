@@ -38,7 +38,7 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     let (record, machines) = (census.record, usize::from(census.record.machines));
     if !are_all_here {
         let is_enough = census.is_quorum() || (config.take_over && census.is_quorum_on_trust());
-        return if is_enough && can_take_over(config, record) { Ruling::Resume(record) } else { Ruling::Wait };
+        return if is_enough && can_take_over(config, &census) { Ruling::Resume(record) } else { Ruling::Wait };
     }
     let [sound, copies] = [Worth::Sound, Worth::Copy].map(|worth| census.those(worth).len());
     // Every reported commit is on a majority, so half of the disks are enough to find it.
@@ -53,8 +53,9 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     Ruling::Lost(reasons.into_iter().flatten().collect::<Vec<_>>().join(", and "))
 }
 
-fn can_take_over(config: &Config, record: Record) -> bool {
-    record.machines == config.machines() && config.placed.is_none()
+fn can_take_over(config: &Config, census: &Census<'_>) -> bool {
+    let is_same_list = census.record.machines == config.machines();
+    (is_same_list || census.is_quorum_of_longer_list(config.machines())) && config.placed.is_none()
 }
 
 /// Says of the folders of some worth that one `is`, or that they `are`.
@@ -74,7 +75,7 @@ fn name_outdated(config: &Config, census: &Census<'_>) -> Option<String> {
 /// Why machines that would be a majority are none, and how to go on.
 pub fn why_wait(config: &Config, reports: &[&Report]) -> Option<String> {
     let census = Census::take(config, reports).filter(|census| !census.is_quorum())?;
-    let is_trust_enough = census.is_quorum_on_trust() && can_take_over(config, census.record);
+    let is_trust_enough = census.is_quorum_on_trust() && can_take_over(config, &census);
     let doubts = [name_outdated(config, &census), name_copies(config, &census)];
     let mut why = doubts.into_iter().flatten().collect::<Vec<_>>().join(", and ");
     if why.is_empty() {
@@ -112,14 +113,27 @@ pub fn adoption(
     let record = Record { epoch, commit, machines: config.machines(), fingerprint };
     let Some(census) = Census::take(config, reports) else {
         let lineage = Lineage::default().then(commit);
-        return Adoption { record, lineage, run: epoch, fence: 0, moves_fence: false, newcomers: Vec::new() };
+        return Adoption {
+            record,
+            lineage,
+            run: epoch,
+            branch: None,
+            fence: 0,
+            moves_fence: false,
+            newcomers: Vec::new(),
+        };
     };
     let (newest, newcomers) = (census.newest, census.newcomers());
+    let [sound, copies] = [Worth::Sound, Worth::Copy].map(|worth| census.those(worth).len());
+    // A machine that is away may be as sound as one that is here, and must be able to return.
+    let leaves_originals =
+        copies > 0 && 2 * sound < census.record.machines.into() && (sound == 0 || reports.len() == config.hosts.len());
     Adoption {
         // Machines that were just added hold nothing yet, and would pass for lost. They count from the next commit.
         record: Record { machines: record.machines.min(census.record.machines), ..record },
         lineage: newest.lineage.then(commit),
         run: newest.tenure.run.unwrap_or(epoch),
+        branch: if leaves_originals { Some(epoch) } else { newest.tenure.branch },
         fence: census.fence,
         moves_fence: !newcomers.is_empty() || record.machines != census.record.machines || commit != newest.commit(),
         newcomers,

@@ -16,6 +16,8 @@ enum Clash {
     Lines(Commit),
     /// The newer one has been in an attempt that the older ones would know of.
     Attempts,
+    /// The newer one has gone on from a copy, and the older one is no backup.
+    Branches,
 }
 
 /// A folder that others are held against.
@@ -27,6 +29,18 @@ struct Yardstick<'a> {
 
 fn line_of(seat: &Seat) -> Lineage {
     seat.lineage.then(seat.commit())
+}
+
+/// Why an older folder must not be caught up, though the newer one's line is not known to leave out a commit of it.
+fn unproven_descent(newer: &Seat, line: &Lineage, older: &Seat) -> Option<Clash> {
+    let commit = older.commit().filter(|_| older.has_caught_up && !older.is_copy)?;
+    // Every member has stored a branch by the time of its first commit.
+    if newer.tenure.branch != older.tenure.branch && newer.tenure.branch.is_none_or(|it| newer.has_commit_since(it)) {
+        return Some(Clash::Branches);
+    }
+    // Releases without names cut the line only in an attempt that every machine had promised. The first kept no line.
+    let is_nameless = older.tenure.run.is_none() && older.lineage != Lineage::default();
+    (is_nameless && !line.reaches(commit) && line.begins_no_sooner_than(older.promised)).then_some(Clash::Attempts)
 }
 
 impl<'a> Yardstick<'a> {
@@ -51,9 +65,12 @@ impl<'a> Yardstick<'a> {
         if is_outside(own, other) || is_outside(other, own) || is_new_job {
             return Some(Clash::Runs);
         }
-        let (newer, left_out) = match other.record > own.record {
-            true => (other, own.reported.filter(|reported| line_of(other).bypasses(*reported))?),
-            false => (own, other.reported.filter(|reported| self.line.bypasses(*reported))?),
+        let (newer, line, older) = match other.record > own.record {
+            true => (other, &line_of(other), own),
+            false => (own, &self.line, other),
+        };
+        let Some(left_out) = older.reported.filter(|reported| line.bypasses(*reported)) else {
+            return unproven_descent(newer, line, older);
         };
         // An attempt that went back may have been cut short before every machine had followed it.
         let has_gone_back = newer.commit() < Some(left_out);
@@ -74,6 +91,10 @@ fn explain(config: &Config, strangers: &[Folder<'_>], others: &[Folder<'_>], cla
     match clash {
         Clash::Runs => format!("two runs of this job have met: one in {strangers}, and one in {others}"),
         Clash::Attempts => format!("two histories of this job have met: one in {strangers}, and one in {others}"),
+        Clash::Branches => format!(
+            "two histories of this job have met: one in {strangers}, and one in {others}. One of them has gone on from \
+             a copy of the other's folders"
+        ),
         Clash::Lines(Commit { round, .. }) => format!(
             "two histories of this job have met: one in {strangers}, and one in {others}. In one of them, the \
              reported commit of round {round} is undone or was never made"

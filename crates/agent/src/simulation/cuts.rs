@@ -71,3 +71,19 @@ fn a_machine_that_has_returned_knows_which_failures_were_forgiven() {
     world.wait(3 * TIMEOUT).unwrap();
     assert!(world.endings.is_empty(), "{:?}", world.endings);
 }
+
+#[test]
+fn a_host_that_is_restarted_beside_a_cut_carries_the_job_again() {
+    for (one, other) in [(0, 2), (0, 1)] {
+        let mut world = running(3, |world| world.config.max_restarts = 4);
+        let between = 3 - one - other;
+        world.cut_apart(one, other);
+        world.kill_rank(between);
+        let is_pair = |world: &World| world.members(between).is_some_and(|members| members.len() == 2);
+        assert!(world.run_until(8 * TIMEOUT, is_pair).unwrap());
+        world.commit_more(1);
+        world.kill(between);
+        world.boot(between);
+        assert!(world.verdict().unwrap().is_ok(), "{one} and {other}");
+    }
+}

@@ -112,7 +112,7 @@ fn vouch_if_asked(world: &mut World, lost: u16) -> Checked {
     if asking.len() < 2 {
         return Ok(());
     }
-    if asking.iter().all(|agent| agent.runner.standing().seats[0].is_warm) {
+    if asking.iter().all(|agent| agent.has_run) {
         return Err("two machines that kept running ask for --take-over".into());
     }
     // An agent that has the flag must go on by itself.

@@ -204,18 +204,145 @@ fn a_copy_that_has_run_on_is_turned_away_though_the_job_has_not() {
 
 #[test]
 fn a_copy_that_has_run_on_beyond_the_reach_of_its_line_is_refused() {
-    let (mut world, twin) = with_a_twin(2, 3);
+    let (mut world, mut twin) = with_a_twin(2, 3);
     world.boot_all();
     world.commit_more(2);
     world.black_out();
     // The job is too short for so many launches, so the twin's line is cut by hand.
-    let disk = MemoryDisk { files: twin.files.clone(), only: None, fuse: Arc::new(u64::MAX.into()) };
-    let folder = Folder::new(Arc::new(disk), Path::new("job"), 1, [7; 32]);
-    let mut ledger = Ledger::read(&folder, &mut Vec::new()).unwrap().unwrap();
-    ledger.lineage = Lineage::default();
-    ledger.write(&folder).unwrap();
+    twin.change_ledger(1, |ledger| ledger.lineage = Lineage::default());
     world.put_in(1, &twin.back_up(1));
     world.refuse(&[0, 1], ErrorKind::Usage, &["two histories", "job/machine-0 on host0", "job/machine-1 on host1"]);
+}
+
+impl World {
+    fn change_ledger(&mut self, machine: u16, change: impl FnOnce(&mut Ledger)) {
+        let disk = MemoryDisk { files: self.files.clone(), only: None, fuse: Arc::new(u64::MAX.into()) };
+        let folder = Folder::new(Arc::new(disk), Path::new("job"), machine, [7; 32]);
+        let mut ledger = Ledger::read(&folder, &mut Vec::new()).unwrap().unwrap();
+        change(&mut ledger);
+        ledger.write(&folder).unwrap();
+    }
+
+    /// Leaves the ledgers as the last release without names did after an attempt of all machines, or as the first did.
+    fn age_ledgers(&mut self, has_line: bool) {
+        for machine in self.all() {
+            self.change_ledger(machine, |ledger| {
+                ledger.tenure = Default::default();
+                ledger.lineage = if has_line { Lineage::default().then(ledger.reported) } else { Lineage::default() };
+                ledger.reported = ledger.reported.filter(|_| has_line);
+            });
+        }
+    }
+}
+
+/// The job's folders were copied for a twin on so many machines, which has committed. The job has not.
+fn with_a_copied_twin(machines: u16, twin_machines: u16) -> (World, World) {
+    let (world, mut twin) = with_a_twin(machines, 0);
+    twin.all().for_each(|machine| twin.put_back(machine, &twin.back_up(machine), Restore::CopyAll));
+    twin.set_machines(twin_machines);
+    twin.boot_all();
+    twin.commit_more(2);
+    twin.black_out();
+    (world, twin)
+}
+
+#[test]
+fn a_copy_that_has_run_on_never_replaces_its_original_at_a_launch() {
+    for (machines, taken) in [(2, 1), (3, 1), (3, 2), (4, 2), (4, 3), (5, 4)] {
+        let (mut world, twin) = with_a_copied_twin(machines, machines);
+        (0..taken).for_each(|machine| world.put_in(machine, &twin.back_up(machine)));
+        world.refuse(&world.all().collect::<Vec<_>>(), ErrorKind::Usage, &["two histories", "from a copy"]);
+    }
+}
+
+#[test]
+fn a_copy_that_has_run_on_alone_is_turned_away_by_the_running_job() {
+    let (mut world, twin) = with_a_copied_twin(2, 1);
+    world.config.pace = Pace::EveryRounds(1000);
+    world.start(&[0, 1]);
+    world.put_in(1, &twin.back_up(0));
+    world.boot(1);
+    world.wait(millis(500)).unwrap();
+    let [(1, ending)] = &world.endings[..] else { panic!("{:?}", world.endings) };
+    assert!(ending.verdict.as_ref().is_err_and(|error| error.message.contains("two histories")));
+}
+
+#[test]
+fn a_backup_from_before_a_move_still_catches_up() {
+    let (world, mut moved) = with_a_copied_twin(3, 3);
+    moved.put_back(1, &world.back_up(1), Restore::CopyAll);
+    assert!(moved.succeed(None).resumed_from_round >= 10);
+}
+
+#[test]
+fn a_move_is_refused_for_no_folder_whenever_the_power_fails() {
+    for moment in 0..150 {
+        let mut world = stopped(3, few_restarts);
+        (0..2).for_each(|machine| world.put_back(machine, &world.back_up(machine), Restore::CopyAll));
+        world.boot_all();
+        world.wait(millis(2 * moment)).unwrap();
+        world.black_out();
+        assert!(world.succeed(None).resumed_from_round >= 8, "at {moment}");
+    }
+}
+
+/// Two hosts have the folders of a run that was launched more often, and one has the job's. None has a name.
+fn two_nameless_runs(has_line: bool) -> World {
+    let (mut world, mut other) = (stopped(3, few_restarts), other_run(3, 4));
+    [&mut world, &mut other].into_iter().for_each(|run| run.age_ledgers(has_line));
+    (0..2).for_each(|machine| world.put_in(machine, &other.back_up(machine)));
+    world
+}
+
+#[test]
+fn nameless_folders_of_two_runs_are_refused_and_one_that_was_only_away_is_not() {
+    two_nameless_runs(true).refuse(&[0, 1, 2], ErrorKind::Usage, &["two histories", "job/machine-2 on host2"]);
+
+    let mut world = running(3, few_restarts);
+    world.lose_power(2);
+    world.commit_more(4);
+    world.black_out();
+    world.all().for_each(|machine| world.change_ledger(machine, |ledger| ledger.tenure = Default::default()));
+    assert!(world.succeed(None).resumed_from_round >= 12);
+}
+
+/// The first release kept no line, so the job's folder holds just what one that was away from the other run would.
+#[test]
+#[should_panic = "was reported"]
+fn known_issue_a_folder_of_the_first_release_gives_way_to_a_majority_of_another_run() {
+    let mut world = two_nameless_runs(false);
+    world.boot_all();
+    world.fail(ErrorKind::Usage, &["two"]);
+}
+
+#[test]
+fn the_others_take_over_from_an_added_host_before_the_first_commit_on_the_longer_list() {
+    for lost in [0, 4] {
+        let mut world = stopped(3, few_restarts);
+        world.config.pace = Pace::Timed;
+        world.set_machines(5);
+        world.start(&[0, 1, 2, 3, 4]);
+        world.lose_power(lost);
+        assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
+    }
+}
+
+#[test]
+fn the_old_hosts_alone_do_not_take_over_a_longer_list() {
+    let mut world = stopped(3, |world| (world.config.max_restarts, world.config.take_over) = (5, true));
+    world.config.pace = Pace::Timed;
+    world.set_machines(7);
+    world.start(&[0, 1, 2, 3, 4, 5, 6]);
+    world.black_out();
+    world.refuse(&[0, 1, 2, 3], ErrorKind::Resumable, &["new4"]);
+}
+
+#[test]
+fn a_folder_that_a_longer_list_has_renamed_still_counts_in_the_old_one() {
+    let mut world = stopped(1, |world| world.config.shared_storage = true);
+    let disk = world.take_out(0);
+    world.files.lock().unwrap().put_back(&folder_of(1), &disk, Restore::Snapshot);
+    assert!(world.succeed(None).resumed_from_round >= 8);
 }
 
 /// Spares replace the last `spares` machines. Then a bare majority with them commits, and the old disks return.
@@ -322,6 +449,23 @@ fn a_bare_majority_that_is_launched_waits_for_one_more() {
         world.refuse(&unaware, ErrorKind::Resumable, &["host0", "job/machine-1 on host1", "spares", "--take-over"]);
         assert!(world.succeed(None).resumed_from_round >= reported);
     }
+}
+
+/// No rule can do better: the four hold the very bytes and times of a job whose fifth host has only died.
+#[test]
+#[should_panic = "was reported"]
+fn known_issue_two_folders_that_go_back_unseen_undo_a_commit() {
+    let mut world = stopped(5, few_restarts);
+    let snapshots = [1, 2, 3, 4].map(|machine| world.back_up(machine));
+    world.config.take_over = true;
+    world.boot_these(&[0, 1, 2]);
+    world.commit_more(2);
+    world.black_out();
+    (1..3).zip(&snapshots).for_each(|(machine, snapshot)| world.put_in(machine, snapshot));
+    assert!((1..).zip(&snapshots).all(|(machine, snapshot)| world.back_up(machine) == *snapshot));
+    world.config.take_over = false;
+    world.boot_these(&[1, 2, 3, 4]);
+    world.fail(ErrorKind::Resumable, &["host0"]);
 }
 
 #[test]

@@ -74,6 +74,8 @@ pub struct Agent {
     pub jobs: VecDeque<(Epoch, Job)>,
     pub has_failed: bool,
     pub has_take_over: bool,
+    /// It has opened a store since it was started, as the simulation itself has seen.
+    pub has_run: bool,
 }
 
 pub struct World {
@@ -191,6 +193,7 @@ impl World {
             disk_hang: Range::default(),
             jobs,
             has_failed: false,
+            has_run: false,
             has_take_over: self.config.take_over,
         };
         self.agents[usize::from(machine)] = Some(agent);
@@ -220,6 +223,9 @@ impl World {
         let now = self.now;
         if let Err(error) = self.handle(machine, due) {
             self.suffer(machine, &error)?;
+        }
+        if let Some(agent) = self.agent(machine) {
+            agent.has_run |= agent.crew.as_ref().is_some_and(|crew| crew.store.is_some());
         }
         while let Some(actions) = self.agent(machine).map(|agent| agent.node.step(now)) {
             let has_more = actions.iter().any(|action| matches!(action, Action::Crew(_)));

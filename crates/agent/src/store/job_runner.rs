@@ -322,7 +322,7 @@ impl JobRunner {
         let is_newcomer = adoption.newcomers.binary_search(&self.machine).is_ok();
         let is_unlisted = ledger.tenure.added_to > adoption.record.machines;
         ledger.caught_up &= !is_newcomer || (ledger.origin == Origin::Copied && !is_unlisted);
-        ledger.tenure = Tenure { run: Some(adoption.run), fence: adoption.fence, added_to: 0 };
+        ledger.tenure = Tenure { run: Some(adoption.run), fence: adoption.fence, added_to: 0, branch: adoption.branch };
         self.adoption = Some(adoption);
     }
 

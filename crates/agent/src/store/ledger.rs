@@ -14,7 +14,7 @@ use super::tenure::Tenure;
 use crate::mutation::Mutation;
 
 /// How many a copy has. It ends the second, where earlier releases overlook it.
-const FRAMES: u8 = 4;
+const FRAMES: u8 = 5;
 const COPY_BYTES: usize = 2048;
 const SLOT_BYTES: usize = 2 * COPY_BYTES;
 
@@ -81,12 +81,14 @@ impl Ledger {
     /// Reads the frames behind a copy's label.
     fn decode(promised: Epoch, mut chain: Chain, mut copy: &[u8]) -> Option<Self> {
         let (mut peek, mut rest) = (chain, copy);
-        let is_counted = peek.pop::<(u64, Option<Record>, bool, u8)>(&mut rest).is_some();
+        let frames = peek.pop::<(u64, Option<Record>, bool, u8)>(&mut rest).map(|(.., frames)| frames);
         // Earlier releases wrote fewer frames, and left zeros in their place. So may a torn write, hence the count.
-        let is_left_out = |rest: &[u8]| !is_counted && rest.iter().all(|byte| *byte == 0);
+        let is_left_out = |rest: &[u8]| frames.is_none() && rest.iter().all(|byte| *byte == 0);
         let (writes, record, caught_up) = chain.pop(&mut copy)?;
         let (origin, lineage, reported) = if is_left_out(copy) { Default::default() } else { chain.pop(&mut copy)? };
-        let tenure = if is_left_out(copy) { Tenure::default() } else { chain.pop(&mut copy)? };
+        let (run, fence, added_to) = if is_left_out(copy) { Default::default() } else { chain.pop(&mut copy)? };
+        let branch = if frames < Some(FRAMES) { None } else { chain.pop(&mut copy)? };
+        let tenure = Tenure { run, fence, added_to, branch };
         Some(Self { writes, promised, record, caught_up, origin, lineage, reported, tenure })
     }
 
@@ -147,7 +149,9 @@ impl Ledger {
         chain.push(&mut copy, &Label::new(folder.identity, self.promised));
         chain.push(&mut copy, &(self.writes, self.record, self.caught_up, FRAMES));
         chain.push(&mut copy, &(self.origin, &self.lineage, self.reported));
-        chain.push(&mut copy, &self.tenure);
+        let Tenure { run, fence, added_to, branch } = self.tenure;
+        chain.push(&mut copy, &(run, fence, added_to));
+        chain.push(&mut copy, &branch);
         assert!(copy.len() <= COPY_BYTES, "the longest lineage fits");
         copy.resize(COPY_BYTES, 0);
         copy.repeat(2)
@@ -170,6 +174,17 @@ mod tests {
     }
 
     #[test]
+    fn a_copy_of_four_frames_is_read_whole() {
+        let (epoch, mut copy, mut chain) = (Epoch { counter: 3, id: 4 }, Vec::new(), Chain::default());
+        chain.push(&mut copy, &Label::new([2; 32], epoch));
+        chain.push(&mut copy, &(9u64, None::<Record>, true, 4u8));
+        chain.push(&mut copy, &(Origin::Unmarked, Lineage::default(), None::<Commit>));
+        chain.push(&mut copy, &(Some(epoch), 2u64, 5u16));
+        copy.resize(COPY_BYTES, 0);
+        assert_eq!(decode(&copy).unwrap().tenure, Tenure { run: Some(epoch), fence: 2, added_to: 5, branch: None });
+    }
+
+    #[test]
     fn the_fullest_copy_is_read_whole_or_not_at_all_however_it_is_torn_or_spoilt() {
         let epoch = |less| Epoch { counter: u64::MAX - less, id: u64::MAX };
         let commit = |less| Commit { epoch: epoch(less), safe_point: u64::MAX, round: u64::MAX, processes: u32::MAX };
@@ -183,7 +198,7 @@ mod tests {
             origin: Origin::Marked(std::time::Duration::MAX),
             lineage,
             reported: Some(commit(0)),
-            tenure: Tenure { run: Some(epoch(1)), fence: u64::MAX, added_to: 1000 },
+            tenure: Tenure { run: Some(epoch(1)), fence: u64::MAX, added_to: 1000, branch: Some(epoch(2)) },
         };
         let whole = &ledger.slot(&Folder::new(Arc::new(NoDisk), Path::new(""), 0, [2; 32]))[..COPY_BYTES];
         assert_eq!(decode(whole).as_ref(), Some(&ledger));

@@ -25,6 +25,11 @@ impl Lineage {
         self.0.first().is_some_and(|first| first.is_none_or(|first| first.epoch.counter <= commit.epoch.counter))
     }
 
+    /// Whether it begins with a commit of this attempt or of a later one.
+    pub fn begins_no_sooner_than(&self, counter: u64) -> bool {
+        self.0.first().copied().flatten().is_some_and(|first| first.epoch.counter >= counter)
+    }
+
     /// Whether the line is known to have left out a commit.
     pub fn bypasses(&self, commit: Commit) -> bool {
         let covers = |later: &Commit| later.epoch == commit.epoch && later.safe_point >= commit.safe_point;

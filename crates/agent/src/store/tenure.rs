@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::lineage::Lineage;
 use super::record::{Commit, Epoch, Record};
 
-/// The ledger's fourth frame. Earlier releases wrote none, which reads as the default.
+/// The ledger's fourth and fifth frames. Earlier releases wrote none, which reads as the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tenure {
     /// The attempt that founded the run, or first gave it a name. Its random id tells runs of one job apart.
@@ -14,6 +14,8 @@ pub struct Tenure {
     pub fence: u64,
     /// The length of the longer list that the folder was added to, until it has seen a commit there. Otherwise 0.
     pub added_to: u16,
+    /// The last attempt that went on from copies of the run's folders, and left their originals behind.
+    pub branch: Option<Epoch>,
 }
 
 /// What an attempt starts from.
@@ -22,6 +24,7 @@ pub struct Adoption {
     pub record: Record,
     pub lineage: Lineage,
     pub run: Epoch,
+    pub branch: Option<Epoch>,
     /// The highest fence that its members knew.
     pub fence: u64,
     /// It changes which folders vote, so its own counter becomes the fence, once every member has adopted it.
@@ -57,6 +60,10 @@ impl Seat {
 
     /// Its run, once that has a commit under its name. Until then a later attempt may choose another.
     pub fn settled_run(&self) -> Option<Epoch> {
-        self.tenure.run.filter(|run| self.commit().is_some_and(|commit| commit.epoch.counter >= run.counter))
+        self.tenure.run.filter(|run| self.has_commit_since(*run))
+    }
+
+    pub fn has_commit_since(&self, attempt: Epoch) -> bool {
+        self.commit().is_some_and(|commit| commit.epoch.counter >= attempt.counter)
     }
 }

@@ -34,7 +34,7 @@ impl Attempt {
             (Epoch { counter: standing.promised + 1, id: 9 }, standing.record.and_then(|record| record.commit));
         let record = Record { epoch, commit, machines: 1, fingerprint: [0; 32] };
         let (lineage, newcomers) = Default::default();
-        let adoption = Adoption { record, lineage, run: epoch, fence: 0, moves_fence: false, newcomers };
+        let adoption = Adoption { record, lineage, run: epoch, branch: None, fence: 0, moves_fence: false, newcomers };
         let survey =
             commit.map(|commit| Job::Survey { commit, provisional: None, absent: Vec::new(), looks_back: false });
         for job in

@@ -242,7 +242,13 @@ impl Leader {
             };
         }
         let suspect = self.directive.setback.as_ref().map(|setback| setback.culprit.machine);
-        let cut_off = self.leave_out_for_cuts(&mut here, suspect);
+        let all_heard = here.clone();
+        let mut cut_off = self.leave_out_for_cuts(&mut here, suspect);
+        // A majority may lack only the warmth that an attempt of all would give it, before that meets the cut.
+        let can_resume = |reports: &[&Report]| matches!(recovery::rule(config, reports), Ruling::Resume(_));
+        if !cut_off.is_empty() && config.is_majority(here.len()) && !can_resume(&here) && can_resume(&all_heard) {
+            (here, cut_off) = (all_heard, Vec::new());
+        }
         let machines: Vec<_> = here.iter().map(|report| report.from.machine).collect();
         let away: Vec<_> = (0..config.machines()).filter(|machine| machines.binary_search(machine).is_err()).collect();
         let limit = self.directive.patience(config);

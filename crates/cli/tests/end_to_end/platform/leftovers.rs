@@ -92,3 +92,11 @@ fn hosts_that_see_one_folder_do_not_rename_it_from_under_each_other() {
         assert!(commit(hosts).0 >= reported);
     }
 }
+
+#[test]
+fn hosts_that_have_exchanged_their_names_keep_their_folders() {
+    let job = Job::new();
+    let (_, reported) = commit(job.start_hosts(&[1, 2, 3], own_disk));
+    job.shell("mv disk-1 aside; mv disk-2 disk-1; mv aside disk-2");
+    assert!(commit(job.start_hosts(&[1, 2, 3], own_disk)).0 >= reported);
+}
