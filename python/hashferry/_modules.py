@@ -38,6 +38,10 @@ def _entry(file: str, standard_library: str, paths: dict[str, str]) -> bytes:
     # The name stays when a module becomes a package or an extension.
     name = re.sub(r"(/__init__)?\.[^/]*$", "", path[start:])
     name = name if paths.setdefault(name, path) == path else path
+    return _stamped(name, path)
+
+
+def _stamped(name: str, path: str) -> bytes:
     stamp = os.stat(path)
     return os.fsencode(f"{name}\0{path}\0{stamp.st_size} {stamp.st_mtime_ns} {stamp.st_ctime_ns}\0")
 
@@ -50,14 +54,15 @@ def list_from_now_on() -> None:
     files: set[str] = set()
     paths: dict[str, str] = {}
 
-    def add(file: object) -> None:
+    def add(file: object, is_library: bool = False) -> None:
         if not isinstance(file, str) or file in files:
             return
         files.add(file)
         with contextlib.suppress(OSError, ValueError):
             # The program may have closed the descriptor, and got its number again.
             if os.path.samestat(os.fstat(descriptor), opened):
-                os.write(descriptor, _entry(file, standard_library, paths))
+                entry = _stamped("", os.path.realpath(file)) if is_library else _entry(file, standard_library, paths)
+                os.write(descriptor, entry)
 
     def hear(event: str, arguments: tuple[object, ...]) -> None:
         if event == "exec":
@@ -65,6 +70,10 @@ def list_from_now_on() -> None:
         elif event == "import":
             # It has a file only for an extension.
             add(arguments[1])
+        elif event == "ctypes.dlopen" and isinstance(arguments[0], str | bytes | os.PathLike):
+            # It may be closed before the agent sees it mapped. A bare name is for the loader to find.
+            if os.sep in (file := os.fsdecode(arguments[0])):
+                add(file, is_library=True)
 
     for module in list(sys.modules.values()):
         # Asking a lazy module for its file would load it.

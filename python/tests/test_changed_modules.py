@@ -29,6 +29,11 @@ def launch(*options, processes=2):
     return command("run", "-n", processes, "--dir", "state", *options, "--", sys.executable, "-Bum", "solver")
 
 
+def a_library():
+    words = Path("/proc/self/maps").read_text().split()
+    return Path(next(word for word in words if "/libm.so" in word or "/libm-" in word)).read_bytes()
+
+
 @pytest.mark.parametrize("edited", ["solver", "early", "late"])
 def test_an_edited_module_is_refused(edited, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
@@ -91,16 +96,13 @@ def test_a_module_is_followed_into_a_package_or_an_archive(change, tmp_path, mon
 
 def test_a_library_that_is_loaded_after_the_join_is_followed_to_its_next_version(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    system = next(
-        word for word in Path("/proc/self/maps").read_text().split() if "/libm.so" in word or "/libm-" in word
-    )
     for name, text in [("solver", SOLVER), ("early", "FACTOR = 2\n")]:
         Path(f"{name}.py").write_text(text)
     Path("late.py").write_text("import ctypes\nFACTOR = 3\nctypes.CDLL('./libmodel.so.1')\n")
-    Path("libmodel.so.1.0").write_bytes(Path(system).read_bytes())
+    Path("libmodel.so.1.0").write_bytes(a_library())
     Path("libmodel.so.1").symlink_to("libmodel.so.1.0")
     assert [launch().stdout for _ in range(2)] == ["6\n"] * 2
-    Path("libmodel.so.1.1").write_bytes(Path(system).read_bytes() + b"changed")
+    Path("libmodel.so.1.1").write_bytes(a_library() + b"changed")
     Path("libmodel.so.1").unlink()
     Path("libmodel.so.1").symlink_to("libmodel.so.1.1")
     # The resumed job must load it again to be seen with it.
@@ -118,3 +120,37 @@ def test_a_copy_of_the_project_is_held_against_its_own_modules(tmp_path, monkeyp
     Path("late.py").write_text("FACTOR = 50\n")
     monkeypatch.chdir(tmp_path / "copy")
     assert launch().stdout == "6\n"
+
+
+LIBRARIES = {
+    "the first of two with one name": ("a/plugin.so", "", "CDLL('a/plugin.so'), CDLL('b/plugin.so')"),
+    "the second": ("b/plugin.so", "", "CDLL('a/plugin.so'), CDLL('b/plugin.so')"),
+    "one of an installed package": ("site-packages/model/core.so", "CDLL('site-packages/model/core.so')", ""),
+    "one that is closed again": ("a/plugin.so", "", "_ctypes.dlclose(CDLL('a/plugin.so')._handle)"),
+    "one that C opens just before a commit": ("a/plugin.so", "", "CDLL(None).dlopen(b'a/plugin.so', 2)"),
+}
+LOADER = """
+import _ctypes, os, hashferry
+from ctypes import CDLL
+{}
+with hashferry.join("loader") as world:
+    for step in world.steps(3):
+        if step == 1:
+            {}
+        world.checkpoint()
+    os._exit(1)
+"""
+
+
+@pytest.mark.parametrize(("changed", "at_first", "in_a_step"), LIBRARIES.values(), ids=LIBRARIES)
+def test_a_changed_library_is_refused(changed, at_first, in_a_step, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(LOADER.format(at_first, in_a_step or "pass"))
+    for path in map(Path, {changed, "a/plugin.so", "b/plugin.so"}):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(a_library() + path.parts[0].encode())
+    for _ in range(2):
+        assert launch("--max-restarts", 0, processes=1).returncode == 1
+    Path(changed).write_bytes(a_library() + b"changed")
+    refused = launch("--max-restarts", 0, processes=1)
+    assert refused.returncode == 2 and f"{changed} has changed" in refused.stderr

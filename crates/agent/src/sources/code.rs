@@ -1,9 +1,10 @@
 //! The code that ranks have really loaded, whatever their command looked like.
 //!
 //! The kernel shows a rank's program and shared libraries. An interpreter's binding lists its modules in a file that
-//! the rank keeps open, as a name, a path and a stamp for each, all ended by zero bytes.
+//! the rank keeps open, as a name, a path and a stamp for each, all ended by zero bytes. A library that it opens
+//! is listed with no name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::Read;
@@ -15,12 +16,11 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 
 use super::content::{Content, Stamp};
+use super::libraries::{LibraryNames, from_here, is_users};
 
 /// Part of the name of that file.
 const MODULE_LIST: &str = "hashferry-modules";
 const PROGRAM: &str = "the ranks' program";
-/// These change with every update of the system, which no job should have to be told of.
-const SYSTEM_FOLDERS: [&str; 4] = ["/lib", "/lib64", "/usr/lib", "/usr/lib64"];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CodeFile {
@@ -71,11 +71,16 @@ impl Deref for LoadedPath {
 }
 
 /// What one rank has loaded, as far as it has been asked.
+#[derive(Default)]
 pub struct Loader {
     process: PathBuf,
     modules: Option<File>,
     /// The start of an entry that the rank is still writing.
     rest: Vec<u8>,
+    /// What its maps have shown, and the files that have been handed on.
+    mapped: HashSet<PathBuf>,
+    inodes: HashSet<(u64, u64)>,
+    names: LibraryNames,
 }
 
 impl Loader {
@@ -83,35 +88,31 @@ impl Loader {
         let process = PathBuf::from(format!("/proc/{pid}"));
         let mut links = fs::read_dir(process.join("fd")).into_iter().flatten().flatten().map(|link| link.path());
         let is_list = |link: &PathBuf| link.read_link().is_ok_and(|file| file.to_string_lossy().contains(MODULE_LIST));
-        Self { modules: links.find(is_list).and_then(|link| File::open(link).ok()), process, rest: Vec::new() }
+        Self { modules: links.find(is_list).and_then(|link| File::open(link).ok()), process, ..Self::default() }
     }
 
-    /// Its program and its libraries, but for hashferry's and those that come with Python's packages.
-    pub fn native_code(&self) -> Vec<(OsString, LoadedPath)> {
-        let maps = fs::read(self.process.join("maps")).unwrap_or_default();
-        let program = self.process.join("exe").read_link().ok();
-        let is_own = |path: &&Path| {
-            let is_package = path.iter().any(|part| part.as_bytes().ends_with(b"-packages") || part == "lib-dynload");
-            let is_ours =
-                ["/libhashferry", "/hashferry/_native"].iter().any(|ours| path.to_string_lossy().contains(ours));
-            !(is_package || is_ours || SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)))
-        };
-        let libraries = executable_files(&maps).filter(is_own).filter(|path| Some(*path) != program.as_deref());
-        // Without its version, so that a new one is a change.
-        let name = |path: &Path| Some(path.file_name()?.to_string_lossy().split_inclusive(".so").next()?.into());
-        let libraries = libraries.filter_map(|path| Some((name(path)?, LoadedPath::new(path))));
-        let mut files: Vec<_> = libraries.collect();
-        files.extend(program.map(|path| (PROGRAM.into(), LoadedPath::new(&path))));
-        files.retain(|(_, path)| self.is_seen_alike(path));
-        files
-    }
-
-    /// The modules that it has listed since the last call.
-    pub fn new_modules(&mut self) -> Vec<(OsString, LoadedPath)> {
+    /// The modules that it has listed since the last call, and the libraries that it has listed or now has mapped.
+    pub fn new_code(&mut self, reads_maps: bool, recorded: &CodeFiles) -> Vec<(OsString, LoadedPath)> {
+        let maps = if reads_maps { fs::read(self.process.join("maps")).unwrap_or_default() } else { Vec::new() };
         let _ = self.modules.as_ref().map(|mut list| list.read_to_end(&mut self.rest));
-        let mut modules = take_entries(&mut self.rest);
-        modules.retain(|(_, path)| self.is_seen_alike(path));
-        modules
+        let listed = take_entries(&mut self.rest).into_iter().filter(|(_, path)| self.is_seen_alike(path));
+        let (mut libraries, mut files): (Vec<_>, Vec<_>) = listed.partition(|(name, _)| name.is_empty());
+        if self.mapped.is_empty() && reads_maps {
+            let program = self.process.join("exe").read_link().ok().filter(|path| self.is_seen_alike(path));
+            files.splice(..0, program.map(|path| (PROGRAM.into(), LoadedPath::new(&path))));
+        }
+        for path in executable_files(&maps) {
+            if !self.mapped.contains(path) && self.mapped.insert(path.into()) && self.is_seen_alike(path) {
+                libraries.push((OsString::new(), LoadedPath::new(path)));
+            }
+        }
+        // An extension module is listed before it is mapped.
+        self.inodes.extend(files.iter().filter_map(|(_, path)| Some(Stamp::of(path)?.inode)));
+        let libraries = libraries.into_iter().map(|(_, path)| path).filter(|path| is_users(path));
+        let libraries = libraries.filter(|path| Stamp::of(path).is_some_and(|file| self.inodes.insert(file.inode)));
+        let libraries = libraries.collect();
+        files.extend(self.names.give(libraries, recorded));
+        files
     }
 
     /// In a container, the same path may lead to another file. A rank that has ended cannot be asked.
@@ -169,12 +170,9 @@ impl Code {
     /// What has been written `since` the ranks started, the job has generated.
     pub fn add(&mut self, files: Vec<(OsString, LoadedPath)>, since: SystemTime, allowance_bytes: &mut u64) {
         for (name, loaded) in files {
-            let (bygone, path) = (loaded.bygone_content(since), loaded.path);
+            let (bygone, path) = (loaded.bygone_content(since), from_here(&loaded).to_owned());
             let known = self.others.remove(&name).or_else(|| self.loaded.remove(&name));
             let maker = known.as_ref().map_or(Maker::User, |known| known.maker);
-            // A copy of the project has its own.
-            let path =
-                std::env::current_dir().ok().and_then(|own| Some(path.strip_prefix(own).ok()?.into())).unwrap_or(path);
             let content = match known.filter(|known| known.path == path && known.content.is_hashed()) {
                 _ if bygone.is_some() && maker == Maker::User => bygone,
                 Some(known) => known.content.refreshed(&path),

@@ -1,7 +1,7 @@
 //! Keeps a machine's folder from being carried on with another program or input.
 
-use std::collections::{HashMap, HashSet};
-use std::ffi::{OsStr, OsString};
+use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -76,9 +76,7 @@ pub struct Guard {
     started: SystemTime,
     /// When the first attempt's were.
     first_started: Option<SystemTime>,
-    /// The libraries that it has been seen with, and when to look again.
-    native_names: HashSet<OsString>,
-    next_library_look: Option<Instant>,
+    next_library_look: Instant,
     /// What may still be hashed of the files that ranks show.
     allowance_bytes: u64,
     record: RecordState,
@@ -148,8 +146,7 @@ impl Guard {
             candidates,
             code: Code::new(code),
             loader: None,
-            native_names: HashSet::new(),
-            next_library_look: None,
+            next_library_look: Instant::now(),
             started: SystemTime::now(),
             first_started: None,
             record: state,
@@ -226,10 +223,8 @@ impl Guard {
             self.files.push(Named { is_of_ranks: true, ..Named::new(source, input, is_past_unknown, &self.watch) });
         }
         self.code.look_again();
-        self.next_library_look = None;
         if let Some(loader) = &mut self.loader {
-            let mut files = [loader.native_code(), loader.new_modules()].concat();
-            self.native_names = loader.native_code().into_iter().map(|(name, _)| name).collect();
+            let mut files = loader.new_code(true, &self.code.recorded);
             files.retain(|(name, path)| self.code.recorded.contains_key(name) || is_new(path));
             self.code.add(files, self.started, &mut self.allowance_bytes);
         }
@@ -238,14 +233,14 @@ impl Guard {
     }
 
     /// Checks and records the code that has been loaded since the last look. Libraries take longer to find, so that is
-    /// done before an attempt's first commit, and then once in a while.
+    /// done before each commit, and otherwise once in a while.
     fn follow_modules(&mut self, is_committing: bool) -> io::Result<Option<Error>> {
         let Some(loader) = self.loader.as_mut().filter(|_| self.is_admitted) else { return Ok(None) };
-        let (mut files, now) = (loader.new_modules(), Instant::now());
-        if self.next_library_look.map_or(is_committing, |due| now >= due) {
-            self.next_library_look = Some(now + SOURCE_POLL);
-            files.extend(loader.native_code().into_iter().filter(|(name, _)| self.native_names.insert(name.clone())));
+        let reads_maps = is_committing || Instant::now() >= self.next_library_look;
+        if reads_maps {
+            self.next_library_look = Instant::now() + SOURCE_POLL;
         }
+        let files = loader.new_code(reads_maps, &self.code.recorded);
         if !self.code.note_rewrites() && files.is_empty() {
             return Ok(None);
         }

@@ -10,6 +10,7 @@ mod candidates;
 mod code;
 mod content;
 mod guard;
+mod libraries;
 mod moved;
 mod names;
 mod record;
