@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::content::{Content, Stamp};
 use super::libraries::{LibraryNames, from_here, is_users};
+use crate::system;
 
 /// Part of the name of that file.
 const MODULE_LIST: &str = "hashferry-modules";
@@ -73,6 +74,7 @@ impl Deref for LoadedPath {
 /// What one rank has loaded, as far as it has been asked.
 #[derive(Default)]
 pub struct Loader {
+    pid: u32,
     process: PathBuf,
     modules: Option<File>,
     /// The start of an entry that the rank is still writing.
@@ -81,6 +83,7 @@ pub struct Loader {
     mapped: HashSet<PathBuf>,
     inodes: HashSet<(u64, u64)>,
     names: LibraryNames,
+    library_bytes: Option<u64>,
 }
 
 impl Loader {
@@ -88,7 +91,13 @@ impl Loader {
         let process = PathBuf::from(format!("/proc/{pid}"));
         let mut links = fs::read_dir(process.join("fd")).into_iter().flatten().flatten().map(|link| link.path());
         let is_list = |link: &PathBuf| link.read_link().is_ok_and(|file| file.to_string_lossy().contains(MODULE_LIST));
-        Self { modules: links.find(is_list).and_then(|link| File::open(link).ok()), process, ..Self::default() }
+        Self { modules: links.find(is_list).and_then(|link| File::open(link).ok()), pid, process, ..Self::default() }
+    }
+
+    /// Whether it has more or less code mapped than at the last call. Its maps take far longer to read.
+    pub fn has_code_size_changed(&mut self) -> bool {
+        let now = system::library_bytes(self.pid);
+        std::mem::replace(&mut self.library_bytes, now) != now || now.is_none()
     }
 
     /// The modules that it has listed since the last call, and the libraries that it has listed or now has mapped.

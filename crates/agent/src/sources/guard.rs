@@ -233,10 +233,10 @@ impl Guard {
     }
 
     /// Checks and records the code that has been loaded since the last look. Libraries take longer to find, so that is
-    /// done before each commit, and otherwise once in a while.
+    /// done before a commit if the size of the code has changed, and once in a while.
     fn follow_modules(&mut self, is_committing: bool) -> io::Result<Option<Error>> {
         let Some(loader) = self.loader.as_mut().filter(|_| self.is_admitted) else { return Ok(None) };
-        let reads_maps = is_committing || Instant::now() >= self.next_library_look;
+        let reads_maps = (is_committing && loader.has_code_size_changed()) || Instant::now() >= self.next_library_look;
         if reads_maps {
             self.next_library_look = Instant::now() + SOURCE_POLL;
         }

@@ -91,6 +91,11 @@ pub fn peak_rss_bytes(pid: u32) -> u64 {
     field(format!("/proc/{pid}/status"), "VmHWM:").unwrap_or(0) << 10
 }
 
+/// The code that a process has mapped, besides its program.
+pub fn library_bytes(pid: u32) -> Option<u64> {
+    field(format!("/proc/{pid}/status"), "VmLib:").map(|kib| kib << 10)
+}
+
 pub fn private_bytes(pid: u32) -> u64 {
     field(format!("/proc/{pid}/status"), "RssAnon:").unwrap_or(0) << 10
 }

@@ -1,0 +1,23 @@
+# Some of a rank's libraries were not checked
+
+**Found by** a model that wrote none of the code, attacking the [checks of a changed program](W9-the-files-of-a-command-were-guessed.md).
+
+**How it showed.** A library was rebuilt after a crash, and the job resumed with it and gave a mixed result with status 0:
+
+| the library | cause |
+| --- | --- |
+| one of two with the same file name | The record went by that name. |
+| one within `site-packages` | Those were left to the list of modules, which has only extensions. |
+| one loaded less than a second before the last commit | The agent read the rank's maps once a second. |
+| one that is closed again in each step | It is seldom in the maps. |
+
+**Fix.** A library keeps the name that the record has for its path, and a second one of a name goes by its path. Packages' libraries count. Before each commit the agent reads the maps
+if the size of the rank's code has changed. Python lists a library that `ctypes` opens by its path.
+
+**What failed.** At first the maps were read before every commit. With NumPy and SciPy loaded that takes 1 ms, and a loop of 500 checkpoints took 4.3 s for 3.1.
+
+**Cost.** A launch hashes its packages' libraries, within the 1 GiB that it allows for all code. A checkpoint took 3.3 to 3.6 ms for 2.6 to 4.6, in three runs each on a loaded machine.
+
+**Left.** C code that opens and closes a library between two looks is not seen, and the manual says so. Only the loader's audit interface would show it, which must be set before the program starts.
+
+**Test.** The five cases of `test_a_changed_library_is_refused` fail without the fix.
