@@ -65,6 +65,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Under a transpiled layout, the converter read other qubits than were meant](W7-qubits-under-a-transpiled-layout.md)
 - [After Ctrl-C, the Python driver lost track of its job](W8-after-ctrl-c-the-driver-lost-track-of-its-job.md)
 - [The record of an input stayed with its host](W-the-record-of-an-input-stayed-with-its-host.md)
+- [Some of a rank's libraries were not checked](W-some-libraries-were-not-checked.md)
 - [Hosts with different inputs ran as one job](W9-hosts-with-different-inputs-ran-as-one-job.md)
 - [The files of a command were guessed](W9-the-files-of-a-command-were-guessed.md)
 - [A second thread that reads an array finds it empty](W10-a-second-thread-gets-an-empty-array.md)
