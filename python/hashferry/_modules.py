@@ -72,7 +72,8 @@ def list_from_now_on() -> None:
             add(arguments[1])
         elif event == "ctypes.dlopen" and isinstance(arguments[0], str | bytes | os.PathLike):
             # It may be closed before the agent sees it mapped. A bare name is for the loader to find.
-            if os.sep in (file := os.fsdecode(arguments[0])):
+            file = os.fsdecode(arguments[0])
+            if os.sep in file:
                 add(file, is_library=True)
 
     for module in list(sys.modules.values()):
