@@ -13,7 +13,10 @@ curved valley leads down, by 1e-7 in the first 0.4 radians and by 1e-3 in two. T
 is searched to the end. Where the two ends' slopes give a change that agrees with the values within rounding, the line search takes that.
 
 **Cost.** Evaluations, of whole runs: `heisenberg` 553 to 579, `lih-coarse` 143 to 150, and none on LiH, `lih-frozen`, `h2-631g` and `ising`. At this job's true minimum the four searches take
-304 for 223, and leaving the saddle takes about 1,000.
+304 for 223, and leaving the saddle takes about 1,000. A job with no cut-off and more parameters than it needs took 2,481 for 1,184.
+
+**What failed.** At first every gain under the tolerance was followed to its end. A model that attacked the fix found that a tolerance of 1e-2 then took six times the replays for the same answer.
+Now only gains under 1e-5 of the largest coefficient are. `test_gains_under_a_loose_tolerance_are_not_followed_to_their_end` shows it.
 
 **Tests.** `test_it_leaves_a_flat_saddle_in_any_units` starts on the saddle, and all three cases end there without the fix. In 120 units from 1 to 2, BFGS on a state vector, started a quarter of a radian away,
 got lower than 14 of the converged results before, and than one now. That one is a local minimum: 30 more such searches, 20 of them from nearer, all came back to it.

@@ -26,11 +26,12 @@ STARTS = (1.0, -0.125)
 WIDENING = 4
 MOST_WIDENINGS = 20
 
-# A search ends at a step that adds less than this share of its gain. While that gain does not count, it goes on
-# down to the same share of truncation's noise, since a valley that starts flat may fall far.
+# A search ends at a step that adds less than this share of its gain. While that gain is flat and does not count,
+# it goes on down to the same share of truncation's noise, since a valley that starts flat may fall far.
 GAIN_SHARE = 1e-3
 
-# A smaller step ends it in any case. This is a share of the observable's largest coefficient.
+# The most that is flat, and the step that ends a search in any case, as shares of the observable's largest coefficient.
+FLAT_SHARE = 1e-5
 FINEST_SHARE = 1e-18
 
 # Rounding may put a value off by this share of the observable's 1-norm.
@@ -63,7 +64,7 @@ class Surroundings:
         self.units: Vector = 1 / np.where(fastest > 1e-100, fastest, 1)
         """The change in each parameter that turns no qubit by more than a radian."""
         self._turns = TURN * np.sqrt(FULL_TURNS / crowd)
-        self._finest = FINEST_SHARE * largest_coefficient(fields)
+        self._largest = largest_coefficient(fields)
         self._rounding = ROUNDING_SHARE * sum(abs(term["coefficient"]) for term in fields["observable"])
 
     def offsets(self) -> Iterator[Vector]:
@@ -82,7 +83,8 @@ class Surroundings:
             return Sample(turns, sample.value - centre, sample.slopes * self.units)
 
         def least(value: float) -> float:
-            return max(self._finest, GAIN_SHARE * (-value if -value > slight else min(-value, noise)))
+            is_flat = -value <= min(slight, FLAT_SHARE * self._largest)
+            return max(FINEST_SHARE * self._largest, GAIN_SHARE * (min(-value, noise) if is_flat else -value))
 
         def free_search(share: float) -> Sample:
             """No wall ends it before it has gained."""

@@ -73,6 +73,20 @@ def test_it_leaves_a_flat_saddle_in_any_units(unit: float, constant: float) -> N
     assert best.is_converged and (best.value - constant) / unit == pytest.approx(-4.758669, abs=1e-4)
 
 
+def test_gains_under_a_loose_tolerance_are_not_followed_to_their_end(monkeypatch: pytest.MonkeyPatch) -> None:
+    terms = dict.fromkeys([*BONDS[:3], *(f"X{qubit}" for qubit in range(4))], -1)
+    fields = job(terms, [], 0.1 * np.random.RandomState(0).randn(16), None, qubits=4)
+    for place in range(16):
+        if place and place % 4 == 0:
+            fields["gates"] += [{"gate": "cx", "qubits": [qubit, qubit + 1]} for qubit in range(3)]
+        fields["gates"].append({"pauli": f"Y{place % 4}", "parameter": place})
+    replay, tolerances = hashferry.PauliJob.__call__, []
+    monkeypatch.setattr(hashferry.PauliJob, "__call__", lambda *given: tolerances.append(tolerance) or replay(*given))
+    for tolerance in (None, 1e-2):
+        minimize(fields, tolerance=tolerance)
+    assert tolerances.count(1e-2) < 3 * tolerances.count(None)
+
+
 @pytest.mark.parametrize("limit", ["max_weight", "max_length"])
 def test_a_limit_that_leaves_no_slope_is_no_convergence(limit: str) -> None:
     fields = job({"X0 X2 X4": 1}, TURNS, [0.3] * 6, None)
