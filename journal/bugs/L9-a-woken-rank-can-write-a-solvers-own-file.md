@@ -6,13 +6,18 @@
 
 **How it shows.** Rank 0 writes its step to a shared file. Its host is frozen, and the others take over and finish. The host wakes, and its rank writes an old step before its agent kills it.
 
-**Why it stays.** The write is the solver's own call, on a file that hashferry does not know. A check in the library may pass just before the freeze, with the write as the next instruction.
-The store's files are fenced by what their successor does to them, and only the solver can do that to its own. These were weighed, and none was built:
+**What was tried.** [A deadline that the kernel enforces](../../experiments/deadline-for-woken-ranks/README.md): each rank has a timer that sends it SIGKILL 2 s after its last renewal. A frozen rank then dies before it runs on.
 
-| idea | why not |
-| --- | --- |
-| A handler of SIGCONT that waits for the agent's word | A paused virtual machine, a frozen cgroup and a host that swaps send no signal. |
-| A kernel timer that kills a rank unless its agent has heard the majority | It must fire within the 4 s of a take-over, so a batch system's suspension of a whole job would kill it, for good inside MPI. A write that a client of NFS has cached lands later all the same. |
-| No take-over from a silent machine | That breaks the promise that a majority goes on. |
+| fault | without | with the deadline |
+| --- | --- | --- |
+| one host is frozen, and wakes after the others have finished | the file goes back to step 3 | it stays at step 11 |
+| all hosts are suspended for 5 s, as by a batch system | no restart | every rank is killed, and the job restarts |
+
+A host cannot tell the two apart, and the deadline must be shorter than the 4 s of a take-over. So a job under gang scheduling would lose its uncommitted work in each slice. The timer cannot send SIGSTOP in place of SIGKILL, since
+SIGCONT discards that. It was not taken in.
+
+**Why no fix is whole.** The write is the solver's own call, on a file that hashferry does not know. On a network disk it returns once the host's kernel has the bytes, and they reach the server when the host next does. Killing or holding the
+rank does not call them back. And the clock of a paused virtual machine may stand still, so that no deadline there passes. Only the file's server or the successor can refuse such a write. The store's files are fenced by what their successor does to them,
+and only the solver can do that to its own. Never taking over from a silent machine would do, but breaks the promise that a majority goes on.
 
 **What a solver can do.** Write under a new name, `commit`, and only then rename, after removing earlier drafts. A machine that was taken over never gets past that commit.

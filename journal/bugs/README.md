@@ -42,6 +42,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A copy that had run on replaced its original](L-a-copy-that-ran-on-replaced-its-original.md)
 - [Folders of earlier releases have no run's name](L-folders-of-earlier-releases-have-no-name.md)
 - [Whole folders passed for lost after a renaming](L-whole-folders-passed-for-lost-after-a-renaming.md)
+- [Three gaps in the votes](L-three-gaps-in-the-votes.md)
 
 ## Wrong answers
 
@@ -86,6 +87,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [What a build does not see: slopes at cosines of 0, and far points](W16-what-a-build-does-not-see.md)
 - [A dropped reset let earlier gates through](W-a-dropped-reset-let-earlier-gates-through.md)
 - [Qiskit's circuit for a state, or for a controlled matrix, was taken unchecked](W-qiskits-circuit-for-a-state-was-taken-unchecked.md)
+- [A rank moved to another host's shard](W-a-rank-moved-to-another-hosts-shard.md)
 
 ## Hangs and crashes
 
@@ -123,6 +125,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Hosts renamed one folder from under each other](H-hosts-raced-to-rename-a-folder.md)
 - [A host that died before the first commit on a longer list stopped the job](H-an-added-host-that-died-stopped-the-job.md)
 - [A host that was restarted beside a cut stopped the job](H-a-restarted-host-beside-a-cut-stopped-the-job.md)
+- [Old outputs that differed between hosts refused a new job](H-old-outputs-refused-a-new-job.md)
+- [A host that got its folder back was never tried again](H-a-host-with-its-folder-back-was-not-tried.md)
 
 ## Broken bounds and promises
 

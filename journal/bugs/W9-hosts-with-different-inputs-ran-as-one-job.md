@@ -23,7 +23,7 @@ such entry, so a killed upgrade does not look like a loss.
 It also found that old outputs which only a wrapper names refused a new job, since they might have been read before they were watched. Files that a wrapper script mentions are now watched
 from the start (`a_file_that_a_wrapper_passes_on_must_agree_only_if_it_is_read`).
 
-**Open.** That refusal stays where the wrapper computes the name, and inside MPI. The message says to remove such outputs. And with shards that are meant to differ, a host list in another order or of another length still gives ranks other shards, and so does a take-over if the survivors' shards are equal.
+Later repairs cover [other old outputs](H-old-outputs-refused-a-new-job.md) and [ranks that move between shards](W-a-rank-moved-to-another-hosts-shard.md).
 
 **Cost.** Hosts that build their own binary, or hold a shard under one name, need the option once. A report grows by up to 130 digests.
 

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use super::fixtures::Fixtures;
 use super::input::Input;
+use super::shards::{ShardNews, Shards};
 use crate::bounds::{FLUSH_INTERVAL, FREE_SPACE_INTERVAL, stop_patience};
 use crate::launcher_messages::ToLauncher;
 use crate::lock::{self, Lock};
@@ -27,6 +28,7 @@ pub struct DiskThread {
     presence: Receiver<()>,
     pub stall_detector: StallDetector,
     pub watch: Arc<Watch>,
+    pub shard_news: Arc<ShardNews>,
     pub folder: Folder,
     /// What the folder's files took at the last survey.
     pub folder_bytes: Arc<AtomicU64>,
@@ -81,6 +83,8 @@ impl DiskThread {
             folder: folder.clone(),
             runner,
             guard,
+            shards: Shards::open(site, folder.clone())?,
+            shard_news: Arc::default(),
             inbox: fixtures.inbox.clone(),
             tell: Box::new(move |what| _ = outbox.send(ToLauncher::Event(Event::Notice(format!("on {host}, {what}"))))),
             note_host: Box::new(renumber::note_host(site)),
@@ -92,7 +96,7 @@ impl DiskThread {
         };
         renumbered.into_iter().chain(damage).for_each(&worker.tell);
         folder.calls.spare_this_thread();
-        let folder_bytes = worker.folder_bytes.clone();
+        let (folder_bytes, shard_news) = (worker.folder_bytes.clone(), worker.shard_news.clone());
         let ((jobs, queue), (present, presence)) = (channel(), channel());
         Builder::new().name("disk".into()).spawn(move || {
             let _held = (lock, present);
@@ -109,7 +113,7 @@ impl DiskThread {
             worker.folder.calls.close_files();
             drop(worker);
         })?;
-        Ok((Self { jobs, presence, stall_detector, watch, folder, folder_bytes }, standing))
+        Ok((Self { jobs, presence, stall_detector, watch, shard_news, folder, folder_bytes }, standing))
     }
 
     /// After a failure, which has been reported, jobs are dropped.
@@ -134,6 +138,8 @@ struct Worker {
     folder: Folder,
     runner: JobRunner,
     guard: Guard,
+    shards: Shards,
+    shard_news: Arc<ShardNews>,
     inbox: Mailbox<Input>,
     tell: Box<dyn Fn(String) + Send>,
     note_host: Box<dyn Fn() + Send>,
@@ -168,6 +174,10 @@ impl Worker {
         self.epoch = epoch;
         let refusal = self.folder.counted(|| self.guard.before(&job, &self.runner.standing()))?;
         let refusal = refusal.or_else(|| self.newer_folder.as_ref()?.refuse(&job));
+        if self.pass_on(refusal) {
+            return Ok(());
+        }
+        let refusal = self.shards.before(epoch, &job, &self.shard_news, &self.tell)?;
         if self.pass_on(refusal) {
             return Ok(());
         }

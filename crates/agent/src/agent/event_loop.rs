@@ -209,6 +209,9 @@ impl<'a> Agent<'a> {
                 if let (Job::Promise { .. }, Some(attempt)) = (&job, &self.attempt) {
                     self.disk_thread.watch.note_ranks(attempt.crew.pids());
                 }
+                if self.node.directive().has_shards && self.node.directive().epoch == Some(epoch) {
+                    self.disk_thread.shard_news.note_shards();
+                }
                 self.disk_thread.send(epoch, job);
             }
             Action::Fetch { epoch, from, ranks } => {
@@ -218,6 +221,7 @@ impl<'a> Agent<'a> {
             }
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
                 self.disk_thread.watch.begin();
+                self.disk_thread.shard_news.begin(epoch, &self.config, &layout);
                 self.spawned = self.config.placed.is_none().then(|| self.born.elapsed());
                 let (agent, last_crew) = ((&self.config, &self.endpoint), self.last_crew.take());
                 match Attempt::begin(self.fixtures, agent, (epoch, layout), last_crew, self.queue.registry()) {

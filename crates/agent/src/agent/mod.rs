@@ -5,6 +5,7 @@ mod disk_thread;
 mod event_loop;
 mod fixtures;
 mod input;
+mod shards;
 mod sizing;
 mod status_writer;
 

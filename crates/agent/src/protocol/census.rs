@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Config;
 use super::message::Report;
 use crate::mutation::Mutation;
-use crate::store::{Epoch, Record, Seat};
+use crate::store::{Commit, Epoch, Record, Seat};
 
 /// A folder, and the machine that answers for it: its own, or its heir.
 #[derive(Clone, Copy)]
@@ -117,7 +117,17 @@ impl<'a> Census<'a> {
     /// Any majority meets that of a commit. But a folder that no running agent has watched may have gone back without
     /// a trace, so unless the watched ones suffice, two folders must have taken part.
     pub fn is_quorum(&self) -> bool {
-        are_quorum(&self.those(Worth::Sound), self.record.machines)
+        are_quorum(&self.voters(), self.record.machines)
+    }
+
+    /// Added folders may be the only ones to have recorded the first commit on their list, until that is reported.
+    fn voters(&self) -> Vec<Folder<'a>> {
+        let mut sound = self.those(Worth::Sound);
+        let is_of_this_list = |reported: Commit| reported.epoch.counter >= self.fence;
+        if !sound.iter().any(|folder| folder.seat.reported.is_some_and(is_of_this_list)) {
+            sound.retain(|folder| folder.seat.tenure.added_to == 0);
+        }
+        sound
     }
 
     /// The same for the commits that a longer list may have made, whose added folders have caught up.
@@ -133,7 +143,7 @@ impl<'a> Census<'a> {
     /// Whether they would be, on the user's word that none has gone back.
     pub fn is_quorum_on_trust(&self) -> bool {
         let copies = self.those(Worth::Copy).into_iter().filter(|folder| !has_missed(folder.seat, self.fence));
-        2 * (self.those(Worth::Sound).len() + copies.count()) > usize::from(self.record.machines)
+        2 * (self.voters().len() + copies.count()) > usize::from(self.record.machines)
     }
 
     /// The machines whose own folders have no vote.

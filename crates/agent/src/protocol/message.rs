@@ -97,6 +97,8 @@ pub struct Directive {
     pub epoch: Option<Epoch>,
     pub phase: Phase,
     pub commits: Commits,
+    /// The attempt's ranks have read inputs that differ between hosts.
+    pub has_shards: bool,
     pub setback: Option<Setback>,
     /// The request that has ended the last attempt by outgrowing the budget, and how.
     pub refused_request: Option<(u64, String)>,
@@ -305,7 +307,7 @@ pub struct CrewView {
     pub early: Arc<Vec<u32>>,
     /// A rank that has ended, and whether by its own doing.
     pub dead: Option<(Culprit, bool)>,
-    /// A rank that is suspended, and for how long.
+    /// A rank that is suspended, or else one that a disk holds up, and for how long.
     pub stopped: Option<(Culprit, Duration)>,
     /// A broken link or copy, which is the culprit only if nothing else explains it.
     pub symptom: Option<Culprit>,

@@ -49,6 +49,11 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     if sound + copies >= machines || (sound == 0 && 2 * copies >= machines) {
         return Ruling::Resume(record);
     }
+    // An attempt had settled that, and was cut short as it gave them their votes.
+    let has_adopted = |folder: &&(Folder<'_>, Worth)| folder.0.seat.record == Some(record);
+    if census.folders.iter().filter(has_adopted).count() >= machines {
+        return Ruling::Resume(record);
+    }
     let reasons = [name_lost_folders(config, &census), name_outdated(config, &census), name_copies(config, &census)];
     Ruling::Lost(reasons.into_iter().flatten().collect::<Vec<_>>().join(", and "))
 }

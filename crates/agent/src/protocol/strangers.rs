@@ -72,8 +72,9 @@ impl<'a> Yardstick<'a> {
         let Some(left_out) = older.reported.filter(|reported| line.bypasses(*reported)) else {
             return unproven_descent(newer, line, older);
         };
-        // An attempt that went back may have been cut short before every machine had followed it.
-        let has_gone_back = newer.commit() < Some(left_out);
+        // An attempt that went back may have been cut short before every machine had followed it. All had promised it.
+        let has_gone_back = newer.commit() < Some(left_out)
+            && newer.record.is_some_and(|record| record.epoch.counter <= older.promised);
         (!(self.config.accept_loss && has_gone_back)).then_some(Clash::Lines(left_out))
     }
 

@@ -286,6 +286,62 @@ fn a_move_is_refused_for_no_folder_whenever_the_power_fails() {
     }
 }
 
+#[test]
+fn a_restore_of_two_folders_beside_a_spare_resumes_whenever_the_power_fails() {
+    for moment in 0..150 {
+        let mut world = stopped(3, few_restarts);
+        (0..2).for_each(|machine| world.put_back(machine, &world.back_up(machine), Restore::CopyAll));
+        world.destroy(2);
+        world.boot_all();
+        world.wait(millis(moment)).unwrap();
+        world.black_out();
+        assert!(world.succeed(None).resumed_from_round >= 8, "at {moment}");
+    }
+}
+
+#[test]
+fn accepting_a_loss_does_not_let_an_older_copy_replace_a_whole_commit() {
+    let (mut world, mut twin) = with_a_twin(2, 0);
+    twin.config.pace = Pace::Timed;
+    for _ in 0..3 {
+        twin.start(&[0, 1]);
+        twin.black_out();
+    }
+    world.boot_all();
+    world.commit_more(3);
+    world.black_out();
+    world.put_in(1, &twin.back_up(1));
+    world.config.accept_loss = true;
+    world.refuse(&[0, 1], ErrorKind::Usage, &["two histories"]);
+}
+
+#[test]
+fn added_hosts_that_alone_have_recorded_a_commit_do_not_take_over() {
+    let mut world = stopped(3, |world| (world.config.max_restarts, world.config.shared_storage) = (5, true));
+    world.set_machines(7);
+    world.start(&[0, 1, 2, 3, 4, 5, 6]);
+    let has_recorded = |world: &World, machine: usize| {
+        world.agents[machine].as_ref().unwrap().runner.standing().record.is_some_and(|record| record.machines == 7)
+    };
+    let is_proposed = |world: &World| world.agents[0].as_ref().unwrap().node.directive().commits.proposed.is_some();
+    assert!(world.run_until(5 * TIMEOUT, is_proposed).unwrap());
+    (0..3).for_each(|machine| world.lose_power(machine));
+    assert!(world.run_until(TIMEOUT, |world| (3..7).all(|machine| has_recorded(world, machine))).unwrap());
+    world.fail(ErrorKind::Resumable, &["new0"]);
+}
+
+#[test]
+fn a_host_that_gets_its_folder_back_is_tried_again() {
+    let mut world = running(5, |world| world.config.max_restarts = 20);
+    world.lose_power(2);
+    let disk = world.take_out(3);
+    world.boot(3);
+    world.wait(5 * TIMEOUT).unwrap();
+    world.put_in(3, &disk);
+    world.boot(3);
+    assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
+}
+
 /// Two hosts have the folders of a run that was launched more often, and one has the job's. None has a name.
 fn two_nameless_runs(has_line: bool) -> World {
     let (mut world, mut other) = (stopped(3, few_restarts), other_run(3, 4));

@@ -37,6 +37,8 @@ pub enum Role {
     Code,
     /// Ranks have read it here, or may have.
     Input,
+    /// They may have, before it was watched. If they are started again, that will show.
+    Unwatched,
     /// They have not. It counts only against a host where they have, since a take-over may bring those ranks here.
     Unread,
 }
@@ -75,6 +77,28 @@ impl Digest {
         joined.extend(rest.map(|rest| Self { name: "one of many further files".into(), ..rest }));
         joined
     }
+}
+
+impl Digests {
+    /// Whether some hosts have different inputs under one name, as they may, and ranks have read one of them.
+    pub fn are_sharded<'a>(hosts: impl Iterator<Item = &'a Self>) -> bool {
+        differ_in(hosts.filter(|own| own.may_differ), Role::Input)
+    }
+
+    /// Whether hosts differ in a file that another attempt may show to be no input.
+    pub fn are_in_doubt<'a>(hosts: impl Iterator<Item = &'a Self>) -> bool {
+        differ_in(hosts, Role::Unwatched)
+    }
+}
+
+/// Whether the hosts differ in a file that has this role on any of them.
+fn differ_in<'a>(hosts: impl Iterator<Item = &'a Digests>, role: Role) -> bool {
+    let mut seen = HashMap::new();
+    hosts.flat_map(|own| &own.files).any(|file| {
+        let (first, differs, has_role) = seen.entry((&file.name, file.members)).or_insert((file.now, false, false));
+        (*differs, *has_role) = (*differs || *first != file.now, *has_role || file.role == role);
+        *differs && *has_role
+    })
 }
 
 /// A changed file that a host's ranks never opened is left to the other hosts. If a record is missing, it may be that

@@ -101,9 +101,30 @@ impl Content {
     }
 }
 
+/// Whether a file had not been read since it was written, going by its time of access. That counts only if this reading
+/// then moves the time, as any earlier one would have.
+pub fn is_first_reading<T>(path: &Path, read: impl FnOnce() -> T) -> (T, bool) {
+    let times = || fs::metadata(path).and_then(|file| Ok((file.accessed()?, file.modified()?))).ok();
+    let (before, result) = (times(), read());
+    let is_first = before.filter(|(accessed, modified)| accessed <= modified);
+    (result, is_first.is_some_and(|(accessed, _)| times().is_some_and(|(now, _)| now > accessed)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_first_reading_after_a_write_passes_for_that() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "0.98").unwrap();
+        let written = SystemTime::now() - Duration::from_secs(60);
+        file.as_file().set_times(fs::FileTimes::new().set_accessed(written).set_modified(written)).unwrap();
+        // As on a disk that keeps no such times.
+        assert!(!is_first_reading(file.path(), || ()).1);
+        let [first, second] = [(); 2].map(|()| is_first_reading(file.path(), || fs::read(&file)).1);
+        assert_eq!([first, second], [file.path().metadata().unwrap().accessed().unwrap() > written, false]);
+    }
 
     #[test]
     fn a_file_within_the_allowance_is_known_by_its_bytes_and_a_larger_one_by_its_time() {

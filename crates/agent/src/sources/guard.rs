@@ -35,6 +35,7 @@ struct Named {
 
 impl Named {
     fn new(source: Source, input: Option<Input>, is_past_unknown: bool, watch: &Watch) -> Self {
+        let is_past_unknown = is_past_unknown && !source.was_unread;
         let unrecorded_usage = if is_past_unknown { Usage::Opened } else { Usage::Untouched };
         let usage = if source.is_output {
             Usage::Written
@@ -273,6 +274,7 @@ impl Guard {
             let may_be_read = file.tracker.is_read() || (file.is_past_unknown && file.tracker.usage == Usage::Opened);
             let role = match may_be_read {
                 _ if file.tracker.source.is_code() => Role::Code,
+                true if self.can_watch_anew(file) => Role::Unwatched,
                 true => Role::Input,
                 false => Role::Unread,
             };
@@ -317,6 +319,7 @@ impl Guard {
             self.next_poll = now + SOURCE_POLL;
         }
         self.candidates.note(&touches);
+        self.watch_anew();
         let mut is_news = false;
         for Named { tracker, recorded, is_of_ranks, .. } in &mut self.files {
             let (touched, usage) = (tracker.watched_as.and_then(|number| touches.get(&number)), tracker.usage);
@@ -331,6 +334,26 @@ impl Guard {
             self.has_news |= tracker.is_read() != was_read || tracker.usage != usage;
         }
         if is_news && self.has_written { self.write() } else { Ok(()) }
+    }
+
+    /// Whether a new job's file was found only in its first attempt, so that a second would show if it is read.
+    fn can_watch_anew(&self, file: &Named) -> bool {
+        let is_first = self.first_started == Some(self.started) && !self.has_written && !self.is_resuming;
+        let is_unknown = file.is_past_unknown && file.tracker.usage == Usage::Opened && !file.tracker.is_read();
+        is_first && !self.is_adopted && file.is_of_ranks && is_unknown && file.tracker.watched_as.is_some()
+    }
+
+    /// Once the ranks have been started again, forgets what those of the first attempt may have read.
+    fn watch_anew(&mut self) {
+        if !self.is_hashing || self.is_adopted || self.watch.spawned() == self.started {
+            return;
+        }
+        self.is_hashing = false;
+        for place in 0..self.files.len() {
+            if self.can_watch_anew(&self.files[place]) {
+                (self.files[place].tracker.usage, self.files[place].is_past_unknown) = (Usage::Untouched, false);
+            }
+        }
     }
 
     /// What differs from the record, if the attempt would carry on from a commit in spite of it.
@@ -382,7 +405,7 @@ impl Guard {
             is_news |= std::mem::replace(&mut file.recorded, file.current) != file.current;
         }
         (self.missing, self.record, self.may_differ) = (Vec::new(), RecordState::Whole, may_differ);
-        (self.is_admitted, self.has_written) = (true, true);
+        (self.is_admitted, self.has_written, self.has_news) = (true, true, true);
         if is_news { self.write() } else { Ok(()) }
     }
 

@@ -42,6 +42,8 @@ struct Source {
     content: Content,
     /// The job has written it already.
     is_output: bool,
+    /// Its time of access shows that nobody had read it since it was written.
+    was_unread: bool,
 }
 
 impl Sources {
@@ -75,7 +77,9 @@ pub fn accepting_flag(is_adopted: bool) -> &'static str {
 
 impl Source {
     fn read(name: Option<OsString>, path: OsString, allowance_bytes: &mut u64) -> Option<Self> {
-        Content::read(path.as_ref(), allowance_bytes).map(|content| Self { name, path, content, is_output: false })
+        let (content, was_unread) =
+            content::is_first_reading(path.as_ref(), || Content::read(path.as_ref(), allowance_bytes));
+        content.map(|content| Self { name, path, content, is_output: false, was_unread })
     }
 
     /// What messages call it.

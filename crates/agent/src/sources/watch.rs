@@ -41,6 +41,10 @@ impl Watch {
         self.ranks.lock().unwrap_or_else(PoisonError::into_inner).1 = pids;
     }
 
+    pub fn spawned(&self) -> SystemTime {
+        self.ranks.lock().unwrap_or_else(PoisonError::into_inner).0
+    }
+
     pub fn ranks(&self) -> (SystemTime, Vec<u32>) {
         self.ranks.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }

@@ -11,7 +11,7 @@ use super::segment::SegmentId;
 use crate::bounds::TIDY_SLACK_BYTES;
 
 /// The files with fixed names, besides the ledger.
-const OTHER_FILES: [&str; 7] = [INDEX, PROVISIONAL, "origin", "host", "sources", "status.json", "lock"];
+const OTHER_FILES: [&str; 8] = [INDEX, PROVISIONAL, "origin", "host", "sources", "shards", "status.json", "lock"];
 
 /// More than any label takes.
 const LABEL_BYTES: u64 = 128;

@@ -31,6 +31,7 @@ mod safe_defaults;
 mod saved_state;
 mod saving;
 mod seeing;
+mod shards;
 mod slips;
 mod slopes;
 mod stored_folders;

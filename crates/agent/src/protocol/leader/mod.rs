@@ -16,6 +16,7 @@ use super::message::{Audience, Commits, Directive, Ident, Phase, Report, Setback
 use super::patience::Patience;
 use super::recovery::{self, Ruling};
 use super::{Config, blame, strangers};
+use crate::sources::Digests;
 use crate::store::Epoch;
 use crate::{Culprit, Error, ErrorKind, Fault};
 
@@ -28,8 +29,8 @@ pub struct Leader {
     /// When this gathering or attempt began.
     since: Duration,
     last_counter: u64,
-    /// The groups of machines that have proved too few, one after the other, and why. No attempt starts without others.
-    too_few: Vec<(Vec<u16>, String)>,
+    /// The groups of agents that have proved too few, one after the other, and why. No attempt starts without others.
+    too_few: Vec<(Vec<Ident>, String)>,
     /// The machines that the last attempt did without, or lost.
     missed: Vec<u16>,
     patience: Patience,
@@ -87,7 +88,11 @@ impl Leader {
             None if wants_stop => Turn::End(Err(self.stopped())),
             None => self.gather(now, is_beat),
         };
+        // Members must hear of them with the first cut that is proposed after they were read.
+        self.directive.has_shards = self.directive.has_shards || Digests::are_sharded(self.digests());
         match turn {
+            // The next attempt will show whether the files are inputs or old outputs.
+            Turn::End(Err(error)) if error.kind == ErrorKind::Usage && Digests::are_in_doubt(self.digests()) => {}
             Turn::Stay => return,
             Turn::End(verdict) => return self.end(verdict),
             Turn::Stop => return self.end(Err(self.stopped())),
@@ -98,7 +103,11 @@ impl Leader {
                     return;
                 }
             }
-            Turn::TooFew(members, why) => self.too_few.push((members, why)),
+            Turn::TooFew(machines, why) => {
+                let members = self.attempt.iter().flat_map(|attempt| &attempt.members);
+                let tried = members.filter(|agent| machines.binary_search(&agent.machine).is_ok());
+                self.too_few.push((tried.copied().collect(), why));
+            }
             Turn::Regroup => self.too_few.clear(),
         }
         if let Some(attempt) = self.attempt.take() {
@@ -108,6 +117,7 @@ impl Leader {
         let directive = &mut self.directive;
         (directive.epoch, directive.phase, directive.commits) = (None, Phase::Gather, Commits::default());
         (directive.waiting, directive.notices, directive.waits) = (None, Vec::new(), Vec::new());
+        directive.has_shards = false;
     }
 
     /// Looks at the machines outside the attempt, and turns away those with another history, before anything that they
@@ -139,6 +149,11 @@ impl Leader {
         let onlookers = heard.filter(|agent| members.is_some_and(|members| members.binary_search(agent).is_err()));
         directive.audience = Audience { lives: onlookers.map(|agent| agent.life).collect(), is_open: false };
         directive.turned_away.iter().all(|(agent, _)| *agent != directive.leader)
+    }
+
+    fn digests(&self) -> impl Iterator<Item = &Digests> {
+        let works = self.attempt.iter().flat_map(|attempt| self.membership.works(&attempt.members, attempt.epoch));
+        works.filter_map(|(_, work)| work.crew.sources.as_deref())
     }
 
     fn restarts(&self) -> u32 {
@@ -260,7 +275,7 @@ impl Leader {
                 (has_settled || was_missed) && self.membership.silence(*machine, now) >= limit
             }
         };
-        let too_few = self.too_few.iter().rfind(|(tried, _)| machines.iter().all(|machine| tried.contains(machine)));
+        let too_few = self.too_few.iter().rfind(|(tried, _)| here.iter().all(|report| tried.contains(&report.from)));
         let has_waited = away.iter().all(is_given_up);
         if has_waited && let Err(error) = strangers::check(config, &here) {
             return Turn::End(Err(error));
@@ -298,7 +313,8 @@ impl Leader {
     fn leave_out_for_cuts(&self, here: &mut Vec<&Report>, suspect: Option<u16>) -> Vec<u16> {
         let mut left_out = Vec::new();
         let blame = |machine: u16, partners: usize| {
-            let was_missed = self.too_few.last().is_some_and(|(tried, _)| !tried.contains(&machine));
+            let was_missed =
+                self.too_few.last().is_some_and(|(tried, _)| tried.iter().all(|agent| agent.machine != machine));
             let is_warm = self.membership.entries[&machine].report.standing.seats.iter().any(|seat| seat.is_warm);
             (!was_missed, partners, Some(machine) != self.config.reader, !is_warm, Some(machine) == suspect)
         };
