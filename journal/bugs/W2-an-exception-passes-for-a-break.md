@@ -16,12 +16,10 @@ exception in flight. Only then does the step count as complete. In any other cas
 by `next` or through a generator hides how it was left, so it ends early with the new `stop()`. `sys.exit(0)` in a step still
 leaves in good order, and commits nothing.
 
-A traceback can keep a loop alive, so a new section also looks whether the exception that is being handled has left the loop's code.
-
-A wrapper that has a name, such as a `zip`, keeps the loop alive too, and then nothing is dropped. So each step notes which frames asked
+A traceback, or a wrapper that has a name, such as a `zip`, can keep a loop alive, and then nothing is dropped. So each step notes which frames asked
 for it, and a section that would be nested in the step looks where they now stand. It is refused if their `for` has been left, which the
 function's bytecode shows: the place can be reached without entering the loop's body. With no `for`, as in `list(map(...))`, it is refused while
-that function handles a newer exception.
+a newer exception that has reached that function is being handled.
 
 ## What it cost
 Programs that leave such a hidden loop early must call `stop()`, also after a `break` from a named wrapper. Each step makes one more Python call. The test of an outer loop that ends an inner one used `next`. It
@@ -35,3 +33,8 @@ has five wrappers and four places for the checkpoint, and `test_a_step_of_a_wrap
 ## What failed
 A model that tested the first fix found that it missed generator expressions, that `sys.exit(0)` forgave an earlier exception, and that a
 loop with a name outlived its `break`. Each is fixed, and has a test in `test_steps.py`.
+
+Another found that a function which was called again from a handler passed for the one that had raised, since code was compared and not frames.
+Code after a named loop's `break` also counted as part of its step. Now a declaration ends that loop too, a round there is an error unless another
+`for` goes on with the loop, and a loop that has been ended so refuses to go on, where it gave no more steps. The test of that asserted the silence, and now
+asserts the error.

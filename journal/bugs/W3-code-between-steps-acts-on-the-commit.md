@@ -14,15 +14,13 @@ builds had run again.
 
 ## The fix
 While a solver catches up, drops and `set_radix` do nothing, since the commit holds their outcome. That begins at joining, before
-the first declaration. A commit holds the digests of the parts as each build found them. Before that build runs again, a part is put
-back if the commit still has it so. Code between a loop's beginning and its first step counts as between steps too. A solver with its own safe points does not know its
+the first declaration. [A build's inputs](W4-a-build-ran-again-on-other-inputs.md) have a file of their own. Code between a loop's beginning and its first step counts as between steps too. A solver with its own safe points does not know its
 place until it has read a region, so its `set_radix` before that is left out too.
 
 A part that was declared within a step and outlived it could never be resumed. That is now an error in the first run.
 
 ## What it cost
-A radix that is changed in the program between two launches no longer takes effect. A folder of an earlier release has no digests,
-so its builds still see a change that is made twice. So does any build whose input is changed in place before it and again after it.
+A radix that is changed in the program between two launches no longer takes effect.
 
 ## The tests
 `declared_state::drawn_programs` draws programs from the whole interface, and holds stops, kills and resizes against a straight run.

@@ -8,6 +8,7 @@ import dis
 import functools
 import inspect
 import sys
+import traceback
 from collections.abc import Iterator
 from types import CodeType, FrameType
 
@@ -42,8 +43,8 @@ def has_left(request: Request) -> bool:
         # A generator or a coroutine that is not running may be waiting within its loop.
         if outside is not None and not code.co_flags & _RESUMABLE and code.co_name != "__next__":
             return True
-        # With no `for`, nothing shows whether a handler lies within the step.
-        if frame is not None and id(sys.exc_info()[1]) != handled and _is_handling_an_exception(frame):
+        # With no `for` that is running, nothing shows whether a handler lies within the step.
+        if id(sys.exc_info()[1]) != handled and _has_exception_reached(identity, code):
             return True
     return False
 
@@ -56,9 +57,8 @@ def _running_frames() -> Iterator[FrameType]:
             frame = frame.f_back
 
 
-def _is_handling_an_exception(frame: FrameType) -> bool:
-    traceback = sys.exc_info()[2]
-    return traceback is not None and traceback.tb_frame is frame
+def _has_exception_reached(identity: int, code: CodeType) -> bool:
+    return any(id(frame) == identity and frame.f_code is code for frame, _ in traceback.walk_tb(sys.exc_info()[2]))
 
 
 @functools.lru_cache(256)

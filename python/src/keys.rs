@@ -46,7 +46,7 @@ impl PyKeys {
         ensure!(words > 0, PyValueError, "a key has at least one word");
         ensure!(hash.is_none_or(|hash| hash.words == words), PyValueError, "the hash is for keys of other words");
         let hash = hash.map(|hash| hash.hash.clone());
-        let keys = world.get().call(world.py(), |world| match hash {
+        let keys = world.get().session_to_declare(world.py())?.call(world.py(), |world| match hash {
             Some(hash) => Keys::declare_with_hash(world, name, words, move |key| hash.hash(key)),
             None => Keys::declare(world, name, words),
         })?;
@@ -63,7 +63,7 @@ impl PyKeys {
         // With its dtype in its name, a column cannot come back as another.
         let name = name.map(|name| format!("{name}: {dtype}"));
         let fill = <[Untyped]>::ref_from_bytes(&bytes).expect("any bytes will do");
-        let column = self.world.get().call(py, |world| match name {
+        let column = self.world.get().session_to_declare(py)?.call(py, |world| match name {
             Some(name) => self.keys.wide_column(world, &name, fill),
             None => self.keys.scratch(fill),
         })?;
@@ -135,7 +135,12 @@ impl PyColumn {
         let shape = [&[cells.len() / cells.width()], &self.row_shape[..]].concat();
         let (pin, bytes) = (cells.pin(), std::ptr::from_mut(cells.as_mut_bytes()));
         drop(cells);
-        array::lend(bytes, Box::new((self.column.clone(), pin)), self.dtype.bind(py).clone(), &shape)
+        array::lend(
+            bytes,
+            Box::new((self.column.clone(), pin, self.column.lend())),
+            self.dtype.bind(py).clone(),
+            &shape,
+        )
     }
 
     #[setter]

@@ -3,7 +3,9 @@
 //! Python does not tell an iterator why its loop was left. So each `for` gets an iterator of its own, which looks at how
 //! it is dropped. A step that is not known to have ended well is never committed.
 
-use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use hashferry::{Section, World};
 use pyo3::PyTypeInfo;
@@ -12,20 +14,25 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyBytes;
 
+use crate::error::{UsageError, ensure};
 use crate::world::{PyWorld, Session};
 
 const LOOPS: &str = "hashferry._loops";
 const RAISED: &str = "an exception left a step half done";
 pub const EXITED: &str = "`sys.exit` left a step half done";
-const ABANDONED: &str = "a loop of steps was left in the middle, and not by a plain `break`; \
-                         if its step was complete, end the loop with its `stop()`";
+const ROUND_AFTER_BREAK: &str = "a round was run after a `break`, between steps, where a resumed job would repeat it; \
+                                 make that a step, with `once`";
+const ABANDONED: &str = "a loop was left by an exception, or in another way that may leave its step half done; \
+                         if the step was complete, end the loop with its `stop()`";
 
 /// A section that has begun.
 pub struct OpenSection {
     number: u64,
     left: Option<Left>,
-    /// The code that has its `for`.
-    caller: Option<Py<PyAny>>,
+    /// The rounds that had been run when a `break` left it.
+    rounds_at_break: u64,
+    /// What followed that `break` has ended it.
+    is_cut_short: Arc<AtomicBool>,
     /// Where the program stood when it asked for the step that is under way.
     request: Option<Py<PyAny>>,
 }
@@ -46,19 +53,20 @@ impl Session {
 
     /// A new section must not be taken for part of a step that has been left.
     pub fn prepare_for_section(&mut self, py: Python<'_>) -> PyResult<()> {
-        // A loop that has a name outlives its `break`.
-        while self.open_sections.last().is_some_and(|open| open.left == Some(Left::ByBreak)) {
-            self.end_left_loop(py)?;
-        }
-        if let Some(caller) = self.open_sections.last().and_then(|open| open.caller.as_ref())
-            && has_exception_left(caller.bind(py))?
-        {
-            self.broken_step.get_or_insert(RAISED);
-        }
+        self.end_broken_loops(py)?;
         if let Some(request) = self.open_sections.last().and_then(|open| open.request.as_ref())
             && py.import(LOOPS)?.call_method1("has_left", (request,))?.is_truthy()?
         {
             self.broken_step.get_or_insert(ABANDONED);
+        }
+        self.label_assigned_objects(py)
+    }
+
+    /// A loop that has a name outlives its `break`, and another `for` may go on with it until this is called.
+    pub fn end_broken_loops(&mut self, py: Python<'_>) -> PyResult<()> {
+        while let Some(open) = self.open_sections.last().filter(|open| open.left == Some(Left::ByBreak)) {
+            open.is_cut_short.store(true, Relaxed);
+            self.end_left_loop(py)?;
         }
         Ok(())
     }
@@ -68,7 +76,13 @@ impl Session {
         self.prepare_for_section(py)?;
         self.call(py, |world| section.begin(world))?;
         self.sections_begun += 1;
-        self.open_sections.push(OpenSection { number: self.sections_begun, left: None, caller: None, request: None });
+        self.open_sections.push(OpenSection {
+            number: self.sections_begun,
+            left: None,
+            rounds_at_break: 0,
+            is_cut_short: Arc::default(),
+            request: None,
+        });
         Ok(self.sections_begun)
     }
 
@@ -80,6 +94,7 @@ impl Session {
         if let Some(open) = self.open_sections.last_mut() {
             open.left = open.left.filter(|&left| left == Left::Somehow);
         }
+        self.forget_assignments(py)?;
         self.call(py, Section::next_step)
     }
 
@@ -93,14 +108,19 @@ impl Session {
     }
 
     fn end_left_loop(&mut self, py: Python<'_>) -> PyResult<()> {
-        if self.open_sections.last().is_some_and(|open| open.left != Some(Left::ByBreak)) {
-            self.broken_step.get_or_insert(ABANDONED);
-        }
+        let rounds = self.world()?.rounds();
+        let mistake = self.open_sections.last().and_then(|open| match open.left {
+            Some(Left::ByBreak) => (open.rounds_at_break != rounds).then_some(ROUND_AFTER_BREAK),
+            // Its `for` has asked for no step, as when it is zipped with something empty.
+            _ => open.request.is_some().then_some(ABANDONED),
+        });
+        self.broken_step = self.broken_step.or(mistake);
         self.end_section(py, Vec::new()).map(drop)
     }
 
     fn end_section(&mut self, py: Python<'_>, result: Vec<u8>) -> PyResult<Vec<u8>> {
         self.open_sections.pop();
+        self.forget_assignments(py)?;
         self.call(py, |world| Section::end(world, result))
     }
 }
@@ -110,6 +130,7 @@ impl Session {
 pub struct PySteps {
     world: Py<PyWorld>,
     number: u64,
+    is_cut_short: Arc<AtomicBool>,
 }
 
 #[pymethods]
@@ -119,6 +140,11 @@ impl PySteps {
     }
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<u64>> {
+        ensure!(
+            !self.is_cut_short.load(Relaxed),
+            UsageError,
+            "this loop cannot go on, since a section or a declaration has followed its `break`; begin another"
+        );
         let mut session = self.world.get().session()?;
         if !session.return_to(py, self.number)? {
             return Ok(None);
@@ -173,14 +199,7 @@ impl StepsInLoop {
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<u64>> {
         if self.caller.get().is_none() {
-            let (PySteps { world, number }, code) = (self.steps.get(), running_code(py)?.unbind());
-            world
-                .get()
-                .session()?
-                .open_section(*number)
-                .into_iter()
-                .for_each(|open| open.caller = Some(code.clone_ref(py)));
-            let _ = self.caller.set(code);
+            let _ = self.caller.set(running_code(py)?.unbind());
         }
         self.steps.get().__next__(py)
     }
@@ -188,12 +207,14 @@ impl StepsInLoop {
 
 impl Drop for StepsInLoop {
     fn drop(&mut self) {
-        let (PySteps { world, number }, Some(caller)) = (self.steps.get(), self.caller.get()) else { return };
+        let (PySteps { world, number, .. }, Some(caller)) = (self.steps.get(), self.caller.get()) else { return };
         Python::attach(|py| {
             let has_raised = PyErr::occurred(py);
             let is_break = !has_raised && running_code(py).is_ok_and(|code| code.is(caller));
             let Ok(mut session) = world.get().session() else { return };
+            let rounds = session.world.as_ref().map_or(0, World::rounds);
             let Some(open) = session.open_section(*number) else { return };
+            open.rounds_at_break = rounds;
             open.left = Some(if is_break { Left::ByBreak } else { Left::Somehow });
             if has_raised && !is_in_flight::<PyGeneratorExit>(py) {
                 session.broken_step.get_or_insert(cause_in_flight(py));
@@ -215,18 +236,6 @@ fn is_in_flight<E: PyTypeInfo>(py: Python<'_>) -> bool {
 
 fn cause_in_flight(py: Python<'_>) -> &'static str {
     if is_in_flight::<PySystemExit>(py) { EXITED } else { RAISED }
-}
-
-/// Whether the exception that is being handled has left some code. Its traceback may keep that code's loop alive.
-fn has_exception_left(code: &Bound<'_, PyAny>) -> PyResult<bool> {
-    let (mut traceback, mut is_handler) = (code.py().import("sys")?.call_method0("exc_info")?.get_item(2)?, true);
-    while !traceback.is_none() {
-        if !std::mem::take(&mut is_handler) && traceback.getattr("tb_frame")?.getattr("f_code")?.is(code) {
-            return Ok(true);
-        }
-        traceback = traceback.getattr("tb_next")?;
-    }
-    Ok(false)
 }
 
 impl PyWorld {
@@ -259,8 +268,10 @@ impl PyWorld {
 impl PyWorld {
     #[pyo3(signature = (count=None))]
     fn steps(this: &Bound<'_, Self>, count: Option<u64>) -> PyResult<PySteps> {
-        let number = this.get().session()?.begin_section(this.py(), Section::Steps(count.unwrap_or(u64::MAX)))?;
-        Ok(PySteps { world: this.clone().unbind(), number })
+        let mut session = this.get().session()?;
+        let number = session.begin_section(this.py(), Section::Steps(count.unwrap_or(u64::MAX)))?;
+        let is_cut_short = session.open_section(number).expect("it has just begun").is_cut_short.clone();
+        Ok(PySteps { world: this.clone().unbind(), number, is_cut_short })
     }
 
     fn once<'py>(&self, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {

@@ -1,15 +1,13 @@
-//! Any object as declared state.
-//!
-//! A program may keep a name for a variable's object. So a resumed run fills that object where it is sure to be the
-//! variable's own: one that it has read back itself, or the first one, if the commit still had that.
+//! Any object as declared state. A `Holder` of `_objects.py` has it, and knows how to put a saved value back.
 
-use hashferry::{Declared, Error, Part, Result, Save, Saved, World};
+use hashferry::{Declared, Error, Likeness, Part, Result, Save, Saved, World};
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::error::abandon;
-use crate::world::PyWorld;
+use crate::world::{PyWorld, Session};
 
 /// A pickle, as it is stored.
 struct Pickled(Vec<u8>);
@@ -26,89 +24,99 @@ impl<'de> Deserialize<'de> for Pickled {
     }
 }
 
-impl Pickled {
-    fn of(object: &Bound<'_, PyAny>) -> PyResult<Self> {
-        let bytes = object.py().import("pickle")?.call_method1("dumps", (object,))?;
-        Ok(Self(bytes.cast::<PyBytes>()?.as_bytes().to_vec()))
+/// A digest that does not depend on the order within sets, which differs between processes.
+pub fn digest_of_pickle(pickle: &[u8]) -> u64 {
+    in_python(|py| {
+        py.import("hashferry._digest")?.call_method1("digest_of_pickle", (PyBytes::new(py, pickle),))?.extract()
+    })
+}
+
+/// The pieces of a pickle that the program gave between steps: the label of each, and its number in the memo.
+type Labels = Vec<(String, i64)>;
+
+fn labels_region(name: &str) -> String {
+    format!("labels of {name}")
+}
+
+fn read(name: &str, saved: &mut Saved<'_>) -> Result<(Pickled, Labels)> {
+    let pickled = saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))?;
+    if saved.has(&labels_region(name))? {
+        return Ok((pickled, saved.value(&labels_region(name))?.unwrap_or_default()));
     }
-
-    fn load<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        py.import("pickle")?.call_method1("loads", (PyBytes::new(py, &self.0),))
-    }
-
-    /// A digest that does not depend on the order within sets, which differs between processes.
-    fn digest(&self) -> Vec<u8> {
-        in_python(|py| objects(py)?.call_method1("digest", (self.load(py)?,))?.extract())
-    }
-}
-
-struct Object {
-    object: Py<PyAny>,
-    /// The digest that the first object had at the declaration. It is empty once another has been assigned.
-    first_digest: Vec<u8>,
-    /// Unpickling has made it.
-    is_from_commit: bool,
-    was_read_back: bool,
-}
-
-fn first_digest_region(name: &str) -> String {
-    format!("first digest of {name}")
-}
-
-fn read_pickle(name: &str, saved: &mut Saved<'_>) -> Result<Pickled> {
-    saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))
-}
-
-/// Earlier releases did not store it.
-fn read_first_digest(name: &str, saved: &mut Saved<'_>) -> Result<Vec<u8>> {
-    let region = first_digest_region(name);
-    Ok(if saved.has(&region)? { saved.value(&region)? } else { None }.unwrap_or_default())
-}
-
-fn objects(py: Python<'_>) -> PyResult<Bound<'_, PyModule>> {
-    py.import("hashferry._objects")
+    // An earlier format said only whether it still had the first object.
+    let region = format!("first digest of {name}");
+    let has_first = saved.has(&region)? && saved.value::<Vec<u8>>(&region)?.is_some_and(|digest| !digest.is_empty());
+    Ok((pickled, has_first.then(|| (String::new(), -1)).into_iter().collect()))
 }
 
 fn in_python<T>(work: impl FnOnce(Python<'_>) -> PyResult<T>) -> T {
     Python::attach(work).unwrap_or_else(|error| abandon(error))
 }
 
+struct Object {
+    holder: Py<PyAny>,
+}
+
 impl Object {
-    fn put_back(&mut self, name: &str, pickled: &Pickled, first_digest: Vec<u8>) {
-        let is_own = self.is_from_commit || (!first_digest.is_empty() && first_digest == self.first_digest);
-        let is_arriving = std::mem::replace(&mut self.was_read_back, true);
-        (self.object, self.is_from_commit) = in_python(|py| {
-            let saved = pickled.load(py)?;
-            if !is_own {
-                return Ok((saved.unbind(), true));
-            }
-            // The list is the only holder, so that others can be counted.
-            let holder = PyList::new(py, [std::mem::replace(&mut self.object, py.None())])?;
-            let object = objects(py)?.call_method1("put_back", (name, holder, &saved, is_arriving))?;
-            let is_from_commit = self.is_from_commit || object.is(&saved);
-            Ok((object.unbind(), is_from_commit))
-        });
-        self.first_digest = first_digest;
+    fn image(&self) -> (Pickled, Labels) {
+        in_python(|py| {
+            let (pickle, labels): (Bound<'_, PyBytes>, _) = self.holder.bind(py).call_method0("save")?.extract()?;
+            Ok((Pickled(pickle.as_bytes().to_vec()), labels))
+        })
+    }
+
+    fn put_back(&self, (pickled, labels): (Pickled, Labels)) {
+        in_python(|py| self.holder.call_method1(py, "restore", (PyBytes::new(py, &pickled.0), labels)).map(drop));
     }
 }
 
 impl Part for Object {
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
-        let pickled = in_python(|py| Pickled::of(self.object.bind(py)));
-        save.value(name, &pickled).value(&first_digest_region(name), &self.first_digest);
+        let (pickled, labels) = self.image();
+        save.value(name, &pickled).value(&labels_region(name), &labels);
     }
 
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
-        self.put_back(name, &read_pickle(name, saved)?, read_first_digest(name, saved)?);
-        Ok(())
+        read(name, saved).map(|image| self.put_back(image))
     }
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        let read = |old: &mut Saved<'_>| Ok((read_pickle(name, old)?, read_first_digest(name, old)?));
-        let own = in_python(|py| Pickled::of(self.object.bind(py))).digest();
-        let (pickled, first_digest) = world.inherit_shared(name, &own, read, |(pickled, _)| pickled.digest())?;
-        self.put_back(name, &pickled, first_digest);
-        Ok(())
+        let form = |(pickled, _): &(Pickled, Labels)| digest_of_pickle(&pickled.0).to_le_bytes().to_vec();
+        world.inherit_shared(name, &form(&self.image()), |old| read(name, old), form).map(|image| self.put_back(image))
+    }
+
+    fn settle(&mut self, is_arriving: bool) {
+        in_python(|py| self.holder.call_method1(py, "settle", (is_arriving,)).map(drop));
+    }
+
+    fn copy(&self, most_bytes: usize) -> Option<Vec<u8>> {
+        let copy = |py: Python<'_>| self.holder.call_method0(py, intern!(py, "copy"))?.extract::<Vec<u8>>(py);
+        // An object may well be unfit to pickle where no safe point falls.
+        Python::attach(copy).ok().filter(|copy| copy.len() <= most_bytes)
+    }
+
+    fn rewind(&mut self, copy: &[u8]) -> bool {
+        in_python(|py| self.holder.call_method1(py, "rewind", (PyBytes::new(py, copy),)).map(|_| true))
+    }
+
+    fn likeness(&self) -> Option<Likeness> {
+        Some(Likeness::Whole(digest_of_pickle(&self.image().0.0)))
+    }
+}
+
+impl Session {
+    /// Code before a section runs again on resuming, so what it has assigned to variables can be known again.
+    pub fn label_assigned_objects(&mut self, py: Python<'_>) -> PyResult<()> {
+        let Some(assigned) = self.assigned.as_ref().map(|list| list.bind(py).clone()) else { return Ok(()) };
+        if !assigned.is_empty() {
+            let place = format!("assigned {}", self.world()?.describe_place());
+            assigned.iter().try_for_each(|holder| holder.call_method1("label", (&place,)).map(drop))?;
+        }
+        self.forget_assignments(py)
+    }
+
+    pub fn forget_assignments(&self, py: Python<'_>) -> PyResult<()> {
+        self.assigned.as_ref().map_or(Ok(()), |list| list.bind(py).del_slice(0, usize::MAX))
     }
 }
 
@@ -117,33 +125,32 @@ pub struct PyVariable {
     part: Declared<Object>,
 }
 
+impl PyVariable {
+    /// Calls on it may run any Python code, so they wait until the borrow has ended.
+    fn holder<'py>(&self, py: Python<'py>) -> Bound<'py, PyAny> {
+        self.part.read().holder.bind(py).clone()
+    }
+}
+
 #[pymethods]
 impl PyVariable {
     #[new]
     fn new(world: Bound<'_, PyWorld>, name: &str, initial: Bound<'_, PyAny>) -> PyResult<Self> {
-        // What cannot be saved should fail at once, and also in a job that stores nothing.
-        let pickled = Pickled::of(&initial)?;
-        let first_digest = objects(world.py())?.call_method1("digest", (pickled.load(world.py())?,))?.extract()?;
-        let object = Object { object: initial.unbind(), first_digest, is_from_commit: false, was_read_back: false };
-        let part = world.get().call(world.py(), |world| Declared::new(world, name, object))?;
-        Ok(Self { part })
+        let (py, mut session) = (world.py(), world.get().session_to_declare(world.py())?);
+        let assigned = session.assigned.get_or_insert_with(|| PyList::empty(py).unbind()).clone_ref(py);
+        let holder = py.import("hashferry._objects")?.call_method1("Holder", (name, initial, assigned))?;
+        holder.call_method1("label", (format!("declared {}", session.world()?.describe_place()),))?;
+        let object = Object { holder: holder.unbind() };
+        Ok(Self { part: session.call(py, |world| Declared::new(world, name, object))? })
     }
 
     #[getter]
-    fn value(&self, py: Python<'_>) -> Py<PyAny> {
-        self.part.read().object.clone_ref(py)
+    fn value<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.holder(py).call_method0(intern!(py, "get"))
     }
 
     #[setter]
-    fn set_value(&self, value: Py<PyAny>) {
-        let mut part = self.part.write();
-        // `value += more` assigns the object that is there.
-        if !part.object.is(&value) {
-            (part.first_digest, part.is_from_commit) = (Vec::new(), false);
-        }
-        let old = std::mem::replace(&mut part.object, value);
-        // Dropping the old object may run Python code, so that waits until the borrow has ended.
-        drop(part);
-        drop(old);
+    fn set_value(&self, value: Bound<'_, PyAny>) -> PyResult<()> {
+        self.holder(value.py()).call_method1(intern!(value.py(), "set"), (value,)).map(drop)
     }
 }

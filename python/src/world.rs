@@ -8,10 +8,12 @@ use std::time::{Duration, Instant};
 
 use hashferry::{Alarm, Budget, Result, World};
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 
 use crate::budget::PyBudget;
 use crate::error::{UsageError, ensure, raise, report};
 use crate::steps::OpenSection;
+use crate::variable::digest_of_pickle;
 
 /// Another thread's call may last as long as a partner is busy. A launcher ends the rank sooner.
 const LONGEST_WAIT_TO_LEAVE: Duration = Duration::from_secs(5);
@@ -46,6 +48,8 @@ pub struct Session {
     /// Why a loop of steps has ended with one half done.
     pub broken_step: Option<&'static str>,
     pub sections_begun: u64,
+    /// The holders of the variables that have been assigned to since a step last began or ended.
+    pub assigned: Option<Py<PyList>>,
     /// The process that joined. A forked child shares its links, and must leave them alone.
     owner: u32,
 }
@@ -92,7 +96,8 @@ impl Session {
 }
 
 impl PyWorld {
-    pub fn new(world: World) -> Self {
+    pub fn new(mut world: World) -> Self {
+        world.compare_results_by(digest_of_pickle);
         let (rank, size, is_resumed, budget) = (world.rank(), world.size(), world.is_resumed(), world.budget().clone());
         let (owner, alarm) = (std::process::id(), world.alarm());
         let session = Session {
@@ -105,6 +110,7 @@ impl PyWorld {
             open_sections: Vec::new(),
             broken_step: None,
             sections_begun: 0,
+            assigned: None,
         };
         Self {
             rank,
@@ -158,6 +164,13 @@ impl PyWorld {
 
     pub fn call<T: Send>(&self, py: Python<'_>, call: impl FnOnce(&mut World) -> Result<T> + Send) -> PyResult<T> {
         self.session()?.call(py, call)
+    }
+
+    /// The session, for a call that declares state. That belongs to no step that a `break` has left.
+    pub fn session_to_declare(&self, py: Python<'_>) -> PyResult<MutexGuard<'_, Session>> {
+        let mut session = self.session()?;
+        session.end_broken_loops(py)?;
+        Ok(session)
     }
 
     /// For what changes nothing, so that an error leaves the world as it was.

@@ -22,12 +22,12 @@ def test_a_restart_at_every_safe_point_changes_nothing() -> None:
 
 def test_names_for_a_variables_object_still_lead_to_it_after_a_restart() -> None:
     tested = command("test-resume", "-n", 2, "--", sys.executable, ALIASES)
-    assert tested.stdout == "the result is the same after 4 restarts\n", tested.stderr
+    assert tested.stdout == "the result is the same after 5 restarts\n", tested.stderr
 
 
 def test_a_held_object_that_resuming_must_replace_is_named() -> None:
     tested = command("test-resume", "-n", 2, "--", sys.executable, ALIASES, "held")
-    assert "'looped' was changed between steps, and resuming must replace it" in tested.stderr
+    assert "'opaque' was changed between steps, and resuming must replace it" in tested.stderr
 
 
 def test_equal_sets_move_to_another_size(tmp_path: Path) -> None:
@@ -163,7 +163,36 @@ def test_the_next_section_ends_a_named_loop_that_a_break_has_left() -> None:
         for _ in steps:
             break
         world.checkpoint()
-        assert list(steps) == []
+        with pytest.raises(hashferry.UsageError, match="cannot go on"):
+            next(steps)
+
+
+def test_code_after_the_break_from_a_named_loop_is_between_steps() -> None:
+    with pytest.raises(hashferry.UsageError, match="between steps"), hashferry.join("named") as world:
+        table, steps = hashferry.Keys(world, "keys"), world.steps(5)
+        for _ in steps:
+            break
+        count, steps = hashferry.Variable(world, "count", 0), world.steps(5)
+        for _ in range(2):
+            for count.value in steps:
+                break
+            table.send(np.arange(3))
+        assert count.value == 1
+        world.checkpoint()
+
+
+def test_a_handler_may_call_the_function_that_raised_again() -> None:
+    def solve(world, size):
+        assert size < 10
+        for _ in zip([], world.steps(), strict=False):
+            pass
+        return [world.once(lambda: size) for _ in world.steps(2)]
+
+    with hashferry.join("retry") as world:
+        try:
+            solve(world, 100)
+        except AssertionError:
+            assert solve(world, 1) == [1, 1]
 
 
 class Counted:

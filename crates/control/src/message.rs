@@ -156,6 +156,8 @@ pub struct Welcome {
     pub resume: Option<Resume>,
     /// Whether that commit was made in this launch.
     pub is_resume_of_this_launch: bool,
+    /// Whether the user has said that the program or its input may have changed.
+    pub accepts_changes: bool,
     /// When the job has changed its P and has no commit at the new one yet: the old P, and the state of each old
     /// rank `r` for which `r % size` is this rank.
     pub inherited: Option<(u32, Vec<(u32, Resume)>)>,

@@ -62,6 +62,8 @@ pub use propagator::{
 };
 pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Value};
 pub use serving::{Letter, SharedRequests};
+#[doc(hidden)]
+pub use state::Likeness;
 pub use state::{Cells, Column, Declared, Keys, Part, Replicated, Section, Variable};
 pub use table::Table;
 pub use tape::{

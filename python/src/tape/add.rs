@@ -130,7 +130,7 @@ impl PyAddTape {
         ensure!(!(has_tags && has_weights), PyValueError, "a tape has tags or weights, not both");
         let options = AddOptions { words, targets, has_tags: has_tags || has_weights, has_fixed_index, schedule: None };
         let name = values.name(py, name);
-        let tape = with_number!(values.kind, V => world.get().call(py, |world| {
+        let tape = with_number!(values.kind, V => world.get().session_to_declare(py)?.call(py, |world| {
             let (tape, weights) = (AddTape::<V>::declare(world, &name, options)?, Buffer::new(world.budget()));
             let weights = has_weights.then(|| Declared::new(world, &format!("{name} weights"), weights)).transpose()?;
             Ok(Box::new(Typed { tape, weights, words }) as Box<dyn AnyTape>)

@@ -1,5 +1,6 @@
 """Keeps names for its variables' objects, and changes them between steps and within them."""
 
+import array
 import collections
 import dataclasses
 import enum
@@ -33,7 +34,10 @@ with hashferry.join("aliases") as world:
     nested.value["constant"] = constant
     looped = hashferry.Variable(world, "looped", Tally())
     looped.value.itself = looped.value
-    held = looped.value if sys.argv[1:] == ["held"] else None
+    opaque = hashferry.Variable(world, "opaque", array.array("i"))
+    world.once(lambda: opaque.value.append(1))
+    held = opaque.value if sys.argv[1:] == ["held"] else None
+    opaque.value.append(2)
 
     def advance() -> None:
         point[:] = point / 2 + generator.random() + dice.random() + generator.spawn(1)[0].random()

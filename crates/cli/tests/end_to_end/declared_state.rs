@@ -1,6 +1,7 @@
 //! State that is declared once resumes and moves by itself, and `test-resume` finds what was not declared.
 
 mod drawn_programs;
+mod earlier_values;
 
 use hashferry_control::env;
 

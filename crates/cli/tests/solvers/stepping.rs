@@ -180,6 +180,73 @@ fn build_with_settings(world: &mut World) -> Result<()> {
     publish(world, u64::from(world.rank() == 0) * (read + stride.get()))
 }
 
+/// Its builds read inputs that change before and after them. The column is `scaled` in place, `set` outright, or `unread`.
+fn build_from_changing_inputs(world: &mut World, column: &str) -> Result<()> {
+    let (keys, stride) = (Keys::declare(world, "keys", 1)?, Variable::declare(world, "stride", 1)?);
+    let weights = keys.column(world, "weights", 1u64)?;
+    world.once(|world| keys.insert_own(world, 0..10))?;
+    let change = |(weight, key): (&mut u64, &u64)| *weight = if column == "set" { *key } else { *weight * key };
+    weights.write().iter_mut().zip(keys.table().keys()).for_each(change);
+    stride.update(|stride| *stride *= 2);
+    let weight = |_: &mut World| Ok(if column == "unread" { 0 } else { weights.read().iter().sum() });
+    let (mut read, own_weight) = (world.build(|_| Ok(stride.get()))?, world.build(weight)?);
+    world.once(|_| {
+        stride.set(100);
+        weights.write().fill(7);
+        Ok(())
+    })?;
+    read += world.build(|_| Ok(stride.get()))?;
+    stride.update(|stride| *stride *= 10);
+    stop_if_asked(world)?;
+    publish(world, own_weight + u64::from(world.rank() == 0) * (read + stride.get()))
+}
+
+/// Reads variables after their last steps, and frees them.
+fn free_variables(world: &mut World) -> Result<()> {
+    let mut sum = 0;
+    for (name, base) in [("power", 2), ("other", 3), ("power", 5)] {
+        let power = Variable::declare(world, name, 0)?;
+        power.set(1);
+        world.steps(2, |_, _| {
+            power.update(|power| *power *= base);
+            Ok(())
+        })?;
+        power.update(|power| *power += 1);
+        sum += power.get();
+    }
+    stop_if_asked(world)?;
+    publish(world, u64::from(world.rank() == 0) * sum)
+}
+
+/// Each rank counts its own items, which come out even.
+fn keep_equal_partial_sums(world: &mut World) -> Result<()> {
+    let own_count = Variable::declare(world, "own count", 0)?;
+    world.once(|world| {
+        own_count.set((world.rank()..12).step_by(world.size() as usize).count() as u64);
+        Ok(())
+    })?;
+    stop_if_asked(world)?;
+    publish(world, own_count.get())
+}
+
+/// Sends the number in `AMOUNT` in each of 1,000 steps. With `STOP` it goes on slowly until it is stopped.
+fn send_an_amount(world: &mut World) -> Result<()> {
+    let amount = std::env::var("AMOUNT").map_or(1, |amount| amount.parse::<u64>().expect("a number"));
+    let (keys, total) = (Keys::declare(world, "keys", 1)?, Variable::declare(world, "total", 0)?);
+    world.once(|world| keys.insert_own(world, 0..100_000))?;
+    world.checkpoint()?;
+    world.steps_while(|world, step| {
+        let is_stopping = std::env::var_os("STOP").is_some();
+        world.open_round(hashferry::Records::fixed(&[0], &[amount], 1), Combine::No, |arrived| {
+            total.update(|total| *total += arrived.elements::<u64>().iter().sum::<u64>());
+            Ok(())
+        })?;
+        std::thread::sleep(std::time::Duration::from_millis(if is_stopping { 10 } else { 0 }));
+        Ok(is_stopping || step < 999)
+    })?;
+    publish(world, total.get())
+}
+
 fn look_between_steps(world: &mut World) -> Result<()> {
     let total = Variable::declare(world, "total", 0)?;
     let count = |world: &mut World| {
@@ -242,6 +309,10 @@ fn main() -> std::process::ExitCode {
         "late-radix" => squares(world, 20_000, Some(8)),
         "local-and-forgetful" => work_locally(world, false),
         "local-and-sound" => work_locally(world, true),
+        column @ ("scaled" | "set" | "unread") => build_from_changing_inputs(world, column),
+        "amount" => send_an_amount(world),
+        "freed" => free_variables(world),
+        "equal-sums" => keep_equal_partial_sums(world),
         "looking" => look_between_steps(world),
         "settings" => build_with_settings(world),
         "own-radix" => change_radix_in_own_place(world),

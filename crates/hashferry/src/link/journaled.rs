@@ -42,7 +42,8 @@ impl Links {
         if word != signature {
             return Err(Error::Usage(format!(
                 "rank {} is {}, and sends something else than before it was resumed; \
-                 after a safe point, a solver must run the same rounds with the same data every time",
+                 after a safe point, a solver must run the same rounds with the same data every time, also in the \
+                 padding of a struct. To run the journal's rounds afresh, launch once with --accept-changes",
                 self.rank, self.label
             )));
         }

@@ -1,12 +1,14 @@
 //! An array that belongs to a table.
 
 use std::ops::{Deref, DerefMut};
-use std::sync::Arc;
+use std::sync::{Arc, RwLock, Weak};
 
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::IntoBytes;
 
+use super::keys::KeysPart;
 use super::moving::{Shape, read_old_ranks};
-use super::{Declared, Part};
+use super::{Declared, Likeness, Part};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
 use crate::{Budget, Result, Save, Saved, World};
@@ -18,6 +20,7 @@ pub type Column<T> = Declared<Cells<T>>;
 pub struct Cells<T> {
     name: String,
     table: Shape,
+    keys: Weak<RwLock<KeysPart>>,
     values: Buffer<T>,
     /// The row of a new key.
     fill: Vec<T>,
@@ -25,10 +28,16 @@ pub struct Cells<T> {
 }
 
 impl<T: Plain + Send + Sync> Cells<T> {
-    pub(super) fn new(budget: &Budget, name: &str, table: Shape, fill: &[T]) -> Result<Self> {
+    pub(super) fn new(
+        budget: &Budget,
+        name: &str,
+        table: Shape,
+        keys: Weak<RwLock<KeysPart>>,
+        fill: &[T],
+    ) -> Result<Self> {
         require!(size_of_val(fill) > 0, "a row of {name:?} needs at least one byte");
         let values = Buffer::named(budget, "a table's column");
-        Ok(Self { name: name.to_owned(), table, values, fill: fill.to_vec(), pins: Arc::default() })
+        Ok(Self { name: name.to_owned(), table, keys, values, fill: fill.to_vec(), pins: Arc::default() })
     }
 
     /// The elements in a row.
@@ -109,6 +118,14 @@ impl<T: Plain + Send + Sync> Part for Cells<T> {
             Ok(())
         })?;
         self.set_rows(rows)
+    }
+
+    fn likeness(&self) -> Option<Likeness> {
+        let table = self.keys.upgrade()?;
+        let table = table.try_read().ok()?;
+        let rows = table.table.keys().chunks(self.table.words).zip(self.values.chunks(self.width()));
+        let digests = rows.map(|(key, row)| xxh3_64_with_seed(row.as_bytes(), xxh3_64(key.as_bytes())));
+        Some(Likeness::Share(digests.fold(0, u64::wrapping_add)))
     }
 }
 

@@ -19,10 +19,10 @@ use crate::{Budget, Combine, Home, Layer, Records, Result, RoundKind, Route, Sav
 #[derive(Clone)]
 pub struct Keys(Declared<KeysPart>);
 
-struct KeysPart {
+pub(super) struct KeysPart {
     shape: Shape,
     budget: Budget,
-    table: Table,
+    pub table: Table,
     columns: Vec<(String, Weak<RwLock<dyn Rows>>)>,
 }
 
@@ -61,7 +61,7 @@ impl Keys {
 
     /// A column that is never saved, for values that last no longer than a step.
     pub fn scratch<T: Plain + Send + Sync>(&self, fill: &[T]) -> Result<Column<T>> {
-        self.attach("scratch", Declared(Arc::new(RwLock::new(self.cells("scratch", fill)?))))
+        self.attach("scratch", Declared::unsaved(self.cells("scratch", fill)?))
     }
 
     /// The number of keys.
@@ -176,7 +176,7 @@ impl Keys {
 
     fn cells<T: Plain + Send + Sync>(&self, name: &str, fill: &[T]) -> Result<Cells<T>> {
         let part = self.0.try_read()?;
-        Cells::new(&part.budget, name, part.shape.clone(), fill)
+        Cells::new(&part.budget, name, part.shape.clone(), Arc::downgrade(&self.0.0), fill)
     }
 
     fn attach<T: Plain + Send + Sync>(&self, name: &str, column: Column<T>) -> Result<Column<T>> {

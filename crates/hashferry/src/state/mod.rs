@@ -6,33 +6,40 @@
 //! look at them, and again on arrival if that code has changed them. It cannot change the layers or the radix.
 
 mod column;
+mod common;
+mod found;
+mod freed;
 mod keys;
 mod moving;
 mod part;
 mod place;
 mod rebuild;
 mod steps;
+mod uses;
 mod variable;
 
 pub use self::column::{Cells, Column};
+use self::found::Found;
+use self::freed::LastValue;
 pub use self::keys::Keys;
 pub(crate) use self::moving::{cannot_move, read_old_ranks};
 use self::part::Parts;
-pub use self::part::{Declared, Part};
+pub use self::part::{Declared, Likeness, Part};
 use self::place::Place;
 pub use self::place::Section;
 use self::rebuild::Rebuilds;
 pub use self::variable::{Replicated, Variable};
 use crate::layer::Handles;
 
+/// The largest variable whose earlier values are kept: those that builds found, and its last once it is freed. It is
+/// copied at the end of every section, which takes about a microsecond at this size.
+const COPIED_VARIABLE_BYTES: usize = 16 << 10;
+
+/// The most that the copies of either kind may take, outside the budget.
+const COPIED_BYTES: usize = 256 << 10;
+
 /// The region that holds a [`Bookmark`](place::Bookmark).
 const PLACE_REGION: &str = "the solver's place";
-
-/// The region that holds, for each finished build, the digests of the parts as it found them.
-const BUILD_INPUTS_REGION: &str = "the inputs of the solver's builds";
-
-/// The name and the digest of each part.
-type Digests = Vec<(String, u64)>;
 
 /// What a world keeps for a solver that declares its state.
 #[derive(Default)]
@@ -43,12 +50,14 @@ pub(crate) struct State {
     place: Place,
     /// The parts of the commit that the solver is catching up with.
     expected_parts: Vec<String>,
+    /// The variables that were freed before that commit.
+    expected_freed: Vec<LastValue>,
     /// That commit has layers that no build would bring back at another P, and they have not been moved.
     pub lacks_layers: bool,
     /// The rounds run and the layers retained when the present stretch between steps began.
     between_since: (u64, u64),
     /// What the parts held when each build that is under way began.
-    builds: Vec<Digests>,
+    builds: Vec<Vec<Found>>,
     /// The parts that are being read back have been so before, and no longer hold their initial values.
     is_reading_again: bool,
     /// The layers without those that a solver has dropped in this stretch, while it is catching up.
@@ -57,6 +66,8 @@ pub(crate) struct State {
     is_about_to_arrive: bool,
     /// After a resize, until the solver has arrived.
     rebuilds: Option<Rebuilds>,
+    /// A binding's way to compare the results of steps, whose bytes may differ between ranks for equal values.
+    digest_of_result: Option<fn(&[u8]) -> u64>,
 }
 
 impl State {

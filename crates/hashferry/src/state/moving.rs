@@ -5,8 +5,8 @@ use std::sync::Arc;
 use hashferry_control::env::SHARED_VALUES;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::common::Seen;
 use crate::error::require;
 use crate::limits::{MOVED_BYTES, MOVED_ONE_IN};
 use crate::memory::Buffer;
@@ -92,19 +92,9 @@ pub(super) fn agreed<T: Serialize + DeserializeOwned>(
     mut read: impl FnMut(&mut Saved<'_>) -> Result<T>,
     form: impl Fn(&T) -> Vec<u8>,
 ) -> Result<T> {
-    let (mut first, mut digests) = (None, [[u64::MAX, 0]]);
-    let widen = |[least, most]: [u64; 2], other: [u64; 2]| [least.min(other[0]), most.max(other[1])];
-    read_old_ranks(world, |old| {
-        let value = read(old)?;
-        digests[0] = widen(digests[0], [xxh3_64(&form(&value)); 2]);
-        first.get_or_insert(value);
-        Ok(())
-    })?;
-    world.all_reduce(&mut digests, widen)?;
-    if digests[0][0] != digests[0][1] {
-        return Err(cannot_move(what, "it differs between the ranks"));
-    }
-    Ok(world.broadcast_value(&first)?.expect("rank 0 reads old rank 0"))
+    let mut seen = Seen::new();
+    read_old_ranks(world, |old| read(old).map(|value| seen.add(value, &form)))?;
+    seen.common(world)?.ok_or_else(|| cannot_move(what, "it differs between the ranks"))
 }
 
 /// What a table is, apart from its keys.

@@ -2,8 +2,12 @@
 
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard, TryLockError, TryLockResult, Weak};
 
+use serde::{Deserialize, Serialize};
+
+use super::freed::LastValue;
 use super::moving::{cannot_move, read_old_ranks};
-use super::{PLACE_REGION, State};
+use super::uses::Uses;
+use super::{COPIED_BYTES, COPIED_VARIABLE_BYTES, PLACE_REGION, State};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
 use crate::{Error, Result, Save, Saved, World};
@@ -20,6 +24,37 @@ pub trait Part: Send + Sync + 'static {
     fn inherit(&mut self, name: &str, _world: &mut World) -> Result<()> {
         Err(cannot_move(&format!("{name:?}"), "it belongs to one rank"))
     }
+
+    /// For a part that puts off what it has read back: the solver is about to use it, in a build or on arriving.
+    #[doc(hidden)]
+    fn settle(&mut self, _is_arriving: bool) {}
+
+    /// All that a variable holds, unless that is over `most_bytes`.
+    #[doc(hidden)]
+    fn copy(&self, _most_bytes: usize) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Replaces all that it holds with a `copy`, and returns whether that fits.
+    #[doc(hidden)]
+    fn rewind(&mut self, _copy: &[u8]) -> bool {
+        false
+    }
+
+    /// For a part that moves to another P.
+    #[doc(hidden)]
+    fn likeness(&self) -> Option<Likeness> {
+        None
+    }
+}
+
+/// A digest of a part that does not depend on P.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Likeness {
+    /// Each rank has all of it.
+    Whole(u64),
+    /// It is the wrapping sum over the ranks.
+    Share(u64),
 }
 
 /// A rank's own array. Nothing says where its elements belong at another P, so only an empty one allows a resize.
@@ -45,24 +80,40 @@ impl<T: Plain + Send + Sync> Part for Buffer<T> {
 /// A part that is saved after every step, for as long as a clone of this lives.
 ///
 /// Its borrows are checked as the program runs, like a `RefCell`'s. None may be held for writing when a step ends.
-pub struct Declared<P>(pub(super) Arc<RwLock<P>>);
+pub struct Declared<P>(pub(super) Arc<RwLock<P>>, Arc<Uses>);
 
 impl<P> Clone for Declared<P> {
     fn clone(&self) -> Self {
-        Self(self.0.clone())
+        Self(self.0.clone(), self.1.clone())
     }
 }
 
 impl<P: Part> Declared<P> {
     /// Declares a part, which a resumed job replaces with the saved one. All ranks must call it.
     pub fn new(world: &mut World, name: &str, part: P) -> Result<Self> {
-        let part = Arc::new(RwLock::new(part));
-        world.add_part(name, part.clone())?;
-        Ok(Self(part))
+        let declared = Self::unsaved(part);
+        world.add_part(name, declared.0.clone(), declared.1.clone())?;
+        Ok(declared)
     }
 }
 
 impl<P> Declared<P> {
+    pub(super) fn unsaved(part: P) -> Self {
+        Self(Arc::new(RwLock::new(part)), Arc::default())
+    }
+
+    /// For a binding: while the result lives, the solver can reach the part without borrowing it.
+    #[doc(hidden)]
+    pub fn lend(&self) -> Arc<()> {
+        self.1.loans.clone()
+    }
+
+    /// For a binding: a borrow that reads none of the values.
+    #[doc(hidden)]
+    pub fn measure(&self) -> Result<RwLockReadGuard<'_, P>> {
+        borrowed("declared state", self.0.try_read())
+    }
+
     /// Borrows it.
     ///
     /// # Panics
@@ -83,11 +134,13 @@ impl<P> Declared<P> {
 
     /// Like [`read`](Self::read), with an error in place of the panic.
     pub fn try_read(&self) -> Result<RwLockReadGuard<'_, P>> {
-        borrowed("declared state", self.0.try_read())
+        self.1.note_borrow();
+        self.measure()
     }
 
     /// Like [`write`](Self::write), with an error in place of the panic.
     pub fn try_write(&self) -> Result<RwLockWriteGuard<'_, P>> {
+        self.1.note_borrow();
         borrowed("declared state", self.0.try_write())
     }
 }
@@ -107,7 +160,38 @@ struct Entry {
     part: Weak<RwLock<dyn Part>>,
     /// The steps that were under way when it was declared.
     depth: usize,
+    /// Where that was.
+    place: String,
     reading: Reading,
+    uses: Arc<Uses>,
+    /// What it held when the last section ended, unless it is no small variable.
+    last_copy: Option<Vec<u8>>,
+    is_too_large: bool,
+}
+
+impl Entry {
+    fn is_freed(&self) -> bool {
+        self.part.strong_count() == 0
+    }
+}
+
+/// A part that has not been freed.
+pub(super) struct Live {
+    pub name: String,
+    pub part: Shared,
+    pub uses: Arc<Uses>,
+    /// Its digest when it was read back.
+    pub read_digest: Option<u64>,
+}
+
+impl Live {
+    pub fn digest(&self) -> Result<u64> {
+        Ok(digest(&self.name, &*borrowed(&self.name, self.part.try_read())?))
+    }
+
+    pub fn rewind(&self, copy: &[u8]) -> Result<bool> {
+        Ok(borrowed(&self.name, self.part.try_write())?.rewind(copy))
+    }
 }
 
 /// What became of reading a part back, for a solver that is catching up.
@@ -117,6 +201,8 @@ enum Reading {
     Done(u64),
     /// Why the saved part of its name does not fit. That is no error if it is freed first, and the name used again.
     Misfit(String),
+    /// It was freed before the commit, which has its last value.
+    Freed,
 }
 
 /// A part that the solver may free.
@@ -133,13 +219,60 @@ impl Watched {
     }
 }
 
-/// In order of declaring, which puts a table before its columns.
 #[derive(Default)]
-pub(super) struct Parts(Vec<Entry>);
+pub(super) struct Parts {
+    /// In order of declaring, which puts a table before its columns.
+    entries: Vec<Entry>,
+    /// Those that a resumed run would declare again on its way, by depth.
+    pub freed: Vec<LastValue>,
+}
 
 impl Parts {
     pub fn live(&self) -> impl Iterator<Item = (&str, Shared)> {
-        self.0.iter().filter_map(|entry| Some((entry.name.as_str(), entry.part.upgrade()?)))
+        self.entries.iter().filter_map(|entry| Some((entry.name.as_str(), entry.part.upgrade()?)))
+    }
+
+    pub fn list(&self) -> Vec<Live> {
+        let live = |Entry { name, part, uses, reading, .. }: &Entry| {
+            let read_digest = if let Reading::Done(digest) = *reading { Some(digest) } else { None };
+            Some(Live { name: name.clone(), part: part.upgrade()?, uses: uses.clone(), read_digest })
+        };
+        self.entries.iter().filter_map(live).collect()
+    }
+
+    pub fn settle(&self, is_arriving: bool) {
+        // The solver cannot hold a borrow of a part that puts anything off.
+        self.live().for_each(|(_, part)| part.try_write().into_iter().for_each(|mut part| part.settle(is_arriving)));
+    }
+
+    /// Notes what the variables hold at the end of a section, in case they are freed before the next.
+    pub fn copy_variables(&mut self) {
+        for entry in self.entries.iter_mut().filter(|entry| !entry.is_too_large) {
+            let Some(part) = entry.part.upgrade() else { continue };
+            entry.last_copy = part.try_read().ok().and_then(|part| part.copy(COPIED_VARIABLE_BYTES));
+            entry.is_too_large = entry.last_copy.is_none();
+        }
+    }
+
+    /// Does for the variables that the commit no longer has what a section that is skipped did.
+    pub fn rewind_freed(&self) -> Result<()> {
+        for Entry { name, part, last_copy, reading, .. } in &self.entries {
+            if let (Reading::Freed, Some(part), Some(copy)) = (reading, part.upgrade(), last_copy) {
+                borrowed(name, part.try_write())?.rewind(copy);
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the last values of variables that have been freed, until the step that declared them ends.
+    pub fn sweep(&mut self, depth: usize) {
+        for Entry { name, place, depth, last_copy, .. } in self.entries.extract_if(.., |entry| entry.is_freed()) {
+            let room_bytes = COPIED_BYTES.saturating_sub(self.freed.iter().map(|last| last.copy.len()).sum());
+            let copy = last_copy.filter(|copy| copy.len() <= room_bytes);
+            let at = self.freed.partition_point(|last| last.depth <= depth);
+            self.freed.splice(at..at, copy.map(|copy| LastValue { name, place, depth, copy }));
+        }
+        while self.freed.pop_if(|last| last.depth > depth).is_some() {}
     }
 
     pub fn watch(&self) -> Vec<Watched> {
@@ -148,24 +281,18 @@ impl Parts {
             part: part.clone(),
             was_read: matches!(reading, Reading::Done(_)),
         };
-        self.0.iter().filter(|entry| entry.part.strong_count() > 0).map(watch).collect()
+        self.entries.iter().filter(|entry| !entry.is_freed()).map(watch).collect()
     }
 
     /// A resumed run skips the step, so it could never come to the place of a commit that has such a part.
     pub fn check_none_outlives_its_step(&self, depth: usize) -> Result<()> {
-        let Some(Entry { name, .. }) = self.0.iter().find(|entry| entry.depth > depth && entry.part.strong_count() > 0)
+        let Some(Entry { name, .. }) = self.entries.iter().find(|entry| entry.depth > depth && !entry.is_freed())
         else {
             return Ok(());
         };
         Err(Error::Usage(format!(
             "{name:?} outlives the step that declared it, which a resumed job would skip; declare it before that step"
         )))
-    }
-
-    pub fn digests(&self) -> Result<Vec<(String, u64)>> {
-        self.live()
-            .map(|(name, part)| Ok((name.to_owned(), digest(name, &*borrowed(name, part.try_read())?))))
-            .collect()
     }
 }
 
@@ -181,21 +308,38 @@ impl World {
         Ok(())
     }
 
-    fn add_part(&mut self, name: &str, part: Shared) -> Result<()> {
+    fn add_part(&mut self, name: &str, part: Shared, uses: Arc<Uses>) -> Result<()> {
         self.use_state()?;
-        let State { parts, place, expected_parts, .. } = &mut self.state;
-        parts.0.retain(|entry| entry.part.strong_count() > 0);
-        require!(name != PLACE_REGION && parts.0.iter().all(|entry| entry.name != name), "{name:?} is declared twice");
+        let State { parts, place, expected_parts, expected_freed, .. } = &mut self.state;
+        parts.sweep(place.depth());
+        require!(
+            name != PLACE_REGION && parts.entries.iter().all(|entry| entry.name != name),
+            "{name:?} is declared twice"
+        );
         let (depth, is_expected) = (place.depth(), expected_parts.iter().any(|expected| expected == name));
-        let mut reading = Reading::None;
-        if is_expected && self.is_repeating_code_between_steps() {
+        let place = place.to_string();
+        let last = expected_freed.iter().find(|last| last.name == name && last.place == place);
+        let (mut reading, last_copy) = (Reading::None, last.map(|last| last.copy.clone()));
+        if last_copy.is_some() {
+            reading = Reading::Freed;
+        } else if is_expected && self.is_repeating_code_between_steps() {
             reading = self.all_or_fail("reading the commit", |world| {
                 world.check_no_round_between_steps()?;
                 let outcome = world.set_refusal_apart(|world| world.read_back(name, &part))?;
                 Ok(outcome.map_or_else(Reading::Misfit, Reading::Done))
             })?;
         }
-        self.state.parts.0.push(Entry { name: name.to_owned(), part: Arc::downgrade(&part), depth, reading });
+        let (name, part) = (name.to_owned(), Arc::downgrade(&part));
+        self.state.parts.entries.push(Entry {
+            name,
+            part,
+            depth,
+            place,
+            reading,
+            uses,
+            last_copy,
+            is_too_large: false,
+        });
         Ok(())
     }
 
@@ -214,9 +358,9 @@ impl World {
     /// yet to declare its own.
     pub(super) fn settle_parts(&mut self, restarts_build: bool) -> Result<()> {
         let (parts, expected) = (&self.state.parts, std::mem::take(&mut self.state.expected_parts));
-        for Entry { name, reading, .. } in parts.0.iter().filter(|entry| entry.part.strong_count() > 0) {
+        for Entry { name, reading, .. } in parts.entries.iter().filter(|entry| !entry.is_freed()) {
             match reading {
-                Reading::None => {
+                Reading::None | Reading::Freed => {
                     return Err(Error::Usage(format!("{name:?} was never saved: the commit has {expected:?}")));
                 }
                 Reading::Misfit(message) => return Err(Error::Usage(message.clone())),
@@ -228,27 +372,33 @@ impl World {
                 "the commit has {name:?}, which was not declared again; declare it outside the steps that are skipped"
             )));
         }
-        self.undo_changes_to_parts(|_, _, _| Ok(true))
+        // This undoes whatever the code between steps has done to them.
+        for one in self.state.parts.list() {
+            self.has_changed(&one)?.then(|| self.read_again(&one)).transpose()?;
+        }
+        self.state.expected_freed.clear();
+        self.state.parts.settle(true);
+        self.state.parts.copy_variables();
+        Ok(())
     }
 
-    /// Undoes whatever the code between steps has done to the parts since they were read back, where `is_wanted` says so.
-    pub(super) fn undo_changes_to_parts(
-        &mut self,
-        is_wanted: impl Fn(&mut Self, &str, &Shared) -> Result<bool>,
-    ) -> Result<()> {
-        for index in 0..self.state.parts.0.len() {
-            let Entry { name, part, reading, .. } = &self.state.parts.0[index];
-            let (name, Some(part), &Reading::Done(before)) = (name.clone(), part.upgrade(), reading) else { continue };
-            let mut has_changed = [u8::from(digest(&name, &*borrowed(&name, part.try_read())?) != before)];
-            if self.inherited_size().is_some() {
-                self.all_reduce(&mut has_changed, u8::max)?;
-            }
-            if has_changed != [0] && is_wanted(self, &name, &part)? {
-                self.state.is_reading_again = true;
-                self.state.parts.0[index].reading = Reading::Done(self.read_back(&name, &part)?);
-                self.state.is_reading_again = false;
-            }
-        }
+    /// Whether a part differs from what was read back. After a resize, all ranks must call it and get one answer.
+    pub(super) fn has_changed(&mut self, one: &Live) -> Result<bool> {
+        let has_changed = one.read_digest != Some(one.digest()?);
+        if self.inherited_size().is_some() { self.is_so_on_any_rank(has_changed) } else { Ok(has_changed) }
+    }
+
+    pub(crate) fn is_so_on_any_rank(&mut self, is_so: bool) -> Result<bool> {
+        let mut is_so = [u8::from(is_so)];
+        self.all_reduce(&mut is_so, u8::max).map(|()| is_so != [0])
+    }
+
+    pub(super) fn read_again(&mut self, one: &Live) -> Result<()> {
+        self.state.is_reading_again = true;
+        let digest = self.read_back(&one.name, &one.part)?;
+        self.state.is_reading_again = false;
+        let entries = self.state.parts.entries.iter_mut().filter(|entry| entry.name == one.name && !entry.is_freed());
+        entries.for_each(|entry| entry.reading = Reading::Done(digest));
         Ok(())
     }
 }

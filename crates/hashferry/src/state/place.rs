@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::Digests;
+use super::Found;
 use super::moving::cannot_move;
 use crate::error::require;
 use crate::{Error, Result};
@@ -35,7 +35,7 @@ struct Done {
     sources: u64,
     /// For a build, the parts as it found them. A commit holds these apart, since earlier releases had none.
     #[serde(skip)]
-    inputs: Digests,
+    inputs: Vec<Found>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,9 +65,15 @@ pub(super) struct Bookmark {
 }
 
 impl Bookmark {
-    pub fn with_build_inputs(mut self, inputs: Vec<Digests>) -> Self {
+    pub fn with_build_inputs(mut self, inputs: Vec<Vec<Found>>) -> Self {
         let done = self.levels.iter_mut().flat_map(|level| &mut level.done);
         done.filter(|done| done.section == Section::Build).zip(inputs).for_each(|(done, inputs)| done.inputs = inputs);
+        self
+    }
+
+    pub fn with_digests_for_results(mut self, digest: fn(&[u8]) -> u64) -> Self {
+        let done = self.levels.iter_mut().flat_map(|level| &mut level.done);
+        done.for_each(|done| done.result = digest(&done.result).to_le_bytes().into());
         self
     }
 
@@ -123,9 +129,9 @@ impl Place {
     }
 
     /// Those of the finished builds that a resumed run would come by, in order.
-    pub fn build_inputs(&self) -> Vec<Digests> {
+    pub fn build_inputs(&self) -> impl Iterator<Item = &Vec<Found>> {
         let done = self.levels.iter().flat_map(|level| &level.done).filter(|done| done.section == Section::Build);
-        done.map(|done| done.inputs.clone()).collect()
+        done.map(|done| &done.inputs)
     }
 
     pub fn will_rebuild(&self) -> bool {
@@ -197,7 +203,7 @@ impl Place {
         &mut self,
         result: Vec<u8>,
         next_layer: u64,
-        (sources, inputs): (u64, Digests),
+        (sources, inputs): (u64, Vec<Found>),
     ) -> Result<(Vec<u8>, Option<Section>)> {
         self.end_step()?;
         let (depth, has_run) = (self.levels.len() - 1, self.target.is_none());

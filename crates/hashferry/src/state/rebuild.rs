@@ -2,15 +2,11 @@
 
 use std::ops::Range;
 
-use xxhash_rust::xxh3::Xxh3Default;
-use zerocopy::IntoBytes;
-
-use super::moving::{cannot_move, read_old_ranks};
-use super::part::{Shared, Watched, borrowed, join_digests};
-use super::{BUILD_INPUTS_REGION, Digests};
+use super::found::Rerun;
+use super::moving::cannot_move;
+use super::part::Watched;
 use crate::layer::Handles;
-use crate::limits::MOVED_BYTES;
-use crate::{Layer, Result, Save, Saved, Untyped, World};
+use crate::{Layer, Result, World};
 
 /// What a solver that catches up after a resize must arrive with.
 pub(super) struct Rebuilds {
@@ -18,13 +14,15 @@ pub(super) struct Rebuilds {
     radix: u32,
     /// The parts that a build could read when it ran again.
     inputs: Vec<Watched>,
+    /// While one does.
+    rerun: Rerun,
 }
 
 impl Rebuilds {
     /// All ranks must call it.
     pub fn new(world: &mut World) -> Result<Self> {
         let (handles, radix) = world.inherited_handles_and_radix()?;
-        Ok(Self { handles, radix, inputs: Vec::new() })
+        Ok(Self { handles, radix, inputs: Vec::new(), rerun: Rerun::default() })
     }
 }
 
@@ -32,15 +30,19 @@ impl World {
     /// Puts the world back as a finished build found it, whose first layer was `first`.
     pub(super) fn prepare_rebuild(&mut self, first: Layer) -> Result<()> {
         self.check_no_built_layer_was_dropped()?;
-        // The commit has what the build found only if nothing has changed it since. A later change may have been made
-        // between steps, and then the code before the build has just set the part as it did the first time.
-        let number = self.state.place.build_inputs().len();
-        self.undo_changes_to_parts(|world, name, part| world.is_as_build_found_it(number, name, part))?;
+        let rerun = self.put_back_inputs()?;
         let inputs = self.state.parts.watch();
         check_none_is_lost(&inputs)?;
-        self.state.rebuilds.as_mut().expect("the job is being resized").inputs.extend(inputs);
+        let rebuilds = self.state.rebuilds.as_mut().expect("the job is being resized");
+        rebuilds.inputs.extend(inputs);
+        rebuilds.rerun = rerun;
         self.arena.skip_to(first);
         Ok(())
+    }
+
+    pub(super) fn end_rebuild(&mut self) -> Result<()> {
+        let rerun = self.state.rebuilds.as_mut().map(|rebuilds| std::mem::take(&mut rebuilds.rerun));
+        self.end_rerun(rerun.unwrap_or_default())
     }
 
     /// Leaves the layers, the next handle and the radix of the commit. A build that was cut short starts again at
@@ -53,7 +55,7 @@ impl World {
             self.check_no_built_layer_was_dropped()?;
         }
         let dropped = self.dropped_layers();
-        let Some(Rebuilds { handles, radix, inputs }) = self.state.rebuilds.take() else { return Ok(()) };
+        let Some(Rebuilds { handles, radix, inputs, .. }) = self.state.rebuilds.take() else { return Ok(()) };
         check_none_is_lost(&inputs)?;
         self.arena.drop_ranges(dropped);
         let next = restarted_build.unwrap_or(handles.next());
@@ -63,19 +65,6 @@ impl World {
         self.arena.skip_to(next);
         self.use_radix(radix);
         Ok(())
-    }
-
-    /// Whether a part of the commit is, on all old ranks, as it was when a build ran.
-    fn is_as_build_found_it(&mut self, build: usize, name: &str, part: &Shared) -> Result<bool> {
-        let part = borrowed(name, part.try_read())?;
-        let regions = Save::of(|save| part.save(name, save)).names();
-        let verdicts = read_old_ranks(self, |old| {
-            let digests = regions.iter().map(|region| saved_digest(old, region)).collect::<Result<Vec<_>>>()?;
-            let found = (name.to_owned(), join_digests(digests));
-            Ok(saved_build_inputs(old)?.get(build).is_some_and(|inputs| inputs.contains(&found)))
-        })?;
-        let mut is_same = [u8::from(verdicts.iter().all(|&(_, is_same)| is_same))];
-        self.all_reduce(&mut is_same, u8::min).map(|()| is_same == [1])
     }
 
     /// Those that were built again, and that the commit no longer has.
@@ -93,20 +82,4 @@ impl World {
 fn check_none_is_lost(inputs: &[Watched]) -> Result<()> {
     let Some(Watched { name, .. }) = inputs.iter().find(|input| input.is_lost()) else { return Ok(()) };
     Err(cannot_move("the layers", &format!("a `build` may have read {name:?}, which the commit no longer has")))
-}
-
-pub(super) fn saved_build_inputs(saved: &mut Saved<'_>) -> Result<Vec<Digests>> {
-    Ok(saved.optional_value(BUILD_INPUTS_REGION)?.unwrap_or_default())
-}
-
-/// It reads the region a piece at a time.
-fn saved_digest(saved: &mut Saved<'_>, region: &str) -> Result<u64> {
-    let (mut hasher, most) = (Xxh3Default::new(), *MOVED_BYTES.end());
-    let bytes = if saved.has(region)? { saved.len::<Untyped>(region)? } else { 0 };
-    for first in (0..bytes).step_by(most as usize) {
-        let mut piece = vec![Untyped(0); most.min(bytes - first) as usize];
-        saved.read_into(region, first, &mut piece)?;
-        hasher.update(piece.as_bytes());
-    }
-    Ok(hasher.digest())
 }

@@ -2,12 +2,14 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::found::{FOUND_REGION, saved_inputs};
+use super::freed::{FREED_REGION, saved_last_values};
 use super::moving::{agreed, check_one_rank_can_tell, serialised};
 use super::part::borrowed;
 use super::place::Bookmark;
-use super::rebuild::saved_build_inputs;
-use super::{BUILD_INPUTS_REGION, Digests, PLACE_REGION, Rebuilds, Section};
+use super::{Found, PLACE_REGION, Rebuilds, Section};
 use crate::commit::Occasion;
 use crate::error::require;
 use crate::limits::AUTOMATIC_RADIX;
@@ -100,6 +102,18 @@ impl World {
         Ok(())
     }
 
+    /// For a binding: how a resize is to compare the results of steps between ranks.
+    #[doc(hidden)]
+    pub fn compare_results_by(&mut self, digest: fn(&[u8]) -> u64) {
+        self.state.digest_of_result = Some(digest);
+    }
+
+    /// For a binding: the place in words, which is the same in every run.
+    #[doc(hidden)]
+    pub fn describe_place(&self) -> String {
+        self.state.place.to_string()
+    }
+
     /// On first use, finds the place that the solver must catch up with.
     pub(super) fn use_state(&mut self) -> Result<()> {
         self.links.check_nothing_has_failed()?;
@@ -117,16 +131,18 @@ impl World {
             let foreign = || Error::Input("the commit was made by a program with its own safe points".to_owned());
             saved.value::<Bookmark>(PLACE_REGION)?.ok_or_else(foreign)
         };
-        let is_resized = self.inherited_size().is_some();
+        let (is_resized, digest) = (self.inherited_size().is_some(), self.state.digest_of_result.unwrap_or(xxh3_64));
+        let form = |bookmark: &Bookmark| serialised(&bookmark.clone().with_digests_for_results(digest));
         let bookmark = match (is_resized, self.is_resumed()) {
-            (true, _) => agreed(self, RESULT, |old| Ok(read(old)?.without_results_of_builds()), serialised)?,
-            (_, true) => read(&mut self.saved())?.with_build_inputs(saved_build_inputs(&mut self.saved())?),
+            (true, _) => agreed(self, RESULT, |old| Ok(read(old)?.without_results_of_builds()), form)?,
+            (_, true) => read(&mut self.saved())?.with_build_inputs(saved_inputs(&mut self.saved())?),
             _ => return Ok(()),
         };
         if bookmark.has_results() {
             check_one_rank_can_tell(self, RESULT)?;
         }
         self.state.expected_parts = bookmark.parts.clone();
+        self.state.expected_freed = saved_last_values(self)?;
         self.state.lacks_layers = is_resized && bookmark.has_layers_outside_builds;
         self.state.place.head_for(bookmark, is_resized);
         self.state.rebuilds = is_resized.then(|| Rebuilds::new(self)).transpose()?;
@@ -173,11 +189,12 @@ impl World {
         Ok(())
     }
 
-    fn check_build_changed_nothing(&mut self) -> Result<Digests> {
-        let (before, now) = (self.state.builds.pop().unwrap_or_default(), self.state.parts.digests()?);
-        for (name, digest) in &before {
+    fn check_build_changed_nothing(&mut self) -> Result<Vec<Found>> {
+        let before = self.state.builds.pop().unwrap_or_default();
+        for one in self.state.parts.list() {
+            let (name, digest) = (&one.name, one.digest()?);
             require!(
-                now.iter().all(|part| part.0 != *name || part.1 == *digest),
+                before.iter().all(|found| found.name != *name || found.digest == digest),
                 "a `build` has changed {name:?}, which it would do again after a resize; use `once` for that"
             );
         }
@@ -198,8 +215,8 @@ impl World {
         }
         self.mark_between_steps();
         if self.state.place.running_build().is_some() {
-            let digests = self.state.parts.digests()?;
-            self.state.builds.push(digests);
+            let inputs = self.find_inputs()?;
+            self.state.builds.push(inputs);
         }
         Ok(())
     }
@@ -216,6 +233,7 @@ impl World {
         self.leave_edge_of_section()?;
         let has_safe_point = self.state.place.end_step()?;
         self.state.parts.check_none_outlives_its_step(self.state.place.depth())?;
+        self.state.parts.sweep(self.state.place.depth());
         if has_safe_point {
             self.pass_with_state(Occasion::Ordinary)?;
         }
@@ -230,9 +248,19 @@ impl World {
             let inputs = self.check_build_changed_nothing()?;
             built = (self.count_sources(Layer(first_layer))?, inputs);
         }
+        let was_rebuilding = self.state.place.is_rebuilding();
         let (result, safe_point) = self.state.place.end(result, self.arena.handles().next().0, built)?;
         self.state.parts.check_none_outlives_its_step(self.state.place.depth())?;
+        self.state.parts.sweep(self.state.place.depth());
         self.mark_between_steps();
+        if was_rebuilding && !self.state.place.is_rebuilding() {
+            self.end_rebuild()?;
+        }
+        if was_catching_up {
+            self.state.parts.rewind_freed()?
+        } else {
+            self.state.parts.copy_variables()
+        }
         if was_catching_up && !self.state.is_catching_up() {
             self.arrive(None)?;
             self.mark_between_steps();
@@ -252,8 +280,8 @@ impl World {
         self.settle_parts(restarted_build.is_some())?;
         self.finish_rebuilds(restarted_build)?;
         // Builds that are under way are held to the state as it now is.
-        let digests = if self.state.builds.is_empty() { Vec::new() } else { self.state.parts.digests()? };
-        self.state.builds.fill(digests);
+        let inputs = if self.state.builds.is_empty() { Vec::new() } else { self.find_inputs()? };
+        self.state.builds.fill(inputs);
         let layers = match (self.commits.has_moved_layers, self.layers().next()) {
             (true, _) => ", and the layers",
             (_, Some(_)) => "; the layers were built again",
@@ -270,7 +298,8 @@ impl World {
             let names = parts.iter().map(|(name, _)| name.clone()).collect();
             let layers = world.layers().map(|layer| layer.0);
             save.value(PLACE_REGION, &world.state.place.bookmark(names, layers));
-            save.value(BUILD_INPUTS_REGION, &world.state.place.build_inputs());
+            save.value(FOUND_REGION, &world.state.place.build_inputs().cloned().collect::<Vec<_>>());
+            save.value(FREED_REGION, &world.state.parts.freed);
             parts.iter().zip(&guards).for_each(|((name, _), part)| part.save(name, save));
         })
     }

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use super::moving::serialised;
-use super::{Declared, Part};
+use super::{Declared, Likeness, Part};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
 use crate::{Budget, Error, Result, Save, Saved, World};
@@ -56,6 +56,18 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Part for Serialise
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
         world.inherit_shared(name, &serialised(&self.0), |old| read(name, old), serialised).map(|value| self.0 = value)
     }
+
+    fn copy(&self, most_bytes: usize) -> Option<Vec<u8>> {
+        postcard::to_stdvec(&self.0).ok().filter(|copy| copy.len() <= most_bytes)
+    }
+
+    fn rewind(&mut self, copy: &[u8]) -> bool {
+        postcard::from_bytes(copy).map(|value| self.0 = value).is_ok()
+    }
+
+    fn likeness(&self) -> Option<Likeness> {
+        Some(Likeness::Whole(xxh3_64(&serialised(&self.0))))
+    }
 }
 
 /// An array of fixed length, to be [declared](Declared::new). It moves to another P as a [`Variable`] does, but is
@@ -88,6 +100,18 @@ impl<T: Plain + Send + Sync> Part for Replicated<T> {
         let initial = serialised(&digest(self));
         world.inherit_shared(name, &initial, |old| self.restore(name, old).map(|()| digest(self)), serialised)?;
         world.broadcast(0, self)
+    }
+
+    fn copy(&self, most_bytes: usize) -> Option<Vec<u8>> {
+        (self.as_bytes().len() <= most_bytes).then(|| self.as_bytes().to_vec())
+    }
+
+    fn rewind(&mut self, copy: &[u8]) -> bool {
+        copy.write_to(self.as_mut_bytes()).is_ok()
+    }
+
+    fn likeness(&self) -> Option<Likeness> {
+        Some(Likeness::Whole(xxh3_64(self.as_bytes())))
     }
 }
 

@@ -1,0 +1,133 @@
+"""Ways to hold a variable's objects. Each function declares, yields its step, and yields what it has found."""
+
+import dataclasses
+import os
+import sys
+import time
+import types
+
+import numpy as np
+
+import hashferry
+from hashferry import Variable
+
+
+@dataclasses.dataclass
+class Base:
+    count: int = 0
+
+
+@dataclasses.dataclass
+class Derived(Base):
+    more: list[int] = dataclasses.field(default_factory=list)
+
+
+@dataclasses.dataclass(slots=True)
+class Slotted:
+    count: int = 0
+
+
+class Model:
+    def __init__(self):
+        self.count, self.rule = 0, self.add
+
+    def add(self):
+        self.count += 1
+
+
+def a_first_guess_is_read_before_any_step():
+    guess = np.ones(2)
+    point = Variable(world, "point", guess)
+    scale = np.linalg.norm(guess)
+    yield
+    yield lambda: point.value.__iadd__(1 / scale)
+    yield point.value, guess
+
+
+def first_objects_of_any_plain_class():
+    stats, model = {"started": time.time(), "pid": os.getpid(), "count": 0}, Model()
+    plain = [Derived(), Slotted(), types.SimpleNamespace(count=0)]
+    variables = [Variable(world, f"first {at}", one) for at, one in enumerate([stats, model, *plain])]
+
+    def advance():
+        stats["count"] += 1
+        model.rule()
+        for one in plain:
+            one.count += 1
+
+    yield
+    yield advance
+    yield stats["count"], model.count, plain, [one.value for one in variables[2:]]
+
+
+def pieces_and_assigned_objects():
+    given, seen = [], set()
+    state = Variable(world, "state", {"given": given, "taken": [], "replaced": [0], "counts": (np.zeros(2), seen)})
+    taken, replaced, counts = state.value["taken"], [0], state.value["counts"][0]
+    state.value["taken"].append("between steps")
+    assigned = Variable(world, "assigned", None)
+    yield
+    assigned.value = outer = Derived()
+    inner = outer.more
+
+    def advance():
+        for one in (given, taken, inner):
+            one.append(len(one))
+        seen.add(len(seen))
+        counts[:] += 1
+        outer.count += 1
+        state.value["replaced"] = [state.value["replaced"][0] + 1]
+
+    yield advance
+    yield state.value, assigned.value, given, taken, replaced, outer
+
+
+def steps_change_what_is_shared():
+    guess = np.zeros(2)
+    state = Variable(world, "sharing", {"x": guess, "start": guess, "phases": [{"n": 0}], "current": {"n": 0}})
+    world.once(lambda: state.value.update(x=guess.copy(), current=state.value["phases"][0]))
+    yield
+
+    def advance():
+        state.value["x"] += 1
+        state.value["current"]["n"] += 1
+
+    yield advance
+    yield state.value
+
+
+def variables_are_freed():
+    def power(name, base):
+        product = Variable(world, name, np.zeros(1))
+        product.value += 1
+        for _ in world.steps(2):
+            product.value *= base
+        product.value /= 2
+        return product.value[0]
+
+    powers = [power("one name", 4), power("another", 5), power("one name", 6)]
+    yield
+    yield lambda: None
+    yield powers
+
+
+def an_object_is_put_into_another():
+    state, history = Variable(world, "container", {}), []
+    yield
+    state.value["history"] = history
+    yield lambda: history.append(1)
+    yield state.value, history
+
+
+with hashferry.join("named pieces") as world:
+    cases = [globals()[name]() for name in sys.argv[1:]]
+    for case in cases:
+        next(case)
+    world.checkpoint()
+    advances = [next(case) for case in cases]
+    for _ in world.steps(3):
+        for advance in advances:
+            advance()
+    world.checkpoint()
+    if world.rank == 0:
+        world.publish(repr([next(case) for case in cases]))
