@@ -14,7 +14,12 @@ is dropped only when another is needed. Its plan waits until `grow` brings its c
 **Cost.** 32 bytes for each build, on one rank. A program whose circuit has really changed reads the old build once. A grown
 circuit goes on from the last image, and not from the journal.
 
-**Tests.** Both tests in `crates/cli/tests/end_to_end/faults/resumed_builds.rs`.
+**`build` and `measure`** in Rust were left at first, and made each earlier build again, which cost the committed one. Now `build` gives the stored summary
+of a build that an earlier attempt has replaced, and only a new evaluation makes it again. `measure` stores its result, in 56 bytes, and gives that at the
+same P. A solver that serves requests does not repeat its calls, so it turns both off with `never_retrace`, as the bundled one does.
 
-**What failed, and what is left.** Rust's `build`, `measure` and `propagate` do their work whenever they are called. A resumed
-program that calls them at earlier points repeats it. `summary`, `evaluate` and `propagate_once` do not.
+**Tests.** `crates/cli/tests/end_to_end/faults/resumed_builds.rs`.
+
+**What is left.** `propagate` passes the gates again at each earlier point. No store of results can spare that: the caller's `read` must be shown the
+terms, and may keep them or write them out, so a commit would have to hold the operator of every point. `propagate_once` is for a `read` that only returns
+numbers, and repeats nothing. `known_issue_propagate_passes_earlier_points_again` is expected to fail.

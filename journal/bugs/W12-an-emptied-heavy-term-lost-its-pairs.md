@@ -23,7 +23,9 @@ needed this exception too.
 
 **Afresh, the first fix was not enough.** A second tester found that the heavy term lived there only by being not quite 0. After 20
 quarter turns it underflowed, and where its sum cancelled, rounding decided: values were 0.26 apart. Now, if the observable has a heavy
-term, a propagation with no cut-off drops no term and lets all ask. So it has the pairs of a recorded build, and can take quarter turns
-exactly. Such a job keeps the rows that are 0, most of which it held before as 1e-17. The plan had been a mark on the heavy terms alone,
-which would have cost 16 bytes in every row, and left the count of pairs to rounding. The tests are
-`a_heavy_term_asks_afresh_though_it_is_exactly_0` and the property test, which now also propagates afresh. Folders keep their rules.
+term, a propagation with no cut-off asks *keep* about each term that is 0. One that is refused stays and asks. So quarter turns can be exact there. It costs
+one more call of *keep* for such terms. The tests are `a_heavy_term_asks_afresh_though_it_is_exactly_0` and the property test, which now also propagates afresh.
+Folders keep their rules.
+
+The first try kept every empty term and let it ask. A third tester showed that `ising-200k` at its Clifford point, with one heavy term, then went from 13 MiB to over
+1 GiB: see `a_heavy_term_makes_no_other_empty_term_ask_afresh`.

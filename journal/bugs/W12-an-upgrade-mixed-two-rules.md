@@ -29,3 +29,12 @@ came back with new rules after a `build` line. And a resize saved the old rules'
 name holds for all new builds too, and such a folder saves no count: see `the_size_of_a_build_under_earlier_rules_is_no_count_for_new_jobs`.
 No stored folder can show the first two, so only the tester's scripts do. A build of 752b25e that a `build` line has replaced still
 comes back under the rules of 94b79f1, as it did in that release.
+
+**A third tester** found that rules cannot bring back the ties of 0.1.0 and 752b25e, which those engines rounded in their own ways. One point had the values
+0.1496 and 0.1482 in one result. Now a build that is made again is held against the stored counts of terms and pairs. If they differ, its stored evaluations
+are dropped and made again, and the log says so. A solver's own program that has been given some already commits without them and ends with an error, and its
+next launch is right. The test is `evaluations_of_a_build_that_comes_out_otherwise_are_made_again`, in `faults/resumed_builds.rs`.
+
+**Still open:** a folder of 752b25e that has ties, and that propagates afresh or serves. Its build or its stored answers have that engine's ties, and new
+propagations have today's. So a `fresh_value` can differ from the `value` at the build's own point, by what the ties add. Only the old engine's order of products
+could give the same pairs, and to drop the old ones would change answers that were given. `tests/known_bugs/engine/an_old_builds_ties_differ_from_its_check.py` shows it.

@@ -6,15 +6,19 @@
 
 **Cause.** The bound held for the slope by the angle. The gradient is by the parameter, which is `scale` times that.
 
-**Fix.** A small gate's sine is raised to the floor times `|scale|`, or to the floor if that is more, in the build and the reference.
+**Fix.** A small gate's sine is raised to the floor times `|scale|`, held between the floor and 1, in the build and the reference.
 
-**Cost.** Small gates with a scale over 1 make more terms. With times in seconds and scales of 1e9, the bound asks for a slope to
-eleven digits, and there is in effect no cut-off behind a small gate. Nanoseconds, or a `slope_floor` of 0, avoid that.
+**Cost.** Small gates with a scale over 1 make more terms.
 
-**Tests.** `a_small_gates_slope_has_the_paths_that_its_scale_makes_large` and `a_small_gates_slope_keeps_its_bound_at_any_scale`, in
-`crates/workloads/src/pauli/tests/numbers.rs`.
+**Tests.** Both that start with `a_small_gates_slope`, in `crates/workloads/src/pauli/tests/numbers.rs`.
 
-**What failed, and what is left.** The first fix raised no sine past 1, and loosened the bound for scales over 1 / floor. More terms keep
-the bound, so that was undone; a folder that was begun under it keeps it. The raised sine now stops at 2^49, since the build rounds a
-coefficient to 0 under 2^-50 of the cut-off. A path that a slope lacks for that adds under `2e-15 |scale| min_coefficient`, which for any
-cut-off under a twentieth of the 1-norm is less than one rounding of such a slope.
+**Why the bound is `|scale| min_coefficient` past a scale of 1 / floor.** A path that is cut off just under `min_coefficient`, before it has met the gate, would add that
+times the scale. Nothing shows then whether it will meet the gate. So the old bound holds only if the whole build takes a cut-off that is finer by the floor times the scale,
+which is another job, and one that the user can ask for. Two attempts were built and run, and a model that wrote none of the code tested the first:
+
+| attempt | the old bound | what else |
+| --- | --- | --- |
+| raise the sine past 1 | still false, for paths through the gate's cosine and those that are weak before it | `ising-200k` with one more layer at 0, of scale 1e4, went from 249,000 terms to over 1 GiB. At 1e9, a sum that cancels asked by its rounding, and the solver was 5.8e-5 from the reference |
+| divide the whole cut-off | held in every case that was tried | it makes all the pairs of the first, and more |
+
+Both would refuse jobs that ran on the release, such as any with times in seconds and a small angle, to give a slope of 1e9 to eleven digits. Neither was kept.

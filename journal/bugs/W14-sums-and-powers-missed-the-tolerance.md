@@ -41,11 +41,13 @@ Past them, two programs agree only if each repeats the other's errors, or both h
 the nearer to the truth there.
 
 Rounding adds up like that only where a term is scaled again and again and stays large, which takes small angles with no pair. A sine of 0.02 takes
-2e-4 of the term each time, so such gates can leave at most 1,840 roundings. Pairs have the same arithmetic in the solver and the reference, and their
+2e-4 of the term each time, so such gates can leave no more than 5,000 roundings would. Pairs have the same arithmetic in the solver and the reference, and their
 errors grow as a root, to 5e-13 at the most gates that a job may have. So values keep 1e-12 at any other depth. A slope has a coefficient's error times the sum
-of its scales. In 4,000 drawn circuits of up to 3,900 gates, the worst slope used 0.65 of the manual's bound for that.
+of its scales. In 4,000 drawn circuits of up to 3,900 gates, the worst slope used two thirds of the manual's bound for that. Errors are in proportion to the value, which
+truncation can carry past the 1-norm: one of 29 norms, after 10,000 small gates, was 5e-12 apart between two ways of multiplying its cosines.
 
 **What failed, and what is left.** The first restatement gave away too much: every scale over 1, and every path of over 10,000 gates. It also
-promised too much, since 5,000 tiny gates with no pair and 5,000 of one parameter were 1.7e-10 of the 1-norm apart. Coefficients of two floats would
+promised too much, since 5,000 tiny gates with no pair and 5,000 of one parameter were 1.7e-10 of the 1-norm apart. The second said 8,000 gates and 1.2e-16, which
+left out the solver's own rounding: a model that wrote none of the code chose 8,000 angles that came to 1.07e-12. Coefficients of two floats would
 lift both limits, for twice the memory of a replay and several times its arithmetic. A job's gate counts cannot tell which jobs need that, short of
 taking in the named `ising` jobs. The finder's script for scales of 1e9 asks for less than the distance between two floats, and so still fails.

@@ -14,6 +14,11 @@ keep their bits.
 
 **Tests.** `strings_that_collide_under_one_map_of_fingerprints_stay_apart`, in `crates/workloads/src/pauli/tests/numbers.rs`.
 
-**What failed, and what is left.** Any map of longer keys to 88 bits has collisions, so the chance stays: one job in six million
-at ten billion terms. Nearly all of it is among filed terms, which keep no key to compare. Keys are not compared within blocks
-either, where the chance is thousands of times smaller.
+**What is left, and why no fix keeps today's memory.** The chance stays: one job in six million at ten billion terms. Nearly all of it is among filed terms, which
+keep no key. To have none, the file must answer exactly whether a key is in it. It must then differ for any two sets of N keys, and there are about
+`(2^b / N)^N` of those, for keys of `b` bits. So it takes at least `b - log2 N` bits a term: 221 for ten billion keys of 127 qubits, where a term has 88 at most.
+Keys that are sparse take fewer, but nothing makes a job's keys sparse. Any smaller file is wrong for some sets, and can only make those unlikely.
+
+Each further byte of a fingerprint would divide the chance by 256, and add 7% to a filed term. A notice is also full, at 16 bytes: 88 bits, 38 of a visit, and two flags.
+Making a filed term's key again from the record of its visit would be exact and take no memory. But that record lies on another rank, so each term that
+comes back to life would take a further round, and the decoding of a block.

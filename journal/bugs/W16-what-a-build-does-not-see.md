@@ -31,11 +31,23 @@ These are the reference's figures. The first job has eight kicked Ising steps on
 | | the attempt | 1,038,879 | 0.241208 | -1.939, -0.113 |
 
 So a fix exists. **The named `ising` jobs have this bug:** their coupling is a parameter at π/2, and its slope of 0 comes from truncation.
-The attempt is not in the product, because those jobs must keep their counts and answers, and no rule can mend them and keep those.
+
+**No fix can be the default.** The definition of a `pauli` job fixes every pair by rule 1, and the gradient as the exact derivative over those pairs. It lets
+this project depart from that only for a small sine and for a fixed quarter turn, and says that every other job keeps its counts and its answers. The named `ising`
+jobs have neither, and their known answers have the slope 0. A rule that gives that slope gives another answer, and the table shows other counts too. So any fix
+breaks the definition, for these jobs and for every job like them.
 
 In the solver it would take a table beside that of the cosines, since a term that waits is scaled for a whole stage at once. For a mask,
 the table would give the largest product with one cosine of a parameter replaced by its sine. Every row would have 16 more bytes, and
 emptied terms would stay rows for longer. That cost was not measured. It would also be a new entry in `Rules`.
+
+## The notice
+
+What can change is the silence. As a build with a cut-off starts, rank 0 looks for gates with a parameter whose cosine is so small that it leaves even the
+largest term under the cut-off, and under 1e-3. The log names those parameters and the remedy, once in an attempt. No count or answer changes. The remedy works:
+`ising-200k`, built with its coupling 0.02 or 0.05 further and evaluated at π/2, has the slopes -0.446 and -0.475, for 318,000 and 451,000 terms. Angles that
+undo each other get no notice, since only a sum that cancels shows them, and sums cancel in any circuit with a symmetry.
+The test is `a_parameter_whose_cosine_is_0_is_named_once`, in `crates/cli/tests/end_to_end/slopes.rs`.
 
 ## Far points
 

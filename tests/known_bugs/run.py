@@ -16,19 +16,16 @@ LIMIT_S = 300
 # These depend neither on timing nor on the machine, so each must show its bug.
 STEADY = {
     "a_start_state_ends_up_after_new_gates",
-    "a_heavy_term_falls_silent_after_twenty_quarter_turns",
 }
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",
-    "every_rank_holds_the_whole_pool",
     "idle_ranks_pay_for_every_pass_of_a_layer",
     "minimize_no_longer_converges_in_the_memory_that_it_needed",
     "resize_is_refused_at_the_budget_of_a_new_job",
     "the_waivers_notice_understates_the_loss",
-    "worst_rank_stops_falling",
 }
 
 

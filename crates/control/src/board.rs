@@ -309,6 +309,11 @@ impl Post {
         self.show(ROUND, round);
     }
 
+    /// The one that the rank has shown last.
+    pub fn round(&self) -> u64 {
+        self.page.word(self.offset + ROUND).load(Relaxed)
+    }
+
     /// Shows what the rank is blocked on, and a count that changes when it makes progress.
     pub fn show_wait(&self, wait: Wait, steps: u64) {
         thread_local!(static ID: u64 = gettid().as_raw_pid() as u64);

@@ -1,11 +1,10 @@
-"""On a deep circuit and on wide keys, the worst rank stays above the floor of 4 MiB and stops falling with P.
+"""On very wide keys, the worst rank stays above the floor of 4 MiB and stops falling with P.
 
 The control is a kicked Ising model, which falls to the floor.
 """
 
 import itertools
 import json
-import random
 
 import common
 from common import MIB, size
@@ -14,19 +13,8 @@ from common import MIB, size
 def jobs(case):
     if case.is_control:
         return {"ising-1m": json.loads(case.run("example", "ising-1m").output)}
-    draw = random.Random(1)
-    deep = [
-        {"pauli": " ".join(draw.choice("XYZ") + str(qubit) for qubit in draw.sample(range(6), 2)), "angle": 0.3}
-        for _ in range(12_000)
-    ]
     long_string = " ".join(f"Z{qubit}" for qubit in range(16_384))
     return {
-        "12,000 gates on 6 qubits": {
-            "kind": "pauli",
-            "qubits": 6,
-            "observable": [{"pauli": "Z0", "coefficient": 1}],
-            "gates": deep,
-        },
         "1,024 terms on 16,384 qubits": {
             "kind": "pauli",
             "qubits": 16_384,

@@ -92,11 +92,11 @@ fn survives_kills(job: &str) {
     for (phase, dir) in [(&build, "build"), (&backward, "backward")] {
         let command = format!("{} --commit-every 4", solve("phases.json"));
         let mut run = scratch.start(&command);
-        run.hold_after_commit(phase.start).signal(Signal::KILL);
+        run.hold_within(phase).signal(Signal::KILL);
         assert_resumed_within(&run.finish().expect(0, &["restart 1: rank 1 on "]).json(), phase, &bits);
 
         let mut run = scratch.start(&format!("{command} --dir {dir}"));
-        run.hold_after_commit(phase.start);
+        run.hold_within(phase);
         run.kill_all();
         assert_resumed_within(&scratch.run(&format!("{} --dir {dir}", solve("phases.json"))).json(), phase, &bits);
     }

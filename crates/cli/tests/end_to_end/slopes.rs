@@ -69,3 +69,26 @@ fn a_constant_does_not_hide_what_was_dropped() {
     let dropped = afresh(&Scratch::new(), observable, json!([{"pauli": "X0", "angle": 1}]), "dropped");
     assert!(dropped.iter().all(|dropped| (dropped / 1f64.sin() - 1e-4).abs() < 1e-16), "{dropped:?}");
 }
+
+#[test]
+fn a_parameter_whose_cosine_is_0_is_named_once() {
+    let (scratch, quarter) = (Scratch::new(), std::f64::consts::FRAC_PI_2);
+    let gates = json!([{"pauli": "Y0", "parameter": 0}, {"pauli": "Z0", "parameter": 1, "scale": 0.5}]);
+    scratch.write("points", format!("{{\"build\": [0.8, {}]}}\n", -2.0 * quarter));
+    let notices = |more: Value, options: &str| {
+        one_qubit(&scratch, json!([{"pauli": "X0", "coefficient": 1}]), gates.clone(), more);
+        let stderr = scratch.run(&format!("solve job.json -n 2 {options}")).expect(0, &[]).stderr;
+        ["a cosine of 0", "parameter 1 gives"].map(|text| stderr.matches(text).count())
+    };
+    assert_eq!(notices(json!({"parameters": [0.7, 2.0 * quarter]}), "--points points"), [1, 1]);
+    assert_eq!(notices(json!({"parameters": [0.7, 2.0 * quarter], "min_coefficient": 0}), ""), [0, 0]);
+    assert_eq!(notices(json!({"parameters": [0.7, 2.0 * quarter], "gradient": false}), ""), [0, 0]);
+
+    // The remedy.
+    assert_eq!(
+        notices(json!({"parameters": [0.7, 2.0 * quarter + 0.1], "evaluate_at": [[0.7, 2.0 * quarter]]}), ""),
+        [0, 0]
+    );
+    let slope = scratch.json("solve job.json -n 2")["evaluations"][1]["gradient"][1].as_f64().unwrap();
+    assert!((slope + 0.5 * 0.7f64.sin()).abs() < 1e-12, "{slope}");
+}

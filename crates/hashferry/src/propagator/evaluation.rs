@@ -47,7 +47,7 @@ impl<A: Algebra> Propagator<A> {
             return Ok(());
         }
         self.state.afresh.drop_terms(world);
-        self.build(world)?;
+        self.build_now(world)?;
         world.all_or_fail("an evaluation", |world| self.run_built_pass(world, points))
     }
 

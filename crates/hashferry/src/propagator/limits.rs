@@ -86,16 +86,18 @@ pub fn class_limit(terms: u64, words: usize) -> u64 {
     (terms / CLASS_SHARE).clamp(fewer_if_wide(LEAST_CLASS_LIMIT as usize, words).max(16) as u64, MOST_CLASS_LIMIT)
 }
 
+/// The pairs of a block, for each term that it may have. A class of a few qubits has 32, and on many ranks those would be most of
+/// what its rank holds. On a few, the longer stages are worth more.
+pub fn pairs_per_term(processes: u32) -> usize {
+    if is_lean(processes) { 8 } else { STAGE_GATES }
+}
+
 /// Keys that are handled together outside of blocks: enough to hide the latency of memory, and few enough for the stack.
 pub const BATCH: usize = 256;
 
 /// The build rounds a coefficient to 0 below this share of `min_coefficient`, which is four units in its last place.
 /// The cosine of a Clifford angle takes a typical coefficient below it, and the term then need not travel.
 pub const NEGLIGIBLE_IN_BUILD: f64 = 4.0 * f64::EPSILON;
-
-/// A small gate's sine is raised no further, since terms that the build has rounded to 0 would then have to ask. What its
-/// slope lacks for that is under the slope's own rounding.
-pub const MOST_RAISED_SINE: f64 = 0.5 / NEGLIGIBLE_IN_BUILD;
 
 /// A contribution must exceed `min_coefficient` by this share of it. Angles such as π/4 make many that equal a round
 /// cut-off but for rounding, which depends on P. The margin is far over that rounding, and puts the edge at no round number.

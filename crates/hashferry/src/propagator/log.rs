@@ -20,6 +20,8 @@ pub struct Log {
     asked: usize,
     /// The digest of the build whose entries this run has recalled last.
     pub latest_build: Option<u64>,
+    /// The first of those entries.
+    first_of_latest: usize,
 }
 
 /// What an evaluation is known by.
@@ -31,7 +33,13 @@ impl Log {
     /// From the last commit, at this P or at another.
     pub fn restore(world: &mut World, parameters: usize) -> Result<Self> {
         let entries = Evaluations::new(Dealt::restore(world, ROWS)?, parameters);
-        let mut log = Self { entries, digests: Dealt::restore(world, DIGESTS)?, asked: 0, latest_build: None };
+        let mut log = Self {
+            entries,
+            digests: Dealt::restore(world, DIGESTS)?,
+            asked: 0,
+            latest_build: None,
+            first_of_latest: 0,
+        };
         log.resize(log.entries.len())?;
         Ok(log)
     }
@@ -65,6 +73,19 @@ impl Log {
     /// Drops the entries that this run has not asked for.
     pub fn drop_rest(&mut self) -> Result<()> {
         self.resize(self.asked)
+    }
+
+    /// The entries that are asked for from now on are of this build.
+    pub fn enter_build(&mut self, build: u64) {
+        (self.latest_build, self.first_of_latest) = (Some(build), self.asked);
+    }
+
+    /// Drops the entries of the build that the program has come to, and all later ones. Returns how many those are, and
+    /// whether it has asked for some.
+    pub fn drop_build(&mut self, build: u64) -> Result<(usize, bool)> {
+        let first = if self.latest_build == Some(build) { self.first_of_latest } else { self.asked };
+        let outcome = (self.entries.len() - first, std::mem::replace(&mut self.asked, first) > first);
+        self.drop_rest().map(|()| outcome)
     }
 
     /// Adds one of a pass's points after the entries that were asked for, which are all.

@@ -28,6 +28,7 @@ mod prune;
 mod record;
 mod replay;
 mod results;
+mod retracing;
 mod size;
 mod state;
 mod summaries;
@@ -52,6 +53,7 @@ pub use self::point::Point;
 use self::prune::Prune;
 use self::replay::Replay;
 pub use self::results::{Evaluation, Evaluations, Gathering};
+use self::retracing::Retracing;
 pub use self::size::Size;
 use self::state::{Origin, Phase, Progress, State};
 use crate::error::require;
@@ -80,6 +82,8 @@ pub struct Propagator<A> {
     threshold: Threshold,
     state: State,
     pace: Pace,
+    retracing: Retracing,
+    has_told_of_blind_spots: bool,
     /// The safe point at which this attempt finished a build, or 0.
     built_at: u64,
     /// The most that a safe point has named while a trial was building.
@@ -115,6 +119,8 @@ impl<A: Algebra> Propagator<A> {
             threshold,
             state,
             pace: Pace::default(),
+            retracing: Retracing::default(),
+            has_told_of_blind_spots: false,
             built_at: 0,
             build_image_bytes: 0,
             clock,
@@ -163,7 +169,10 @@ impl<A: Algebra> Propagator<A> {
         if let Some(summary) = self.known_summary() {
             return Ok(summary);
         }
-        self.state.summaries.recall(world, self.digest())?.map_or_else(|| self.build(world), Ok)
+        match self.retraced_summary(world)? {
+            Some(summary) => Ok(summary),
+            None => self.state.summaries.recall(world, self.digest())?.map_or_else(|| self.build_now(world), Ok),
+        }
     }
 
     /// Those that were found or [assumed](Self::assume) for this circuit and this point.
@@ -175,12 +184,20 @@ impl<A: Algebra> Propagator<A> {
     ///
     /// Unless the solver has [declared](World::declare) its size or begun a trial of its own, this is a
     /// [trial](World::begin_trial): a job that does not fit is refused before any evaluation, and keeps its work.
+    ///
+    /// A resumed program gets the summary of a build that it has been through at once. Only a new evaluation makes that again.
     pub fn build(&mut self, world: &mut World) -> Result<Summary> {
+        self.retraced_summary(world)?.map_or_else(|| self.build_now(world), Ok)
+    }
+
+    fn build_now(&mut self, world: &mut World) -> Result<Summary> {
         if !world.has_addressed_size() && !world.admit_or_begin_trial(None)? {
-            let need = self.measure(world)?.need(world.size());
+            self.finish_build(world)?;
+            let need = self.measure_so_far(world)?.need(world.size());
             self.accept(world, world.as_launched(need).peak_bytes() + world.loaded_library_bytes())?;
         }
         self.finish_build(world)?;
+        self.refuse_stale_results(world)?;
         let summary = self.state.progress.summary.unwrap_or_default();
         self.pace.start(world, summary.seconds).map(|()| summary)
     }
@@ -279,7 +296,11 @@ impl<A: Algebra> Propagator<A> {
 
     /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
     fn step(&mut self, world: &mut World) -> Result<f64> {
+        if matches!(self.state.phase, Phase::Unbuilt) {
+            self.tell_of_blind_spots(world)?;
+        }
         let (circuit, algebra, progress) = (&self.circuit, &mut self.algebra, &mut self.state.progress);
+        let earlier_summary = progress.summary;
         let gates = circuit.gate_count();
         let setting = Setting {
             circuit,
@@ -328,6 +349,7 @@ impl<A: Algebra> Propagator<A> {
         if std::mem::discriminant(&self.state.phase) != earlier_phase {
             world.budget().shed_finished_code();
         }
+        earlier_summary.map_or(Ok(()), |earlier| self.check_against_earlier_build(world, earlier))?;
         let share = |done: usize| done as f64 / gates.max(1) as f64;
         Ok(match &self.state.phase {
             Phase::Building(build) => BUILD_WORK * share(build.gates_done()),

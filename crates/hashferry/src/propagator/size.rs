@@ -53,6 +53,17 @@ impl Size {
         Self { commit_bytes: self.commit_bytes.max(self.build_commit_bytes), ..self }
     }
 
+    /// P comes first.
+    pub(super) fn to_words(self) -> [u64; 6] {
+        let Self { processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes } = self;
+        [processes.into(), fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes]
+    }
+
+    pub(super) fn of_words(words: [u64; 6]) -> Self {
+        let [processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes] = words;
+        Self { processes: processes as u32, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes }
+    }
+
     /// A rank's share goes as 1/P, and what chance adds to the fullest as the root of that.
     fn estimated_bytes(&self, processes: u32) -> u64 {
         let scale = f64::from(self.processes) / f64::from(processes);
@@ -76,9 +87,15 @@ impl<A: Algebra> Propagator<A> {
     ///
     /// [`build`](Self::build) does this and judges the result by itself. A solver that has needs of its own to add
     /// [begins the trial](World::begin_trial), calls this, and then [`accept`](Self::accept).
+    ///
+    /// For a build that a later one has replaced, a resumed program gets at once what it got before.
     pub fn measure(&mut self, world: &mut World) -> Result<Size> {
+        if let Some(size) = self.retraced_size(world)? {
+            return Ok(size);
+        }
         self.finish_build(world)?;
-        self.measure_so_far(world)
+        let size = self.measure_so_far(world)?;
+        self.store_size(world, size).map(|()| size)
     }
 
     /// Like [`measure`](Self::measure), for whatever has been built and [propagated](Self::propagate) so far.

@@ -13,12 +13,14 @@ use super::strings::Strings;
 pub struct Readout {
     /// Numbers of the circuit's gates.
     pub stops: Vec<usize>,
-    pub pool: Pool,
+    /// The pool's generators.
+    pub candidates: usize,
     pub operator: Option<OperatorFiles>,
 }
 
 pub struct Reader {
     readout: Readout,
+    pool: Pool,
     _memory: Reservation,
 }
 
@@ -27,10 +29,10 @@ impl Reader {
         let mut readout = payload.readout()?;
         readout.operator.take_if(|_| payload.header.mode.only_counts);
         readout.operator.iter().try_for_each(OperatorFiles::make_folder)?;
-        let Readout { stops, pool, operator } = &readout;
+        let Readout { stops, candidates, operator } = &readout;
         let operator_bytes = operator.as_ref().map_or(0, |files| (32 << 10) + 5 * u64::from(files.qubits));
-        let bytes = pool.bytes() + 48 * (stops.len() + pool.candidates) as u64 + operator_bytes;
-        Ok(Self { _memory: world.budget().reserve(bytes)?, readout })
+        let bytes = 48 * (stops.len() + candidates) as u64 + operator_bytes;
+        Ok(Self { _memory: world.budget().reserve(bytes)?, pool: payload.pool(world, *candidates), readout })
     }
 
     /// Takes the observable through the job's own gates. The same point, or a grown circuit, goes on from its terms.
@@ -44,7 +46,7 @@ impl Reader {
         world: &mut World,
         propagator: &mut Propagator<Strings>,
     ) -> Result<(Propagation, Option<(Draft, OperatorName)>)> {
-        let Readout { pool, operator, .. } = &self.readout;
+        let (pool, operator) = (&self.pool, &self.readout.operator);
         let mut draft = operator.as_ref().map(|files| files.draft(world)).transpose()?;
         let bar = operator.as_ref().map_or(0.0, |files| propagator.with_margin(files.wanted.above));
         let found = propagator.read_terms(world, |algebra, terms| {
@@ -67,8 +69,8 @@ impl Reader {
         payload: &Payload,
         propagator: &mut Propagator<Strings>,
     ) -> Result<()> {
-        let Readout { stops, pool, operator } = &self.readout;
-        let slopes = |algebra: &mut Strings, terms: OwnTerms<'_>| pool.slopes(algebra, terms);
+        let Readout { stops, operator, .. } = &self.readout;
+        let slopes = |algebra: &mut Strings, terms: OwnTerms<'_>| self.pool.slopes(algebra, terms);
         if operator.is_some() {
             return propagator.propagate(world, payload.point(0)?, stops, slopes).map(drop);
         }

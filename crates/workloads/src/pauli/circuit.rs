@@ -1,7 +1,7 @@
 //! The job as ranks see it. They read the payload a little at a time, so that none holds the circuit or the points.
 //!
 //! The payload is the [`Header`] in a fixed room, the points as little-endian `f64`s, the algebra, the readout,
-//! and the library's circuit.
+//! the pool's rows, and the library's circuit.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -10,9 +10,11 @@ use std::sync::Arc;
 use hashferry::{Circuit, Error, Point, Propagator, Result, World};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
 
 use super::afresh::Readout;
 use super::layout::Layout;
+use super::pool::Pool;
 use super::strings::Strings;
 use crate::Mode;
 use crate::job::{Method, PauliJob};
@@ -28,6 +30,7 @@ pub struct Header {
     pub points: usize,
     algebra_bytes: u32,
     readout_bytes: u32,
+    pool_bytes: u64,
     pub min_coefficient: Option<f64>,
     pub slope_floor: Option<f64>,
     pub method: Method,
@@ -40,11 +43,13 @@ pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
     let (circuit, stops) = layout.circuit();
     let algebra = postcard::to_stdvec(&layout.algebra()).expect("plain data serialises");
     let readout = postcard::to_stdvec(&layout.readout(stops)).expect("plain data serialises");
+    let pool = layout.pool_rows();
     let header = Header {
         parameters: job.parameters.len(),
         points: job.points().count(),
         algebra_bytes: algebra.len() as u32,
         readout_bytes: readout.len() as u32,
+        pool_bytes: pool.as_bytes().len() as u64,
         min_coefficient: job.min_coefficient,
         slope_floor: job.additions.slope_floor,
         method: job.additions.method,
@@ -53,7 +58,7 @@ pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
     let mut bytes = vec![0; HEADER_BYTES];
     postcard::to_slice(&header, &mut bytes).expect("a few numbers fit");
     bytes.extend(job.points().flatten().flat_map(|number| number.to_le_bytes()));
-    bytes.extend([algebra, readout, circuit.into_bytes()].concat());
+    [&algebra, &readout, pool.as_bytes(), &circuit.into_bytes()].iter().for_each(|part| bytes.extend_from_slice(part));
     bytes
 }
 
@@ -97,16 +102,26 @@ impl Payload {
         decode(&self.file, self.readout_start(), self.header.readout_bytes as usize)
     }
 
+    fn pool_start(&self) -> u64 {
+        self.readout_start() + u64::from(self.header.readout_bytes)
+    }
+
+    pub fn pool(&self, world: &World, candidates: usize) -> Pool {
+        let (file, budget) = (self.file.clone(), world.budget().clone());
+        Pool { candidates, file, start: self.pool_start(), bytes: self.header.pool_bytes, budget }
+    }
+
     /// It takes up what the last commit holds.
     pub fn propagator(&self, world: &mut World) -> Result<Propagator<Strings>> {
         let Header { min_coefficient, slope_floor, .. } = self.header;
         let mut propagator =
             Propagator::new(world, self.circuit()?, self.algebra()?, &self.point(0)?, min_coefficient)?;
+        propagator.never_retrace();
         slope_floor.map_or(Ok(()), |floor| propagator.set_slope_floor(floor))?;
         Ok(propagator)
     }
 
     pub fn circuit(&self) -> Result<Circuit> {
-        Circuit::in_file(self.file.try_clone()?, self.readout_start() + u64::from(self.header.readout_bytes))
+        Circuit::in_file(self.file.try_clone()?, self.pool_start() + self.header.pool_bytes)
     }
 }

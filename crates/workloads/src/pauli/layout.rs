@@ -5,7 +5,7 @@ use hashferry::{CircuitWriter, Gate};
 use super::afresh::Readout;
 use super::majoranas;
 use super::operator::OperatorFiles;
-use super::pool::{Pool, PoolString};
+use super::pool::push_row;
 use super::strings::{Basis, Strings, WORD_QUBITS, conjugate};
 use crate::job::{self, Absorbed, Factor, PauliJob, scaled};
 
@@ -113,25 +113,23 @@ impl<'a> Layout<'a> {
     }
 
     pub fn readout(&self, stops: Vec<usize>) -> Readout {
+        let files = |wanted| OperatorFiles { wanted, qubits: self.job.qubits, places: self.qubits.clone() };
+        Readout { stops, candidates: self.pool.len(), operator: self.job.additions.operator.clone().map(files) }
+    }
+
+    pub fn pool_rows(&self) -> Vec<u64> {
         let key = |bits: &[u32]| {
             let mut key = vec![0; self.words()];
             bits.iter().for_each(|&bit| key[bit as usize / 64] |= 1 << (bit % 64));
             key
         };
-        let string = |candidate, term: &job::Term| {
-            let (shift, sign) = self.bits(&term.pauli);
-            PoolString {
-                candidate,
-                coefficient: sign * term.coefficient,
-                shift: key(&shift),
-                test: key(&self.test(&shift)),
+        let mut rows = Vec::new();
+        for (candidate, terms) in self.pool.iter().enumerate() {
+            for term in terms {
+                let (shift, sign) = self.bits(&term.pauli);
+                push_row(&mut rows, candidate, sign * term.coefficient, &key(&shift), &key(&self.test(&shift)));
             }
-        };
-        let (pool, operator) = (&self.pool, &self.job.additions.operator);
-        let strings =
-            (0..).zip(pool).flat_map(|(candidate, terms)| terms.iter().map(move |term| string(candidate, term)));
-        let files = |wanted| OperatorFiles { wanted, qubits: self.job.qubits, places: self.qubits.clone() };
-        let pool = Pool { candidates: pool.len(), strings: strings.collect() };
-        Readout { stops, pool, operator: operator.clone().map(files) }
+        }
+        rows
     }
 }

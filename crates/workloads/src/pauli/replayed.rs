@@ -22,6 +22,10 @@ pub fn solve(world: &mut World, payload: &Payload, mut propagator: Propagator<St
 /// Evaluates each of the job's points, unless that is done.
 pub fn record_all(world: &mut World, payload: &Payload, propagator: &mut Propagator<Strings>) -> Result<()> {
     let count = payload.header.points;
+    // Stored evaluations are dropped if the build turns out to have other pairs than theirs, so it comes first.
+    if propagator.known_summary().is_some() && !propagator.has_finished(count) {
+        propagator.build(world)?;
+    }
     for first in (0..count).step_by(MOST_POINTS) {
         let points = (first..count.min(first + MOST_POINTS)).map(|number| payload.point(number));
         propagator.record(world, &points.collect::<Result<Vec<_>>>()?)?;

@@ -192,7 +192,7 @@ impl FirstOrders {
         match angle {
             Angle::Parameter { index, scale } if scale != 0.0 && libm::sin(angle.at(&job.parameters)).abs() < floor => {
                 let fraction = (u64::from(index) * 2_654_435_769 % (1 << 32)) as f64 / 2f64.powi(32);
-                let raised = (floor * scale.abs().max(1.0)).min(2f64.powi(49));
+                let raised = (floor * scale.abs().max(1.0)).min(1.0);
                 (raised, raised * (1.0 - fraction / 2.0) * scale.signum())
             }
             _ => (0.0, 0.0),
@@ -252,15 +252,16 @@ impl<'a> Circuit<'a> {
         let has_heavy_term = bar(job) == 0.0 && job.observable.iter().any(|term| !is_kept(job, &term.pauli));
         let (unit, mut lost) =
             (values.iter().fold(f64::MIN_POSITIVE, |most, value| value.abs().max(most)), CarefulSum::default());
-        // Afresh with a heavy term, all ask but those of the observable that a cut-off of 0 has found empty and no pair has met.
-        let is_silent = |&term: &usize| job.min_coefficient.is_some() && values[term] == 0.0;
-        let (all_ask, mut silent) =
-            (has_heavy_term && !is_for_replays, HashSet::<usize>::from_iter((0..values.len()).filter(is_silent)));
+        // Afresh, these ask whatever they hold. Under a cut-off of 0, one that starts as 0 never does.
+        let always_asks = Vec::from_iter(job.observable.iter().map(|term| {
+            let is_heavy = has_heavy_term && !is_kept(job, &term.pauli);
+            is_heavy && !is_for_replays && (job.min_coefficient.is_none() || term.coefficient != 0.0)
+        }));
         if only_marks {
             values.iter_mut().for_each(|value| *value = f64::from(job.min_coefficient.is_none() || *value != 0.0));
         }
         for (number, gate) in job.gates.iter().rev().enumerate() {
-            let exact = gate.angle.quarter_turns().filter(|&(_, cos)| cos != 0.0 || !has_heavy_term || all_ask);
+            let exact = gate.angle.quarter_turns().filter(|&(_, cos)| cos != 0.0 || !has_heavy_term || !is_for_replays);
             let (mut turn, raise) = match job.min_coefficient.is_some() || !is_for_replays {
                 true => (
                     exact.unwrap_or(libm::sincos(gate.angle.at(&job.parameters))),
@@ -272,15 +273,14 @@ impl<'a> Circuit<'a> {
                 turn = (f64::from(turn.0 != 0.0), f64::from(turn.1 != 0.0));
             }
             let (anticommuting, sine) = (circuit.strings.anticommuting(gate, values.len()), turn.0.abs());
-            let offer = |term: usize| match all_ask && !silent.contains(&term) {
+            let offer = |term: usize| match always_asks.get(term) == Some(&true) {
                 true => sine,
                 false => (sine.max(raise.0) * values[term].abs()).max(sine * first_orders.size(term)),
             };
-            let pairs = circuit.find_pairs(gate, &anticommuting, offer);
+            let pairs = circuit.find_pairs(gate, &anticommuting, |term| offer(term) > bar(job));
             values.resize(circuit.strings.by_number.len(), 0.0);
             if !is_for_replays {
                 let paired = HashSet::<usize>::from_iter(pairs.iter().flat_map(|pair| [pair.first, pair.second]));
-                silent.retain(|term| !paired.contains(term));
                 let unpaired = anticommuting.iter().filter(|term| !paired.contains(term));
                 unpaired.for_each(|&term| lost.add((sine * values[term] / unit).powi(2)));
             }
@@ -297,11 +297,10 @@ impl<'a> Circuit<'a> {
         Ok(Self { built: values, dropped: lost.total().sqrt() * unit, ..circuit })
     }
 
-    /// A term asks if its `offer` is over the threshold.
-    fn find_pairs(&mut self, gate: &Gate, anticommuting: &[usize], offer: impl Fn(usize) -> f64) -> Vec<Pair> {
+    fn find_pairs(&mut self, gate: &Gate, anticommuting: &[usize], asks: impl Fn(usize) -> bool) -> Vec<Pair> {
         let mut pairs = Vec::new();
         for &asker in anticommuting {
-            if offer(asker) <= bar(self.job) {
+            if !asks(asker) {
                 continue;
             }
             let (partner, sign) = product(&gate.pauli, &self.strings.by_number[asker]);

@@ -65,6 +65,78 @@ fn the_summaries_of_earlier_builds_are_remembered() {
 }
 
 #[test]
+fn earlier_builds_are_not_made_again_for_build_or_measure() {
+    assert_builds_once("earlier_builds_are_not_made_again_for_build_or_measure", |world, propagator| {
+        let mut found = Vec::new();
+        for angle in [0.9, 0.2, 0.9, 0.7] {
+            propagator.move_to(&[angle])?;
+            let (size, summary) = (propagator.measure(world)?, propagator.build(world)?);
+            found.push((size.need(2).peak_bytes() * u64::from(angle == 0.2), summary.pairs));
+        }
+        propagator.move_to(&[0.5])?;
+        Ok(format!("found {found:?} and {}", propagator.build(world)?.pairs))
+    });
+}
+
+/// Its `read` must be shown the terms, and a commit holds only those of the latest point.
+#[test]
+#[should_panic = "asked for signs"]
+fn known_issue_propagate_passes_earlier_points_again() {
+    assert_builds_once("known_issue_propagate_passes_earlier_points_again", |world, propagator| {
+        let found = [0.9, 0.2].map(|angle| propagator.propagate(world, &[angle], &[], |_, _| Ok(Vec::new())));
+        Ok(format!("found {:?}", found.map(|found| found.unwrap().value)))
+    });
+}
+
+/// It keeps fewer keys at P = 3, as if a tie were rounded the other way there.
+struct Wavering(u32);
+
+impl Algebra for Wavering {
+    fn signs(&mut self, shift: &[u64], keys: &[u64], is_negative: &mut [bool]) -> Result<()> {
+        Chain.signs(shift, keys, is_negative)
+    }
+
+    fn keep(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        is_kept.iter_mut().zip(keys).for_each(|(is_kept, key)| *is_kept = self.0 != 3 || *key < 32);
+        Ok(())
+    }
+
+    fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {
+        Chain.worth(keys, worths)
+    }
+}
+
+#[test]
+fn evaluations_of_a_build_that_comes_out_otherwise_are_made_again() {
+    let program = solver("resumed_builds::evaluations_of_a_build_that_comes_out_otherwise_are_made_again", |world| {
+        let mut propagator = Propagator::new(world, circuit(12)?, Wavering(world.size()), &[0.9], Some(0.01))?;
+        if std::fs::exists("measures")? {
+            propagator.measure(world)?;
+        }
+        let found = propagator.evaluate_all(world, &vec![[0.4]; world.size() as usize])?;
+        propagator.commit(world)?;
+        let is_mixed = found.iter().any(|one| one.value != found[0].value);
+        if world.rank() == 0 { world.publish(format!("mixed: {is_mixed}").as_bytes()) } else { Ok(()) }
+    });
+    let scratch = Scratch::new();
+    for dir in ["given", "measures-first"] {
+        let run = |options: &str| scratch.run(&format!("run {options} --dir {dir} {program}"));
+        run("-n 2").expect(0, &[]);
+        let last = match dir {
+            "given" => {
+                run("-n 3 --resize").expect(1, &["launch it again"]);
+                run("-n 3 --resize").expect(0, &[])
+            }
+            _ => {
+                scratch.write("measures", "");
+                run("-n 3 --resize").expect(0, &["2 of them are made again"])
+            }
+        };
+        assert!(last.stdout.contains("mixed: false"), "{last:?}");
+    }
+}
+
+#[test]
 fn the_build_of_a_grown_circuit_is_kept() {
     assert_builds_once("the_build_of_a_grown_circuit_is_kept", |world, propagator| {
         let mut found = Vec::new();

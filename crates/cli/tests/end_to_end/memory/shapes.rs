@@ -109,3 +109,56 @@ fn a_small_replay_is_shared_by_a_few_ranks_and_the_others_take_no_part() {
     assert!(exact_peak_bytes(&result) <= peaks["median"].as_u64().unwrap() + (768 << 10), "{peaks}");
     assert!(routing["max"].as_u64() > Some(0) && routing["median"] == 0, "{routing}");
 }
+
+/// The pool's 60,000 strings take many pieces, and a generator's lie in two where a piece ends among them.
+#[test]
+fn no_rank_holds_the_pool() {
+    let string = |number: u64| {
+        let axis = |qubit: u32| ['Z', 'X', 'Y'][(number / 3u64.pow(qubit) % 3) as usize];
+        let factors = (0..4).map(|qubit| format!("{}{qubit} ", axis(qubit)));
+        json!({"pauli": String::from_iter(factors) + "Z9", "coefficient": 1.0 + number as f64 / 1e5})
+    };
+    let mut job = doubling(4);
+    (job["qubits"], job["gradient"], job["preparation"]) = (10.into(), false.into(), json!([]));
+    let bare_bytes = exact_peak_bytes(&solve_as_planned(&job, 3));
+    job["pool"] =
+        (0..600).map(|candidate| Value::from_iter((100 * candidate..100 * (candidate + 1)).map(string))).collect();
+    let result = solve_as_planned(&job, 3);
+    assert!(exact_peak_bytes(&result) < bare_bytes + (1 << 20), "{} for {bare_bytes}", exact_peak_bytes(&result));
+
+    let scratch = Scratch::new();
+    scratch.write("job.json", job.to_string());
+    let slopes = |result: &Value| {
+        Vec::from_iter(result["evaluations"][0]["slopes"].as_array().unwrap().iter().flat_map(Value::as_f64))
+    };
+    let (found, right) = (slopes(&result), slopes(&scratch.json("reference job.json")));
+    assert!(found.len() == 600 && right.iter().filter(|slope| slope.abs() > 1e-3).count() > 300, "{right:?}");
+    assert!(found.iter().zip(right).all(|(found, right)| (found - right).abs() < 1e-12));
+}
+
+/// What the worst rank holds beyond that of a job with next to nothing.
+fn bytes_over_the_floor(job: &Value, processes: u64) -> u64 {
+    let [own, floor] =
+        [job, &doubling(4)].map(|job| exact_peak_bytes(&solve(job, &format!("-n {processes} --no-commit"))));
+    own.saturating_sub(floor)
+}
+
+#[test]
+fn on_many_ranks_a_class_of_a_few_qubits_has_a_bound_on_its_pairs() {
+    let (mut random, mut job) = (Random::new(1), doubling(6));
+    let mut gate = |_| {
+        let factors = (0..6).map(|qubit| format!("{}{qubit} ", random.pick(&['X', 'Y', 'Z'])));
+        json!({"pauli": String::from_iter(factors), "angle": 0.3})
+    };
+    job["gates"] = (0..256).map(&mut gate).collect();
+    let bytes = bytes_over_the_floor(&job, 65);
+    assert!(bytes < 2000 << 10, "{bytes}");
+}
+
+#[test]
+fn the_tables_of_wide_keys_take_little() {
+    let mut job = doubling(16_384);
+    job["gates"].as_array_mut().unwrap().truncate(2);
+    let bytes = bytes_over_the_floor(&job, 2);
+    assert!(bytes < 4 << 20, "{bytes}");
+}

@@ -3,8 +3,10 @@
 use std::fs;
 use std::io::Write;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
+use hashferry_control::Post;
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -114,6 +116,23 @@ impl Running {
     #[track_caller]
     pub fn hold_after_commit(&mut self, round: u64) -> Process {
         self.hold_until(|run| run.committed_round() >= round)
+    }
+
+    /// The same for a job on one machine that cuts every few rounds, and must not leave a phase.
+    ///
+    /// Such ranks do not wait for their commits, so while the disk is slow they would run far past the last report.
+    #[track_caller]
+    pub fn hold_within(&mut self, phase: &Range<u64>) -> Process {
+        let rank = self.rank(1);
+        rank.signal(Signal::STOP);
+        let files = fs::read_dir(format!("/proc/{}/fd", self.child.id())).unwrap().flatten().map(|file| file.path());
+        let is_board =
+            |path: &PathBuf| fs::read_link(path).is_ok_and(|name| name.to_string_lossy().contains("hashferry-board"));
+        let board = fs::File::options().read(true).write(true).open(files.into_iter().find(is_board).unwrap()).unwrap();
+        let post = Post::open(&board, 1).unwrap();
+        let rank = self
+            .hold_until(|run| run.committed_round() >= phase.start || post.round() >= phase.start.midpoint(phase.end));
+        self.wait_for("the commit", |run| (run.committed_round() >= phase.start).then_some(rank))
     }
 
     /// The same, just after the first commit of a job that is known to fit.

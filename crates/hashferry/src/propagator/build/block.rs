@@ -117,13 +117,13 @@ impl Block {
         }
     }
 
-    /// Runs some terms, which are expected to grow to so many. Returns false if they grow past the most.
+    /// Runs some terms, which are expected to grow to so many. Returns false if they or their pairs grow past the most.
     pub fn run(
         &mut self,
         (terms, arrivals): (&Terms, &[Arrival]),
         gates: &Gates<'_>,
         algebra: &mut dyn Algebra,
-        [expected, most]: [usize; 2],
+        [expected, most, most_pairs]: [usize; 3],
     ) -> Result<bool> {
         if arrivals.len() > most {
             return Ok(false);
@@ -134,6 +134,7 @@ impl Block {
         if gates.threshold.is_afresh {
             self.losses.start(&self.cells)?;
         }
+        let most = [most, most_pairs];
         match (self.words, gates.has_first_orders) {
             (1, false) => pass_gates::<1>(self, gates, algebra, most),
             (2, false) => pass_gates::<2>(self, gates, algebra, most),
@@ -186,6 +187,33 @@ impl Block {
         }
         self.acting.truncate(counts.0);
         self.askers.truncate(counts.1);
+        Ok(())
+    }
+
+    /// Where zeros may ask, takes those off the list that are not heavy. Their partners can ask for them.
+    #[inline(never)]
+    fn silence_light_zeros(&mut self, gates: &Gates<'_>, algebra: &mut dyn Algebra) -> Result<()> {
+        let (words, mut count) = (self.words, 0);
+        self.verdicts.resize(gates.shown_terms.min(self.askers.len()).max(self.verdicts.len()), false);
+        for first in (0..self.askers.len()).step_by(gates.shown_terms) {
+            let places = first..self.askers.len().min(first + gates.shown_terms);
+            let is_zero = |asker: u32| self.cells[asker as usize].value == 0.0;
+            self.shown_keys.clear();
+            for &asker in self.askers[places.clone()].iter().filter(|&&asker| is_zero(asker)) {
+                self.shown_keys.extend_from_slice(&self.keys[asker as usize * words..][..words])?;
+            }
+            let verdicts = &mut self.verdicts[..self.shown_keys.len() / words];
+            if !verdicts.is_empty() {
+                algebra.keep(&self.shown_keys, verdicts)?;
+            }
+            let mut are_light = verdicts.iter();
+            for place in places {
+                let asker = self.askers[place];
+                self.askers[count] = asker;
+                count += usize::from(!is_zero(asker) || are_light.next() == Some(&false));
+            }
+        }
+        self.askers.truncate(count);
         Ok(())
     }
 
@@ -419,7 +447,7 @@ fn pass_gates<'a, const WORDS: usize>(
     block: &mut Block,
     gates: &Gates<'a>,
     algebra: &mut dyn Algebra,
-    most_terms: usize,
+    [most_terms, most_pairs]: [usize; 2],
 ) -> Result<bool> {
     let words = if WORDS == 0 { block.words } else { WORDS };
     let course = Course { gates, words, has_first_orders: WORDS == 0 && gates.has_first_orders };
@@ -428,11 +456,14 @@ fn pass_gates<'a, const WORDS: usize>(
             continue;
         }
         block.find_askers(gate, course)?;
+        if gates.threshold.lets_zeros_ask() {
+            block.silence_light_zeros(gates, algebra)?;
+        }
         let shift = &gates.shifts[gate * words..][..words];
         for first in (0..block.askers.len()).step_by(gates.shown_terms) {
             block.consult(first, gates.shown_terms.min(block.askers.len() - first), shift, algebra)?;
             block.find_partners(gate, course)?;
-            if block.cells.len() > most_terms {
+            if block.cells.len() > most_terms || block.pairs.len() > most_pairs {
                 return Ok(false);
             }
             if block.found.is_empty() {

@@ -27,7 +27,8 @@ impl FirstOrder {
             Angle::Parameter { index, scale } if sin.abs() < floor && scale != 0.0 => {
                 // Parameters differ in weight, so that two gates which undo each other leave something in the sum.
                 let weight = 1.0 - f64::from(index.wrapping_mul(0x9E37_79B9)) / (1u64 << 33) as f64;
-                let raised = rules.raised_sine(floor, scale);
+                // The parameter's slope is the angle's times the scale.
+                let raised = if rules >= Rules::Of6910915 { (floor * scale.abs()).clamp(floor, 1.0) } else { floor };
                 Self { sum: (weight * raised).copysign(scale), largest: raised }
             }
             _ => Self::default(),

@@ -13,6 +13,7 @@ mod arrivals;
 mod asking;
 #[cfg_attr(not(target_arch = "x86_64"), path = "no_shuffles.rs")]
 mod avx2;
+mod blind_spots;
 mod block;
 mod by_byte;
 mod classes;
@@ -272,6 +273,12 @@ impl Build {
         let bounds = Bounds {
             class_terms: class_limit(survey.terms, words),
             block_terms: limits::block_terms(algebra.block_terms(), survey.terms / u64::from(world.size()), words),
+            // An earlier release's journal holds the stages that it had.
+            pairs_per_term: limits::pairs_per_term(if setting.threshold.rules == Rules::Current {
+                world.size()
+            } else {
+                1
+            }),
         };
         self.move_terms(world, setting, &survey, algebra)?;
         let (start, ends) = (self.record.bytes.len() as u64, self.terms.ends());
@@ -319,8 +326,7 @@ impl Build {
         (own.notices, own.answers) = (self.mail.unsent.len() as u64, self.mail.owed.len() as u64);
         let visits = self.record.visits() + own.visits * u64::from(setting.is_recorded);
         (own.filed, own.largest_visit) = (self.mail.zeros.len() as u64, Ids::of(world).own(visits));
-        let zeros_travel = self.keeping(setting) == Keeping::Rows || setting.threshold.lets_zeros_ask();
-        own.sample(&self.terms, &self.scratch.lens, zeros_travel);
+        own.sample(&self.terms, &self.scratch.lens, self.keeping(setting) == Keeping::Rows);
         let all = own.add_up(world)?;
         let is_numbered = all.largest_visit >> VISIT_BITS == 0 && all.largest_visit / u64::from(world.size()) < 1 << 32;
         require!(is_numbered, "a build has at most 2^{VISIT_BITS} visits, and 2^32 on one process");

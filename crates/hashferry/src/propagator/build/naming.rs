@@ -32,7 +32,7 @@ impl<A: Algebra> Propagator<A> {
     pub(in crate::propagator) fn claim_unnamed_evaluations(&mut self, world: &mut World) -> Result<()> {
         if self.state.log.next_digest(world)? == Some(log::UNNAMED) {
             self.threshold.rules = Rules::Of0_1_0;
-            self.state.log.latest_build = Some(self.digest());
+            self.state.log.enter_build(self.digest());
         }
         Ok(())
     }
@@ -48,7 +48,7 @@ impl<A: Algebra> Propagator<A> {
         };
         if self.state.log.latest_build != Some(self.digest()) {
             self.threshold.rules = rules;
-            self.state.log.latest_build = Some(self.digest());
+            self.state.log.enter_build(self.digest());
         }
         Ok(Some(self.state.log.take_next()))
     }

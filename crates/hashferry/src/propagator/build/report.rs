@@ -131,8 +131,7 @@ fn report<'a, 'b>(
     }
 
     let made = arrivals.len()..cells.len();
-    let keeps_zeros = sink.keeping == Keeping::Rows || gates.threshold.lets_zeros_ask();
-    reporter.list(made.clone(), |term| keeps_zeros | !numbers(term).is_zero(has_first_orders))?;
+    reporter.list(made.clone(), |term| (sink.keeping == Keeping::Rows) | !numbers(term).is_zero(has_first_orders))?;
     for term in reporter.listed.iter().map(|&term| term as usize) {
         sink.terms.push(&keys[term * words..][..words], cells[term].value, numbers(term).first_order, id(term))?;
     }

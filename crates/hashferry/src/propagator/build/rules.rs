@@ -6,7 +6,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::propagator::Angle;
-use crate::propagator::limits::MOST_RAISED_SINE;
 
 /// Commits hold these, so a new one goes last.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -18,7 +17,7 @@ pub enum Rules {
     /// This silenced them too. Its slope floor took no account of scales, or of terms that were written in parts. Like the others, it
     /// left ties to rounding.
     Of94b79f1,
-    /// It raised no sine past 1. Afresh, a term that no other can ask for stopped asking once it was exactly 0.
+    /// Afresh, a term that no other can ask for stopped asking once it was exactly 0.
     Of6910915,
     Current,
 }
@@ -50,14 +49,5 @@ impl Rules {
     /// Whether ties have a margin and quarter turns are exact, and no sum of the build overflows or passes for truncation.
     pub fn allow_for_rounding(self) -> bool {
         self >= Self::Of6910915
-    }
-
-    /// What a small gate's sine is raised to. The parameter's slope is the angle's times the scale.
-    pub fn raised_sine(self, floor: f64, scale: f64) -> f64 {
-        match self {
-            Self::Current => (floor * scale.abs()).clamp(floor, MOST_RAISED_SINE),
-            Self::Of6910915 => (floor * scale.abs()).clamp(floor, 1.0),
-            _ => floor,
-        }
     }
 }

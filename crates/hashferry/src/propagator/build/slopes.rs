@@ -31,7 +31,9 @@ impl SlopeFloor {
         let written = largest_written(circuit)?;
         let [default, released_default] = [circuit.largest_sum().unwrap_or(written), written]
             .map(|largest| default_floor(min_coefficient / largest.max(f64::MIN_POSITIVE)));
-        Ok(Self { default, released_default, smallest_sine: smallest_sine(circuit, point)?, ..self })
+        let mut smallest_sine = f64::INFINITY;
+        each_varied_gate(circuit, point, |_, radians| smallest_sine = smallest_sine.min(libm::sin(radians).abs()))?;
+        Ok(Self { default, released_default, smallest_sine, ..self })
     }
 
     pub fn value(self, rules: Rules) -> f64 {
@@ -56,7 +58,8 @@ impl SlopeFloor {
 impl<A: Algebra> Propagator<A> {
     /// Gives a gate with a parameter, if its sine is smaller in size than `floor`, the pairs that its slope needs.
     ///
-    /// That slope then lacks only paths that would each add less than `min_coefficient / floor` to it. With 0, only
+    /// That slope then lacks only paths that would each add less than `min_coefficient / floor` to it, or less than
+    /// `min_coefficient` times the gate's scale if that is more. With 0, only
     /// coefficients ask for pairs. The default is `2 sqrt(min_coefficient / c)`, held between 0.001 and 0.02, where `c`
     /// is the size of the observable's largest coefficient but for its constant. A very coarse cut-off takes
     /// `10 min_coefficient / c` if that is more, up to 0.1.
@@ -94,14 +97,16 @@ fn default_floor(share: f64) -> f64 {
     (FLOOR_PER_CUT_OFF * share).clamp(usual, MOST_DEFAULT_FLOOR)
 }
 
-fn smallest_sine(circuit: &Circuit, point: &Point<'_>) -> Result<f64> {
-    let mut smallest = f64::INFINITY;
+/// Visits the parameter and the θ of each gate that has a parameter and a scale other than 0.
+pub fn each_varied_gate(circuit: &Circuit, point: &Point<'_>, mut visit: impl FnMut(u32, f64)) -> Result<()> {
     for first in (0..circuit.gate_count()).step_by(STAGE_GATES) {
-        let (angles, radians) =
-            (circuit.angles(first..circuit.gate_count().min(first + STAGE_GATES))?, point.radians());
-        let varied =
-            angles.into_iter().filter(|angle| matches!(angle, Angle::Parameter { scale, .. } if *scale != 0.0));
-        smallest = varied.map(|angle| libm::sin(radians(angle)).abs()).fold(smallest, f64::min);
+        let radians = point.radians();
+        for angle in circuit.angles(first..circuit.gate_count().min(first + STAGE_GATES))? {
+            match angle {
+                Angle::Parameter { index, scale } if scale != 0.0 => visit(index, radians(angle)),
+                _ => {}
+            }
+        }
     }
-    Ok(smallest)
+    Ok(())
 }

@@ -35,17 +35,19 @@ pub struct Departure {
 /// What becomes of a term that is 0.
 #[derive(Clone, Copy)]
 pub enum Fate<'a> {
-    /// It stays a row. So few are 0 that asking about every new term would cost more, or it may yet ask.
+    /// It stays a row. So few are 0 that asking about every new term would cost more.
     Stays,
     /// It is filed under its fingerprint, which these maps give.
     Filed(&'a KeyMaps),
     /// Nothing is recorded, so it is dropped. So is a term under this size, unless it adds to the value.
     Dropped { fades_under: f64 },
+    /// The same with no cut-off, but it stays if *keep* refuses it.
+    DroppedUnlessHeavy,
 }
 
 impl Fate<'_> {
     pub fn afresh(threshold: Threshold, fades_under: f64) -> Self {
-        if threshold.lets_zeros_ask() { Self::Stays } else { Self::Dropped { fades_under } }
+        if threshold.lets_zeros_ask() { Self::DroppedUnlessHeavy } else { Self::Dropped { fades_under } }
     }
 }
 
@@ -154,7 +156,7 @@ impl Sweep {
         Ok(())
     }
 
-    /// Files some small rows, or finds out which of them must stay since they add to the value.
+    /// Files some small rows, or finds out which of them must stay since they add to the value or are heavy.
     #[inline(never)]
     fn meet_fate(
         &mut self,
@@ -169,12 +171,19 @@ impl Sweep {
         let (mut listed, mut count, mut worths) = ([0u8; BATCH], 0, [0.0; BATCH]);
         for (entry, &is_small) in is_small[..seen.len].iter().enumerate() {
             listed[count % BATCH] = entry as u8;
-            count += usize::from(is_small & (matches!(fate, Fate::Filed(_)) || row::value(row(entry as u8)) != 0.0));
+            count +=
+                usize::from(is_small & (!matches!(fate, Fate::Dropped { .. }) || row::value(row(entry as u8)) != 0.0));
         }
         for entries in listed[..count].chunks(fewer_if_wide(BATCH, words)) {
             self.keys.set_len(entries.len() * words)?;
             for (key, &entry) in self.keys.chunks_exact_mut(words).zip(entries) {
                 key::unpack(&row(entry)[key_at..], key);
+            }
+            if matches!(fate, Fate::DroppedUnlessHeavy) {
+                let is_kept = &mut [true; BATCH][..entries.len()];
+                algebra.keep(&self.keys, is_kept)?;
+                entries.iter().zip(is_kept).for_each(|(&entry, is_kept)| is_small[usize::from(entry)] = *is_kept);
+                continue;
             }
             algebra.worth(&self.keys, &mut worths[..entries.len()])?;
             match fate {

@@ -55,7 +55,7 @@ impl Threshold {
     }
 
     /// For a build whose coefficients are the answer. It has no slopes, and its stages round nothing away. With no
-    /// `min_coefficient`, every term that is not 0 asks, and [sometimes](Self::lets_zeros_ask) the others.
+    /// `min_coefficient`, every term that is not 0 asks, and so does a [heavy one](Self::lets_zeros_ask).
     pub fn afresh(self, circuit: &Circuit, rules: Rules) -> Self {
         let per_unit = circuit.unit().recip();
         let plain = Self { rules, is_afresh: true, per_unit, ..Self::new(self.min_coefficient) };
@@ -103,8 +103,8 @@ impl Threshold {
         !self.is_afresh && self.min_coefficient.is_none_or(|least| least == 0.0 && self.rules.allow_for_rounding())
     }
 
-    /// Afresh, a [heavy term](Self::has_heavy_term) must ask even when it is exactly 0. Rows do not say which terms are
-    /// heavy, so all stay and all ask. The pairs are then those of a recorded build.
+    /// Afresh, a [heavy term](Self::has_heavy_term) must stay and ask even when it is exactly 0. Rows do not say which terms are
+    /// heavy, so *keep* is asked about each that is 0.
     pub fn lets_zeros_ask(self) -> bool {
         self.is_afresh && self.has_heavy_term && self.rules == Rules::Current
     }

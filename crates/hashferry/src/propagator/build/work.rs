@@ -20,6 +20,7 @@ pub struct Bounds {
     /// The terms of a class, and those that a block should come to.
     pub class_terms: u64,
     pub block_terms: usize,
+    pub pairs_per_term: usize,
 }
 
 pub struct Work {
@@ -44,6 +45,7 @@ impl Work {
         sink: &mut Sink<'_>,
     ) -> Result<u64> {
         let most = (bounds.class_terms as usize).max(2 * bounds.block_terms);
+        let most_pairs = most.saturating_mul(bounds.pairs_per_term);
         // The terms that blocks have taken and those that they grew to, from a first guess of four for one.
         let (mut taken, mut grown) = (1, 4);
         let (mut parts, mut largest) = (Vec::new(), 0);
@@ -55,7 +57,7 @@ impl Work {
                 }
             };
             let own = &mut arrivals.taken[places.clone()];
-            if !self.block.run((sink.terms, own), gates, algebra, [own.len() * grown / taken, most])? {
+            if !self.block.run((sink.terms, own), gates, algebra, [own.len() * grown / taken, most, most_pairs])? {
                 match halve(own, places) {
                     Some([first, second]) => parts.extend([second, first]),
                     None => largest = u64::MAX,

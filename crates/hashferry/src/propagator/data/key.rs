@@ -122,24 +122,44 @@ pub type Images = [u64; MAPS];
 /// For a byte of a key, the images of its low nibble and of its high one.
 type ByteImages = [[Images; 16]; 2];
 
+/// Those tables take 8 KiB a word on every rank. So a key of over this many words has them only for its first eight.
+const MOST_TABLED_WORDS: usize = 64;
+const TABLED_OF_WIDE: usize = 8;
+
 /// Maps from keys to words, linear over GF(2).
-pub struct KeyMaps(Buffer<ByteImages>);
+pub struct KeyMaps {
+    tables: Buffer<ByteImages>,
+    /// For each later byte, the images of its bits.
+    columns: Buffer<[Images; 8]>,
+}
+
+#[inline(always)]
+fn add_columns(images: Images, columns: &[Images], bits: u64) -> Images {
+    set_bits(bits).fold(images, |images, bit| xor(images, columns[bit]))
+}
 
 impl KeyMaps {
     /// Maps every key to 0.
     pub fn new(budget: &Budget, words: usize) -> Result<Self> {
-        Buffer::zeroed(budget, 8 * words).map(Self)
+        let tabled = if words <= MOST_TABLED_WORDS { words } else { TABLED_OF_WIDE };
+        Ok(Self { tables: Buffer::zeroed(budget, 8 * tabled)?, columns: Buffer::zeroed(budget, 8 * (words - tabled))? })
     }
 
     /// Makes one map give 0 for every key.
     pub fn clear(&mut self, map: usize) {
-        self.0.as_flattened_mut().as_flattened_mut().iter_mut().for_each(|images| images[map] = 0);
+        for all in [self.tables.as_flattened_mut().as_flattened_mut(), self.columns.as_flattened_mut()] {
+            all.iter_mut().for_each(|images| images[map] = 0);
+        }
     }
 
     /// Adds to one map the images of some bits.
     pub fn add(&mut self, map: usize, columns: impl IntoIterator<Item = (u32, u64)>) {
-        let nibbles = self.0.as_flattened_mut();
+        let nibbles = self.tables.as_flattened_mut();
         for (bit, image) in columns {
+            if let Some(later) = (bit as usize).checked_sub(4 * nibbles.len()) {
+                self.columns.as_flattened_mut()[later][map] ^= image;
+                continue;
+            }
             for (nibble, images) in nibbles[bit as usize / 4].iter_mut().enumerate() {
                 images[map] ^= image & (nibble as u64 >> (bit % 4) & 1).wrapping_neg();
             }
@@ -149,7 +169,7 @@ impl KeyMaps {
     /// Gives the images of packed keys.
     #[inline(always)]
     pub fn of_packed(&self) -> impl Fn(&[u8]) -> Images + Copy {
-        let (tables, words) = (&self.0[..], self.0.len() / 8);
+        let (tables, words) = (&self.tables[..], (self.tables.len() + self.columns.len()) / 8);
         let first_places = present(&[u8::MAX; 8], 0, words);
         #[inline(always)]
         move |packed| {
@@ -165,19 +185,31 @@ impl KeyMaps {
             let mut end = words + own.count_ones() as usize;
             add(own, &packed[words..end], tables);
             let mut first = 8;
-            while first < words {
+            while first < tables.len() / 8 {
                 let (own, start) = (present(packed, first, words), end);
                 end += own.count_ones() as usize;
                 add(own, &packed[start..end], &tables[8 * first..]);
                 first += 8;
             }
-            images
+            if first < words { xor(images, self.of_later_bytes(packed, end, words)) } else { images }
         }
     }
 
-    /// The images of the key that has only one nibble, at this place.
+    /// The images of what a packed key has past the tables. Those bytes begin at `start`.
+    #[inline(never)]
+    fn of_later_bytes(&self, packed: &[u8], start: usize, words: usize) -> Images {
+        let (mut images, mut bytes) = ([0; MAPS], packed[start..].iter());
+        for (first, columns) in (TABLED_OF_WIDE..).step_by(8).zip(self.columns.chunks(64)) {
+            for (place, &byte) in set_bits(present(packed, first, words)).zip(&mut bytes) {
+                images = add_columns(images, &columns[place], byte.into());
+            }
+        }
+        images
+    }
+
+    /// The images of the key that has only one nibble, at a place within the tables.
     pub fn of_nibble(&self, place: usize, nibble: usize) -> Images {
-        self.0.as_flattened()[place][nibble]
+        self.tables.as_flattened()[place][nibble]
     }
 
     /// The images of the key that has these words at these places.
@@ -185,7 +217,10 @@ impl KeyMaps {
     pub fn of_words(&self, words: &[(usize, u64)]) -> Images {
         const LOWEST_BITS: u64 = 0x1111_1111_1111_1111;
         words.iter().fold([0; MAPS], |images, &(word, bits)| {
-            let nibbles = &self.0.as_flattened()[16 * word..][..16];
+            if let Some(later) = word.checked_sub(self.tables.len() / 8) {
+                return add_columns(images, &self.columns.as_flattened()[64 * later..], bits);
+            }
+            let nibbles = &self.tables.as_flattened()[16 * word..][..16];
             let starts = set_bits((bits | bits >> 1 | bits >> 2 | bits >> 3) & LOWEST_BITS);
             starts.fold(images, |images, start| xor(images, nibbles[start / 4 % 16][(bits >> start) as usize % 16]))
         })
@@ -204,7 +239,7 @@ mod tests {
 
         #[test]
         fn a_packed_key_unpacks_and_maps_as_its_bits_do(
-            words in 1..20usize,
+            words in prop_oneof![1..20usize, 60..90usize],
             bits in prop::collection::vec(any::<u32>(), 0..300),
             after in prop::collection::vec(any::<u8>(), 0..9),
         ) {

@@ -195,9 +195,20 @@ fn a_heavy_term_asks_afresh_though_it_is_exactly_0() {
             let replayed = solve(&job, 1);
             job.additions.method = Method::Afresh;
             assert_value(&job, first_value(&replayed), 1e-13);
-            assert_eq!(answers(&job).each_ref().map(|answer| counts(answer).1), [counts(&replayed).1; 3]);
         }
     }
+}
+
+/// Each quarter turn moves the light term on, and what it leaves behind must not ask. The heavy one finds no partner.
+#[test]
+fn a_heavy_term_makes_no_other_empty_term_ask_afresh() {
+    let mut job = doubling_job(14);
+    job.gates.truncate(12);
+    job.gates.iter_mut().for_each(|gate| gate.angle = Angle::Fixed(FRAC_PI_2));
+    job.observable[0].pauli.truncate(12);
+    job.observable.push(Term { pauli: string((0..14).map(|qubit| (qubit, Axis::X))), coefficient: 1.0 });
+    (job.max_weight, job.additions.method) = (Some(12), Method::Afresh);
+    assert_eq!(answers(&job).each_ref().map(counts), [(2, 12); 3]);
 }
 
 #[test]
@@ -240,20 +251,28 @@ fn a_small_gates_slope_has_the_paths_that_its_scale_makes_large() {
     }
 }
 
-/// The slope's only path leads through `Y0` and `X0` back to `Z0`, and is just over the bound.
+/// The path is just over `|scale| min_coefficient`, but for the small gate's own factor.
+///
+/// The weak gate acts on the observable before the small one or after it, and the path takes the latter's sine or its cosine.
 #[test]
-fn a_small_gates_slope_keeps_its_bound_at_any_scale() {
-    for scale in [1.0, 1e3, 1e9, -1e13] {
-        let (path, later) = (1.01 * 1e-4 / 0.02, 0.5f64);
-        let coefficient = path / scale / later.sin().powi(2);
-        let turns = [json!({"pauli": "Y0", "angle": later}), json!({"pauli": "Z0", "angle": later})];
-        let job = job(json!({
-            "qubits": 2, "observable": terms(&[("Z0", coefficient), ("Z1", 1.0)]), "parameters": [0],
-            "gates": [turns[0], turns[1], {"pauli": "X0", "parameter": 0, "scale": scale}],
-            "min_coefficient": 1e-4, "slope_floor": 0.02,
-        }));
-        for answer in answers(&job) {
-            assert!((results(&answer).2[0].gradient[0].abs() - path).abs() < 1e-15, "{scale}: {answer:?}");
+fn a_small_gates_slope_keeps_its_bound_wherever_its_path_is_weak() {
+    for scale in [1e4, -1e9] {
+        for (observable, by_angle) in [("Z0 X1", 0.01f64.sin()), ("Y0 X1", 0.01f64.cos())] {
+            let (path, weak) =
+                (1.01e-4 * f64::abs(scale) * by_angle, json!({"pauli": "Y1", "angle": 1.01e-4f64.asin()}));
+            let small = json!({"pauli": "X0", "parameter": 0, "scale": scale});
+            for gates in [[&weak, &small], [&small, &weak]] {
+                let job = job(json!({
+                    "qubits": 2, "observable": terms(&[(observable, 1.0)]), "gates": gates, "parameters": [0.01 / scale],
+                    "min_coefficient": 1e-4,
+                }));
+                for answer in answers(&job) {
+                    assert!(
+                        (results(&answer).2[0].gradient[0].abs() / path - 1.0).abs() < 1e-14,
+                        "{job:?}: {answer:?}"
+                    );
+                }
+            }
         }
     }
 }

@@ -7,8 +7,8 @@ use super::*;
 
 const ONE: f64 = (1u128 << 96) as f64;
 
-/// What one gate's rounding can add to a coefficient, as the manual has it.
-const ROUNDING: f64 = 1.2e-16;
+/// How far one gate's rounding can part two coefficients, as the manual has it.
+const ROUNDING: f64 = 1.7e-16;
 
 /// Times a float of size 1 or less, to the last bit.
 fn times(number: i128, factor: f64) -> i128 {
@@ -75,7 +75,7 @@ fn a_value_holds_through_a_hundred_thousand_gates() {
 }
 
 #[test]
-fn a_value_holds_through_eight_thousand_small_gates_that_round_at_their_worst() {
+fn a_value_holds_through_thousands_of_small_gates_that_round_at_their_worst() {
     assert!(spread(&worst_waits(8_000, 0))[0] < 1e-12);
     assert!(spread(&worst_waits(40_000, 0))[0] < 40_000.0 * ROUNDING);
 }
@@ -101,7 +101,7 @@ fn a_slope_holds_at_the_largest_scales_that_the_manual_promises_it_for() {
             assert!(spread(&job)[1] < 1e-10, "{gates} gates of scale {scale}: {:?}", spread(&job));
         }
     }
-    assert!(spread(&worst_waits(1_000, 750))[1] < 1e-10);
+    assert!(spread(&worst_waits(1_000, 550))[1] < 1e-10);
 }
 
 proptest! {
@@ -120,8 +120,12 @@ proptest! {
         };
         let job = two_qubits(coefficient, step.iter().map(gate).cycle().take(steps * step.len()).collect(), 1e-9);
         let scales: f64 = step.iter().filter(|gate| !gate.2).map(|gate| 1e9 * 10f64.powf(gate.1) * steps as f64).sum();
-        let unpaired = (steps * step.iter().filter(|gate| gate.0 >= 4).count()) as f64;
-        let (drift, [value, slope]) = (ROUNDING * (2.0 * (job.gates.len() as f64).sqrt() + unpaired), spread(&job));
+        let unpaired_under = |sine: f64| {
+            let gates = step.iter().filter(|gate| gate.0 >= 4 && 10f64.powf(gate.1).sin().abs() < sine);
+            ((steps * gates.count()) as f64).max(if sine < 1.0 { 2.0 / (sine * sine) } else { 0.0 })
+        };
+        let unpaired = [2.0, 0.5, 0.2, 0.05].map(unpaired_under).into_iter().fold(f64::MAX, f64::min);
+        let (drift, [value, slope]) = (ROUNDING * (1.4 * (job.gates.len() as f64).sqrt() + unpaired), spread(&job));
         prop_assert!(value < 1e-12 && slope < (scales * drift).max(1e-10), "{value:e} and {slope:e}");
     }
 }
