@@ -383,9 +383,9 @@ typedef struct hf_region {
     hf_change change;
 } hf_region;
 
-// Runs just before the regions are read: when a commit is made, at the safe point after an `hf_commit`, and from then
-// on while a region is kept. It may fill them in, so state that has to be serialised first costs nothing at the other
-// safe points. What they point to must outlive the callback.
+// Runs just before the regions are read: when a commit is made, a few times a second to price one, at the safe point
+// after an `hf_commit`, and from then on while a region is kept. It may fill them in, so state that has to be
+// serialised first costs nothing at the other safe points. What they point to must outlive the callback.
 typedef int (*hf_prepare)(void *context);
 
 // Takes the whole of a region. `data` is aligned for any type.
@@ -694,8 +694,8 @@ hf_status hf_drop_layers_before(struct hf_world *world, hf_layer layer);
 hf_status hf_drop_layers_from(struct hf_world *world, hf_layer layer);
 
 // Replays a layer: each entry reads `from` at the slot of one end, and adds to `to` at the slot of the other. Both
-// arrays have `slots` values. They may be the same, since all reads come first. Collective, but only ranks that share
-// entries exchange anything.
+// arrays have `slots` values. They may be the same, since all reads come first. Collective, but a rank with no part in
+// the layer waits for nobody.
 hf_status hf_replay(struct hf_world *world,
                     hf_layer layer,
                     hf_direction direction,

@@ -36,9 +36,9 @@ pub struct hf_region {
     pub change: hf_change,
 }
 
-/// Runs just before the regions are read: when a commit is made, at the safe point after an `hf_commit`, and from then
-/// on while a region is kept. It may fill them in, so state that has to be serialised first costs nothing at the other
-/// safe points. What they point to must outlive the callback.
+/// Runs just before the regions are read: when a commit is made, a few times a second to price one, at the safe point
+/// after an `hf_commit`, and from then on while a region is kept. It may fill them in, so state that has to be
+/// serialised first costs nothing at the other safe points. What they point to must outlive the callback.
 pub type hf_prepare = Option<unsafe extern "C" fn(context: *mut c_void) -> c_int>;
 
 impl hf_region {

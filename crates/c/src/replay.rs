@@ -126,8 +126,8 @@ unsafe fn finish_add(state: &mut State, to: *mut c_void, slots: usize) -> Result
 }
 
 /// Replays a layer: each entry reads `from` at the slot of one end, and adds to `to` at the slot of the other. Both
-/// arrays have `slots` values. They may be the same, since all reads come first. Collective, but only ranks that share
-/// entries exchange anything.
+/// arrays have `slots` values. They may be the same, since all reads come first. Collective, but a rank with no part in
+/// the layer waits for nobody.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_replay(
     world: *mut hf_world,
