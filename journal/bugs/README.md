@@ -50,10 +50,12 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [`minimize` converged at saddles and on slopes](W1-minimize-converged-at-saddles-and-on-slopes.md)
 - [A call that failed halfway is committed as done](W2-a-failed-call-is-committed.md)
 - [An exception in a Python step is committed as a finished loop](W2-an-exception-passes-for-a-break.md)
+- [A variable that had been freed showed its first value](W3-a-freed-variable-showed-its-first-value.md)
 - [A value that is read between steps differs after a resume](W3-a-look-between-steps-sees-the-commit.md)
 - [A growing propagation has other bits after a resume](W3-a-recalled-evaluation-keeps-the-terms.md)
 - [Code between steps drops the commit's layers, and replaces its radix](W3-code-between-steps-acts-on-the-commit.md)
 - [Resuming gives a Python variable a new object, and the program keeps the old one](W3-resuming-swaps-a-variables-object.md)
+- [After a resize, a build ran again on other inputs](W4-a-build-ran-again-on-other-inputs.md)
 - [A resize from one process gives its partial sum to every new rank](W4-a-partial-sum-is-copied.md)
 - [After a resize, a column's values belong to other keys](W4-a-radix-shuffles-the-columns.md)
 - [A resize brings dropped layers back, and gives layers other handles](W4-a-resize-makes-other-layers.md)
@@ -116,6 +118,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The launcher aborted under a roomy `ulimit -v`](H8-the-launcher-aborts-under-a-roomy-ulimit-v.md)
 - [The launcher was killed for an answer that `plan` left out](H8-the-launcher-is-killed-for-a-large-answer.md)
 - [The Python driver hung or failed with forks, threads and closed streams](H9-the-driver-hung-with-forks-threads-and-closed-streams.md)
+- [An exception beside a thread that was blocked in a call restarted the job](H9-an-exception-beside-a-blocked-thread-was-a-crash.md)
+- [An accepted change could not pass a journal](H-an-accepted-change-could-not-pass-a-journal.md)
 - [The end of a rank's `with` block hung or crashed](H9-the-end-of-a-ranks-with-block-hung-or-crashed.md)
 - [A folder that others can write was resumed](H10-a-folder-that-others-can-write-was-resumed.md)
 - [A file of points was requeued without end](H-a-file-of-points-is-requeued-without-end.md)
@@ -142,6 +146,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The command did not build with Rust 1.89](B5-the-command-does-not-build-with-rust-1-89.md)
 - [Replays waited for ranks that they did not need](B7-replays-waited-for-ranks-that-they-did-not-need.md)
 - [The first half of a replay waited for a late rank](B7-the-first-half-of-a-replay-waited.md)
+- [SIGTERM to a solver that joined inside MPI made no last commit](B6-sigterm-inside-mpi-made-no-commit.md)
 - [A misuse of `keep` is an error only where a cut falls](B8-a-misuse-of-keep-depends-on-timing.md)
 - [A wrong length for a tape ends the job](B8-a-wrong-length-for-a-tape-ends-the-job.md)
 - [`test-resume` passes a faulty solver, and fails a sound one](B8-test-resume-misjudges-progress.md)
