@@ -279,9 +279,13 @@ impl Commits {
                 Region::Kept => (before.cloned(), vec![(0..old_len, &[][..])]),
                 Region::Given(contents, bytes) => {
                     let old_checksums = before.map_or(&[][..], |stored| &stored.checksums);
-                    let (checksums, pieces) = blocks::compare(old_checksums, old_len as usize, bytes);
+                    let seal = save.seal_of(stream);
+                    let (checksums, pieces) = match before.is_some_and(|stored| stored.holds(seal)) {
+                        true => (old_checksums.to_vec(), vec![(0..old_len, &[][..])]),
+                        false => blocks::compare(old_checksums, old_len as usize, bytes),
+                    };
                     let is_settled = occasion == Occasion::Awaited;
-                    (Some(Stored { contents: contents.clone(), checksums, is_settled, was_read: false }), pieces)
+                    (Some(Stored { contents: contents.clone(), checksums, is_settled, was_read: false, seal }), pieces)
                 }
             };
             regions.set(stream, stored);
@@ -316,4 +320,21 @@ impl Commits {
         self.rest(agent);
         Ok(())
     }
+}
+
+#[test]
+fn a_sealed_array_is_not_read_again() {
+    use crate::memory::Seal;
+    let (mut commits, first, second) = (Commits::new(None), Some(Seal::new()), Some(Seal::new()));
+    // Each cut has other bytes, so it writes them if it reads them.
+    let mut cut = |value: u8, seal| {
+        let bytes = [value; 100];
+        let save = Save::of(|save| _ = save.sealed("plan", &bytes, seal));
+        let (regions, changes) = commits.compare(&save, Occasion::Ordinary);
+        commits.streams.set(changes[0].0, Some(100));
+        commits.regions = regions;
+        changes[0].1.iter().map(|(_, bytes)| bytes.len()).sum::<usize>()
+    };
+    let written = [cut(1, None), cut(2, first), cut(3, first), cut(4, second), cut(5, None), cut(6, None)];
+    assert_eq!(written, [100, 100, 0, 100, 100, 100]);
 }

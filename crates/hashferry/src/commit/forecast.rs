@@ -39,14 +39,17 @@ impl World {
 
     /// `began` is when the solver was asked for its regions, which may take it long.
     pub(super) fn forecast(&mut self, save: &Save<'_>, occasion: Occasion, began: Instant) {
-        let changed_bytes = |(stream, region): &(String, Region<'_>)| {
-            let Region::Given(_, bytes) = region else { return 0 };
-            let old_checksums = self.commits.regions.get(stream).map_or(&[][..], |stored| &stored.checksums);
-            blocks::guess_changed_bytes(old_checksums, self.commits.streams.length(stream) as usize, bytes)
+        let cut_bytes = |(stream, region): &(String, Region<'_>)| {
+            let (Region::Given(_, bytes), stored) = (region, self.commits.regions.get(stream)) else { return 0 };
+            if stored.is_some_and(|stored| stored.holds(save.seal_of(stream))) {
+                return 0;
+            }
+            let old_checksums = stored.map_or(&[][..], |stored| &stored.checksums);
+            let old_len = self.commits.streams.length(stream) as usize;
+            blocks::guess_changed_bytes(old_checksums, old_len, bytes) + bytes.len() / CHECKED_PER_WRITTEN
         };
         let new_layer_bytes = if save.omits_layers { 0 } else { self.arena.unsaved_bytes() };
-        let written_bytes = new_layer_bytes + save.regions.iter().map(changed_bytes).sum::<usize>();
-        let bytes = written_bytes + save.given_bytes() / CHECKED_PER_WRITTEN;
+        let bytes = new_layer_bytes + save.regions.iter().map(cut_bytes).sum::<usize>();
         self.links.agent.iter().for_each(|agent| agent.post.show_cut_bytes(occasion == Occasion::Cheap, bytes as u64));
         let now = Instant::now();
         self.commits.forecasts.0[occasion as usize] = now + FORECAST_INTERVAL.max(RUN_PER_FORECAST * (now - began));

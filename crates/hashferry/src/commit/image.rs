@@ -6,6 +6,7 @@ use super::by_stream::ByStream;
 use super::contents::Contents;
 use crate::hops::Routing;
 use crate::layer::Handles;
+use crate::memory::Seal;
 use crate::round::DirectShifts;
 use crate::wave::Unsent;
 use crate::{Error, Result};
@@ -36,6 +37,15 @@ pub(super) struct Stored {
     pub is_settled: bool,
     #[serde(skip)]
     pub was_read: bool,
+    #[serde(skip)]
+    pub seal: Option<Seal>,
+}
+
+impl Stored {
+    /// Whether it holds the array with this seal.
+    pub fn holds(&self, seal: Option<Seal>) -> bool {
+        seal.is_some() && seal == self.seal
+    }
 }
 
 pub(super) struct WorldImage {
@@ -77,7 +87,7 @@ impl WorldImage {
 /// Without checksums, the region is written whole at the next cut.
 fn untyped((stream, _sample, depends_on_timing): (String, u64, bool)) -> (String, Stored) {
     let is_settled = !depends_on_timing;
-    (stream, Stored { contents: Contents::Untyped, checksums: Vec::new(), is_settled, was_read: false })
+    (stream, Stored { contents: Contents::Untyped, checksums: Vec::new(), is_settled, was_read: false, seal: None })
 }
 
 #[cfg(test)]

@@ -7,12 +7,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use super::contents::Contents;
-use crate::memory::Plain;
+use crate::World;
+use crate::memory::{Plain, Seal};
 
 /// The solver's state, as named regions. A region that a cut does not name is dropped.
 #[derive(Default)]
 pub struct Save<'a> {
     pub(super) regions: Vec<(String, Region<'a>)>,
+    /// By stream.
+    pub(super) seals: Vec<(String, Seal)>,
     pub(super) omits_layers: bool,
     pub(super) error: Option<postcard::Error>,
 }
@@ -55,6 +58,16 @@ impl<'a> Save<'a> {
         self
     }
 
+    /// Like [`rewrite`](Self::rewrite). A cut does not read the array if the last one stored it under the same seal.
+    pub(crate) fn sealed<T: Plain>(&mut self, name: &str, values: &'a [T], seal: Option<Seal>) -> &mut Self {
+        self.seals.extend(seal.map(|seal| (super::region_stream(name), seal)));
+        self.rewrite(name, values)
+    }
+
+    pub(super) fn seal_of(&self, stream: &str) -> Option<Seal> {
+        self.seals.iter().find(|(sealed, _)| sealed == stream).map(|(_, seal)| *seal)
+    }
+
     pub(crate) fn of(save: impl FnOnce(&mut Self)) -> Self {
         let mut regions = Self::default();
         save(&mut regions);
@@ -89,5 +102,14 @@ impl<'a> Save<'a> {
     fn add(&mut self, name: &str, region: Region<'a>) -> &mut Self {
         self.regions.push((super::region_stream(name), region));
         self
+    }
+}
+
+impl World {
+    /// Says that the array with this seal is the region that was just restored, whole.
+    pub(crate) fn seal_restored(&mut self, name: &str, seal: Seal) {
+        if let Some(stored) = self.commits.regions.get_mut(&super::region_stream(name)) {
+            stored.seal = Some(seal);
+        }
     }
 }

@@ -7,9 +7,11 @@ mod pages;
 mod peak;
 mod predict;
 mod process;
+mod seal;
 
 pub use budget::{Budget, Reservation};
 pub use buffer::{Buffer, Plain};
 pub use predict::{Prediction, Sizes, Traffic};
 pub(crate) use predict::{address_bytes, process_bytes};
 pub(crate) use process::library_bytes;
+pub(crate) use seal::Seal;

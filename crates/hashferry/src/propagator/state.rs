@@ -197,7 +197,7 @@ fn restore_phase(world: &mut World, words: usize, progress: &mut Progress, is_af
     } else if let Some(prune) = Prune::restore(world, words)? {
         Phase::Pruning(Box::new(prune))
     } else if world.saved().has("planned stages")? {
-        Phase::Unclaimed(Box::new(Plan::restore(world)?))
+        Phase::Unclaimed(Box::new(Plan::restore_finished(world)?))
     } else {
         Phase::Unbuilt
     })

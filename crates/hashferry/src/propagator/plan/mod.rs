@@ -26,7 +26,10 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use self::block::Blocks;
 pub use self::stages::{LOCAL_EXIT, NO_EXIT, PlannedStage, Stages};
 use super::data::rounding::unit_of;
+use crate::memory::Seal;
 use crate::{Buffer, Result, Save, World};
+
+const BLOCKS: &str = "planned blocks";
 
 /// The visits whose outputs are for one stage. The value counts as a stage after the last, and no output as stage 0.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -62,25 +65,40 @@ pub struct Plan {
     pub worth_unit: f64,
     /// The inputs of stage 0.
     pub seeds: Buffer<f64>,
+    /// Of `bytes`, once the plan is finished.
+    seal: Option<Seal>,
 }
 
 impl Plan {
     pub fn new(world: &World) -> Self {
         let budget = world.budget();
         let (worths, seeds) = (Buffer::new(budget), Buffer::new(budget));
-        Self { stages: Stages::new(budget), bytes: Buffer::new(budget), worths, worth_unit: 1.0, seeds }
+        Self { stages: Stages::new(budget), bytes: Buffer::new(budget), worths, worth_unit: 1.0, seeds, seal: None }
     }
 
     /// All ranks must call it.
     pub fn restore(world: &mut World) -> Result<Self> {
         let mut plan = Self {
             stages: Stages::restore(world)?,
-            bytes: world.restore("planned blocks")?,
+            bytes: world.restore(BLOCKS)?,
             worths: world.restore("planned worths")?,
             worth_unit: 1.0,
             seeds: world.restore("planned seeds")?,
+            seal: None,
         };
         plan.find_worth_unit(world).map(|()| plan)
+    }
+
+    /// The same, for a plan that was finished.
+    pub fn restore_finished(world: &mut World) -> Result<Self> {
+        let plan = Self::restore(world)?.finish();
+        plan.seal.into_iter().for_each(|seal| world.seal_restored(BLOCKS, seal));
+        Ok(plan)
+    }
+
+    /// Its bytes must not change after this, since cuts no longer read them.
+    pub fn finish(self) -> Self {
+        Self { seal: Some(Seal::new()), ..self }
     }
 
     /// All ranks must call it.
@@ -93,7 +111,7 @@ impl Plan {
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         self.stages.save(save);
-        save.append("planned blocks", &self.bytes)
+        save.sealed(BLOCKS, &self.bytes, self.seal)
             .append("planned worths", &self.worths)
             .append("planned seeds", &self.seeds);
     }

@@ -123,7 +123,7 @@ impl Prune {
 
     /// With the most entries that this rank has in one of its rounds.
     pub fn into_plan(self) -> (Plan, u64) {
-        (self.plan, self.position.largest_round)
+        (self.plan.finish(), self.position.largest_round)
     }
 
     /// Prunes the last stage that is left.
