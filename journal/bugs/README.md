@@ -111,6 +111,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A job that committed a new step in every attempt gave up](H6-steps-without-rounds-are-no-progress.md)
 - [The Slurm script did not requeue after a take-over](H6-the-slurm-script-does-not-requeue-after-a-take-over.md)
 - [A resumed propagator made committed builds again](H7-committed-builds-were-made-again.md)
+- [A job that was hit often crawled](H7-a-job-that-was-hit-often-crawled.md)
 - [The launcher kept a descriptor for each agent that had died](H8-a-descriptor-is-kept-for-each-dead-agent.md)
 - [A huge block size aborted the rank](H8-a-huge-block-size-aborted-the-rank.md)
 - [A path that was not UTF-8 hung the launcher](H8-a-path-that-is-not-utf-8-hangs-the-launcher.md)
@@ -144,6 +145,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A take-over filled the disk](B4-a-take-over-filled-the-disk.md)
 - [`plan` asked each host for the mean of their disks](B4-plan-asked-for-the-mean-disk.md)
 - [The command did not build with Rust 1.89](B5-the-command-does-not-build-with-rust-1-89.md)
+- [A sudden long step lost over ten seconds](B6-a-sudden-long-step-lost-over-ten-seconds.md)
+- [The waiver's notice understated the loss](B6-the-waivers-notice-understated-the-loss.md)
 - [Replays waited for ranks that they did not need](B7-replays-waited-for-ranks-that-they-did-not-need.md)
 - [The first half of a replay waited for a late rank](B7-the-first-half-of-a-replay-waited.md)
 - [SIGTERM to a solver that joined inside MPI made no last commit](B6-sigterm-inside-mpi-made-no-commit.md)

@@ -22,10 +22,8 @@ SLOW = {
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",
-    "idle_ranks_pay_for_every_pass_of_a_layer",
     "minimize_no_longer_converges_in_the_memory_that_it_needed",
     "resize_is_refused_at_the_budget_of_a_new_job",
-    "the_waivers_notice_understates_the_loss",
 }
 
 

@@ -78,8 +78,11 @@ pub const FIRST_WAIT: Duration = Duration::from_secs(3);
 /// A cut that the bound does not call for waits until it costs half of that share.
 pub const RUN_PER_EARLY_STALL: u32 = 2 * RUN_PER_STALL;
 
-/// Finished work is committed at a cheap safe point no more often than this.
-pub const LEAST_CHEAP_INTERVAL: Duration = Duration::from_secs(1);
+/// Nobody knows how long the next step will take, so any safe point will do once a cut costs this small a share.
+pub const RUN_PER_TRIFLING_STALL: u32 = 100;
+
+/// Cuts that the bound does not call for come no more often than this.
+pub const LEAST_EARLY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A smaller cut's price is that of the syncs and the messages, and says nothing of what a byte takes.
 pub const LARGE_CUT_BYTES: u64 = 1 << 20;
@@ -206,6 +209,9 @@ pub const RESTART_PASSES: f64 = 3.0;
 
 /// The first cut after a failure comes this soon, and twice as soon after each further one without progress.
 pub const FIRST_CUT_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+/// Attempts that end sooner than this are too short for cuts that go by the leader's clock.
+pub const SHORT_LIFE: Duration = FIRST_CUT_AFTER_FAILURE.saturating_mul(CUTS_PER_FAILURE);
 
 /// Dear cuts come later, but so many still fit in the time for which the last attempt ran.
 pub const CUTS_PER_FAILURE: u32 = 3;

@@ -25,6 +25,7 @@ const COMMITTED: usize = 32;
 const IDLE_NANOS: usize = 40;
 const WAIVED: usize = 48;
 const DEAR: usize = 56;
+const AWAITED: usize = 64;
 
 // A post has two cache lines to itself, since processors fetch them in pairs.
 const POST_BYTES: usize = 128;
@@ -53,6 +54,8 @@ pub struct Order {
     pub cheap_from: u64,
     /// Any safe point from this one on will do.
     pub any_from: u64,
+    /// A rank that has made the cut waits at its next safe point for the commit.
+    pub is_awaited: bool,
 }
 
 /// What a rank is blocked on.
@@ -175,6 +178,7 @@ impl Board {
     pub fn release(&self, order: Order) {
         self.memory.word(CHEAP_FROM).store(order.cheap_from, SeqCst);
         self.memory.word(ANY_FROM).store(order.any_from, SeqCst);
+        self.memory.word(AWAITED).store(order.is_awaited.into(), SeqCst);
         self.memory.word(ORDER_NUMBER).store(order.number, SeqCst);
         self.memory.half_word(HELD).store(0, SeqCst);
         self.wake_ranks();
@@ -269,6 +273,7 @@ impl Post {
             number: self.orders.word(ORDER_NUMBER).load(SeqCst),
             cheap_from: self.orders.word(CHEAP_FROM).load(SeqCst),
             any_from: self.orders.word(ANY_FROM).load(SeqCst),
+            is_awaited: self.orders.word(AWAITED).load(SeqCst) != 0,
         })
     }
 
@@ -361,7 +366,7 @@ mod tests {
         assert_eq!(far.reach(7), Some(Order::default()));
         assert_eq!(board.hold(), 7);
         assert_eq!(near.reach(4), None);
-        let order = Order { number: 1, cheap_from: 8, any_from: 9 };
+        let order = Order { number: 1, cheap_from: 8, any_from: 9, is_awaited: true };
         board.release(order);
         assert_eq!(near.reach(4), Some(order));
         far.show_wait(Wait::Receive(17), 5);

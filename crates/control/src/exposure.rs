@@ -45,7 +45,8 @@ impl Exposure {
         self.note_commit(committed);
         // A cheap safe point may never come, so only an order for any one will do.
         let is_near_a_cut = order.number > obeyed && order.any_from != u64::MAX;
-        self.running == MAX_EXPOSURE && !is_near_a_cut
+        let awaits_commit = order.is_awaited && order.number == obeyed && self.cut.is_some();
+        awaits_commit || (self.running == MAX_EXPOSURE && !is_near_a_cut)
     }
 
     fn note_commit(&mut self, committed: u64) {
@@ -59,7 +60,7 @@ impl Exposure {
 mod tests {
     use super::*;
 
-    const FIRST: Order = Order { number: 1, cheap_from: 5, any_from: 7 };
+    const FIRST: Order = Order { number: 1, cheap_from: 5, any_from: 7, is_awaited: false };
 
     fn seconds(count: f64) -> Duration {
         Duration::from_secs_f64(count)
@@ -90,6 +91,14 @@ mod tests {
         assert!(!exposure.must_wait(0, FIRST, 0));
         exposure.note_cut(7);
         assert!(exposure.must_wait(0, FIRST, 1));
+    }
+
+    #[test]
+    fn an_awaited_order_holds_a_rank_from_its_cut_to_the_commit() {
+        let (mut exposure, order) = (Exposure::default(), Order { is_awaited: true, ..FIRST });
+        assert!(!exposure.must_wait(0, order, 0));
+        exposure.note_cut(7);
+        assert!(exposure.must_wait(0, order, 1) && !exposure.must_wait(7, order, 1));
     }
 
     #[test]

@@ -63,6 +63,8 @@ pub struct Experience {
     pub patience: Option<Duration>,
     /// How soon after a failure the first cut should come. Zero if nothing is known.
     pub respite: Duration,
+    /// The safe points that recent attempts have committed in their first seconds.
+    pub gain: u64,
     pub prices: Prices,
     pub has_committed: bool,
 }

@@ -24,6 +24,7 @@ mod price;
 mod recovery;
 mod steps;
 mod strangers;
+mod strides;
 #[cfg(test)]
 mod tests;
 mod waiver;

@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use hashferry_control::{Forecast, MAX_EXPOSURE};
+use hashferry_control::{Forecast, MAX_EXPOSURE, Order};
 
-use super::message::{Commits, CrewView};
+use super::message::{Commits, CrewView, Experience};
 use super::price::{Price, Prices};
 use super::steps::Steps;
+use super::strides::Strides;
 use super::waiver::Waiver;
 use crate::bounds::{
-    ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT, LEAST_CHEAP_INTERVAL, LONG_STEP,
-    LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL, SAMPLE_CUT_BYTES, STEP_GROWTH, WAIVER_DUE,
-    beat,
+    ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT, LEAST_EARLY_INTERVAL, LONG_STEP,
+    LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL, RUN_PER_TRIFLING_STALL, SAMPLE_CUT_BYTES,
+    SHORT_LIFE, STEP_GROWTH, WAIVER_DUE, beat,
 };
 use crate::{Pace, Progress};
 
@@ -62,6 +63,11 @@ pub struct Pacer {
     /// After a failure, how soon the first cut is due.
     first_interval: Option<Duration>,
     has_failed: bool,
+    strides: Option<Strides>,
+    /// The safe point that the attempt has resumed from, and how many more it has committed in its first seconds.
+    resumed_from: u64,
+    gain: u64,
+    earlier_gain: u64,
     /// A cut has been ordered that was forecast to be large enough for a price. It may have written far less.
     has_sampled: bool,
     waiver: Waiver,
@@ -118,6 +124,10 @@ impl Pacer {
             restored: None,
             first_interval: None,
             has_failed: false,
+            strides: None,
+            resumed_from: 0,
+            gain: 0,
+            earlier_gain: 0,
             has_sampled: false,
             waiver: Waiver::default(),
             was_put_off: false,
@@ -133,6 +143,23 @@ impl Pacer {
         // The leader may not look again for a beat.
         self.first_interval = Some(if 2 * interval < beat(Duration::MAX) { Duration::ZERO } else { interval });
         self.has_failed = fruitless > 0;
+    }
+
+    /// Makes the cuts go by [`Strides`], if the job has failed more than once and its attempts are short or in vain.
+    pub fn brace(&mut self, experience: &Experience, [failures, fruitless]: [u32; 2], resumed_from: u64) {
+        let is_short_lived = experience.respite < FIRST_CUT_AFTER_FAILURE;
+        (self.resumed_from, self.earlier_gain) = (resumed_from, experience.gain);
+        if self.pace == Pace::Timed && (fruitless > 1 || (failures > 1 && fruitless > 0 && is_short_lived)) {
+            self.strides = Some(Strides::new(experience.gain, fruitless));
+            // Steps may have grown, so the clock still orders a cut once the attempt has outlived the last.
+            self.first_interval =
+                Some((CUTS_PER_FAILURE * experience.respite).clamp(FIRST_CUT_AFTER_FAILURE, SHORT_LIFE));
+        }
+    }
+
+    /// What the next attempt should know as [`Experience::gain`]. One poor attempt only halves it.
+    pub fn gain(&self) -> u64 {
+        if self.gain == 0 { self.earlier_gain } else { self.gain.max(self.earlier_gain / 2) }
     }
 
     /// The respite of the next attempt, if this one failed now. Dear cuts are worth hurrying only if faults come often.
@@ -161,7 +188,12 @@ impl Pacer {
     pub fn unbounded_loss(&self, now: Duration) -> Duration {
         let latency = self.latency.max(self.price.latency).max(now - self.cutting_since.unwrap_or(now));
         let interval = latency.max(RUN_PER_STALL * self.price.cost) + STEP_GROWTH * self.steps.longest();
-        (latency + interval).max(now - self.running_since).max(MAX_EXPOSURE)
+        (latency + interval).max(self.at_risk(now)).max(MAX_EXPOSURE)
+    }
+
+    /// What a crash would lose now.
+    pub fn at_risk(&self, now: Duration) -> Duration {
+        now - self.running_since
     }
 
     /// Whether a cut is on its way to a commit.
@@ -228,11 +260,14 @@ impl Pacer {
         let is_due = (age >= interval || is_hurried) && is_affordable(self.price);
         // The first large cut has no price, so it is made while the state is still small.
         let is_sample = !self.prices.is_measured() && !self.has_sampled && would_sample(forecast);
+        let least_age = (RUN_PER_TRIFLING_STALL * self.price.cost).max(RUN_PER_STALL * self.forced_latency);
+        let is_trifle = forecast.any_cut_bytes.is_some() && age >= least_age.max(LEAST_EARLY_INTERVAL);
+        let is_due = is_due || (is_trifle && is_affordable(self.price));
         let any = is_due || is_worth_any_cost || ((forecast.is_near_budget || is_sample) && is_slight(self.price));
         let any = any && !lacks_disk(crews);
         let cheap_price = self.cheap_price(forecast);
         let is_near = age >= interval / if self.was_forced { 4 } else { 2 } && is_affordable(cheap_price);
-        let is_early = forecast.cheap_cut_bytes.is_some() && age >= LEAST_CHEAP_INTERVAL && is_slight(cheap_price);
+        let is_early = forecast.cheap_cut_bytes.is_some() && age >= LEAST_EARLY_INTERVAL && is_slight(cheap_price);
         (any, any || is_near || is_early)
     }
 
@@ -253,19 +288,32 @@ impl Pacer {
         let wants_any = (is_urgent && !self.has_caught_up()) || is_awaited || is_any_due;
         let wants_cheap = wants_any || is_cheap_due;
 
+        // With a second cut, the strides of later attempts grow however slow commits are.
+        let is_young = commits.order.number < 2 || now - self.began < SHORT_LIFE;
+        let strides = self.strides.as_ref().filter(|_| is_young && !self.is_cutting() && !lacks_disk(crews));
+        let goal = strides.map(|strides| self.resumed_from + strides.goal(self.gain));
+        let is_far_off = self.strides.as_ref().is_some_and(|strides| strides.is_ordered);
+
         let order = &mut commits.order;
         let is_obeyed = commits.committed.map_or(0, |point| point.obeyed) == order.number;
-        let can_order = wants_cheap && is_obeyed;
-        let can_escalate = wants_any && order.any_from == u64::MAX;
+        let can_order = (wants_cheap || goal.is_some()) && is_obeyed;
+        let can_escalate = wants_any && (order.any_from == u64::MAX || (is_far_off && !is_obeyed));
         if commits.turn.is_multiple_of(2) {
             commits.turn += u64::from(can_order || can_escalate);
         } else if crews.iter().all(|crew| crew.held.0 == commits.turn) {
             let next = crews.iter().map(|crew| crew.held.1).max().unwrap_or(0) + 1;
             if can_order {
-                (order.number, order.cheap_from, order.any_from) = (order.number + 1, next, u64::MAX);
+                let number = order.number + 1;
+                *order = match goal.map(|goal| goal.max(next)) {
+                    Some(from) => Order { number, cheap_from: from, any_from: from, is_awaited: true },
+                    None => Order { number, cheap_from: next, any_from: u64::MAX, is_awaited: false },
+                };
+            }
+            if let Some(strides) = &mut self.strides {
+                strides.is_ordered = order.is_awaited && !wants_any && (can_order || strides.is_ordered);
             }
             if wants_any {
-                order.any_from = order.any_from.min(next);
+                (order.cheap_from, order.any_from) = (order.cheap_from.min(next), order.any_from.min(next));
                 self.has_sampled |= would_sample(forecast(crews));
             }
             self.urgent_from = self.urgent_from.or(is_urgent.then_some(next));
@@ -297,10 +345,17 @@ impl Pacer {
 
     fn note_commit(&mut self, commits: &mut Commits, crews: &[&CrewView], now: Duration) {
         commits.held_time = self.held.total;
+        if commits.order.is_awaited || (self.pace == Pace::Timed && now - self.began < SHORT_LIFE) {
+            self.gain = self.committed.saturating_sub(self.resumed_from);
+        }
         self.safe_since = self.cutting_since.take().unwrap_or(now);
         let ran_until = (self.running_since + MAX_EXPOSURE).clamp(self.safe_since, now);
         self.running_since = self.safe_since + if commits.is_waived { Duration::ZERO } else { now - ran_until };
         (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));
+        if commits.order.is_awaited && !commits.is_waived {
+            // The ranks have done little since the cut.
+            self.safe_since = now;
+        }
         self.was_forced = self.committed >= commits.order.any_from;
         if self.was_forced {
             self.forced_latency = self.latency;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hashferry_control::{Exposure, Forecast};
 
-use super::message::{Commits, CrewView, HeldBack};
+use super::message::{Commits, CrewView, Experience, HeldBack};
 use super::pace::Pacer;
 use crate::Pace;
 use crate::store::Point;
@@ -140,7 +140,10 @@ fn a_state_that_grows_fast_is_priced_before_it_is_dear() {
 #[test]
 fn cuts_that_cost_just_under_a_tenth_bring_no_waiver() {
     let run = undisturbed(&[&[step(2, MB); 20][..], &[step(2, 140 * MB); 180]].concat());
-    assert!(!run.was_waived && run.most_at_risk <= 100 && run.cuts.len() <= 6, "{run:?}");
+    assert!(
+        !run.was_waived && run.most_at_risk <= 100 && run.cuts.iter().filter(|cut| **cut >= 20).count() <= 6,
+        "{run:?}"
+    );
 }
 
 #[test]
@@ -151,6 +154,38 @@ fn steps_that_triple_do_not_carry_a_cut_past_the_bound() {
         let run = undisturbed(&steps);
         assert!(run.most_at_risk <= 100 && !run.was_waived, "{short_steps}: {run:?}");
     }
+}
+
+#[test]
+fn steps_that_suddenly_take_nine_seconds_lose_about_ten() {
+    for short_steps in 20..100 {
+        let run = undisturbed(&[vec![step(1, MB); short_steps], vec![step(90, MB); 3]].concat());
+        assert!(run.most_at_risk <= 102 && !run.was_waived && run.lost_tenths <= 2, "{short_steps}: {run:?}");
+    }
+}
+
+#[test]
+#[should_panic = "at risk"]
+fn known_issue_a_large_state_loses_about_ten_seconds_when_steps_suddenly_grow() {
+    for short_steps in 20..100 {
+        let run = undisturbed(&[vec![step(1, 40 * MB); short_steps], vec![step(90, 40 * MB); 3]].concat());
+        assert!(run.most_at_risk <= 110, "{} tenths were at risk", run.most_at_risk);
+    }
+}
+
+#[test]
+fn a_job_that_is_hit_often_cuts_where_the_last_attempt_got_and_then_doubles_that() {
+    let cuts = |gain, fruitless, steps: &[Step]| {
+        let (mut pacer, experience) =
+            (Pacer::new(Pace::Timed, Duration::ZERO), Experience { gain, ..Experience::default() });
+        pacer.hurry(fruitless, experience.respite);
+        pacer.brace(&experience, [5, fruitless], 0);
+        run(pacer, steps, false).cuts
+    };
+    assert_eq!([1, 2].map(|fruitless| cuts(8, fruitless, &[step(1, MB); 30])[..2].to_vec()), [[7, 15], [1, 3]]);
+    assert!(cuts(1000, 3, &[step(1, MB); 30])[0] <= 1);
+    // Steps that have grown do not put the cut off.
+    assert_eq!(cuts(1000, 1, &[step(4, MB); 20])[0], 2);
 }
 
 #[test]
@@ -186,7 +221,7 @@ fn cuts_after_a_failure_are_spaced_by_the_running_time_and_not_by_the_restoring(
 
 #[test]
 fn a_large_state_that_hardly_changes_is_sampled_once() {
-    let run = undisturbed(&[Step { checked_bytes: 10 * MB, ..step(1, 1000) }; 80]);
+    let run = undisturbed(&[Step { checked_bytes: 200 * MB, ..step(1, 1000) }; 80]);
     assert_eq!(run.cuts.len(), 1, "{run:?}");
 }
 

@@ -350,8 +350,20 @@ fn ranks_do_not_wait_for_a_disk_that_would_cost_a_tenth_of_the_run() {
         world.wait(millis(45_000)).unwrap();
         assert_eq!((safe_points_passed(&world), world.reported_safe_point()), (vec![LAST_SAFE_POINT; 6], 0));
         assert_eq!(world.succeed(None).restarts, 0);
-        let is_notice = |(_, listener, event): &&(_, u16, Event)| *listener == 1 && matches!(event, Event::Notice(_));
-        assert!(world.events.iter().filter(is_notice).count() == 1 && world.was_told("a crash may lose"), "{seed}");
+        let notices: Vec<_> = (world.events.iter())
+            .filter_map(|(now, listener, event)| match event {
+                Event::Notice(notice) if *listener == 1 => Some((*now, notice)),
+                _ => None,
+            })
+            .collect();
+        assert!(notices.iter().filter(|(_, notice)| notice.starts_with("commits are slow")).count() == 1, "{seed}");
+        // Nothing is committed until the disk wakes, so each figure must hold until the next notice or until then.
+        let ends = notices.iter().skip(1).map(|(now, _)| *now).chain([millis(60_000)]);
+        for ((_, notice), until) in notices.iter().zip(ends) {
+            let seconds =
+                notice.split("a crash may lose ").nth(1).and_then(|rest| rest.split(' ').next()?.parse().ok());
+            assert!(notices.len() <= 5 && Duration::from_secs(seconds.unwrap()) >= until, "{seed}: {notices:?}");
+        }
     }
 }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use super::stop::Stop;
 use super::summary;
 use super::survey::{self, Judgement};
-use crate::bounds::stop_patience;
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES};
+use crate::bounds::{beat, stop_patience};
 use crate::protocol::Config;
 use crate::protocol::blame::{self, Diagnosis, Finding, Scene};
 use crate::protocol::layout::Layout;
@@ -66,6 +66,8 @@ pub struct Attempt {
     has_newcomers: bool,
     diagnosis: Diagnosis,
     pacer: Pacer,
+    /// The most that a notice has said that a crash may lose.
+    announced_loss: Option<Duration>,
     /// Since when a machine that is not a member has been back.
     returned: Option<Duration>,
     stop: Stop,
@@ -76,6 +78,7 @@ impl Attempt {
         Self {
             layout: Layout::new(&config, members.iter().map(|member| member.machine).collect()),
             pacer: Pacer::new(config.pace, now),
+            announced_loss: None,
             diagnosis: Diagnosis::new(now),
             began: now,
             fingerprint: [0; 32],
@@ -292,7 +295,13 @@ impl Attempt {
                 (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
                 (self.pacer.prices, directive.refused_request) = (directive.experience.prices, None);
                 if self.is_restart {
-                    self.pacer.hurry(directive.failures_in_a_row().max(self.fruitless), directive.experience.respite);
+                    let fruitless = directive.failures_in_a_row().max(self.fruitless);
+                    self.pacer.hurry(fruitless, directive.experience.respite);
+                    self.pacer.brace(&directive.experience, [restarts, fruitless], self.resumed_from_safe_point);
+                }
+                if self.config.pace == Pace::Timed {
+                    // The attempt may end before the first beat.
+                    directive.experience.respite = self.pacer.respite(now);
                 }
                 Phase::Run
             }
@@ -401,6 +410,7 @@ impl Attempt {
         }
         self.pacer.note_fault(directive.waiting.is_some(), now);
         self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
+        directive.experience.gain = self.pacer.gain();
         if is_beat {
             directive.commits.idle_time = self.pacer.idle_time();
             (directive.experience.respite, directive.experience.prices) = (self.pacer.respite(now), self.pacer.prices);
@@ -423,26 +433,28 @@ impl Attempt {
         })
     }
 
-    /// Says each reason once.
-    fn explain_waiver(&self, works: &Works<'_>, notices: &mut Vec<String>, now: Duration) {
+    /// Says each reason once, and gives a new figure before the work at risk passes the last.
+    fn explain_waiver(&mut self, works: &Works<'_>, notices: &mut Vec<String>, now: Duration) {
         const SLOW: &str = "commits are slow, and keeping up with them would cost over a tenth of the run";
         const FULL: &str = "there is too little disk to save the build as it goes";
-        let full = works.iter().find(|(_, work)| work.crew.lacks_disk);
-        if notices.iter().any(|notice| notice.starts_with(if full.is_some() { FULL } else { SLOW })) {
+        if let Some((report, _)) = works.iter().find(|(_, work)| work.crew.lacks_disk) {
+            if !notices.iter().any(|notice| notice.starts_with(FULL)) {
+                let folder = self.config.name_folder(report.from.machine);
+                notices.push(format!("{FULL} in {folder}; a crash loses what was built since the last commit"));
+            }
             return;
         }
-        notices.push(match full {
-            Some((report, _)) => {
-                format!(
-                    "{FULL} in {}; a crash loses what was built since the last commit",
-                    self.config.name_folder(report.from.machine)
-                )
+        let (loss, soon_at_risk) = (self.pacer.unbounded_loss(now), self.pacer.at_risk(now) + 2 * beat(Duration::MAX));
+        let (loss, why) = match self.announced_loss {
+            None => (loss.max(soon_at_risk), format!("{SLOW}; while that lasts,")),
+            Some(announced) if soon_at_risk > announced => {
+                (loss.max(2 * announced), "the next commit is later still, so".into())
             }
-            None => {
-                let seconds = self.pacer.unbounded_loss(now).as_secs_f64().ceil();
-                format!("{SLOW}; while that lasts, a crash may lose {seconds} s of work or more")
-            }
-        });
+            Some(_) => return,
+        };
+        let seconds = loss.as_secs_f64().ceil();
+        self.announced_loss = Some(Duration::from_secs_f64(seconds));
+        notices.push(format!("{why} a crash may lose {seconds} s of work or more"));
     }
 
     /// A cut is proposed once it is durable on every member, and committed once its record is.

@@ -14,6 +14,7 @@ mod networks;
 mod pauses;
 mod resumed_builds;
 mod schedules;
+mod short_lives;
 mod solvers;
 mod spreads;
 mod stalls;
