@@ -142,6 +142,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Wide records flooded their owner](B1-wide-records-flooded-their-owner.md)
 - [A later line, or a later point of its own, stopped a committed job for memory](B2-a-later-line-stopped-a-committed-job.md)
 - [Quiet ranks paid for every spread, and the figures hid it](B3-quiet-ranks-paid-for-spreads.md)
+- [The worst rank of a `pauli` job stopped falling with P](B3-the-worst-rank-stopped-falling.md)
 - [A take-over filled the disk](B4-a-take-over-filled-the-disk.md)
 - [`plan` asked each host for the mean of their disks](B4-plan-asked-for-the-mean-disk.md)
 - [The command did not build with Rust 1.89](B5-the-command-does-not-build-with-rust-1-89.md)
@@ -175,3 +176,4 @@ the [known issues](../../README.md#known-issues) list all of those.
 ## Seen once, or only in the code
 
 - [Combining records that share an owner hash takes quadratic time](N3-combining-one-hash-is-quadratic.md)
+- [A test's kill came after the phase that it was meant for](N5-a-kill-came-after-its-phase.md)
