@@ -14,8 +14,8 @@ A journal holds what arrived in each round since the last image, and fits only a
 If any host has `--accept-changes`, the rounds of an earlier launch's journal run again from its image, between the ranks, and the log names them. The
 error names that remedy.
 
-Padding in C still stops the resume that meets it. The library gets only bytes, so it cannot tell padding from a field that differs, and to ignore
-the difference would give a solver that is not repeatable a mixed state. [C++ and Python](W10-gaps-between-fields-are-hashed.md) know their types.
+Padding in C or C++ still stops the resume that meets it. The library gets only bytes, so it cannot tell padding from a field that differs, and to ignore
+the difference would give a solver that is not repeatable a mixed state. [Zeroing it](W10-gaps-between-fields-are-hashed.md) works in Python, and failed in C++.
 
 ## What it cost
 The change applies from the image on, which is up to 5 s of work before the last commit. That was already so for a change that altered nothing sent.

@@ -12,12 +12,15 @@ Rows are hashed, compared and sent as bytes, gaps included.
 
 ## The fix
 In Python, rows with gaps are copied with zeros there, for `mixing_hash`, rounds and replies. So are the unused bytes of a
-`longdouble`, which the first fix missed. The C++ header does the same for structs, with GCC's
-`__builtin_clear_padding`. In C, and with a compiler that lacks that, the library gets only bytes, and a byte of padding looks like one of a
-field. There it stays the solver's duty.
+`longdouble`, which the first fix missed.
+
+## What failed
+In C the library gets only bytes, and a byte of padding looks like one of a field. The C++ header knows the type, and was made to send a copy that GCC's
+`__builtin_clear_padding` had masked. A model that tested this found that g++ 12.2 clears data too, in a struct with a long array of padded structs: a sum was
+21 for 24. The copy also lay outside the budget. It was taken out again, and C++ has no other way to find padding. So in both it stays the solver's duty.
 
 ## What it cost
-A copy, for such types only.
+A copy, for such dtypes only.
 
 ## The tests
-`test_gaps_between_fields_are_neither_hashed_nor_sent`, and `the_padding_of_a_struct_is_neither_hashed_nor_sent`.
+`test_gaps_between_fields_are_neither_hashed_nor_sent`, and `known_issue_the_padding_of_a_struct_is_sent`, which is expected to fail.

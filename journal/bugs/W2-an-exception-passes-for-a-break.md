@@ -19,7 +19,7 @@ leaves in good order, and commits nothing.
 A traceback, or a wrapper that has a name, such as a `zip`, can keep a loop alive, and then nothing is dropped. So each step notes which frames asked
 for it, and a section that would be nested in the step looks where they now stand. It is refused if their `for` has been left, which the
 function's bytecode shows: the place can be reached without entering the loop's body. With no `for`, as in `list(map(...))`, it is refused while
-a newer exception that has reached that function is being handled.
+a newer exception is being handled by a `try` that lies around the call which asked. At first any handler counted, which refused a `once` in a handler within a step.
 
 ## What it cost
 Programs that leave such a hidden loop early must call `stop()`, also after a `break` from a named wrapper. Each step makes one more Python call. The test of an outer loop that ends an inner one used `next`. It

@@ -1,7 +1,8 @@
 """Lists the modules that a rank loads, so that its agent can refuse to resume with changed ones.
 
 The list is a file with no path, which the agent finds among the rank's descriptors. Each entry is a name that does not
-depend on the host, a path, and the file's size and times as it is loaded, each ended by a zero byte.
+depend on the host, a path, and the file's size, times and perhaps digest as it is loaded, each ended by a zero
+byte.
 """
 
 import contextlib
@@ -11,7 +12,11 @@ import re
 import sys
 import tempfile
 
+from hashferry._native import digest
+
 _LIST_NAME = "hashferry-modules"
+# Every rank hashes the files that it loads up to this size, but for those of installed packages.
+_MOST_HASHED_BYTES = 1 << 20
 _OWN_FOLDER = os.path.dirname(os.path.abspath(__file__)) + os.sep
 
 
@@ -43,7 +48,11 @@ def _entry(file: str, standard_library: str, paths: dict[str, str]) -> bytes:
 
 def _stamped(name: str, path: str) -> bytes:
     stamp = os.stat(path)
-    return os.fsencode(f"{name}\0{path}\0{stamp.st_size} {stamp.st_mtime_ns} {stamp.st_ctime_ns}\0")
+    numbers = [stamp.st_size, stamp.st_mtime_ns, stamp.st_ctime_ns]
+    if stamp.st_size <= _MOST_HASHED_BYTES and "-packages" + os.sep not in path and os.path.isfile(path):
+        with open(path, "rb") as file:
+            numbers.append(digest([file.read()]))
+    return os.fsencode(f"{name}\0{path}\0{' '.join(map(str, numbers))}\0")
 
 
 @functools.cache

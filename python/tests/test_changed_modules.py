@@ -64,6 +64,14 @@ def test_a_module_that_is_edited_between_its_import_and_the_join_is_refused(tmp_
     assert launch(processes=1).stdout == "6\n"
 
 
+def test_a_module_that_is_only_written_again_before_the_join_blocks_nothing(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(SOLVER.replace("early\n", "early\nopen('early.py', 'w').write('FACTOR = 2')\n", 1))
+    Path("early.py").write_text("FACTOR = 2")
+    Path("late.py").write_text("FACTOR = 3")
+    assert [launch(processes=1).stdout for _ in range(2)] == ["6\n"] * 2
+
+
 def test_a_module_that_the_job_generates_blocks_nothing(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     generate = "import os, time\ntime.sleep(0.02)\nopen('early.py', 'w').write(f'FACTOR = 2 # {os.getpid()}')\n"

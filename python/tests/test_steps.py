@@ -274,3 +274,18 @@ def test_a_step_of_a_wrapped_loop_may_hold_sections_anywhere(wrap) -> None:
         results = evaluations(world)
         next(results)
         assert len(list(results)) == 1
+
+
+def test_a_loop_that_next_drives_tells_a_handler_within_its_step_from_one_around_it() -> None:
+    with pytest.raises(hashferry.UsageError, match="half done"), hashferry.join("by hand") as world:
+        steps, caught = world.steps(5), []
+        try:
+            while (step := next(steps, None)) is not None:
+                try:
+                    raise KeyError
+                except KeyError:
+                    caught.append(world.once(lambda: 1))
+                assert step < 2
+        finally:
+            assert caught == [1, 1, 1]
+            world.checkpoint()

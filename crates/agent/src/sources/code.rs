@@ -47,7 +47,7 @@ pub type CodeFiles = BTreeMap<OsString, CodeFile>;
 #[derive(Clone, Debug, PartialEq)]
 pub struct LoadedPath {
     path: PathBuf,
-    /// For a module, its size and times when it was imported.
+    /// For a module, its size, its times and perhaps its fingerprint when it was imported.
     stamp: Vec<u8>,
 }
 
@@ -59,7 +59,14 @@ impl LoadedPath {
     /// What the rank runs, if that is the user's and has been edited since its import.
     fn bygone_content(&self, since: SystemTime) -> Option<Content> {
         let now = Stamp::of(&self.path)?;
-        now.as_listed(&self.stamp).filter(|then| !then.is_same_data(now) && !then.is_after(since)).map(Content::bygone)
+        let then = now.as_listed(&self.stamp).filter(|then| !then.is_same_data(now) && !then.is_after(since))?;
+        (self.has_same_bytes(then) != Some(true)).then(|| Content::bygone(then))
+    }
+
+    /// Whether it was only written again, if the rank has listed a digest.
+    fn has_same_bytes(&self, then: Stamp) -> Option<bool> {
+        let listed: u64 = std::str::from_utf8(&self.stamp).ok()?.split(' ').nth(3)?.parse().ok()?;
+        Content::read(&self.path, &mut { then.bytes }).map(|now| now.fingerprint() == listed)
     }
 }
 

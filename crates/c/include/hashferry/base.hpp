@@ -3,12 +3,10 @@
 #ifndef HASHFERRY_BASE_HPP
 #define HASHFERRY_BASE_HPP
 
-#include <algorithm>
 #include <array>
 #include <complex>
 #include <exception>
 #include <memory>
-#include <new>
 #include <ranges>
 #include <span>
 #include <stdexcept>
@@ -87,39 +85,6 @@ const char* type_name() {
     else return typeid(T).name();
 }
 
-// The bytes of a T, with ones wherever it holds data. It is empty if T has no padding, or the compiler cannot tell.
-template <class T>
-std::vector<unsigned char> data_mask() {
-#if __has_builtin(__builtin_clear_padding)
-    struct alignas(T) Room {
-        unsigned char bytes[sizeof(T)];
-    };
-    const auto room = std::make_unique<Room>();
-    std::ranges::fill(room->bytes, 0xFF);
-    __builtin_clear_padding(std::launder(reinterpret_cast<std::remove_cv_t<T>*>(room->bytes)));
-    if (std::ranges::count(room->bytes, 0xFF) < std::ssize(room->bytes)) return {room->bytes, room->bytes + sizeof(T)};
-#endif
-    return {};
-}
-
-// The bytes of some T. If it has padding, they are a copy with zeros there, so that equal values have equal bytes.
-template <class T>
-class WithoutPadding {
-public:
-    WithoutPadding(const void* data, size_t bytes) : data_(data) {
-        static const std::vector<unsigned char> mask = data_mask<T>();
-        if (mask.empty() || bytes == 0) return;
-        copy_.assign(static_cast<const unsigned char*>(data), static_cast<const unsigned char*>(data) + bytes);
-        for (size_t at = 0; at < bytes; at++) copy_[at] &= mask[at % sizeof(T)];
-    }
-
-    const void* data() const noexcept { return copy_.empty() ? data_ : copy_.data(); }
-
-private:
-    const void* data_;
-    std::vector<unsigned char> copy_;
-};
-
 template <auto Free>
 struct Freeing {
     void operator()(auto* handle) const noexcept { Free(handle); }
@@ -194,8 +159,7 @@ concept NumberRange = PlainRange<R> && Number<detail::Element<R>>;
 template <PlainRange R>
 uint32_t mixing_hash(const R& key) {
     const auto bytes = std::as_bytes(std::span(key));
-    const detail::WithoutPadding<detail::Element<R>> plain(bytes.data(), bytes.size());
-    return bytes.empty() ? hf_mixing_hash("", 0) : hf_mixing_hash(plain.data(), bytes.size());
+    return bytes.empty() ? hf_mixing_hash("", 0) : hf_mixing_hash(bytes.data(), bytes.size());
 }
 
 inline uint32_t mixing_hash(uint64_t key) { return hf_mixing_hash(&key, sizeof key); }

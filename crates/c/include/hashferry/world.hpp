@@ -237,9 +237,7 @@ private:
     }
 
     template <class T>
-    Route round(Records<T>& records, auto& receive, auto&& call) {
-        const detail::WithoutPadding<T> plain(records.raw.data, records.raw.count * records.raw.width);
-        records.raw.data = plain.data();
+    Route round(const Records<T>& records, auto& receive, auto&& call) {
         check(hf_name_type(get(), detail::type_name<T>()));
         hf_route* route = nullptr;
         detail::with_callback<size_t, const void*, const uint32_t*>(
@@ -260,9 +258,8 @@ private:
     std::vector<detail::Element<R>> follow(auto call, const Route& route, const R& values, size_t count) {
         using L = detail::Layout<detail::Element<R>>;
         std::vector<detail::Element<R>> moved(count);
-        const detail::WithoutPadding<detail::Element<R>> plain(std::data(values), std::span(values).size_bytes());
         if constexpr (!L::is_number) check(hf_name_type(get(), detail::type_name<detail::Element<R>>()));
-        check(call(get(), route.get(), L::type, L::width, plain.data(), std::size(values), moved.data(), count));
+        check(call(get(), route.get(), L::type, L::width, std::data(values), std::size(values), moved.data(), count));
         return moved;
     }
 
