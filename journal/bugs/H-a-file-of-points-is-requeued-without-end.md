@@ -19,13 +19,17 @@ The launcher appends each answer to `DIR/answers`, under a checksum that covers 
 names its build, so an answer can fit no other line. The same command prints the kept answers and asks the ranks for the rest, and
 the file goes once every line has its reply. Damage, or an edit of the points, costs the answers from that place on.
 
+Testers found three gaps. A job with no gradient commits only 64 KiB of answers after each step, so its points are now kept too; the
+last one is evaluated again if it has an operator to write. Lines that were refused for memory could take up every allocation, so a refusal
+is kept until the budget grows. And an empty file of that name, as a shell makes for the job's own output, was taken for ours and removed.
+
 Where the answers cannot be kept, the stop says up to which line the points have their replies, and the script gives up once two
 allocations have ended so.
 
 ## What it cost
 
 40 bytes on the disk beside each answer, and a sync every 2 s. The file stops growing where it would crowd the commits. It has no
-second copy. A line that was refused for memory is tried again in each launch. Points from a pipe are not kept, since a driver has its replies.
+second copy. Points from a pipe are not kept, since a driver has its replies.
 
 Keeping the answers in the ranks' log would have given them a second copy, but a job's memory would grow with its file of points.
 

@@ -19,11 +19,15 @@ never see a provisional cut, so nothing that decides what is lost has changed.
 
 One rule, `World::spares_old_commit`, says which cuts are provisional: those of a trial, and those of a first propagation. A commit that a solver asks for by name never is.
 
+A tester of that fix found the first fault again, one launch later: a finished build that came back from a provisional commit counted as something new before it had been judged, so the
+same refused command, given twice, replaced the old commit. `python/tests/test_resizing.py` has that case.
+
 **Cost.** Until the job is known to fit, the disk holds the old commit beside the new cuts, and a resume checks both. Each such cut writes and renames a file, where a record
 is one write. No stored format has changed.
 
 **Tests.** In `crates/cli/tests/end_to_end/growing.rs`, `a_resize_that_does_not_fit_leaves_the_old_commit_as_it_was`, for replayed, checked and afresh jobs, and
 `a_resized_job_goes_on_from_what_it_saved_before_it_was_known_to_fit`, which also loses a machine's folder and then gives the resize up.
+`crates/agent/src/simulation/resizes.rs` does the same with power cuts, on 48 seeds.
 
 **Weighed and dropped.** Counting the job in a folder of its own builds twice, takes two launches in turn on all hosts, and does nothing for own propagators. Recording
 the trial's cuts and going back to the old commit on a refusal would have undone recorded commits, which the rules for returning machines take for another history.

@@ -61,6 +61,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A resize brings dropped layers back, and gives layers other handles](W4-a-resize-makes-other-layers.md)
 - [`continue_from(0)` skipped the manual's loop](W5-continue-from-0-skipped-the-manuals-loop.md)
 - [The meaning of a `grow` line was guessed](W5-the-meaning-of-a-grow-line-was-guessed.md)
+- [A file that was run again took a refused step for an overflow](W-a-rerun-file-took-a-refused-step-for-an-overflow.md)
 - [Whether `gates` begin with a preparation was guessed](W6-a-preparation-among-the-gates-was-guessed.md)
 - [A `DOCIHamiltonian` lost most of its terms](W7-a-doci-hamiltonian-lost-most-of-its-terms.md)
 - [A gate that a nested include defines was replaced](W7-a-gate-in-a-nested-include-was-replaced.md)
@@ -143,6 +144,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A later line, or a later point of its own, stopped a committed job for memory](B2-a-later-line-stopped-a-committed-job.md)
 - [Quiet ranks paid for every spread, and the figures hid it](B3-quiet-ranks-paid-for-spreads.md)
 - [The worst rank of a `pauli` job stopped falling with P](B3-the-worst-rank-stopped-falling.md)
+- [An accepted job filled the disk that `plan` asked for](B4-an-accepted-job-filled-its-disk.md)
 - [A take-over filled the disk](B4-a-take-over-filled-the-disk.md)
 - [`plan` asked each host for the mean of their disks](B4-plan-asked-for-the-mean-disk.md)
 - [The command did not build with Rust 1.89](B5-the-command-does-not-build-with-rust-1-89.md)
@@ -159,6 +161,9 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A rank under `timeout` outlived its launcher](B9-a-rank-under-timeout-outlives-its-launcher.md)
 - [Another job's calls ended a new launch](B9-another-jobs-calls-end-a-new-launch.md)
 - [Other hosts' names kept a host out of its job](B9-other-hosts-names-keep-a-host-out.md)
+- [A build is not saved on a small disk](B6-a-build-is-not-saved-on-a-small-disk.md)
+- [An upgraded folder was admitted on a new job's count](B-an-upgraded-folder-was-admitted-on-a-new-jobs-count.md)
+- [A resize needed more memory than a new job](B10-a-resize-needed-more-memory-than-a-new-job.md)
 - [A refusal advised what cannot work](B10-a-refusal-advised-what-cannot-work.md)
 - [`status` told of the wrong commit](B11-status-told-of-the-wrong-commit.md)
 - [A reset on the disk was blamed on the solver](B12-a-reset-on-the-disk-is-blamed-on-the-solver.md)

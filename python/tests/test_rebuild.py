@@ -122,6 +122,8 @@ def test_a_build_that_outgrows_the_budget_raises_and_leaves_the_job_and_its_fold
                 small.rebuild([np.pi / 4])
             assert (small.terms, small.parameters.tolist(), small([0.0])[0]) == (1, [0], 1)
         assert small.summary["restarts"] == 0
+    with pytest.raises(hashferry.BudgetError), PauliJob(job, 1, memory="8MiB") as small:
+        small.rebuild([np.pi / 4])
 
 
 def test_a_step_that_outgrows_the_budget_raises_and_the_job_grows_on() -> None:

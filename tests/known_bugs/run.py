@@ -23,7 +23,6 @@ SLOW = {
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",
     "minimize_no_longer_converges_in_the_memory_that_it_needed",
-    "resize_is_refused_at_the_budget_of_a_new_job",
 }
 
 

@@ -8,6 +8,10 @@ pub const BLOCK_BYTES: usize = 128 << 10;
 /// How many cuts a rank may be ahead of the commit. They stay in memory, and one sync covers them all.
 pub const MAX_PENDING_CUTS: usize = 256;
 
+/// Once those cuts take one part in so many of the rank's share of the disk, its next waits. `plan` asks for four whole
+/// cuts, so on such a disk they go one at a time.
+pub const PENDING_DISK_PARTS: u64 = 8;
+
 /// Unsynced data past this is flushed before its cut is whole, so that the disk works while ranks still send.
 pub const EARLY_FLUSH_BYTES: u64 = 16 << 20;
 
@@ -92,6 +96,9 @@ pub const SAMPLE_CUT_BYTES: u64 = 8 * LARGE_CUT_BYTES;
 
 /// A forecast may be most of a second old when its cut is made. In that time, a build adds about this much on a core.
 pub const UNFORESEEN_CUT_BYTES: u64 = 32 << 20;
+
+/// A small build is taken to add no more than the memory that its ranks have, or else this much on a core.
+pub const LEAST_UNFORESEEN_CUT_BYTES: u64 = 4 << 20;
 
 /// A cut with under one part in so many of the largest one's bytes does not change that one's price.
 pub const LEAST_SHARE_PARTS: u64 = 16;

@@ -177,6 +177,7 @@ impl Site {
             own_core: self.has_core_for_each_rank(layout),
             memory_bytes: launch.memory_bytes.unwrap_or(share_bytes).min(most_bytes),
             share_bytes,
+            disk_bytes: u64::MAX,
             admitted_bytes: self.admitted_bytes,
             commits: launch.pace != Pace::Never,
             is_traced: launch.trace.is_some(),

@@ -142,6 +142,8 @@ pub struct Welcome {
     pub memory_bytes: u64,
     /// What its machine has for each of its ranks.
     pub share_bytes: u64,
+    /// What the disk had free for one copy of each rank's cuts when the attempt began.
+    pub disk_bytes: u64,
     /// From the last [`Sizing::Admitted`] that this agent has heard.
     pub admitted_bytes: Option<u64>,
     /// False under `--no-commit`: the rank then sends no cuts.

@@ -10,6 +10,9 @@ use crate::limits::{BUDGET_PER_NEAR_PEAK, PROCESS_SPREAD_BYTES};
 use crate::memory::{Prediction, Sizes, address_bytes, library_bytes, process_bytes};
 use crate::{Error, Result, World};
 
+/// One that is being deleted, the last commit, one that is being synced and one that is being written.
+const CUTS_ON_DISK: u64 = 4;
+
 /// Whether the job is known to fit.
 #[derive(Default)]
 pub(crate) struct Admission {
@@ -30,6 +33,8 @@ pub(crate) struct Admission {
     need_bytes: AtomicU64,
     /// What the machine has for each of its ranks, if an agent has said.
     pub share_bytes: Option<u64>,
+    /// What the disk has for this rank's cuts, if they are stored.
+    pub disk_bytes: Option<u64>,
     /// The need at which a trial ended in an earlier attempt.
     pub earlier_need_bytes: Option<u64>,
     /// What that need allows for a journal.
@@ -154,6 +159,17 @@ impl World {
     /// What the budget has beyond the job's need, and beyond all that it has charged so far.
     pub(crate) fn spare_bytes(&self) -> u64 {
         self.room_bytes().saturating_sub(self.admission.need_bytes.load(Relaxed).max(self.budget.peak_bytes()))
+    }
+
+    /// Whether the disk could take this rank's cuts if it held so much more.
+    pub(crate) fn has_disk_for(&self, more_bytes: u64) -> bool {
+        let state_bytes = self.budget.used_bytes() - self.floor.bytes() + more_bytes;
+        self.admission.disk_bytes.is_none_or(|disk_bytes| state_bytes <= disk_bytes / CUTS_ON_DISK)
+    }
+
+    /// On a disk that holds no more cuts than it must, a journal may take half of one.
+    pub(crate) fn has_disk_for_journal(&self, bytes: u64) -> bool {
+        self.admission.disk_bytes.is_none_or(|disk_bytes| bytes <= disk_bytes / CUTS_ON_DISK / 2)
     }
 
     pub(crate) fn room_bytes(&self) -> u64 {

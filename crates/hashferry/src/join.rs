@@ -64,6 +64,7 @@ impl World {
         links.return_to_own_core();
         let mut world = Self::new(links, budget, Commits::new(Some(&welcome)), payload);
         world.admission.share_bytes = Some(welcome.share_bytes);
+        world.admission.disk_bytes = Some(welcome.disk_bytes).filter(|_| welcome.commits);
         world.admission.earlier_need_bytes = welcome.admitted_bytes;
         match world.charge_floor().and_then(|()| world.resume()) {
             Ok(()) => Ok(world),

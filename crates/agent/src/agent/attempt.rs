@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hashferry_control::{Secret, ToRank};
+use hashferry_control::{Secret, ToRank, Welcome};
 use hashferry_router::Routers;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use super::fixtures::Fixtures;
 use super::input::Input;
-use crate::bounds::{UNFORESEEN_CUT_BYTES, open_files_needed};
+use crate::bounds::{LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES, open_files_needed};
 use crate::launcher_messages::ToLauncher;
 use crate::net::{Copier, Endpoint, Routes};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
@@ -36,6 +36,12 @@ pub struct Attempt {
     pub inventory: Arc<Inventory>,
     pub store: Option<Arc<Store>>,
     pub routes: Routes,
+}
+
+/// This machine's part of what was last seen to be free.
+fn share_of_disk(Fixtures { site, free_bytes, .. }: &Fixtures) -> u64 {
+    let sharers = if site.launch.shared_storage || site.shares_launcher() { site.hosts.len() } else { 1 };
+    free_bytes.load(Relaxed) / sharers as u64
 }
 
 impl Attempt {
@@ -99,8 +105,13 @@ impl Attempt {
         match order {
             CrewOrder::Welcome { has_committed } => {
                 self.inventory = Arc::default();
+                let disk_bytes = share_of_disk(fixtures) / self.layout.kept_by(site.machine).len().max(1) as u64;
+                let welcome = Welcome { disk_bytes, ..site.welcome(&self.layout, crew.ranks().len(), has_committed) };
+                let (home, room) =
+                    (Layout::home(&site.config()), |terms: &Welcome| terms.memory_bytes.min(terms.share_bytes));
+                view.is_crowded = room(&welcome) < room(&site.welcome(&home, home.ranks_of(site.machine).len(), false));
                 crew.welcome(Terms {
-                    welcome: site.welcome(&self.layout, crew.ranks().len(), has_committed),
+                    welcome,
                     store: self.store.clone().expect("the store opens before the welcome"),
                     shipper: self
                         .layout
@@ -197,13 +208,14 @@ impl Attempt {
     }
 
     /// Whether the folder would take at most half of its share of the disk after an ordinary cut.
-    fn has_room_to_spare(&self, Fixtures { site, free_bytes, .. }: &Fixtures, view: &CrewView) -> bool {
-        let copies = 1 + u64::from(self.layout.buddy(site.machine).is_some());
-        let sharers = if site.launch.shared_storage || site.shares_launcher() { site.hosts.len() } else { 1 };
-        let thread_bytes = view.forecast.any_cut_bytes.unwrap_or(0) + UNFORESEEN_CUT_BYTES;
+    fn has_room_to_spare(&self, fixtures: &Fixtures, view: &CrewView) -> bool {
+        let copies = 1 + u64::from(self.layout.buddy(fixtures.site.machine).is_some());
+        let memory_bytes = view.private_bytes / self.crew.io_threads().max(1);
+        let unforeseen_bytes = memory_bytes.clamp(LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES);
+        let thread_bytes = view.forecast.any_cut_bytes.unwrap_or(0) + unforeseen_bytes;
         let cut_bytes = copies * self.crew.io_threads() * thread_bytes;
         let stored_bytes = self.store.as_ref().map_or(0, |store| store.live_bytes());
-        stored_bytes + 2 * cut_bytes <= free_bytes.load(Relaxed) / sharers as u64
+        stored_bytes + 2 * cut_bytes <= share_of_disk(fixtures)
     }
 
     /// Refuses a take-over, before anything is fetched, if this machine's own disk cannot hold two commits of what it

@@ -316,6 +316,8 @@ pub struct CrewView {
     pub failure: Option<Error>,
     /// The last safe point of a rank that has run out of memory.
     pub failed_after: Option<u64>,
+    /// The ranks that this machine has taken over leave each of its ranks less memory than it would have.
+    pub is_crowded: bool,
     /// The request that it was working on, and what ran out.
     pub refused_request: Option<(u64, String)>,
     /// Once all are done.

@@ -13,7 +13,7 @@ use mio::net::UnixStream;
 
 use super::rank_listener;
 use super::shared::{News, Shared};
-use crate::bounds::{BLOCK_BYTES, MAX_HELLO_BYTES, MAX_PENDING_CUTS};
+use crate::bounds::{BLOCK_BYTES, MAX_HELLO_BYTES, MAX_PENDING_CUTS, PENDING_DISK_PARTS};
 use crate::frames::Frames;
 use crate::store::{CutWriter, Extent, Parcel, Store, misuse};
 use crate::{Error, ErrorKind};
@@ -59,8 +59,9 @@ pub struct Session {
     frames: Frames,
     /// The cut whose bytes are arriving, and since when.
     cut: Option<(CutWriter, Instant)>,
-    /// The safe points of its cuts that are not yet committed, and whether it awaits each.
-    uncommitted: VecDeque<(u64, bool)>,
+    /// The safe points of its cuts that are not yet committed, and whether it awaits each, and their bytes.
+    uncommitted: VecDeque<(u64, bool, u64)>,
+    uncommitted_bytes: u64,
     wants_request: bool,
     /// The start of its next result or answer.
     parts: Vec<u8>,
@@ -80,6 +81,7 @@ impl Session {
             frames: Frames::default(),
             cut: None,
             uncommitted: VecDeque::new(),
+            uncommitted_bytes: 0,
             wants_request: false,
             parts: Vec::new(),
             outgoing: VecDeque::new(),
@@ -90,7 +92,7 @@ impl Session {
     /// Returns whether there is now something to serve.
     pub fn take(&mut self, call: &Call) -> bool {
         let Some(post) = self.post else { return false };
-        let was_held_back = self.uncommitted.len() >= MAX_PENDING_CUTS;
+        let was_held_back = self.is_held_back();
         match call {
             Call::Welcome(terms) => {
                 let (rank, store) = (self.shared.ranks[post], &terms.store);
@@ -113,13 +115,20 @@ impl Session {
                 self.outgoing.push_back(Outgoing::Message(message.clone(), 0))
             }
             Call::Committed(committed) => {
-                let count = self.uncommitted.partition_point(|(safe_point, _)| safe_point <= committed);
-                let awaited = self.uncommitted.drain(..count).filter(|(_, is_awaited)| *is_awaited).count();
+                let count = self.uncommitted.partition_point(|(safe_point, ..)| safe_point <= committed);
+                self.uncommitted_bytes -= self.uncommitted.range(..count).map(|(.., bytes)| bytes).sum::<u64>();
+                let awaited = self.uncommitted.drain(..count).filter(|(_, is_awaited, _)| *is_awaited).count();
                 (0..awaited).for_each(|_| self.say(&ToRank::Committed));
             }
             Call::Abort(_) => {}
         }
         was_held_back || !self.outgoing.is_empty()
+    }
+
+    /// Whether its next cut must wait for a commit.
+    fn is_held_back(&self) -> bool {
+        let disk_bytes = self.terms.as_ref().map_or(u64::MAX, |terms| terms.welcome.disk_bytes);
+        self.uncommitted.len() >= MAX_PENDING_CUTS || self.uncommitted_bytes > disk_bytes / PENDING_DISK_PARTS
     }
 
     /// Says why the attempt is over, if that can be done between messages and without waiting.
@@ -179,7 +188,7 @@ impl Session {
     }
 
     fn read(&mut self, buffer: &mut Vec<u8>) -> io::Result<bool> {
-        let is_held_back = self.uncommitted.len() >= MAX_PENDING_CUTS;
+        let is_held_back = self.is_held_back();
         if self.cut.is_none() && is_held_back {
             return Ok(false);
         }
@@ -222,9 +231,11 @@ impl Session {
             (ToAgent::Hello { .. }, _) | (_, None) => return Err(misuse(format!("rank {rank} spoke out of turn"))),
             (ToAgent::Cut(cut), Some(terms)) => {
                 let Cut { safe_point, awaited, .. } = cut;
-                self.uncommitted.push_back((safe_point, awaited));
+                let bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
+                self.uncommitted.push_back((safe_point, awaited, bytes));
+                self.uncommitted_bytes = self.uncommitted_bytes.saturating_add(bytes);
                 self.shared.last_cut.fetch_max(safe_point, Relaxed);
-                self.shared.cut_bytes.fetch_add(cut.edits.iter().map(|edit| edit.append_bytes).sum(), Relaxed);
+                self.shared.cut_bytes.fetch_add(bytes, Relaxed);
                 self.cut = Some((CutWriter::new(terms.store.clone(), rank, cut), Instant::now()));
                 return Ok(());
             }

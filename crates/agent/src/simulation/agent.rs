@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::ranks::{self, Crew, LAST_SAFE_POINT, Rank};
+use super::ranks::{self, Crew, LAST_OF_A_TRIAL, LAST_SAFE_POINT, Rank};
 use super::world::{Checked, Due, World, millis};
 use crate::protocol::{Action, CrewOrder, CrewStage, CrewView, HeldBack, neighbours};
 use crate::store::{Done, Epoch, Parcel};
@@ -91,6 +91,9 @@ impl World {
         view.held_back = Arc::new(others.chain(rank.is_held_back.then_some(held)).collect());
         if let Some(parcel) = rank.step(&store, order, every)? {
             view.last_cut = view.last_cut.max(rank.passed);
+            if rank.rank == 0 && store.old_processes().is_some() && rank.passed <= LAST_OF_A_TRIAL {
+                view.provisional_until = rank.passed;
+            }
             let (place, content, mut copy) = (Some((epoch, rank.passed)), rank.content.clone(), Vec::new());
             self.oracle.rank_cuts(place, parcel.rank, content);
             if let Some(buddy) = buddy {
@@ -164,7 +167,9 @@ impl World {
             Action::Tell(event) => {
                 let epoch = agent.node.directive().epoch.or(agent.crew.as_ref().map(|crew| crew.epoch));
                 match (&event, epoch) {
-                    (Event::Committed { round, .. }, Some(epoch)) => self.oracle.report(Some((epoch, *round)))?,
+                    (Event::Committed { round, is_count: false }, Some(epoch)) => {
+                        self.oracle.report(Some((epoch, *round)))?
+                    }
                     (Event::Notice(notice), _) if notice.contains("is undone") => self.oracle.warn(notice, epoch)?,
                     _ => {}
                 }
@@ -242,6 +247,8 @@ impl World {
         let (from, own) = (store.started_from, crew.ranks.iter().map(|rank| rank.rank).collect::<Vec<_>>());
         let place = from.map(|commit| (commit.epoch, commit.safe_point));
         self.oracle.machine_resumes(epoch, place)?;
+        let from = store.provisional.or(from);
+        let place = from.map(|commit| (commit.epoch, commit.safe_point));
         self.whole_since = self.whole_since.max(is_whole.then(|| self.began[&epoch]));
         for (post, rank) in own.into_iter().enumerate() {
             for old in (rank..from.map_or(0, |commit| commit.processes)).step_by(processes as usize) {
@@ -251,13 +258,13 @@ impl World {
                 };
                 self.oracle.rank_reads(place, old, &content)?;
                 let rank = &mut self.crew(machine, epoch).expect("it still lives").0.ranks[post];
-                if store.old_processes().is_none() {
+                if store.inherited_processes().is_none() {
                     (rank.content, rank.passed) = (content, place.map_or(0, |(_, safe_point)| safe_point));
                 }
             }
         }
         let is_finished =
-            store.old_processes().is_none() && place.is_some_and(|(_, safe_point)| safe_point == LAST_SAFE_POINT);
+            store.inherited_processes().is_none() && place.is_some_and(|(_, safe_point)| safe_point == LAST_SAFE_POINT);
         self.soon(machine, Due::Crew(epoch, if is_finished { CrewStage::Done } else { CrewStage::Ready }));
         Ok(())
     }

@@ -14,6 +14,9 @@ use crate::store::{CutWriter, Epoch, Inventory, Parcel, Store};
 /// The safe point at which the job ends, with a commit that the ranks await.
 pub const LAST_SAFE_POINT: u64 = 24;
 
+/// After a resize, the cuts up to this one are provisional.
+pub const LAST_OF_A_TRIAL: u64 = 12;
+
 #[derive(Default)]
 pub struct Rank {
     pub rank: u32,
@@ -102,7 +105,7 @@ pub fn edit(content: &mut Content, rng: &mut Rng, most_bytes: usize) -> (Vec<Edi
 
 /// What a rank of the starting commit reads back.
 pub fn restore(store: &Store, rank: u32) -> io::Result<Content> {
-    let is_inherited = store.old_processes().is_some();
+    let is_inherited = store.inherited_processes().is_some();
     let streams = store.resume(rank, is_inherited).map_or_else(Vec::new, |resume| resume.streams);
     let read = |(name, length): (String, u64)| {
         let extents = store.locate(rank, is_inherited, &name, 0..length).expect("the stream is as long as was said");

@@ -19,7 +19,7 @@ use hashferry_workloads::job::{Method, PauliJob};
 use hashferry_workloads::pauli::{Asker, Dialogue};
 use hashferry_workloads::{Answer, Job};
 
-use self::kept::KeptAnswers;
+use self::kept::{Budget, KeptAnswers};
 use self::lines::{Line, Lines, Ticket};
 use self::replies::{Place, Reader, Replies, Reply};
 use super::solve::decode;
@@ -27,7 +27,7 @@ use crate::args::Solve;
 use crate::cluster::Cluster;
 use crate::display::{Evaluation, is_unread};
 use crate::error::{Error, ErrorKind, Result, failed, usage};
-use crate::fit::program_key;
+use crate::fit::{Setting, program_key};
 use crate::launch::{self, Launcher};
 use crate::{input, limits};
 
@@ -42,6 +42,7 @@ impl Server {
         whole_job: &Job,
         cluster: &Cluster<'_>,
         &Launcher { ref launch, machine, .. }: &Launcher,
+        setting: &Setting,
     ) -> Result<Option<(Self, Receiver<Vec<u8>>)>> {
         let Some(path) = arguments.points.clone() else { return Ok(None) };
         let Job::Pauli(job) = whole_job else {
@@ -63,8 +64,8 @@ impl Server {
             Method::Afresh => replies.dialogue = Some(answer_sender),
             _ => replies.unannounced = Some(job.parameters.clone()),
         }
-        if replies.dialogue.is_none() && launch.pace != Pace::Never && file.metadata().is_ok_and(|it| it.is_file()) {
-            replies.kept = Some(kept_answers(whole_job, launch));
+        if launch.pace != Pace::Never && file.metadata().is_ok_and(|it| it.is_file()) {
+            replies.kept = Some(kept_answers(whole_job, launch, setting));
         }
         *server.replies() = replies;
         let cannot_start = |error| hashferry_agent::blame("cannot read the points", &error, ErrorKind::Failed);
@@ -141,16 +142,16 @@ impl Server {
         ranks: &SyncSender<Vec<u8>>,
         request: Vec<u8>,
         (reader, mut ticket): (Reader, Ticket),
-        mut is_awaited: bool,
+        is_awaited: bool,
     ) -> Option<bool> {
         let mut replies = self.replies();
-        if let Some(kept) = &mut replies.kept {
-            if let Some(answer) = kept.recall(*ticket.request.insert(blake3::hash(&request))) {
-                replies.settle(Reply::read(reader, &answer), ticket);
-                return Some(true);
-            }
-            // If it is refused again, the answers that came after it still hold.
-            is_awaited |= kept.has_unasked();
+        let recalled = replies.kept.as_mut().and_then(|kept| {
+            let (number, hash) = (ticket.number, *ticket.request.insert(blake3::hash(&request)));
+            kept.recall(hash, |outcome| (Reply::read(reader, number, outcome), outcome.is_ok()))
+        });
+        if let Some((reply, fits)) = recalled {
+            replies.settle(reply, ticket);
+            return Some(fits);
         }
         replies.queue.push_back((Place::Open(reader), ticket));
         drop(replies);
@@ -179,6 +180,7 @@ impl Server {
                 Some(dialogue) => drop(dialogue.send(Dialogue::too_large(cause.clone()))),
                 None => replies.settle_oldest(Err(cause)),
             },
+            Event::Committed { is_count: false, .. } => replies.has_committed = true,
             Event::Folder(dir) => replies.kept.iter_mut().for_each(|kept| kept.use_folder(dir)),
             _ => {}
         }
@@ -201,9 +203,10 @@ impl Server {
     }
 }
 
-fn kept_answers(job: &Job, launch: &Launch) -> KeptAnswers {
+fn kept_answers(job: &Job, launch: &Launch, setting: &Setting) -> KeptAnswers {
     let key = blake3::keyed_hash(&program_key("hashferry answers 1", job), &launch.processes.to_le_bytes());
-    KeptAnswers::open(launch.dir.as_deref(), key.into(), launch.timeout)
+    let budget = Budget { bytes: setting.budget_bytes(), is_rough: setting.is_machine_bound() };
+    KeptAnswers::open(launch.dir.as_deref(), key.into(), budget, launch.timeout)
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {

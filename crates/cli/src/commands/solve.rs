@@ -38,12 +38,12 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let job = input::job(&arguments.job)?;
     let cluster = Cluster::new(options)?;
     let mut launcher = Launcher::new(options, &cluster, launch::own_command(RANK_ROLE), job.fingerprint())?;
-    let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
     let mode = Mode { serve: arguments.points.is_some(), ..Mode::default() };
     let watch = DiskWatch::over(launcher.launch.dir.as_deref(), launcher.launch.timeout);
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
     let setting = Setting::new(&job, options, &cluster);
     drop(watch);
+    let (server, requests) = Server::start(arguments, &job, &cluster, &launcher, &setting)?.unzip();
     let mut admission = Admission::begin(job, mode, setting, saved, &mut launcher.launch)?;
 
     let mut loading = None;

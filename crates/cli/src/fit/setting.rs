@@ -93,7 +93,7 @@ impl Setting {
     }
 
     /// Whether it is the machine that sets the budget.
-    pub(super) fn is_machine_bound(&self) -> bool {
+    pub fn is_machine_bound(&self) -> bool {
         Some(self.budget_bytes()) != self.allowed_bytes()
     }
 

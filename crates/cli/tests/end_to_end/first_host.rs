@@ -1,7 +1,7 @@
 //! What only the first of several hosts does: it reads the points, is given the result, and prints it in a shared log.
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::own_solvers::example;
 use crate::support::{Port, Running, Scratch, result_bits};
@@ -38,6 +38,29 @@ fn points_outlast_a_pause_of_the_host_that_reads_them() {
         assert_eq!(reader.finish().expect(0, &[]).stdout.lines().count(), 5);
         second.finish().expect(0, &[]);
         third.finish().expect(0, &[]);
+    }
+}
+
+#[test]
+fn a_line_that_outgrows_the_given_budget_is_refused_while_a_host_is_away() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    // Each gate doubles the terms, unless its angle is 0.
+    let gates: Vec<_> = (1..22).map(|site| json!({"pauli": format!("X0 X{site}"), "parameter": 0})).collect();
+    let job = json!({
+        "kind": "pauli", "qubits": 22, "observable": [{"pauli": "Z0", "coefficient": 1}], "gates": gates,
+        "parameters": [0, 0], "min_coefficient": 1e-9, "slope_floor": 0,
+    });
+    scratch.write("ising-ring.json", job.to_string());
+    let [mut reader, second, third] = serving_hosts(&scratch, &port, "--memory 8MiB");
+    let answer = first_answer(&mut reader);
+    third.kill_all();
+    reader.wait_for_log("take over");
+    reader.send_line(r#"{"build": [0.7, 0]}"#);
+    assert_eq!(reader.next_json()["out_of_memory"], true);
+    reader.send_line(POINT);
+    assert_eq!(reader.next_json(), answer);
+    for host in [reader, second] {
+        host.finish().expect(0, &[]);
     }
 }
 

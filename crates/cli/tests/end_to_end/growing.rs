@@ -132,9 +132,7 @@ fn a_resize_that_does_not_fit_leaves_the_old_commit_as_it_was() {
             scratch.run(&format!("solve job.json --dir {name} --points {points} --commit-every 1 {options}"))
         };
         serve("none", "-n 4").expect(0, &[]);
-        let status = if name == "afresh" { 1 } else { 3 };
-        let refused =
-            serve("points", "-n 1 --resize --memory 8MiB").expect(status, &["the old commit stays", "memory"]);
+        let refused = serve("points", "-n 1 --resize --memory 8MiB").expect(3, &["the old commit stays", "memory"]);
         assert!(refused.stderr.contains("count saved"), "{}", refused.stderr);
         assert!(!refused.stderr.contains("committed round"), "{}", refused.stderr);
         // It asks for nothing new, and ends with a commit of the solver's own.

@@ -260,8 +260,10 @@ fn a_step_that_outgrows_the_budget_loses_nothing_and_goes_on_with_more() {
     scratch.write("job.json", job.to_string());
     // Each gate doubles the terms.
     let steps = [0..6, 6..12, 12..20].map(|qubits| json!({"grow": Vec::from_iter(qubits.map(turn))}).to_string());
-    let stopped =
-        lines_of(&serve(&scratch, &steps, "solve job.json -n 3 --dir state --memory 10MiB --points").expect(0, &[]));
+    let stopped = lines_of(
+        &serve(&scratch, &steps, "solve job.json -n 3 --dir state --memory 10MiB --points")
+            .expect(1, &["larger --memory"]),
+    );
     assert_eq!(stopped[3]["out_of_memory"], true);
     let (ready, replies, _) = served(&scratch, &steps, SERVE);
     assert_eq!((&ready["grown_steps"], &replies[..2]), (&json!(2), &stopped[1..3]));
@@ -295,4 +297,12 @@ fn a_step_whose_answer_overflows_is_not_kept() {
     let [first, again] = [(); 2].map(|()| serve(&scratch, &lines, SERVE));
     assert_eq!((first.status, &lines_of(&first)[1..6]), (again.status, &lines_of(&again)[1..6]));
     assert_eq!(lines_of(&again)[5]["steps"], 3);
+}
+
+#[test]
+fn a_step_that_was_refused_after_going_back_is_refused_again_when_the_file_is_rerun() {
+    let (scratch, steps) = ring();
+    let lines = [&steps[..2], &after(1, &[&steps[2], OTHER_POINT])].concat();
+    let [first, again] = [(); 2].map(|()| lines_of(&serve(&scratch, &lines, SERVE).expect(2, &["not the gates of"])));
+    assert_eq!(first[1..], again[1..]);
 }

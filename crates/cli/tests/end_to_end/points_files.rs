@@ -1,4 +1,4 @@
-//! A file of points with gradients goes on after a stop, and still gets all of its replies.
+//! A file of points goes on after a stop, and still gets all of its replies.
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -36,4 +36,31 @@ fn the_same_command_evaluates_only_the_points_that_have_had_no_answer() {
     assert_eq!(replies, wanted);
     assert!(rounds < all_rounds / 2, "{rounds} of {all_rounds} rounds were run again");
     assert!(!scratch.path(dir).join("answers").exists());
+}
+
+#[test]
+fn a_job_with_no_gradient_keeps_more_answers_than_its_commits_hold_and_ends_with_the_last_operator() {
+    let scratch = Scratch::new();
+    // Each answer takes 8 KiB, so the commits hold those of eight points.
+    let pool = vec![[json!({"pauli": "Y0", "coefficient": 1})]; 1000];
+    let fields =
+        json!({"gradient": false, "preparation": [], "evaluate_at": [], "pool": pool, "operator": {"folder": "out"}});
+    scratch.vary("three-qubits.json", "job.json", fields);
+    let points =
+        |count: u32| (0..count).map(|step| format!("[{}, 0.4]\n", f64::from(step) / 100.0)).collect::<String>();
+    let solve = |options: &str| format!("solve job.json -n 2 --points points {options}");
+    let operator = || scratch.tree("out").iter().map(|path| std::fs::read(path).ok()).collect::<Vec<_>>();
+    scratch.write("points", points(40));
+    let whole = scratch.run(&solve("--dir whole")).expect(0, &[]);
+    let last_operator = operator();
+
+    scratch.write("points", points(2000));
+    let mut run = scratch.start(&solve("--dir state"));
+    (0..=41).for_each(|_| drop(run.next_json()));
+    run.launcher().signal(Signal::TERM);
+    assert!(!run.finish().expect(75, &[]).stderr.contains("evaluated again"));
+    scratch.write("points", points(40));
+    let again = scratch.run(&solve("--dir state")).expect(0, &[]);
+    assert!(again.stdout == whole.stdout && operator() == last_operator);
+    assert!(again.stderr.matches("committed round").count() <= 3, "{}", again.stderr);
 }

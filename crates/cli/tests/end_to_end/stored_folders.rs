@@ -337,6 +337,13 @@ fn the_size_of_a_build_under_earlier_rules_is_no_count_for_new_jobs() {
     assert!(scratch.path("new-size").exists() && !scratch.path("old-size").exists());
 }
 
+#[test]
+fn the_count_of_a_new_job_admits_no_build_under_earlier_rules() {
+    let scratch = copy_of("752b25e");
+    scratch.json("plan zero.json -n 3 --count size");
+    scratch.run("solve zero.json -n 3 --resize --dir zero-between --count size").expect(0, &["counting the job"]);
+}
+
 /// `Z0 Z1` ends at cos² π/4, which rounds to just over `above`. Only `Z2` is truly larger.
 #[test]
 fn an_operator_leaves_out_the_ties_that_its_count_of_terms_does() {

@@ -163,7 +163,8 @@ impl World {
         // Only the solver knows the size of an image, so the last one at such a safe point stands for it.
         let recorded = self.links.journal.recorded().filter(|_| commits.image_time.elapsed() < JOURNAL_TIME);
         let journal_bytes = commits.streams.length(JOURNAL_STREAM) + recorded.map_or(0, <[u8]>::len) as u64;
-        let mut sums = [recorded.is_none().into(), journal_bytes, commits.image_bytes[occasion as usize]];
+        let objects = recorded.is_none() || !self.has_disk_for_journal(journal_bytes);
+        let mut sums = [objects.into(), journal_bytes, commits.image_bytes[occasion as usize]];
         self.all_reduce(&mut sums, u64::saturating_add)?;
         let [objections, journal_bytes, image_bytes] = sums;
         if objections > 0 || journal_bytes > JOURNAL_PER_IMAGE * image_bytes {

@@ -112,6 +112,10 @@ impl Afresh {
         self.run.is_some()
     }
 
+    pub fn results_bytes(&self) -> u64 {
+        self.results.charged_bytes()
+    }
+
     pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
         self.results.save(save.value(RULES, &self.rules));
         // Even empty notes tell these terms from those of an earlier version.

@@ -174,9 +174,11 @@ fn fits(world: &World, replay: &Replay, progress: Progress, lanes: usize) -> boo
     replay.more_bytes(lanes) + lanes as u64 * progress.round_bytes <= spare_bytes
 }
 
-/// The first of some numbers of points that all ranks have room for in one pass, or else 1.
+/// The first of some numbers of points that all ranks have memory and disk for in one pass, or else 1.
 fn most_lanes(world: &mut World, replay: &Replay, progress: Progress, choices: &[usize]) -> Result<usize> {
-    let mut lanes = [choices.iter().copied().find(|&lanes| fits(world, replay, progress, lanes)).unwrap_or(1)];
+    let has_room =
+        |&lanes: &usize| fits(world, replay, progress, lanes) && world.has_disk_for(replay.more_bytes(lanes));
+    let mut lanes = [choices.iter().copied().find(has_room).unwrap_or(1)];
     if !choices.is_empty() {
         world.all_reduce(&mut lanes, usize::min)?;
     }

@@ -88,6 +88,8 @@ pub struct Propagator<A> {
     built_at: u64,
     /// The most that a safe point has named while a trial was building.
     build_image_bytes: u64,
+    /// The most that this attempt had charged when it finished a build, less the results of propagations.
+    bare_build_bytes: u64,
     /// Since when the progress's seconds have not been brought up to date.
     clock: Instant,
     /// The evaluations that this run has made, and those that it says are to come.
@@ -123,6 +125,7 @@ impl<A: Algebra> Propagator<A> {
             has_told_of_blind_spots: false,
             built_at: 0,
             build_image_bytes: 0,
+            bare_build_bytes: 0,
             clock,
             evaluations: [0; 2],
             tables,
@@ -228,6 +231,7 @@ impl<A: Algebra> Propagator<A> {
         }
         self.show(world, work);
         self.build_image_bytes = std::mem::take(&mut world.admission.largest_image_bytes);
+        self.bare_build_bytes = world.budget().peak_bytes() - self.state.afresh.results_bytes();
         world.cheap_safe_point(|save| self.state.save(save))?;
         self.built_at = world.commits.safe_point;
         let seconds = self.clock.elapsed().as_secs_f64();
@@ -239,7 +243,10 @@ impl<A: Algebra> Propagator<A> {
     ///
     /// After a resize the old commit holds them, and so it stays until something has been built or propagated at the new P.
     pub fn commit(&mut self, world: &mut World) -> Result<()> {
-        let has_news = self.is_built() || world.admission.has_fitted == Some(true) || self.has_new_notes();
+        // A build that was restored from a provisional commit has yet to be judged.
+        let is_judged = world.has_addressed_size() && !world.is_on_trial();
+        let has_news =
+            (self.is_built() && is_judged) || world.admission.has_fitted == Some(true) || self.has_new_notes();
         if world.commits.has_old_commit && !has_news {
             return world.report_old_commit_stays();
         }

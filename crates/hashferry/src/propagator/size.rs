@@ -104,17 +104,25 @@ impl<A: Algebra> Propagator<A> {
         let cut_pass_bytes = if let Phase::Ready(_, replay) = &self.state.phase { replay.restored_bytes } else { 0 };
         let used_bytes = budget.used_bytes() - world.floor.bytes() - cut_pass_bytes;
         let evaluation_bytes = used_bytes + progress.round_bytes;
+        // After a resize, the build is made beside the results of all propagations so far.
+        let peak_bytes = budget.peak_bytes().max(self.bare_build_bytes + self.state.afresh.results_bytes());
         // A resumed job has been through its build, and has in its account what the margin for resuming stands for.
         let own_bytes = match world.is_resumed() {
             true => evaluation_bytes - evaluation_bytes / (RESUME_PARTS + 1),
-            false => evaluation_bytes.max(budget.peak_bytes().saturating_sub(world.floor.bytes())),
+            false => evaluation_bytes.max(peak_bytes.saturating_sub(world.floor.bytes())),
         };
         // Results that were kept are the solver's to allow for, like those to come.
         let own_bytes = own_bytes.saturating_sub(self.state.log.charged_bytes());
         // A disk holds two commits. Two cuts within an evaluation share the plan, beside which they hold most of what
-        // is in use. Those within a propagation afresh are the largest since the build.
+        // is in use. The first may have gone into the plan's files, which are copied only once they are half garbage. Cuts
+        // within a propagation afresh are the largest since the build.
         let plan_bytes = world.admission.last_image_bytes;
-        let evaluation_cut_bytes = if self.is_built() { used_bytes.saturating_sub(plan_bytes / 2) } else { 0 };
+        let pass_bytes = used_bytes.saturating_sub(plan_bytes);
+        // No cut holds the tables, the block at work, or the ends of pages.
+        let unsaved_bytes =
+            self.tables.bytes() + BLOCK_ITEM_BYTES * progress.largest_block + Prediction::page_ends_bytes(BUFFERS);
+        let garbage_bytes = pass_bytes.min(plan_bytes.saturating_sub(2 * unsaved_bytes));
+        let evaluation_cut_bytes = if self.is_built() { pass_bytes + (plan_bytes + garbage_bytes) / 2 } else { 0 };
         let commit_bytes = world.admission.largest_image_bytes.max(evaluation_cut_bytes);
         let mut most = [own_bytes, progress.largest_block];
         let mut sums = [own_bytes, commit_bytes, self.build_image_bytes];

@@ -7,11 +7,15 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::IntoBytes;
 
 use super::keys::KeysPart;
-use super::moving::{Shape, read_old_ranks};
+use super::moving::{Shape, Share, read_old_ranks};
 use super::{Declared, Likeness, Part};
 use crate::error::require;
+use crate::limits::MOVED_ONE_IN;
 use crate::memory::{Buffer, Plain};
-use crate::{Budget, Result, Save, Saved, World};
+use crate::{Budget, Combine, Records, Result, Route, Save, Saved, World};
+
+/// The rows that a resize may move in one round, if that is more than their share of the column.
+const MOVED_ROW_BYTES: usize = 64 << 10;
 
 /// An array with a row for each key of a [table](crate::Keys::column). Its borrows are slices, by slot.
 pub type Column<T> = Declared<Cells<T>>;
@@ -69,6 +73,47 @@ impl<T: Plain + Send + Sync> Cells<T> {
         self.values[first * width..].as_mut_bytes()[..bytes.len()].copy_from_slice(bytes);
         Ok(())
     }
+
+    /// Sends the rows of some of a share's keys, and returns those that have come here.
+    fn forward(&self, world: &mut World, name: &str, from: Option<(u32, u64)>, route: &Route) -> Result<Buffer<u8>> {
+        let (mut sent, mut arrived) = (Buffer::<T>::new(world.budget()), Buffer::new(world.budget()));
+        sent.set_len(route.sent() * self.width())?;
+        if let Some((old_rank, first)) = from.filter(|_| route.sent() > 0) {
+            world.inherited(old_rank)?.read_into(name, first * self.width() as u64, &mut sent)?;
+        }
+        world.forward(route, size_of_val(&self.fill[..]), sent.as_bytes(), &mut arrived).map(|()| arrived)
+    }
+
+    /// Moves a share's rows to the slots from `first_slot` on. The keys alone have set its size, so wide rows take several
+    /// rounds, and travel with their slots.
+    fn inherit_share(&mut self, world: &mut World, name: &str, share: &Share<'_>, first_slot: usize) -> Result<()> {
+        let row_bytes = size_of_val(&self.fill[..]);
+        let at_once = (share.mean_keys.div_ceil(MOVED_ONE_IN) as usize).max(MOVED_ROW_BYTES / row_bytes).max(1);
+        let mut longest = [share.hashes.len()];
+        world.all_reduce(&mut longest, usize::max)?;
+        if longest[0] <= at_once {
+            let arrived = self.forward(world, name, share.from, share.route)?;
+            return self.put_rows(first_slot, &arrived);
+        }
+        let own_slots: Vec<u64> = (first_slot as u64..).take(share.route.arrived()).collect();
+        let (mut far_slots, mut slots) = (Buffer::new(world.budget()), Vec::new());
+        world.backward(share.route, 1, &own_slots, &mut far_slots)?;
+        for start in (0..longest[0]).step_by(at_once) {
+            let some = start.min(far_slots.len())..(start + at_once).min(far_slots.len());
+            let records = Records::fixed(&share.hashes[some.clone()], &far_slots[some], 1);
+            let route = world.open_round(records, Combine::No, |new| {
+                slots.extend_from_slice(new.elements::<u64>());
+                Ok(())
+            })?;
+            let from = share.from.map(|(old_rank, first)| (old_rank, first + start as u64));
+            let arrived = self.forward(world, name, from, &route)?;
+            slots
+                .drain(..)
+                .zip(arrived.chunks(row_bytes))
+                .try_for_each(|(slot, row)| self.put_rows(slot as usize, row))?;
+        }
+        Ok(())
+    }
 }
 
 /// A column of any type, as its table sees it.
@@ -104,16 +149,9 @@ impl<T: Plain + Send + Sync> Part for Cells<T> {
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
         read_old_ranks(world, |old| self.check_rows(name, old))?;
-        let (width, row_bytes) = (self.width(), size_of_val(&self.fill[..]));
-        let (mut sent, mut arrived, mut rows) = (Buffer::<T>::new(world.budget()), Buffer::new(world.budget()), 0);
-        let more_bytes = if self.values.is_empty() { row_bytes } else { 0 };
+        let (more_bytes, mut rows) = (if self.values.is_empty() { size_of_val(&self.fill[..]) } else { 0 }, 0);
         self.table.clone().each_share(world, more_bytes, &mut |world, share| {
-            sent.set_len(share.hashes.len() * width)?;
-            if let Some((old_rank, first)) = share.from {
-                world.inherited(old_rank)?.read_into(name, first * width as u64, &mut sent)?;
-            }
-            world.forward(share.route, row_bytes, sent.as_bytes(), &mut arrived)?;
-            self.put_rows(rows, &arrived)?;
+            self.inherit_share(world, name, &share, rows)?;
             rows += share.route.arrived();
             Ok(())
         })?;

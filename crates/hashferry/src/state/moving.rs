@@ -113,6 +113,8 @@ pub(super) struct Share<'a> {
     pub route: &'a Route,
     /// Those that came to this rank. They get the next slots.
     pub arrived: &'a [u64],
+    /// The keys of the mean new rank.
+    pub mean_keys: u64,
 }
 
 impl Shape {
@@ -164,7 +166,7 @@ impl Shape {
             arrived.clear();
             let records = Records::fixed(&hashes, &keys, self.words);
             let route = world.open_round(records, Combine::No, |new| arrived.extend_from_slice(new.elements()))?;
-            take(world, Share { from, hashes: &hashes, route: &route, arrived: &arrived })?;
+            take(world, Share { from, hashes: &hashes, route: &route, arrived: &arrived, mean_keys: mean })?;
         }
         world.release_scratch();
         Ok(())

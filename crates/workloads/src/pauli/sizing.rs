@@ -44,13 +44,16 @@ impl Sizer {
 pub fn begin(world: &mut World, header: &Header, propagator: &Propagator<Strings>) -> Result<()> {
     // Its notes begin with the answer at its own point, and no count says what the next line takes.
     let grows = header.method == Method::Afresh && header.mode.serve;
-    let is_admitted = (grows && propagator.notes_bytes() > 0) || world.admit_or_begin_trial(header.mode.need_bytes)?;
+    // The launcher's count is of a new job, and earlier rules may make far more terms.
+    let need_bytes = header.mode.need_bytes.filter(|_| !propagator.has_earlier_rules());
+    let is_admitted = (grows && propagator.notes_bytes() > 0) || world.admit_or_begin_trial(need_bytes)?;
     if grows && is_admitted { world.admit_for_now(0) } else { Ok(()) }
 }
 
 /// With no gradient, a job's own points are its trial, and nothing is left to judge once they are done.
 pub fn note_own_points_done(world: &mut World) -> Result<()> {
-    if world.is_on_trial() { world.admit_for_now(0) } else { Ok(()) }
+    // Any need but 0 tells the later attempts of this launch that the trial is over.
+    if world.is_on_trial() { world.admit_for_now(Prediction::floor_bytes(world.size())) } else { Ok(()) }
 }
 
 /// Builds, and judges the count as `plan` would. Returns whether the job goes on.

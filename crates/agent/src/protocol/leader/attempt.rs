@@ -13,7 +13,7 @@ use crate::protocol::Config;
 use crate::protocol::blame::{self, Diagnosis, Finding, Scene};
 use crate::protocol::layout::Layout;
 use crate::protocol::membership::Membership;
-use crate::protocol::message::{CrewStage, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
+use crate::protocol::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
 use crate::protocol::pace::{Pacer, fullest_bytes};
 use crate::protocol::recovery::{self, Ruling};
 use crate::protocol::strangers;
@@ -194,8 +194,13 @@ impl Attempt {
         let config = &*self.config;
         if let Some(error) = works.iter().find_map(|(_, work)| work.crew.failure.clone()) {
             let refused_request = works.iter().find_map(|(_, work)| work.crew.refused_request.clone());
+            // A failure that no rank has reported is the kernel's doing.
+            let is_for_crowding =
+                |crew: &CrewView| crew.failure.is_some() && (crew.is_crowded || crew.failed_after.is_none());
             return Some(match error.kind {
-                ErrorKind::Budget if self.is_takeover() => {
+                ErrorKind::Budget
+                    if self.is_takeover() && works.iter().any(|(_, work)| is_for_crowding(&work.crew)) =>
+                {
                     Turn::TooFew(self.layout.members.clone(), "the others have too little memory to take over".into())
                 }
                 ErrorKind::Limit if self.is_takeover() => {

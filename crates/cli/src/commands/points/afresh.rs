@@ -73,8 +73,27 @@ impl Server {
             }
             Err(broken) => return self.give_up(&broken),
         };
-        while let Some(line) = lines.next().filter(|_| self.takes_line()).transpose()? {
-            match dialogue.reply(&line.text, lines.peek().map(|next| &next.text[..])) {
+        // The last point whose answer was recalled, if its operator has yet to be put in place.
+        let mut unwritten: Option<Vec<u8>> = None;
+        loop {
+            let line = lines.next().filter(|_| self.takes_line()).transpose()?;
+            let is_kept = self.replies().kept.is_some();
+            let point = line.as_ref().filter(|_| is_kept).and_then(|line| dialogue.name_point(&line.text));
+            let recalled = point.and_then(|point| self.recall(point));
+            if let Some(text) = unwritten.take_if(|_| recalled.is_none())
+                && let Err(broken) = dialogue.reply(&text, None)
+            {
+                return self.give_up(&broken);
+            }
+            let Some(line) = line else { break };
+            if let Some(pauli::Reply::Found(_, Found { operator: Some(_), .. })) = recalled {
+                unwritten = Some(line.text.clone());
+            }
+            let ask = || {
+                let reply = dialogue.reply(&line.text, lines.peek().map(|next| &next.text[..]));
+                reply.inspect(|reply| point.iter().for_each(|(_, name)| self.keep(*name, reply)))
+            };
+            match recalled.map_or_else(ask, Ok) {
                 Ok(pauli::Reply::Found(steps, found)) => {
                     self.replies().steps = steps;
                     self.replies().settle(answer(steps, found), line.ticket)
@@ -91,10 +110,29 @@ impl Server {
                 Err(broken) => return self.give_up(&broken),
             }
         }
+        self.replies().lacks_step = dialogue.lacks_step();
         if let Some(doubt) = dialogue.doubt() {
             self.replies().broken.get_or_insert(usage(doubt));
         }
         Ok(())
+    }
+
+    fn recall(&self, (steps, name): (usize, blake3::Hash)) -> Option<pauli::Reply> {
+        self.replies().kept.as_mut()?.recall(name, |outcome| match outcome {
+            Ok(answer) => postcard::from_bytes(answer).ok().map(|found| pauli::Reply::Found(steps, found)),
+            Err(cause) => Some(pauli::Reply::TooLarge(cause.into())),
+        })?
+    }
+
+    fn keep(&self, name: blake3::Hash, reply: &pauli::Reply) {
+        let Some(kept) = &mut self.replies().kept else { return };
+        match reply {
+            pauli::Reply::Found(_, found) => {
+                kept.keep(name, Ok(&postcard::to_stdvec(found).expect("plain data serialises")))
+            }
+            pauli::Reply::TooLarge(cause) => kept.keep(name, Err(cause)),
+            _ => {}
+        }
     }
 
     fn announce(&self, Standing { steps, found, loss }: Standing, parameters: Vec<f64>) {

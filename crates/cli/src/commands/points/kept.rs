@@ -26,9 +26,16 @@ const ROOM_PER_FOLDER: u64 = 4;
 const FIRST_LINE: &[u8] = b"hashferry answers\n";
 const HEADER_BYTES: u64 = 8 + blake3::OUT_LEN as u64;
 
+/// A request's answer, or else what ran out.
+pub type Outcome<'a> = Result<&'a [u8], &'a str>;
+
+/// How it is stored. A refusal has the budget that it was made in.
+type Stored<'a> = Result<&'a [u8], (u64, &'a str)>;
+
 pub struct KeptAnswers {
     /// Covers the job, the program and P.
     key: [u8; 32],
+    budget: Budget,
     /// After which a disk that hangs is named.
     timeout: Duration,
     dir: Option<PathBuf>,
@@ -40,6 +47,20 @@ pub struct KeptAnswers {
     has_failed: bool,
 }
 
+/// What each rank may hold in this launch.
+#[derive(Clone, Copy)]
+pub struct Budget {
+    pub bytes: u64,
+    /// It is a share of what happened to be free, and so differs a little from launch to launch.
+    pub is_rough: bool,
+}
+
+impl Budget {
+    fn is_more_than(self, other_bytes: u64) -> bool {
+        self.bytes - if self.is_rough { self.bytes / 32 } else { 0 } > other_bytes
+    }
+}
+
 struct Writer {
     file: File,
     most_bytes: u64,
@@ -48,13 +69,13 @@ struct Writer {
 
 impl KeptAnswers {
     /// It changes nothing, since the folder may yet refuse this launch.
-    pub fn open(dir: Option<&Path>, key: [u8; 32], timeout: Duration) -> Self {
+    pub fn open(dir: Option<&Path>, key: [u8; 32], budget: Budget, timeout: Duration) -> Self {
         let _watch = DiskWatch::over(dir, timeout);
         let unasked = dir.and_then(|dir| {
             let mut file = BufReader::new(File::open(regular(dir.join(NAME))?).ok()?);
             is_ours(&mut file).ok()?.then(|| next_answer(file))?
         });
-        Self { key, timeout, dir: None, unasked, end: FIRST_LINE.len() as u64, writer: None, has_failed: false }
+        Self { key, budget, timeout, dir: None, unasked, end: FIRST_LINE.len() as u64, writer: None, has_failed: false }
     }
 
     /// Says where new answers go.
@@ -67,21 +88,24 @@ impl KeptAnswers {
         self.dir.is_some() && !self.has_failed
     }
 
-    pub fn has_unasked(&self) -> bool {
-        self.unasked.is_some()
-    }
-
-    /// The next answer of an earlier launch, if it is to the request with this hash.
-    pub fn recall(&mut self, request: Hash) -> Option<Vec<u8>> {
-        let key = self.key;
-        let (_, answer, rest) =
-            self.unasked.take_if(|(stored, answer, _)| *stored == checksum(key, request, answer))?;
-        (self.unasked, self.end) = (next_answer(rest), self.end + HEADER_BYTES + answer.len() as u64);
-        Some(answer)
+    /// The next answer of an earlier launch, if it is to the request with this hash. A refusal holds until the budget grows.
+    pub fn recall<T>(&mut self, request: Hash, read: impl FnOnce(Outcome<'_>) -> T) -> Option<T> {
+        let (stored, answer, _) = self.unasked.as_ref()?;
+        let outcome: Stored<'_> =
+            (*stored == checksum(self.key, request, answer)).then(|| postcard::from_bytes(answer))?.ok()?;
+        if outcome.is_err_and(|(budget_bytes, _)| self.budget.is_more_than(budget_bytes)) {
+            return None;
+        }
+        let reply = read(outcome.map_err(|(_, cause)| cause));
+        self.end += HEADER_BYTES + answer.len() as u64;
+        self.unasked = self.unasked.take().and_then(|(.., rest)| next_answer(rest));
+        Some(reply)
     }
 
     /// Adds a new answer, in place of those that have not been asked for.
-    pub fn keep(&mut self, request: Hash, answer: &[u8]) {
+    pub fn keep(&mut self, request: Hash, outcome: Outcome<'_>) {
+        let stored: Stored<'_> = outcome.map_err(|cause| (self.budget.bytes, cause));
+        let answer = &postcard::to_stdvec(&stored).expect("plain data serialises");
         self.unasked = None;
         let Some(dir) = self.dir.clone().filter(|_| !self.has_failed) else { return };
         let _watch = DiskWatch::over(Some(&dir), self.timeout);
@@ -124,8 +148,10 @@ impl Writer {
         if path.symlink_metadata().is_ok_and(|found| !found.is_file()) {
             return Err(taken());
         }
-        let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        if file.metadata()?.len() == 0 {
+        // An empty file is not ours either: a shell may have made it for this job's output.
+        let is_new = !path.try_exists()?;
+        let mut file = File::options().read(true).write(true).create_new(is_new).open(path)?;
+        if is_new {
             file.write_all(FIRST_LINE)?;
             file.sync_data().and_then(|()| File::open(dir)?.sync_all())?;
         } else if !is_ours(&mut file)? {
@@ -169,13 +195,18 @@ mod tests {
     use super::*;
 
     fn open(dir: &Path, key: u8) -> KeptAnswers {
-        let mut kept = KeptAnswers::open(Some(dir), [key; 32], Duration::from_secs(600));
+        let mut kept =
+            KeptAnswers::open(Some(dir), [key; 32], Budget { bytes: 100, is_rough: false }, Duration::from_secs(600));
         kept.use_folder(dir);
         kept
     }
 
     fn request(number: usize) -> Hash {
         blake3::hash(&number.to_le_bytes())
+    }
+
+    fn recall(kept: &mut KeptAnswers, number: usize) -> Option<Vec<u8>> {
+        kept.recall(request(number), |outcome| outcome.unwrap().to_vec())
     }
 
     proptest! {
@@ -189,9 +220,9 @@ mod tests {
         ) {
             let dir = tempfile::tempdir().unwrap();
             let (path, mut kept) = (dir.path().join(NAME), open(dir.path(), 1));
-            answers.iter().enumerate().for_each(|(number, answer)| kept.keep(request(number), answer));
-            prop_assert_eq!(open(dir.path(), 2).recall(request(0)), None);
-            prop_assert_eq!(open(dir.path(), 1).recall(request(9)), None);
+            answers.iter().enumerate().for_each(|(number, answer)| kept.keep(request(number), Ok(answer)));
+            prop_assert_eq!(recall(&mut open(dir.path(), 2), 0), None);
+            prop_assert_eq!(recall(&mut open(dir.path(), 1), 9), None);
             let mut bytes = fs::read(&path).unwrap();
             let place = FIRST_LINE.len() + place.index(bytes.len() - FIRST_LINE.len());
             match flip {
@@ -202,10 +233,10 @@ mod tests {
             for whole_bytes in [place, usize::MAX] {
                 let (mut kept, mut end) = (open(dir.path(), 1), FIRST_LINE.len());
                 for (number, answer) in answers.iter().enumerate() {
-                    end += HEADER_BYTES as usize + answer.len();
-                    match kept.recall(request(number)) {
+                    end += HEADER_BYTES as usize + postcard::to_stdvec(&Stored::Ok(answer)).unwrap().len();
+                    match recall(&mut kept, number) {
                         Some(recalled) => prop_assert_eq!(&recalled, answer),
-                        None if end > whole_bytes => kept.keep(request(number), answer),
+                        None if end > whole_bytes => kept.keep(request(number), Ok(answer)),
                         None => prop_assert!(false, "answer {} is lost", number),
                     }
                 }
@@ -215,12 +246,14 @@ mod tests {
 
     #[test]
     fn another_file_of_that_name_is_left_alone() {
-        let dir = tempfile::tempdir().unwrap();
-        fs::write(dir.path().join(NAME), "42").unwrap();
-        let mut kept = open(dir.path(), 1);
-        kept.keep(request(0), &[1]);
-        assert!(!kept.is_complete());
-        kept.remove();
-        assert_eq!(fs::read(dir.path().join(NAME)).unwrap(), b"42");
+        for contents in ["", "42"] {
+            let dir = tempfile::tempdir().unwrap();
+            fs::write(dir.path().join(NAME), contents).unwrap();
+            let mut kept = open(dir.path(), 1);
+            kept.keep(request(0), Ok(&[1]));
+            assert!(!kept.is_complete());
+            kept.remove();
+            assert_eq!(fs::read_to_string(dir.path().join(NAME)).unwrap(), contents);
+        }
     }
 }

@@ -7,10 +7,10 @@ use hashferry_workloads::job::JobError;
 use serde::Serialize;
 
 use super::afresh;
-use super::kept::KeptAnswers;
+use super::kept::{KeptAnswers, Outcome};
 use super::lines::Ticket;
 use crate::display::{Evaluation, json, print, say};
-use crate::error::{Error, ErrorKind, Result, failed, usage};
+use crate::error::{Error, ErrorKind, Result, budget, failed, usage};
 
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -47,9 +47,9 @@ pub enum Reply {
 pub type Reader = fn(&[u8]) -> postcard::Result<Reply>;
 
 impl Reply {
-    pub fn read(reader: Reader, answer: &[u8]) -> Self {
-        reader(answer)
-            .unwrap_or_else(|error| Self::Failure { error: format!("rank 0 gave no readable answer: {error}") })
+    pub fn read(reader: Reader, line: usize, outcome: Outcome<'_>) -> Self {
+        let unreadable = |error| Self::Failure { error: format!("rank 0 gave no readable answer: {error}") };
+        outcome.map_or_else(|cause| Self::too_large(line, cause), |answer| reader(answer).unwrap_or_else(unreadable))
     }
 
     pub fn overflow() -> Self {
@@ -77,10 +77,16 @@ pub struct Replies {
     pub queue: VecDeque<(Place, Ticket)>,
     /// Takes the ranks' answers in a job with no gradient, which waits for each.
     pub dialogue: Option<Sender<Vec<u8>>>,
-    /// The answers to a regular file, in a job with a gradient.
+    /// The answers to the points of a regular file.
     pub kept: Option<KeptAnswers>,
     /// The last line that the ranks were asked has outgrown the budget.
     pub was_too_large: bool,
+    /// How many have, and the first one's error.
+    pub too_large: Option<(u64, String)>,
+    /// The input has ended without going on from a step that did not fit.
+    pub lacks_step: bool,
+    /// This launch has reported a committed round.
+    pub has_committed: bool,
     /// Why no more points are taken, if that is not the end of the input.
     pub broken: Option<Error>,
     /// Why a reply could not be printed. No later one is, and the job stops.
@@ -124,16 +130,16 @@ impl Replies {
     }
 
     /// Takes the ranks' answer to the oldest line that waits for one, or else what ran out.
-    pub fn settle_oldest(&mut self, answer: std::result::Result<&[u8], &str>) {
+    pub fn settle_oldest(&mut self, answer: Outcome<'_>) {
         let open = |(index, (place, ticket)): (usize, &(Place, Ticket))| match place {
             Place::Open(read) => Some((index, *read, ticket.number, ticket.request)),
             Place::Settled(_) => None,
         };
         let Some((index, read, number, request)) = self.queue.iter().enumerate().find_map(open) else { return };
-        if let (Some(kept), Some(request), Ok(answer)) = (&mut self.kept, request, answer) {
+        if let (Some(kept), Some(request)) = (&mut self.kept, request) {
             kept.keep(request, answer);
         }
-        let reply = answer.map_or_else(|cause| Reply::too_large(number, cause), |answer| Reply::read(read, answer));
+        let reply = Reply::read(read, number, answer);
         self.was_too_large = answer.is_err();
         self.count_if_bad(&reply, number);
         self.queue[index].0 = Place::Settled(reply);
@@ -147,7 +153,14 @@ impl Replies {
         let mistake = match reply {
             Reply::Refusal { error } => usage(error),
             Reply::Failure { error } => failed(format!("line {number}: {error}")),
-            Reply::TooLarge { error, .. } => failed(error),
+            Reply::TooLarge { error, .. } => {
+                let (count, first) = self.too_large.get_or_insert_with(|| (0, error.clone()));
+                *count += 1;
+                if *count == 1 {
+                    say(format_args!("a line is refused: {first}"));
+                }
+                return;
+            }
             _ => return,
         };
         // Its reply waits for the build, which may be long.
@@ -166,6 +179,12 @@ impl Replies {
             let message = "the ranks finished before this host had an answer to every point".into();
             return Err(Error { kind: ErrorKind::Resumable, message, dir: None });
         }
+        // A driver has read its errors, and has done without those lines. A file cannot.
+        if let Some((count, first)) = self.too_large.take().filter(|_| self.is_file || self.lacks_step) {
+            let message = format!("{count} of {} lines need a larger --memory, the first at {first}", self.lines);
+            // Status 3 says that nothing was committed.
+            return Err(if self.has_committed { failed(message) } else { budget(message) });
+        }
         let Some(mistake) = self.first_mistake.take() else { return Ok(()) };
         if self.bad_lines == self.lines {
             return Err(Error { message: format!("no line of the points could be used: {mistake}"), ..mistake });
@@ -183,7 +202,7 @@ impl Replies {
         let Self { steps, last_line, .. } = self;
         if *steps > 0 && !self.is_file {
             error.message += &format!("; to grow on from the last reply, begin the input with {{\"steps\": {steps}}}");
-        } else if *last_line > 0 && self.is_file && self.dialogue.is_none() && !is_kept {
+        } else if *last_line > 0 && self.is_file && !is_kept {
             error.message += &format!(
                 "; the points up to line {last_line} have their replies, and would be evaluated again, unlike those in \
                  \"evaluate_at\""

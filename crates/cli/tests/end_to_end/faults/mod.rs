@@ -15,6 +15,7 @@ mod pauses;
 mod resumed_builds;
 mod schedules;
 mod short_lives;
+mod small_disks;
 mod solvers;
 mod spreads;
 mod stalls;

@@ -29,10 +29,11 @@ fn ring(fields: Value) -> Scratch {
     scratch
 }
 
-/// The replies, without the first line and the result. No attempt may count as a failure.
+/// The replies to a pipe, which gets all lines at once. No attempt may count as a failure.
 fn serve(scratch: &Scratch, options: &str, lines: &[Value]) -> Vec<Value> {
-    scratch.write("lines", lines.iter().map(|line| format!("{line}\n")).collect::<String>());
-    let done = scratch.run(&format!("solve job.json -n 2 --points lines --max-restarts 0 {options}")).expect(0, &[]);
+    let mut run = scratch.start(&format!("solve job.json -n 2 --points - --max-restarts 0 {options}"));
+    lines.iter().for_each(|line| run.send_line(&line.to_string()));
+    let done = run.finish().expect(0, &[]);
     let replies: Vec<Value> = done.stdout.lines().skip(1).map(|line| line.parse().unwrap()).collect();
     assert_eq!(replies.len(), lines.len(), "{}", done.stdout);
     replies
@@ -66,9 +67,11 @@ fn a_point_that_does_not_fit_afresh_costs_only_its_own_answer() {
     for fields in [json!({"check": true}), json!({"gradient": false})] {
         let (scratch, point) = (ring(fields), json!([0.11, 0.4]));
         let wanted = serve(&scratch, "--no-commit", std::slice::from_ref(&point));
-        let replies = serve(&scratch, &format!("{BUDGET} --commit-every 1"), &[json!(LARGE), point]);
-        assert_too_large(&replies[0], 1);
-        assert_eq!(replies[1], wanted[0]);
+        for pace in ["--commit-every 1", "--no-commit"] {
+            let replies = serve(&scratch, &format!("{BUDGET} {pace}"), &[json!(LARGE), json!(LARGE), point.clone()]);
+            (0..2).for_each(|line| assert_too_large(&replies[line], line + 1));
+            assert_eq!(replies[2], wanted[0]);
+        }
     }
 }
 
@@ -83,6 +86,43 @@ fn a_step_that_does_not_fit_is_not_added_and_no_later_one_takes_its_place_unaske
     assert_too_large(&replies[1], 2);
     assert!(replies[2]["error"].as_str().unwrap().contains(r#"first send {"steps": 1}"#), "{}", replies[2]);
     assert_eq!([&replies[0], &replies[3], &replies[5]], [&wanted[0], &wanted[0], &wanted[1]]);
+}
+
+#[test]
+fn a_file_with_a_line_that_does_not_fit_is_answered_to_its_end_and_fails_until_it_is_given_more() {
+    let scratch = ring(json!({}));
+    scratch.write("lines", format!("{}\n{}\n", json!({"build": [0.7, 0.6]}), json!(SMALL)));
+    let solve = |options: &str| scratch.run(&format!("solve job.json -n 2 --points lines {options}"));
+    let short = solve(&format!("--dir state {BUDGET}")).expect(1, &["1 of 2 lines need a larger --memory"]);
+    assert!(short.stdout.lines().nth(2).unwrap().contains("gradient"), "{}", short.stdout);
+    let again = solve(&format!("--dir state {BUDGET}")).expect(1, &[]);
+    assert!(again.stdout == short.stdout && again.stderr.matches("resumed").count() == 1, "{again:?}");
+    assert_eq!(solve("--dir state").expect(0, &[]).stdout, solve("--no-commit").stdout);
+}
+
+#[test]
+fn a_file_that_has_grown_on_without_a_step_gets_the_same_answers_again() {
+    let scratch = ring(json!({"gradient": false}));
+    let step = |count, angle: f64| json!({"grow": steps(count, |_| ("angle", json!(angle)))});
+    let (small, point) = (step(1, 0.01), json!([0.11, 0.4]));
+    let lines = [&step(9, 0.8), &small, &point, &json!({"steps": 0}), &small, &point];
+    scratch.write("lines", lines.map(|line| format!("{line}\n")).concat());
+    let answers = || {
+        let done = scratch.run(&format!("solve job.json -n 2 --points lines --dir state {BUDGET}")).expect(1, &[]);
+        let replies = done.stdout.lines().skip(1).map(|line| line.parse::<Value>().unwrap());
+        replies.map(|reply| (reply["value"].as_f64(), reply["steps"].as_u64())).collect::<Vec<_>>()
+    };
+    let first = answers();
+    assert!(first[1] == (None, None) && first[2].1.is_none() && first[5].1 == Some(1), "{first:?}");
+    assert_eq!(answers(), first);
+}
+
+#[test]
+fn a_pipe_that_ends_without_a_step_that_did_not_fit_fails() {
+    let scratch = ring(json!({"gradient": false}));
+    let mut run = scratch.start(&format!("solve job.json -n 2 --points - {BUDGET}"));
+    run.send_line(&json!({"grow": steps(9, |_| ("angle", json!(0.8)))}).to_string());
+    run.finish().expect(1, &["need a larger --memory"]);
 }
 
 #[test]
@@ -103,7 +143,7 @@ fn another_build_in_the_folder_does_not_stop_a_job_that_fits() {
     let solve = format!("solve job.json -n 2 --dir state {BUDGET}");
     let (first, point) = (scratch.json(&solve), [json!(SMALL)]);
     let far = [json!({"build": [0.7, 0.6]})];
-    assert_too_large(&serve(&scratch, BUDGET, &[far[0].clone(), point[0].clone()])[0], 1);
+    assert_too_large(&serve(&scratch, BUDGET, &far)[0], 1);
     serve(&scratch, "--dir state", &far);
     assert_eq!(scratch.json(&solve)["evaluations"], first["evaluations"]);
     serve(&scratch, "--dir state", &far);

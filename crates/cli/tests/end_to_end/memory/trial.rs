@@ -3,7 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::jobs::{Random, doubling, sudden};
 use super::{declaring, peak_bytes};
@@ -144,4 +144,25 @@ fn a_solver_that_declares_nothing_is_told_so_once() {
     for command in [&declaring("-n 2", "even 10 2 100"), "solve scatter.json -n 2", "solve three-qubits.json -n 2"] {
         assert!(!scratch.run(command).expect(0, &[]).stderr.contains(WARNING), "{command}");
     }
+}
+
+/// A resized job has those results while it builds, and must fit where `plan` says that a new job does.
+#[test]
+fn the_count_of_a_checked_job_has_room_for_all_of_its_results_beside_the_build() {
+    let kicks: Vec<_> = (0..14).map(|qubit| json!({"pauli": format!("X{qubit}"), "parameter": 0})).collect();
+    let all_z: String = (0..14).map(|qubit| format!("Z{qubit} ")).collect();
+    // The floor makes the build large, and a propagation afresh has none.
+    let counted_bytes = |points: u32| {
+        let job = json!({
+            "kind": "pauli", "qubits": 14, "observable": [{"pauli": all_z, "coefficient": 1}], "gates": kicks,
+            "parameters": [1e-3], "min_coefficient": 1e-4, "slope_floor": 1, "check": true,
+            "evaluate_at": Vec::from_iter((1..=points).map(|step| [f64::from(step) / 1e12])),
+        });
+        let plan = scratch_with(&job).json("plan job.json -n 1");
+        plan["parts"].as_array().unwrap().iter().find(|part| part["name"] == "terms and stages").unwrap()["bytes"]
+            .as_u64()
+            .unwrap()
+    };
+    let (few, many) = (counted_bytes(1), counted_bytes(1500));
+    assert!(many >= few + 1500 * 24, "{few} bytes for one point, and {many} for 1,500");
 }

@@ -29,6 +29,11 @@ impl Remembered {
         self.index.len() == 0
     }
 
+    /// What they take on this rank.
+    pub fn charged_bytes(&self) -> u64 {
+        self.index.own.charged_bytes() + self.bytes.own.charged_bytes()
+    }
+
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         if !self.is_empty() {
             save.append(INDEX[0], &self.index.own).append(BYTES[0], &self.bytes.own);

@@ -2,13 +2,15 @@
 
 use super::orders::{Found, NOTES_AT_ONCE, Order, Part, Report};
 use super::parts::{Grown, digest};
-use super::place::{Input, Place, is_object};
+use super::place::{Input, Maker, Place, is_object};
 use super::steps::{Notes, Question, Record};
 use crate::job::{JobError, PauliJob, Step};
 use crate::pauli::requests::Request;
 
 const LOST_STEPS: &str = "an earlier version of hashferry grew this job and did not store the new gates, so it has \
                           only its own. Send {\"steps\": 0}, and then all `grow` lines again if you want them";
+
+const GROWN_PAST: &str = "this folder has grown on without it, so it needs another --dir as well";
 
 /// Why a dialogue cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -86,6 +88,8 @@ pub struct Dialogue<'a> {
     input: Input,
     /// For each step that the folder had, that of the input which made it.
     marks: Vec<u64>,
+    /// The latest `grow` line.
+    maker: Maker,
 }
 
 impl<'a> Dialogue<'a> {
@@ -97,8 +101,15 @@ impl<'a> Dialogue<'a> {
     /// Takes up the steps that the job's commit holds. Its operator is then that of their circuit, at `parameters`.
     pub fn begin(job: PauliJob, input: Input, ask: Ask<'a>) -> Result<(Self, Standing), Broken> {
         let (point, notes) = (job.parameters.clone(), Notes::default());
-        let mut dialogue =
-            Self { ask, grown: Grown::new(job), notes, place: Place::After(0), input, marks: Vec::new() };
+        let mut dialogue = Self {
+            ask,
+            grown: Grown::new(job),
+            notes,
+            place: Place::After(0),
+            input,
+            marks: Vec::new(),
+            maker: Maker::default(),
+        };
         let has_lost_steps = dialogue.recall()?;
         if has_lost_steps {
             dialogue.place = Place::Unknown(LOST_STEPS.into());
@@ -144,6 +155,20 @@ impl<'a> Dialogue<'a> {
         }
     }
 
+    /// For a line that is a point: the steps that it follows, and what names its answer.
+    ///
+    /// The commits record only a few points after each step, so the launcher may keep their answers itself.
+    pub fn name_point(&self, line: &[u8]) -> Option<(usize, blake3::Hash)> {
+        let point = self.grown.job().parse_point(line).ok()?;
+        let steps = self.place.of_point(&self.grown).ok()?;
+        Some((steps, blake3::hash(&Request::encode(&point, &self.grown.digest_after(steps).to_le_bytes()))))
+    }
+
+    /// Whether a step did not fit in memory, and the input has not said to go on without it.
+    pub fn lacks_step(&self) -> bool {
+        matches!(self.place, Place::Before(_))
+    }
+
     /// Why the input has not been carried out, if it ends here.
     pub fn doubt(&self) -> Option<String> {
         self.place.doubt()
@@ -182,13 +207,9 @@ impl<'a> Dialogue<'a> {
     }
 
     fn grow(&mut self, step: Step, next: Option<&[u8]>) -> Result<Reply, Stop> {
-        // This file went on to make another step here, so this one was dropped, for its size or for its answer.
-        if let Place::After(steps) = self.place
-            && self.marks.get(steps).is_some_and(|&mark| self.input.has_made(mark))
-            && *self.grown.step(steps + 1) != step
-        {
-            self.grown.sizes_with(steps, &step)?;
-            return Ok(Reply::Overflow);
+        self.maker.line += 1;
+        if let Some(reply) = self.dropped_before(&step)? {
+            return Ok(reply);
         }
         let number = self.place.of_step(&self.grown, &step).inspect_err(|why| {
             if !matches!(self.place, Place::Before(_)) {
@@ -197,9 +218,22 @@ impl<'a> Dialogue<'a> {
         })?;
         let reply = self.take_step(number, step, next);
         if matches!(reply, Err(Stop::Broken(Broken::TooLarge(_)))) {
-            self.place = Place::Before(number - 1);
+            (self.place, self.maker.follows_lack) = (Place::Before(number - 1), true);
         }
         reply
+    }
+
+    /// The reply to a step, if a later line of this very file has made the step in its place.
+    fn dropped_before(&self, step: &Step) -> Result<Option<Reply>, String> {
+        let Place::After(steps) = self.place else { return Ok(None) };
+        let is_later = |maker: &Maker| match maker.line {
+            0 => self.grown.step(steps + 1) != step,
+            line => line > self.maker.line,
+        };
+        let maker = self.marks.get(steps).and_then(|&mark| self.input.maker(mark));
+        let Some(maker) = maker.filter(is_later) else { return Ok(None) };
+        self.grown.sizes_with(steps, step)?;
+        Ok(Some(if maker.follows_lack { Reply::TooLarge(GROWN_PAST.into()) } else { Reply::Overflow }))
     }
 
     fn take_step(&mut self, number: usize, step: Step, next: Option<&[u8]>) -> Result<Reply, Stop> {
@@ -215,7 +249,7 @@ impl<'a> Dialogue<'a> {
         } else {
             self.answer(number, &point, next)?
         };
-        self.place = Place::After(number);
+        (self.place, self.maker.follows_lack) = (Place::After(number), false);
         Ok(Reply::Found(number, found))
     }
 
@@ -256,7 +290,7 @@ impl<'a> Dialogue<'a> {
             if is_new_step && !found.is_finite() {
                 return Ok(found);
             }
-            let step = is_new_step.then(|| (self.grown.step(steps).clone(), self.input.mark()));
+            let step = is_new_step.then(|| (self.grown.step(steps).clone(), self.input.mark(self.maker)));
             let record = Record { question, step, found };
             let bytes = self.notes.encode(&record);
             if self.keep(notes_bytes as usize, &bytes)? {

@@ -70,6 +70,11 @@ impl Grown {
         &self.links[number].step
     }
 
+    /// Of the circuit after so many steps.
+    pub fn digest_after(&self, steps: usize) -> u64 {
+        self.links[steps].digest
+    }
+
     /// The gates and the factors that there would be with this step after so many, unless that is too large.
     pub fn sizes_with(&self, steps: usize, step: &Step) -> Result<[u64; 2], String> {
         let (earlier, own) = (self.links[steps].sizes, sizes(step));

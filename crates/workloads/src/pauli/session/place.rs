@@ -9,6 +9,9 @@ use crate::job::{PauliJob, Step};
 /// Set in the name of every file. Where steps are stored with a name, 94b79f1 stored a count of lines.
 const FILE_BIT: u64 = 1 << 63;
 
+/// A step's mark differs from its file's name in so many low bits, which hold its [`Maker`].
+const MAKER_BITS: u32 = 24;
+
 /// What is known of an input before its first reply. The default is for a pipe, of which nothing is.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Input {
@@ -33,15 +36,26 @@ impl Input {
         Self { name: Some(digest | FILE_BIT), grows_unannounced: grows_unannounced.unwrap_or(false) }
     }
 
-    /// Whether a step with this mark was made by these very lines.
-    pub(super) fn has_made(self, mark: u64) -> bool {
-        self.name == Some(mark)
+    /// Which of these very lines has made a step with this mark, if one has.
+    pub(super) fn maker(self, mark: u64) -> Option<Maker> {
+        let code = Some(self.name? ^ mark).filter(|code| code >> MAKER_BITS == 0)?;
+        Some(Maker { line: code >> 1, follows_lack: code & 1 == 1 })
     }
 
     /// What is stored with each step that it makes.
-    pub(super) fn mark(self) -> u64 {
-        self.name.unwrap_or(0)
+    pub(super) fn mark(self, Maker { line, follows_lack }: Maker) -> u64 {
+        let code = Some(line << 1 | u64::from(follows_lack)).filter(|code| code >> MAKER_BITS == 0);
+        self.name.map_or(0, |name| name ^ code.unwrap_or(0))
     }
+}
+
+/// The line that makes a step.
+#[derive(Clone, Copy, Default)]
+pub struct Maker {
+    /// Among the input's `grow` lines, from 1. It is 0 if that is not known.
+    pub line: u64,
+    /// Since the step before, a line has not fitted in memory.
+    pub follows_lack: bool,
 }
 
 fn without_mark(line: &[u8]) -> &[u8] {
@@ -79,7 +93,7 @@ fn unsaid(steps: usize) -> String {
 impl Place {
     /// `marks` has, for each step of the folder, that of the input which made it.
     pub fn at_start(input: Input, marks: &[u64]) -> Self {
-        match marks.iter().position(|&mark| input.has_made(mark)) {
+        match marks.iter().position(|&mark| input.maker(mark).is_some()) {
             Some(earlier_steps) => Self::After(earlier_steps),
             None if marks.is_empty() => Self::After(0),
             None if input.grows_unannounced => Self::Unknown(unsaid(marks.len())),

@@ -1,0 +1,45 @@
+//! A resize that is hit before the job is known to fit goes on from its provisional commits, and can still be given up.
+
+use super::ranks::LAST_OF_A_TRIAL;
+use super::rules::stopped;
+use super::world::{World, millis};
+use crate::Event;
+
+/// The rounds of the provisional commits that have been announced, and those at which attempts have started.
+fn rounds(world: &World, is_start: bool) -> impl Iterator<Item = u64> {
+    world.events.iter().filter_map(move |(.., event)| match *event {
+        Event::Committed { round, is_count: true } if !is_start => Some(round),
+        Event::Started { round } if is_start => Some(round),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_trial_survives_power_cuts_and_lost_disks_beside_the_old_commit() {
+    for seed in 0..48 {
+        let mut world = stopped(2 + seed as u16 % 3, |world| world.rng.seed(seed));
+        let (old_processes, old_round, machines) = (world.config.processes, world.reported_safe_point(), world.all());
+        let processes = if seed % 2 == 0 { old_processes + 3 } else { old_processes - 1 };
+        (world.config.processes, world.config.resize) = (processes, true);
+        let mut saved = 0;
+        while saved < LAST_OF_A_TRIAL / 2 {
+            world.events.clear();
+            world.boot_all();
+            assert!(world.run_until(millis(20_000), |world| rounds(world, false).next().is_some()).unwrap());
+            assert!(rounds(&world, true).all(|round| round >= saved), "seed {seed} went back behind round {saved}");
+            let (moment, victim) = (millis(world.rng.u64(..30)), world.rng.u16(machines.clone()));
+            world.wait(moment).unwrap();
+            saved = rounds(&world, false).max().unwrap();
+            world.black_out();
+            if world.rng.bool() {
+                world.destroy(victim);
+            }
+        }
+        let is_given_up = seed % 4 < 2 && saved < LAST_OF_A_TRIAL;
+        if is_given_up {
+            (world.config.processes, world.config.resize) = (old_processes, false);
+        }
+        let least_round = if is_given_up { old_round } else { saved };
+        assert!(world.succeed(None).resumed_from_round >= least_round, "seed {seed}");
+    }
+}

@@ -1,0 +1,78 @@
+//! A job keeps within the disk that `plan` asks for, and saves its build on any disk that can hold that.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::namespace::Namespace;
+use crate::support::{Scratch, committed_round};
+
+fn mount(mounts: &Namespace, bytes: u64) {
+    mounts.run(&format!("mkdir state && mount -t tmpfs -o size={bytes} small state"));
+}
+
+fn asked_bytes(scratch: &Scratch, job: &str) -> u64 {
+    scratch.json(&format!("plan {job}"))["disk_bytes"].as_u64().unwrap()
+}
+
+/// Runs a synthetic job that commits after every round, on the disk that it asks for.
+fn commit_often(terms: u64, layers: u64, one_in: u64, shell: &str) {
+    let scratch = Scratch::new();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    let job = json!({
+        "kind": "synthetic", "pattern": "uniform", "terms": terms, "layers": layers, "one_in": one_in, "evaluations": 6,
+    });
+    scratch.write("job.json", job.to_string());
+    let job = "job.json -n 4 --commit-every 1";
+    mount(&mounts, asked_bytes(&scratch, job));
+    mounts.start_after(shell, &format!("solve {job} --dir state/job")).finish().expect(0, &[]);
+}
+
+#[test]
+fn cuts_do_not_pile_up_beyond_a_slow_disk() {
+    let trace =
+        "strace -f --seccomp-bpf -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=500ms:when=20..24";
+    if !Scratch::new().program("sh").args(["-c", &format!("{trace} true")]).output().unwrap().status.success() {
+        return hashferry_testing::skip("a slow disk, which needs strace");
+    }
+    commit_often(1_000_000, 10, 20, &format!("set -- {trace} \"$@\""));
+}
+
+#[test]
+fn a_journal_gives_way_to_an_image_before_it_fills_the_disk() {
+    commit_often(400_000, 40, 4, "true");
+}
+
+#[test]
+fn points_share_a_pass_only_if_the_disk_could_hold_a_cut_of_it() {
+    let scratch = Scratch::new();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    scratch.write("named.json", scratch.run("example ising-200k").stdout);
+    let points: Vec<_> = (0..7).map(|step| [0.7, 1.4 + f64::from(step) / 100.0]).collect();
+    scratch.vary("named.json", "job.json", json!({"evaluate_at": points}));
+    let job = "job.json -n 2 --count count";
+    mount(&mounts, asked_bytes(&scratch, job) + (64 << 10));
+    let rounds =
+        |folder: &str| mounts.start(&format!("solve {job} --json --dir {folder}")).finish().json()["rounds"].as_u64();
+    assert!(rounds("state/job") > rounds("roomy"));
+}
+
+#[test]
+fn a_small_build_is_saved_on_a_small_disk() {
+    let scratch = Scratch::new();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    let gate =
+        |number: usize| json!({"pauli": format!("{}{} Z4", ["X", "Y", "Z"][number % 3], number % 4), "angle": 0.3});
+    let gates: Vec<_> = (0..150_000).map(gate).collect();
+    let job = json!({"kind": "pauli", "qubits": 5, "observable": [{"pauli": "Z0", "coefficient": 1}], "gates": gates});
+    scratch.write("job.json", job.to_string());
+    mount(&mounts, 60 << 20);
+    let mut run = mounts.start("solve job.json -n 2 --dir state/job");
+    run.wait_for_log("counting the job");
+    // After a failure the first cut is due at once.
+    run.rank(1).signal(Signal::KILL);
+    run.wait_for_log("restart 1");
+    run.hold_after_commit(1);
+    let log = run.stderr();
+    let rounds = scratch.json("solve job.json -n 2 --no-commit")["rounds"].as_u64().unwrap();
+    assert!(log.lines().find_map(committed_round) < Some(rounds / 4), "of {rounds} rounds:\n{log}");
+}

@@ -1,0 +1,21 @@
+# An accepted job filled the disk that `plan` asked for
+
+**Found by** a model that wrote none of the code, testing memory and disks. The last two causes came out in the repair.
+
+**How it showed.** On a disk 3% larger than `plan` asks for, a job on one machine stopped with 75 and `No space left`, at times in every launch.
+
+**Causes and fixes.** The agent now tells each rank its share of the free disk.
+
+| cause | fix |
+| --- | --- |
+| Under `--commit-every`, a rank could be 256 cuts ahead of the commit | its next cut waits once those in flight take an eighth of its share |
+| A journal could grow to four times the last image | it gives way to an image at an eighth of that share |
+| A cut within a pass of eight points is eight times as large | points share a pass only if the share holds four such cuts |
+| The first cut within an evaluation shares its files with the plan, and stays until they are half garbage | `plan` asks for that cut too |
+
+**Cost.** None on a roomy disk. On a tight one, cuts and points go one at a time. `plan` asks for up to a third more for a `pauli` job with a gradient.
+The ledger, the index and 256 KiB of garbage a machine are still not in its figure, which matters only for a job of a few megabytes.
+
+**Tests.** `crates/cli/tests/end_to_end/faults/small_disks.rs`.
+
+**Wrong guess.** Wide passes were taken for the whole cause at the default pace. With one point a pass the disk still filled, and a listing of its files showed the dead cut.
