@@ -32,8 +32,8 @@ The chain has ten times the terms, and each has ten times the bits.
 ## What is left
 
 A step whose Clifford gates do not cancel changes every later generator, so it passes the whole circuit again. With `max_weight` that cannot be
-helped, since weights are those after absorbing. Without it, the terms could be renamed in place of being made again. Passing the Clifford gates as quarter
-turns would not do: a term under the cut-off asks for no partner, and would be lost. Nothing was built for it.
+helped, since weights are those after absorbing. Without it, the terms are [now renamed](bugs/N3-steps-with-clifford-gates-took-the-square.md). Passing the Clifford gates as quarter
+turns would not do: a term under the cut-off asks for no partner, and would be lost.
 
 ## The time left
 

@@ -181,4 +181,5 @@ the [known issues](../../README.md#known-issues) list all of those.
 ## Seen once, or only in the code
 
 - [Combining records that share an owner hash takes quadratic time](N3-combining-one-hash-is-quadratic.md)
+- [Steps with Clifford gates took the square of the time](N3-steps-with-clifford-gates-took-the-square.md)
 - [A test's kill came after the phase that it was meant for](N5-a-kill-came-after-its-phase.md)

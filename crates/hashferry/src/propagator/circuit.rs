@@ -109,6 +109,11 @@ impl CircuitWriter {
         Self { reached: self.reached.clone(), has_gates: true, ..Self::new(self.header.words, self.header.parameters) }
     }
 
+    /// The same for terms that are [renamed](crate::Propagator::pass_renamed), and so may have any bit.
+    pub fn renamed_sequel(&self) -> Self {
+        Self { reached: vec![u64::MAX; self.header.words], ..self.sequel() }
+    }
+
     /// The gates that were added and not left out.
     pub fn gate_count(&self) -> usize {
         self.header.gates

@@ -9,6 +9,7 @@
 //! | `place` | launcher | which of the steps a line follows |
 //! | `steps` | launcher | the steps, as they are stored |
 //! | `parts` | launcher | the grown circuit, cut up for the ranks |
+//! | `renaming` | both | a step's Clifford gates, as a map of keys |
 //! | `orders` | both | what they say to each other |
 //! | `servant` | ranks | carries out the orders |
 
@@ -16,6 +17,7 @@ mod dialogue;
 mod orders;
 mod parts;
 mod place;
+mod renaming;
 mod servant;
 mod steps;
 #[cfg(test)]

@@ -8,6 +8,8 @@ use crate::error::require;
 use crate::propagator::{Algebra, Circuit, Point, Propagator};
 use crate::{Result, World};
 
+type Rename<'a> = &'a dyn Fn(&[u64], &mut [u64]) -> bool;
+
 impl<A: Algebra> Propagator<A> {
     /// The name of the latest part that the terms have entered, and whether they have passed it. Commits keep it.
     pub fn latest_part(&self) -> Option<(u64, bool)> {
@@ -21,12 +23,41 @@ impl<A: Algebra> Propagator<A> {
     /// Those must have the sizes of the propagator's. `name` must tell this part from all others, with the point and
     /// all that came before it: if it is that of the [latest part](Self::latest_part), that one goes on.
     pub fn pass_part(&mut self, world: &mut World, point: &Point<'_>, part: &Circuit, name: u64) -> Result<()> {
-        self.check_shape(part)?;
-        self.ready_to_pass(world, point)?;
-        world.all_or_fail("a propagation", |world| self.pass_checked_part(world, point, part, name))
+        self.check_and_pass_part(world, point, (part, name), None)
     }
 
-    fn pass_checked_part(&mut self, world: &mut World, point: &Point<'_>, part: &Circuit, name: u64) -> Result<()> {
+    /// Like [`pass_part`](Self::pass_part), but first gives each term another key. `rename` sets that, and returns whether the
+    /// coefficient changes its sign. No two keys may get the same.
+    pub fn pass_renamed(
+        &mut self,
+        world: &mut World,
+        point: &Point<'_>,
+        part: &Circuit,
+        name: u64,
+        rename: Rename<'_>,
+    ) -> Result<()> {
+        self.check_and_pass_part(world, point, (part, name), Some(rename))
+    }
+
+    fn check_and_pass_part(
+        &mut self,
+        world: &mut World,
+        point: &Point<'_>,
+        part: (&Circuit, u64),
+        rename: Option<Rename<'_>>,
+    ) -> Result<()> {
+        self.check_shape(part.0)?;
+        self.ready_to_pass(world, point)?;
+        world.all_or_fail("a propagation", |world| self.pass_checked_part(world, point, part, rename))
+    }
+
+    fn pass_checked_part(
+        &mut self,
+        world: &mut World,
+        point: &Point<'_>,
+        (part, name): (&Circuit, u64),
+        rename: Option<Rename<'_>>,
+    ) -> Result<()> {
         let _held = world.budget().reserve(part.memory_bytes())?;
         if self.latest_part().is_none_or(|(latest, _)| latest != name) {
             let (threshold, run, mut has_terms) = (self.fresh_threshold(), &mut self.state.afresh.run, false);
@@ -42,6 +73,7 @@ impl<A: Algebra> Propagator<A> {
             }
             let (position, build) = run.as_mut().expect("it was checked");
             world.discard_journal();
+            rename.map_or(Ok(()), |rename| build.rename(rename))?;
             build.count_gates_anew();
             *position =
                 Position { request: PART, circuit: name, passed: None, seconds: 0.0, ..std::mem::take(position) };

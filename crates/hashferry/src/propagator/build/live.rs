@@ -46,6 +46,11 @@ impl Build {
         Ok(OwnTerms(&self.terms))
     }
 
+    /// Gives each of the settled terms another key, and perhaps the other sign. A row may lie on any rank, so none moves.
+    pub fn rename(&mut self, rename: &dyn Fn(&[u64], &mut [u64]) -> bool) -> Result<()> {
+        self.terms.rename(rename)
+    }
+
     /// Makes the terms, once settled, those that another circuit's first gate meets.
     pub fn count_gates_anew(&mut self) {
         self.record.stages.truncate(1);

@@ -12,6 +12,9 @@ use crate::{Budget, Buffer, Result, Save, World};
 /// Keys with up to so many bytes that are not 0 have a bin for each count. Longer ones are filled up by an eighth at most.
 const EXACT_BINS: usize = 64;
 
+/// Rows are renamed in pieces of this size, after each of which their room is freed.
+const RENAMED_BYTES: usize = 64 << 10;
+
 /// A bin's number, and that of a row there.
 #[derive(Clone, Copy)]
 pub struct Place {
@@ -207,6 +210,25 @@ impl Terms {
                 bytes.copy_within(row * old + HEAD_BYTES..(row + 1) * old, row * new + self.key_at);
                 bytes.copy_within(row * old..row * old + HEAD_BYTES, row * new);
                 row::set_first_order(&mut bytes[row * new..], FirstOrder::default());
+            }
+        }
+        Ok(())
+    }
+
+    /// `rename` sets a key's image, and says whether the value changes its sign. The rows must be settled, with no first orders.
+    pub fn rename(&mut self, rename: &dyn Fn(&[u64], &mut [u64]) -> bool) -> Result<()> {
+        let [mut key, mut image] = [(); 2].map(|()| vec![0; self.words]);
+        for mut bin in std::mem::take(&mut self.bins) {
+            while bin.rows > 0 {
+                let first = bin.rows.saturating_sub(RENAMED_BYTES.div_ceil(bin.row_bytes));
+                for row in (first..bin.rows).map(|row| bin.from(row as u32)) {
+                    key::unpack(&row[self.key_at..], &mut key);
+                    let value = if rename(&key, &mut image) { -row::value(row) } else { row::value(row) };
+                    self.push(&image, value, FirstOrder::default(), 0)?;
+                }
+                bin.rows = first;
+                bin.trim();
+                bin.bytes.trim();
             }
         }
         Ok(())

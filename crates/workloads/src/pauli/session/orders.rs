@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::renaming::Renaming;
 use crate::pauli::operator::OperatorName;
 
 /// The most bytes of notes in one order or report.
@@ -39,6 +40,8 @@ impl Found {
 pub struct Part {
     pub name: u64,
     pub after: After,
+    /// It comes before the gates.
+    pub renaming: Option<Renaming>,
     pub circuit: Vec<u8>,
 }
 

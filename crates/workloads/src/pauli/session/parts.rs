@@ -6,6 +6,7 @@
 use hashferry::CircuitWriter;
 
 use super::orders::{After, Part};
+use super::renaming::Renaming;
 use crate::job::{Additions, Clifford, PauliJob, Step, limits};
 use crate::pauli::layout::Layout;
 
@@ -17,7 +18,9 @@ struct Link {
     step: Step,
     /// Of this step and all before it.
     digest: u64,
-    /// The latest step up to this one whose Clifford gates do not cancel, or 0. Such a step changes all gates after it.
+    /// Whether its Clifford gates do not cancel, and the terms are renamed for them.
+    renames: bool,
+    /// The latest step up to this one whose Clifford gates do neither, or 0. Such a step changes all gates after it.
     frame: usize,
     /// The gates and the factors of all steps up to this one.
     sizes: [u64; 2],
@@ -49,7 +52,7 @@ impl Grown {
         let (observable, gates, evaluate_at) = Default::default();
         let bare = PauliJob { observable, gates, evaluate_at, additions, parameters: job.parameters.clone(), ..job };
         let step = Step { gates: job.gates.clone(), cliffords: job.additions.cliffords.clone() };
-        let own = Link { sizes: sizes(&step), step, digest: 0, frame: 0 };
+        let own = Link { sizes: sizes(&step), step, digest: 0, renames: false, frame: 0 };
         Self { job, bare, links: vec![own], sequel: None }
     }
 
@@ -86,9 +89,16 @@ impl Grown {
     pub fn push(&mut self, step: Step) -> Result<(), String> {
         let (last, sizes) = (&self.links[self.count()], self.sizes_with(self.count(), &step)?);
         let keeps_frame = self.job.observable.is_empty() || step.cliffords_cancel();
-        let frame = if keeps_frame { last.frame } else { self.links.len() };
-        self.links.push(Link { digest: digest(&(last.digest, &step)), step, frame, sizes });
+        let renames = !keeps_frame && self.renaming(&step).is_some();
+        let frame = if keeps_frame || renames { last.frame } else { self.links.len() };
+        self.links.push(Link { digest: digest(&(last.digest, &step)), step, renames, frame, sizes });
         Ok(())
+    }
+
+    /// There is none under a cut-off by weight, which is counted after the step, and so changes the pairs of all earlier gates.
+    fn renaming(&self, step: &Step) -> Option<Renaming> {
+        let goes_by_weight = self.job.max_weight.is_some() || self.job.additions.max_length.is_some();
+        (!goes_by_weight).then(|| Renaming::new(self.bare.clone(), &step.cliffords))?
     }
 
     pub fn pop(&mut self) {
@@ -106,9 +116,16 @@ impl Grown {
 
     /// All parts of the circuit up to the end of step `steps`, which is at least 1.
     pub fn all_parts(&mut self, steps: usize, point: &[f64]) -> Result<Vec<Part>, String> {
-        let job = self.job_of(0..=steps).ok_or_else(too_large)?;
+        // A step that renames the terms leaves the gates before it in their own frame.
+        let first_renaming = (self.links[steps].frame + 1..=steps).find(|&number| self.links[number].renames);
+        let together = first_renaming.map_or(steps, |number| number - 1);
+        let job = self.job_of(0..=together).ok_or_else(too_large)?;
         let layout = Layout::new(&job);
-        Ok(self.cut(&layout, 0..=steps, layout.observable(), point))
+        let mut parts = self.cut(&layout, 0..=together, layout.observable(), point);
+        for number in together + 1..=steps {
+            parts.extend(self.last_parts(number, point).ok_or_else(too_large)?);
+        }
+        Ok(parts)
     }
 
     /// The job that has only these steps. `None` if it is too large once its Clifford gates are absorbed.
@@ -143,11 +160,21 @@ impl Grown {
         let (mut rotations, mut parts) = (layout.rotations().peekable(), Vec::new());
         for number in steps {
             start -= self.links[number].step.gates.len();
+            let link = &self.links[number];
+            let mut renaming = (link.renames && number > frame).then(|| self.renaming(&link.step)).flatten();
+            if renaming.is_some() {
+                writer = writer.renamed_sequel();
+            }
             let mut end_part = |writer: &mut CircuitWriter, left| {
                 let (name, sequel) = (name(number, left), writer.sequel());
                 let circuit = std::mem::replace(writer, sequel).into_bytes();
                 // The ranks have the job's own gates, unless a step has changed them.
-                parts.extend(((number, frame) != (0, 0)).then_some(Part { name, after, circuit }));
+                parts.extend(((number, frame) != (0, 0)).then_some(Part {
+                    name,
+                    after,
+                    renaming: renaming.take(),
+                    circuit,
+                }));
                 after = if left == 0 { after_step(number) } else { After::Part(name) };
             };
             let mut bits = 0;

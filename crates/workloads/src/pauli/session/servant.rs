@@ -77,7 +77,7 @@ impl<'a> Servant<'a> {
     }
 
     fn pass(&mut self, world: &mut World, point: &Point<'_>, part: Option<Part>) -> Result<Report> {
-        let (propagator, Some(Part { name, after, circuit })) = (&mut self.propagator, part) else {
+        let (propagator, Some(Part { name, after, renaming, circuit })) = (&mut self.propagator, part) else {
             return self.reader.pass(world, &mut self.propagator, point).map(|()| Report::Done);
         };
         match (after, propagator.latest_part()) {
@@ -87,7 +87,14 @@ impl<'a> Servant<'a> {
             (After::Part(earlier), latest) if latest == Some((earlier, true)) => {}
             (After::Part(_), latest) => return Ok(Report::Elsewhere(latest.map(|(name, _)| name))),
         }
-        propagator.pass_part(world, point, &Circuit::from_bytes(circuit)?, name).map(|()| Report::Done)
+        let part = Circuit::from_bytes(circuit)?;
+        let Some(renaming) = renaming else {
+            return propagator.pass_part(world, point, &part, name).map(|()| Report::Done);
+        };
+        let _held = world.budget().reserve(renaming.bytes())?;
+        propagator
+            .pass_renamed(world, point, &part, name, &|key, image| renaming.apply(key, image))
+            .map(|()| Report::Done)
     }
 
     fn read(&mut self, world: &mut World) -> Result<Report> {

@@ -13,7 +13,7 @@ use super::servant::Servant;
 use super::steps::Notes;
 use super::*;
 use crate::answer::Results;
-use crate::job::PauliJob;
+use crate::job::{CLIFFORDS, PauliJob};
 use crate::pauli::requests::Request;
 use crate::{Job, Mode, PAYLOAD_HEADER_BYTES, reference};
 
@@ -95,6 +95,10 @@ fn gates() -> impl Strategy<Value = Vec<Value>> {
         30 => any::<u32>().prop_map(|seed| vec![rotation(seed)]),
         4 => any::<u32>().prop_map(move |seed| vec![clifford("s", seed), rotation(seed), clifford("sdg", seed)]),
         1 => any::<u32>().prop_map(move |seed| vec![clifford("h", seed)]),
+        2 => (0..CLIFFORDS.len(), 0..QUBITS, 1..QUBITS).prop_map(|(gate, qubit, further)| {
+            let (name, images) = CLIFFORDS[gate];
+            vec![json!({"gate": name, "qubits": ([qubit, (qubit + further) % QUBITS][..images.len() / 2])})]
+        }),
     ];
     vec(entry, 0..24).prop_map(|entries| entries.concat())
 }
@@ -105,6 +109,9 @@ fn rules() -> impl Strategy<Value = Value> {
         json!({"min_coefficient": 1e-3, "max_weight": 4}),
         json!({"min_coefficient": 1e-4, "max_length": 6}),
         json!({"observable": []}),
+        json!({"min_coefficient": 1e-3, "initial_state": [2], "pool": [[{"pauli": "Y2 X3", "coefficient": 1}]], "preparation": [
+            {"gate": "sx", "qubits": [2]}, {"gate": "cy", "qubits": [2, 3]}, {"gate": "h", "qubits": [3]}, {"gate": "s", "qubits": [3]},
+        ]}),
     ])
 }
 
@@ -160,6 +167,37 @@ fn a_step_costs_the_same_however_many_came_before() {
     let (_, sizes) = converse(&job(&json!({"max_weight": 2}), &[]), &vec![step; 60], 2, &[]);
     let bytes: Vec<usize> = sizes.rchunks(2).map(|two| two.iter().sum()).collect();
     assert!(sizes.len() <= 2 * 60 + 3 && bytes[0] <= bytes[55] + 16, "{sizes:?}");
+}
+
+/// The qubits lie in three words of a key.
+#[test]
+fn so_does_a_step_whose_clifford_gates_do_not_cancel_if_no_cut_off_goes_by_weight() {
+    let step = json!([
+        {"gate": "h", "qubits": [2]}, {"pauli": "Y2 Z40", "angle": 0.3}, {"gate": "cy", "qubits": [2, 69]},
+        {"pauli": "X69", "parameter": 1}, {"gate": "cx", "qubits": [69, 40]}, {"gate": "sx", "qubits": [40]},
+    ]);
+    let pool = ["X2", "Y2", "Y40", "X69", "Y2 X40", "X2 Y69", "Y40 Y69"]
+        .map(|pauli| [json!({"pauli": pauli, "coefficient": 1})]);
+    let fields = json!({"qubits": 70, "min_coefficient": 1e-3, "pool": pool});
+    let (grown, lines) = (job(&fields, &[]), vec![json!({"grow": step}); 30]);
+    let (replies, sizes) = converse(&grown, &lines, 2, &[]);
+    assert!(sizes.len() <= 3 * 30 + 3, "{sizes:?}");
+    for (reply, steps) in replies.iter().zip(1..) {
+        let gates = vec![step.as_array().unwrap().clone(); steps].concat();
+        assert_matches_reference(reply, job(&fields, &gates), &grown.parameters);
+    }
+    for loss in 0..12 {
+        assert_eq!(converse(&grown, &lines[..3], 2, &[loss]).0, replies[..3]);
+    }
+}
+
+/// See `journal/bugs/N3-steps-with-clifford-gates-took-the-square.md`.
+#[test]
+#[should_panic = "each step passes all gates again"]
+fn known_issue_so_does_such_a_step_under_max_weight() {
+    let step = json!({"grow": [{"gate": "h", "qubits": [2]}, rotation(5)]});
+    let (_, sizes) = converse(&job(&json!({"max_weight": 2}), &[]), &vec![step; 20], 2, &[]);
+    assert!(sizes.len() <= 3 * 20 + 3, "each step passes all gates again");
 }
 
 #[test]
