@@ -18,7 +18,7 @@ message can tell the cases apart. Something outside the folder's bytes has to.
 | The `ctime` of a file that is never written again | Chosen, but not enough: `rsync -a` skips that file, since it has not changed. |
 | The ledger's `ctime` later than its `mtime` | Chosen too. A write makes them equal, and a tool that keeps times makes them differ. Plain `cp` does not, and is caught by the row above. |
 
-Neither needs a sync or a clock of ours. A false alarm, from `chmod -R` say, costs one notice and the need for all machines
+Neither needs a sync or a clock of ours. A false alarm, from `chmod -R` say ([since narrowed](bugs/H-sound-folders-passed-for-copies.md)), costs one notice and the need for all machines
 at the next launch. The verdict is written into the ledger, since the next promise would wipe out the second sign before
 the machine has caught up. A test cuts the power at each of 120 moments of that start.
 

@@ -7,13 +7,14 @@ commits looked like its continuation. The job took them, and its own folders wer
 
 **Cause.** A copy keeps the run's name, and nothing recorded that an attempt had left the original folders behind.
 
-**Fix.** An attempt that goes on from copies, with under half of the folders sound, begins a *branch*. Its epoch goes into a fifth frame of the ledger. Once the branch has a commit, an older
+**Fix.** An attempt of all machines that goes on from copies, with under half of the folders sound, begins a *branch*. Its epoch goes into a fifth frame of the ledger. Once the branch has a commit, an older
 folder that is not on it, and is no copy itself, is a stranger: a launch is refused, and a running job turns the one host away. A backup from before the branch is known for a copy, and still catches up.
-A take-over that has a sound folder begins no branch, since the machines away must be able to return.
+
+**What failed.** At first a take-over by copies began a branch too. A model that tested it found that the host which had been away could never return (`a_host_that_was_away_while_copies_took_over_catches_up`).
 
 **Cost.** Up to 29 bytes in the ledger. After a job was moved, a host that still has its original folder must move that away, where it used to be overwritten.
 
-**Left.** A clone of a snapshot leaves no trace, and so begins no branch. See [a disk that goes back](L6-a-disk-that-goes-back-votes.md).
+**Left.** A clone of a snapshot leaves no trace, and so begins no branch. Nor do copies under `--take-over`, which is the user's word that they are the job. See [a disk that goes back](L6-a-disk-that-goes-back-votes.md).
 
 **Tests.** In `crates/agent/src/simulation/votes.rs`: `a_copy_that_has_run_on_never_replaces_its_original_at_a_launch`, `a_copy_that_has_run_on_alone_is_turned_away_by_the_running_job`,
 and for what must still work, `a_backup_from_before_a_move_still_catches_up` and `a_move_is_refused_for_no_folder_whenever_the_power_fails`.

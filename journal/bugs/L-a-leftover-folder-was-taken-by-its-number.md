@@ -11,6 +11,10 @@ folder of its new number, left from the move, and the later steps were undone wi
 name, the two folders exchange their names. Where that is not so clear, as after the hosts were renamed, the launch is refused with 2 before it would go back behind a
 commit that such a folder knows to have been reported.
 
+**What failed.** A model that tested the fix found three gaps, of which two undid steps. A host with several folders and none of its new number took none, and looked at none. A leftover that an upgrade had named without a commit
+passed for another run's. And leftovers that bore listed hosts' names stayed in place, so that the launch advised `--accept-loss`, which switched the refusal off. Now a folder whose line holds the chosen commit counts whatever its name,
+and `--accept-loss` gives up only what a machine answers for.
+
 **Cost.** Those readings, at each launch of a host that sees several folders.
 
-**Tests.** `a_reordered_host_takes_its_own_folder_and_not_a_leftover` and `hosts_with_new_names_do_not_go_back_to_leftovers`, in `crates/cli/tests/end_to_end/platform/leftovers.rs`.
+**Tests.** The four about leftovers in `crates/cli/tests/end_to_end/platform/leftovers.rs`.

@@ -1,19 +1,20 @@
 # Folders of earlier releases have no run's name
 
-**Fixed** for the folders of `752b25e` and `94b79f1`. **Open** for those of 0.1.0, where no fix is possible.
+**Fixed** where the folders prove it. The rest is **open**, and no fix is possible.
 
 **Found by** the model that gave runs their names, as a limit.
 
 **How it showed.** Most hosts had the folders of another run of the job, and one had the job's. The other run won if it had been launched more often, and the job's folder was overwritten.
 
-**Cause.** Those releases cut a ledger's line of commits whenever all machines met. A commit from before the line's start was taken on trust.
+**Cause.** Those releases cut a ledger's line of commits whenever all machines met, and 0.1.0 kept none. A commit from before the line's start was taken on trust.
 
-**Fix.** They cut it only in an attempt that every machine had promised. So a nameless folder of the same run either lies within the line, or has promised an epoch after the line's start, or is a copy. Any other is refused.
+**Fix.** A nameless folder is refused if its reported commit lies beyond the line's start, at the same P. It cannot have led there. So a run that has done less no longer replaces one that has done more.
 
-**Cost.** A nameless folder that went back to a snapshot, or that a shorter host list left behind, must be moved away.
+**What failed.** The first fix refused every nameless folder that the line did not reach and that had promised no later epoch. A model that tested it found two sound hosts turned away: one that had missed 33 attempts, and one that
+a spare had replaced under the release.
 
-**Why 0.1.0 stays.** It kept no line. A folder that was away while the others took over holds an older epoch and commit, with random ids that no other folder remembers. So does a folder of another run. The
-first must open, so the second cannot be refused. Only where half of the folders have never promised the newest epoch is there proof, and that launch is refused. The first commit after an upgrade names the run.
+**Why the rest stays.** Such a replaced folder holds an older epoch and an earlier commit, with random ids that no other folder remembers. So does a folder of another run that has done less. The first must catch up, so the second cannot be
+refused. 0.1.0 noted no reported commit, so its folders are refused only where half have never promised the newest epoch. The first commit after an upgrade names the run.
 
-**Tests.** `nameless_folders_of_two_runs_are_refused_and_one_that_was_only_away_is_not`, and the expected failure `known_issue_a_folder_of_the_first_release_gives_way_to_a_majority_of_another_run`, in
-`crates/agent/src/simulation/votes.rs`.
+**Tests.** In `crates/agent/src/simulation/votes.rs`: `nameless_folders_of_two_runs_are_refused_and_one_that_was_only_away_is_not`, `a_nameless_folder_that_a_spare_had_replaced_catches_up`, and the expected failure
+`known_issue_a_nameless_folder_gives_way_to_a_majority_of_a_run_that_is_further_on`.

@@ -133,6 +133,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A host that was restarted beside a cut stopped the job](H-a-restarted-host-beside-a-cut-stopped-the-job.md)
 - [Old outputs that differed between hosts refused a new job](H-old-outputs-refused-a-new-job.md)
 - [A host that got its folder back was never tried again](H-a-host-with-its-folder-back-was-not-tried.md)
+- [Sound folders passed for copies](H-sound-folders-passed-for-copies.md)
 
 ## Broken bounds and promises
 

@@ -3,7 +3,7 @@
 //! Nothing in a folder names its machine, and recovery fetches whatever a machine lacks. So it is enough that each
 //! folder is counted once, which a rename ensures, and that no leftover is counted in place of a newer one.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -11,7 +11,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::lock::{self, LockedFile};
 use crate::site::Site;
-use crate::store::{Commit, Disk, Folder, Job, Ledger, RealDisk, at, is_store_file};
+use crate::store::{Commit, Disk, Epoch, Folder, Job, Ledger, RealDisk, at, is_store_file};
 use crate::{Error, ErrorKind};
 
 /// Holds the name under which the folder's host was last listed.
@@ -58,9 +58,9 @@ pub fn reclaim_folder(site: &Site, has_turn: bool) -> io::Result<Option<String>>
             used.push(machine);
         }
     }
-    // With more folders than this host has machines, others see them too.
+    // With more folders than this host has machines, others see them too, or some are left over.
     if used.len() > most || present.len() > most + MOST_UNUSED {
-        return Ok(None);
+        used = own_among_leftovers(site, dir)?;
     }
     for machine in used {
         let (stray, listed) = (folder(machine).path, site.hosts.get(usize::from(machine)));
@@ -95,41 +95,62 @@ fn tell_renaming(old: &Path, new: &Path) -> String {
     format!("{} is now {}, as the hosts are in another order", old.display(), new.display())
 }
 
-/// The folders of this run that have a later commit than the machine's own, newest first. Where there are many, only
-/// the nearest numbers are read.
-fn newer_folders(site: &Site, dir: &Path) -> io::Result<Vec<(u16, Ledger)>> {
-    let read = |machine| match Ledger::read(&folder_of(site, dir, machine), &mut Vec::new()) {
-        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::NotFound) => Ok(None),
-        ledger => ledger,
-    };
-    let mut others = folder_of(site, dir, site.machine).visible_machines()?;
-    others.retain(|machine| *machine != site.machine);
-    others.sort_by_key(|machine| machine.abs_diff(site.machine));
-    let Some(own) = others.first().map(|_| read(site.machine)).transpose()?.flatten() else { return Ok(Vec::new()) };
-    let commit = |ledger: &Ledger| ledger.record?.commit;
-    let is_of_this_run = |machine: u16, other: &Ledger| match own.tenure.run {
-        Some(run) => other.tenure.run == Some(run),
-        None if commit(&own).is_some() => true,
-        None => {
-            last_host(&Folder::path_of(dir, machine)).ok().flatten().as_ref()
-                == site.hosts.get(usize::from(site.machine))
+fn commit_of(ledger: &Ledger) -> Option<Commit> {
+    ledger.record?.commit
+}
+
+/// The machine's own ledger, and those of the other folders that have a later commit.
+struct Neighbourhood {
+    own: Ledger,
+    /// Newest first. Where there are many folders, only the nearest numbers are read.
+    newer: Vec<(u16, Ledger)>,
+}
+
+impl Neighbourhood {
+    fn read(site: &Site, dir: &Path) -> io::Result<Self> {
+        // Another host's folder on a disk that all see need not be readable.
+        let read = |machine| Ledger::read(&folder_of(site, dir, machine), &mut Vec::new()).ok().flatten();
+        let mut others = folder_of(site, dir, site.machine).visible_machines()?;
+        others.retain(|machine| *machine != site.machine);
+        others.sort_by_key(|machine| machine.abs_diff(site.machine));
+        let own = others.first().and_then(|_| read(site.machine)).unwrap_or_default();
+        let ledgers = others.into_iter().take(MOST_UNUSED).filter_map(|machine| Some((machine, read(machine)?)));
+        let mut newer: Vec<_> = ledgers.filter(|(_, other)| commit_of(other) > commit_of(&own)).collect();
+        newer.sort_by_key(|(_, ledger)| std::cmp::Reverse(commit_of(ledger)));
+        Ok(Self { own, newer })
+    }
+
+    /// A name binds only once a commit was made under it.
+    fn is_of_another_run(&self, other: &Ledger) -> bool {
+        let binds = |run: &Epoch| commit_of(&self.own).is_some_and(|commit| commit.epoch.counter >= run.counter);
+        self.own.tenure.run.filter(binds).is_some_and(|run| other.tenure.run != Some(run))
+    }
+}
+
+/// Of several folders, those that bear this host's name and have a later commit than any that does not.
+fn own_among_leftovers(site: &Site, dir: &Path) -> io::Result<Vec<u16>> {
+    let (mut own, name) = (Vec::new(), &site.hosts[usize::from(site.machine)]);
+    for (machine, ledger) in Neighbourhood::read(site, dir)?.newer {
+        if last_host(&Folder::path_of(dir, machine))?.as_ref() != Some(name) {
+            own.retain(|(_, commit)| *commit > commit_of(&ledger));
+            break;
         }
-    };
-    // Another host's folder on a disk that all see need not be readable.
-    let ledgers = others.into_iter().take(MOST_UNUSED).filter_map(|machine| Some((machine, read(machine).ok()??)));
-    let mut newer: Vec<_> =
-        ledgers.filter(|(machine, other)| is_of_this_run(*machine, other) && commit(other) > commit(&own)).collect();
-    newer.sort_by_key(|(_, ledger)| std::cmp::Reverse(commit(ledger)));
-    Ok(newer)
+        own.push((machine, commit_of(&ledger)));
+    }
+    Ok(own.into_iter().map(|(machine, _)| machine).collect())
 }
 
 /// The folder of this machine's number may be left from a move, or from a launch on this host alone.
 fn exchange_leftover(site: &Site, dir: &Path) -> io::Result<Option<String>> {
     let (own, name) = (Folder::path_of(dir, site.machine), &site.hosts[usize::from(site.machine)]);
-    if last_host(&own)?.is_some_and(|last| site.hosts.contains(&last)) {
-        return Ok(None);
-    }
-    for (machine, _) in newer_folders(site, dir)? {
+    let (last, folders) = (last_host(&own)?, Neighbourhood::read(site, dir)?);
+    // A listed host may be using it on a disk that all see, unless it has lain there since it was copied.
+    let is_left_over = |other: &Ledger| {
+        last.as_ref().is_none_or(|last| !site.hosts.contains(last)) || (folders.own.is_copy() && !other.is_copy())
+    };
+    for &(machine, _) in
+        folders.newer.iter().filter(|(_, other)| is_left_over(other) && !folders.is_of_another_run(other))
+    {
         let stray = Folder::path_of(dir, machine);
         if site.hosts.get(usize::from(machine)) == Some(name) || last_host(&stray)?.as_ref() != Some(name) {
             continue;
@@ -146,39 +167,50 @@ fn exchange_leftover(site: &Site, dir: &Path) -> io::Result<Option<String>> {
     Ok(None)
 }
 
-/// A folder beside the machine's own that knows of a reported commit, and that perhaps no machine answers for.
-pub struct NewerFolder {
-    reported: Commit,
-    refusal: Error,
+/// The folders beside the machine's own that have later commits. Perhaps no machine answers for them.
+pub struct NewerFolders {
+    folders: Neighbourhood,
+    host: String,
+    dir: PathBuf,
+    machine: u16,
+    accepts_loss: bool,
 }
 
-impl NewerFolder {
+impl NewerFolders {
     pub fn beside(site: &Site) -> io::Result<Option<Self>> {
-        let Some(dir) = local_dir(site).filter(|_| !site.launch.accept_loss) else { return Ok(None) };
-        let known =
-            newer_folders(site, dir)?.into_iter().filter_map(|(machine, ledger)| Some((ledger.reported?, machine)));
-        Ok(known.max().map(|(reported, machine)| {
-            let (newer, own) = (Folder::path_of(dir, machine), Folder::path_of(dir, site.machine));
-            let message = format!(
-                "on {}, {} holds a later commit (round {}) than the folders that the hosts have taken by their numbers. \
-                 List the hosts in their last order, or move away whichever of it and {} is left over",
-                site.hosts[usize::from(site.machine)],
-                newer.display(),
-                reported.round,
-                own.display(),
-            );
-            Self { reported, refusal: Error::new(ErrorKind::Usage, message) }
-        }))
+        let Some(dir) = local_dir(site) else { return Ok(None) };
+        let (machine, accepts_loss) = (site.machine, site.launch.accept_loss);
+        let host = site.hosts[usize::from(machine)].clone();
+        Ok(Some(Self { folders: Neighbourhood::read(site, dir)?, host, dir: dir.into(), machine, accepts_loss }))
     }
 
-    /// Refuses a job of the disk that would lead back behind that commit.
+    /// Refuses a job of the disk that would lead back behind a commit which one of them knows to have been reported.
     pub fn refuse(&self, job: &Job) -> Option<Error> {
-        let goes_back = match job {
-            Job::Survey { commit, .. } => *commit < self.reported,
-            Job::Adopt(adoption) => adoption.record.commit.is_none(),
+        let is_left_behind = |other: &Ledger, reported: Commit| match job {
+            Job::Survey { commit, .. } => {
+                let line = other.lineage.then(Some(reported));
+                let is_of_own_run = commit_of(&self.folders.own).is_some() && !self.folders.is_of_another_run(other);
+                *commit < reported && (is_of_own_run || (line.reaches(*commit) && !line.bypasses(*commit)))
+            }
+            Job::Adopt(adoption) => {
+                adoption.record.commit.is_none() && (self.accepts_loss || other.tenure.run == Some(adoption.run))
+            }
             _ => false,
         };
-        goes_back.then(|| self.refusal.clone())
+        // The job may go back if the folder's own machine has found it wanting.
+        let is_given_up = |machine| self.accepts_loss && lock::is_any_held(&[Folder::path_of(&self.dir, machine)]);
+        let (machine, reported) = self.folders.newer.iter().find_map(|(machine, other)| {
+            Some((*machine, other.reported.filter(|it| is_left_behind(other, *it) && !is_given_up(*machine))?))
+        })?;
+        let message = format!(
+            "on {}, {} holds a later commit (round {}) than the folders that the hosts have taken by their numbers. List \
+             the hosts in their last order, or leave only one folder on each. This host's is {}",
+            self.host,
+            Folder::path_of(&self.dir, machine).display(),
+            reported.round,
+            Folder::path_of(&self.dir, self.machine).display(),
+        );
+        Some(Error::new(ErrorKind::Usage, message))
     }
 }
 
@@ -197,4 +229,18 @@ pub fn note_host(site: &Site) -> impl Fn() + use<> {
         site.hosts[usize::from(site.machine)].clone(),
     );
     move || drop(path.iter().try_for_each(|path| RealDisk.create(path)?.write_at(name.as_bytes(), 0)))
+}
+
+#[test]
+fn a_name_without_a_commit_makes_no_folder_a_stranger() {
+    let epoch = |counter, id| Epoch { counter, id };
+    let ledger = |run, committed| {
+        let mut ledger = Ledger::default();
+        let commit = Some(Commit { epoch: epoch(committed, 0), safe_point: 1, round: 1, processes: 1 });
+        ledger.record = Some(crate::store::Record { epoch: run, commit, machines: 2, fingerprint: [0; 32] });
+        ledger.tenure.run = Some(run);
+        ledger
+    };
+    let is_stranger = |own| Neighbourhood { own, newer: Vec::new() }.is_of_another_run(&ledger(epoch(3, 7), 3));
+    assert_eq!([1, 2].map(|committed| is_stranger(ledger(epoch(2, 5), committed))), [false, true]);
 }

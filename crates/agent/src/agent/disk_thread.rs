@@ -16,7 +16,7 @@ use crate::bounds::{FLUSH_INTERVAL, FREE_SPACE_INTERVAL, stop_patience};
 use crate::launcher_messages::ToLauncher;
 use crate::lock::{self, Lock};
 use crate::mailbox::Mailbox;
-use crate::renumber::NewerFolder;
+use crate::renumber::NewerFolders;
 use crate::site::Site;
 use crate::sources::{Guard, GuardSettings, Watch};
 use crate::store::{Disk, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, sweep};
@@ -89,7 +89,7 @@ impl DiskThread {
             tell: Box::new(move |what| _ = outbox.send(ToLauncher::Event(Event::Notice(format!("on {host}, {what}"))))),
             note_host: Box::new(renumber::note_host(site)),
             not_shared: not_shared_warning(site),
-            newer_folder: NewerFolder::beside(site)?,
+            newer_folders: NewerFolders::beside(site)?,
             free_bytes: site.dir.is_some().then(|| fixtures.free_bytes.clone()),
             folder_bytes: Arc::default(),
             next_look: Instant::now(),
@@ -144,7 +144,7 @@ struct Worker {
     tell: Box<dyn Fn(String) + Send>,
     note_host: Box<dyn Fn() + Send>,
     not_shared: Option<String>,
-    newer_folder: Option<NewerFolder>,
+    newer_folders: Option<NewerFolders>,
     /// `None` if nothing is stored.
     free_bytes: Option<Arc<AtomicU64>>,
     folder_bytes: Arc<AtomicU64>,
@@ -173,7 +173,7 @@ impl Worker {
     fn execute(&mut self, epoch: Epoch, job: Job) -> io::Result<()> {
         self.epoch = epoch;
         let refusal = self.folder.counted(|| self.guard.before(&job, &self.runner.standing()))?;
-        let refusal = refusal.or_else(|| self.newer_folder.as_ref()?.refuse(&job));
+        let refusal = refusal.or_else(|| self.newer_folders.as_ref()?.refuse(&job));
         if self.pass_on(refusal) {
             return Ok(());
         }

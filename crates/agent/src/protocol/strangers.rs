@@ -33,14 +33,15 @@ fn line_of(seat: &Seat) -> Lineage {
 
 /// Why an older folder must not be caught up, though the newer one's line is not known to leave out a commit of it.
 fn unproven_descent(newer: &Seat, line: &Lineage, older: &Seat) -> Option<Clash> {
-    let commit = older.commit().filter(|_| older.has_caught_up && !older.is_copy)?;
+    if older.commit().is_none() || !older.has_caught_up || older.is_copy {
+        return None;
+    }
     // Every member has stored a branch by the time of its first commit.
     if newer.tenure.branch != older.tenure.branch && newer.tenure.branch.is_none_or(|it| newer.has_commit_since(it)) {
         return Some(Clash::Branches);
     }
-    // Releases without names cut the line only in an attempt that every machine had promised. The first kept no line.
-    let is_nameless = older.tenure.run.is_none() && older.lineage != Lineage::default();
-    (is_nameless && !line.reaches(commit) && line.begins_no_sooner_than(older.promised)).then_some(Clash::Attempts)
+    let is_further_on = older.reported.is_some_and(|reported| line.starts_behind(reported));
+    (older.tenure.run.is_none() && is_further_on).then_some(Clash::Attempts)
 }
 
 impl<'a> Yardstick<'a> {

@@ -122,6 +122,8 @@ fn an_epoch_that_comes_twice_leaves_the_files_of_the_first_alone() {
             ledger,
             super::disk::Restore::Snapshot,
         );
+        // It would give the old ledger away.
+        world.files.lock().unwrap().purge(&format!("job/machine-{machine}/ledger-writes"));
     }
     world.boot_all();
     world.commit_more(1);

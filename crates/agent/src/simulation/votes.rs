@@ -160,9 +160,10 @@ fn a_stranger_that_inherits_folders_is_still_one_host() {
 
 #[test]
 fn a_copy_of_the_job_that_has_run_on_by_itself_is_refused() {
-    let run_on = |launches| {
+    let run_on = |launches: u64| {
         let mut world = stopped(2, few_restarts);
-        world.rng = Rng::with_seed(launches);
+        // The world began with the seed 1, which would give the agents their old lives.
+        world.rng = Rng::with_seed(100 + launches);
         for _ in 0..launches {
             world.boot_all();
             world.commit_more(3);
@@ -223,13 +224,12 @@ impl World {
         ledger.write(&folder).unwrap();
     }
 
-    /// Leaves the ledgers as the last release without names did after an attempt of all machines, or as the first did.
-    fn age_ledgers(&mut self, has_line: bool) {
+    /// Leaves the ledgers as the last release without names did after an attempt of all machines.
+    fn age_ledgers(&mut self) {
         for machine in self.all() {
             self.change_ledger(machine, |ledger| {
                 ledger.tenure = Default::default();
-                ledger.lineage = if has_line { Lineage::default().then(ledger.reported) } else { Lineage::default() };
-                ledger.reported = ledger.reported.filter(|_| has_line);
+                ledger.lineage = Lineage::default().then(ledger.reported);
             });
         }
     }
@@ -260,11 +260,23 @@ fn a_copy_that_has_run_on_alone_is_turned_away_by_the_running_job() {
     let (mut world, twin) = with_a_copied_twin(2, 1);
     world.config.pace = Pace::EveryRounds(1000);
     world.start(&[0, 1]);
+    // Either may prove to have the higher epoch, and the twin's commits are then called undone.
+    world.oracle.folder_is_put_back(false);
     world.put_in(1, &twin.back_up(0));
     world.boot(1);
     world.wait(millis(500)).unwrap();
     let [(1, ending)] = &world.endings[..] else { panic!("{:?}", world.endings) };
     assert!(ending.verdict.as_ref().is_err_and(|error| error.message.contains("two histories")));
+}
+
+#[test]
+fn a_host_that_was_away_while_copies_took_over_catches_up() {
+    let mut world = stopped(3, |world| (world.config.max_restarts, world.config.take_over) = (5, true));
+    (0..2).for_each(|machine| world.put_back(machine, &world.back_up(machine), Restore::CopyAll));
+    world.boot_these(&[0, 1]);
+    world.commit_more(2);
+    world.black_out();
+    assert!(world.succeed(None).resumed_from_round >= 10);
 }
 
 #[test]
@@ -343,16 +355,31 @@ fn a_host_that_gets_its_folder_back_is_tried_again() {
 }
 
 /// Two hosts have the folders of a run that was launched more often, and one has the job's. None has a name.
-fn two_nameless_runs(has_line: bool) -> World {
-    let (mut world, mut other) = (stopped(3, few_restarts), other_run(3, 4));
-    [&mut world, &mut other].into_iter().for_each(|run| run.age_ledgers(has_line));
+fn two_nameless_runs(other_launches: usize) -> World {
+    let (mut world, mut other) = (stopped(3, few_restarts), other_run(3, other_launches));
+    [&mut world, &mut other].into_iter().for_each(World::age_ledgers);
     (0..2).for_each(|machine| world.put_in(machine, &other.back_up(machine)));
     world
 }
 
 #[test]
+fn a_nameless_folder_that_a_spare_had_replaced_catches_up() {
+    let mut world = stopped(3, few_restarts);
+    world.age_ledgers();
+    let replaced = world.take_out(2);
+    for _ in 0..2 {
+        world.boot_all();
+        world.commit_more(2);
+        world.black_out();
+    }
+    world.age_ledgers();
+    world.put_in(2, &replaced);
+    assert!(world.succeed(None).resumed_from_round >= 12);
+}
+
+#[test]
 fn nameless_folders_of_two_runs_are_refused_and_one_that_was_only_away_is_not() {
-    two_nameless_runs(true).refuse(&[0, 1, 2], ErrorKind::Usage, &["two histories", "job/machine-2 on host2"]);
+    two_nameless_runs(4).refuse(&[0, 1, 2], ErrorKind::Usage, &["two histories", "job/machine-2 on host2"]);
 
     let mut world = running(3, few_restarts);
     world.lose_power(2);
@@ -362,11 +389,11 @@ fn nameless_folders_of_two_runs_are_refused_and_one_that_was_only_away_is_not() 
     assert!(world.succeed(None).resumed_from_round >= 12);
 }
 
-/// The first release kept no line, so the job's folder holds just what one that was away from the other run would.
+/// The job's folder holds just what one would that a spare had replaced in the other run.
 #[test]
 #[should_panic = "was reported"]
-fn known_issue_a_folder_of_the_first_release_gives_way_to_a_majority_of_another_run() {
-    let mut world = two_nameless_runs(false);
+fn known_issue_a_nameless_folder_gives_way_to_a_majority_of_a_run_that_is_further_on() {
+    let mut world = two_nameless_runs(12);
     world.boot_all();
     world.fail(ErrorKind::Usage, &["two"]);
 }

@@ -49,6 +49,10 @@ pub trait DiskFile: Send + Sync {
     fn is_at(&self, path: &Path) -> io::Result<bool>;
     fn bytes(&self) -> io::Result<u64>;
     fn times(&self) -> io::Result<FileTimes>;
+    /// When it was made, if the file system knows, and no other folder shares it by a hard link.
+    fn birth(&self) -> Option<Duration> {
+        None
+    }
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn shorten(&self, bytes: u64) -> io::Result<()>;
@@ -209,6 +213,12 @@ impl Folder {
         self.calls.others.call(&path, || self.disk.remove(&path))
     }
 
+    /// With no sync.
+    pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let path = self.path.join(to);
+        self.calls.others.call(&path, || self.disk.rename(&self.path.join(from), &path))
+    }
+
     /// Removes files that hold about so many bytes together.
     pub fn remove_all(&self, names: &[&String], bytes: u64) -> io::Result<()> {
         let remove = |names: &[&String]| names.iter().try_for_each(|name| self.remove(name));
@@ -249,6 +259,10 @@ impl NamedFile {
 
     pub fn times(&self) -> io::Result<FileTimes> {
         self.look(|| self.file.times())
+    }
+
+    pub fn birth(&self) -> Option<Duration> {
+        self.calls.others.count(|| self.file.birth())
     }
 
     /// A file that ends too soon is damaged.

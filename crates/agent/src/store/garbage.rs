@@ -8,6 +8,7 @@ use super::format::{Chain, Label};
 use super::index::{Entry, IndexReader};
 use super::provisional::PROVISIONAL;
 use super::segment::SegmentId;
+use super::write_count;
 use crate::bounds::TIDY_SLACK_BYTES;
 
 /// The files with fixed names, besides the ledger.
@@ -31,7 +32,10 @@ pub fn is_own_segment(folder: &Folder, name: &str) -> bool {
 
 /// Whether the store has a file of this name, other than a draft.
 pub fn is_store_file(name: &str) -> bool {
-    name == LEDGER || OTHER_FILES.contains(&name) || SegmentId::from_name(name).is_some()
+    name == LEDGER
+        || OTHER_FILES.contains(&name)
+        || SegmentId::from_name(name).is_some()
+        || write_count::count_in(name).is_some()
 }
 
 fn is_draft(name: &str) -> bool {

@@ -11,6 +11,7 @@ use super::lineage::Lineage;
 use super::origin::Origin;
 use super::record::{Commit, Epoch, Record};
 use super::tenure::Tenure;
+use super::write_count::WriteCount;
 use crate::mutation::Mutation;
 
 /// How many a copy has. It ends the second, where earlier releases overlook it.
@@ -22,6 +23,8 @@ const SLOT_BYTES: usize = 2 * COPY_BYTES;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Ledger {
     writes: u64,
+    /// Of the folder that it was read from.
+    write_count: WriteCount,
     /// Older epochs are refused.
     pub promised: Epoch,
     pub record: Option<Record>,
@@ -41,7 +44,8 @@ impl Ledger {
     /// # Errors
     /// `InvalidInput` if the folder is of another job or format.
     pub fn read(folder: &Folder, damage: &mut Vec<String>) -> io::Result<Option<Self>> {
-        if !folder.list()?.iter().any(|name| name == LEDGER) {
+        let names = folder.list()?;
+        if !names.iter().any(|name| name == LEDGER) {
             return Ok(None);
         }
         let file = folder.open(LEDGER, false)?;
@@ -72,8 +76,11 @@ impl Ledger {
             (None, Some(error)) => Err(error),
             // The slot that could not be read may be one write ahead, so the other is only as good as a backup.
             (Some(ledger), Some(_)) => Ok(Some(Self { origin: Origin::Copied, ..ledger })),
-            (newest, None) => {
-                newest.map(|ledger| Ok(Self { origin: ledger.origin.check(folder)?, ..ledger })).transpose()
+            (None, None) => Ok(None),
+            (Some(ledger), None) => {
+                let write_count = WriteCount::among(&names);
+                let origin = ledger.origin.check(folder, ledger.writes, &write_count)?;
+                Ok(Some(Self { origin, write_count, ..ledger }))
             }
         }
     }
@@ -89,7 +96,21 @@ impl Ledger {
         let (run, fence, added_to) = if is_left_out(copy) { Default::default() } else { chain.pop(&mut copy)? };
         let branch = if frames < Some(FRAMES) { None } else { chain.pop(&mut copy)? };
         let tenure = Tenure { run, fence, added_to, branch };
-        Some(Self { writes, promised, record, caught_up, origin, lineage, reported, tenure })
+        Some(Self {
+            writes,
+            write_count: WriteCount::default(),
+            promised,
+            record,
+            caught_up,
+            origin,
+            lineage,
+            reported,
+            tenure,
+        })
+    }
+
+    pub fn is_copy(&self) -> bool {
+        self.origin == Origin::Copied
     }
 
     /// Promises an epoch, unless one as new has been.
@@ -114,6 +135,7 @@ impl Ledger {
     pub fn write(&mut self, folder: &Folder) -> io::Result<()> {
         let is_first = self.writes == 0;
         if self.origin == Origin::Unmarked {
+            self.write_count.clear(folder)?;
             self.origin = Origin::mark(folder)?;
             if !is_first {
                 folder.sync()?;
@@ -131,7 +153,8 @@ impl Ledger {
             file.sync().map(|()| file)?
         };
         // The old slot has done its duty. If it stayed, losing the new one would take the job back a commit unseen.
-        file.write_at(&slot, self.spare_slot_offset())
+        file.write_at(&slot, self.spare_slot_offset())?;
+        if self.origin == Origin::Copied { Ok(()) } else { self.write_count.advance(self.writes, self.origin, folder) }
     }
 
     /// Notes that a commit has been reported. No vote rests on that, so it is worth no sync.
@@ -192,6 +215,7 @@ mod tests {
             (0..MAX_LINEAGE as u64).rev().fold(Lineage::default(), |line, less| line.then(Some(commit(less))));
         let ledger = Ledger {
             writes: u64::MAX,
+            write_count: WriteCount::default(),
             promised: epoch(0),
             record: Some(Record { epoch: epoch(0), commit: Some(commit(0)), machines: 1000, fingerprint: [1; 32] }),
             caught_up: true,

@@ -25,9 +25,10 @@ impl Lineage {
         self.0.first().is_some_and(|first| first.is_none_or(|first| first.epoch.counter <= commit.epoch.counter))
     }
 
-    /// Whether it begins with a commit of this attempt or of a later one.
-    pub fn begins_no_sooner_than(&self, counter: u64) -> bool {
-        self.0.first().copied().flatten().is_some_and(|first| first.epoch.counter >= counter)
+    /// Whether a commit from before the line's start has come further than that start, and so cannot have led to it.
+    pub fn starts_behind(&self, commit: Commit) -> bool {
+        let first = self.0.first().copied().flatten().filter(|_| !self.reaches(commit));
+        first.is_some_and(|first| first.processes == commit.processes && first.safe_point < commit.safe_point)
     }
 
     /// Whether the line is known to have left out a commit.

@@ -26,6 +26,7 @@ mod tenure;
 mod tests;
 mod tidy;
 mod transfer;
+mod write_count;
 
 #[cfg(test)]
 pub use disk::FileTimes;

@@ -3,7 +3,8 @@
 //! No tool can set a file's time of last change. One that copies everything changes that of `origin`, an empty file
 //! which is never touched again, and whose time the ledger holds. One that copies only what differs sets the ledger's
 //! time of modification back, where a write leaves both of its times equal. A snapshot of a whole file system does
-//! neither, and is left to [`Lineage`](super::Lineage).
+//! neither, and is left to [`Lineage`](super::Lineage). Harmless changes move those times too, so the [`WriteCount`] has
+//! the last word where it can tell.
 
 use std::io;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::disk::{Folder, LEDGER};
+use super::write_count::WriteCount;
 
 const ORIGIN: &str = "origin";
 
@@ -32,7 +34,7 @@ impl Origin {
     }
 
     /// Holds what the folder's ledger says against its files.
-    pub fn check(self, folder: &Folder) -> io::Result<Self> {
+    pub fn check(self, folder: &Folder, writes: u64, count: &WriteCount) -> io::Result<Self> {
         let ledger = folder.open(LEDGER, false)?.times()?;
         let is_mark_intact = match self {
             Self::Marked(made) => match folder.open(ORIGIN, false) {
@@ -41,6 +43,7 @@ impl Origin {
             },
             _ => true,
         };
-        Ok(if is_mark_intact && ledger.changed <= ledger.modified { self } else { Self::Copied })
+        let is_sound = (is_mark_intact && ledger.changed <= ledger.modified) || count.vouches_for(writes, self, folder);
+        Ok(if is_sound && !count.is_beyond(writes) { self } else { Self::Copied })
     }
 }

@@ -4,7 +4,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use super::disk::{Disk, DiskFile, FileTimes};
 
@@ -100,6 +100,12 @@ impl DiskFile for File {
             modified: time(file.mtime(), file.mtime_nsec()),
             changed: time(file.ctime(), file.ctime_nsec()),
         })
+    }
+
+    fn birth(&self) -> Option<Duration> {
+        let file = self.metadata().ok().filter(|file| file.is_dir() || file.nlink() == 1)?;
+        // Some file systems give a zero for want of the time.
+        file.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|birth| !birth.is_zero())
     }
 
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {

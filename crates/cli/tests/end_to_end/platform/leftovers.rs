@@ -69,6 +69,31 @@ fn a_reordered_host_takes_its_own_folder_and_not_a_leftover() {
 }
 
 #[test]
+fn a_host_with_no_folder_of_its_new_number_takes_its_own_among_leftovers() {
+    let job = Job::new();
+    commit(vec![job.start("--machines 2 --dir state")]);
+    job.shell("rm state/*/held-by*; for k in 1 2; do cp -a state disk-$k; done; mv state disk-9");
+    let (_, reported) = commit(job.start_hosts(&[1, 2], own_disk));
+    // Under other names they cannot tell which is theirs, and the first host has only the old commit.
+    job.shell("cp -a disk-1 disk-7; cp -a disk-2 disk-8");
+    for options in ["", "--accept-loss"] {
+        for host in job.start_hosts(&[9, 6, 7, 8], |host| format!("{} {options}", own_disk(host))) {
+            host.finish().expect(2, &["holds a later commit"]);
+        }
+    }
+    assert!(commit(job.start_hosts(&[3, 4, 1, 2], own_disk)).0 >= reported);
+}
+
+#[test]
+fn leftovers_that_bear_the_names_of_listed_hosts_make_way_too() {
+    let job = Job::new();
+    commit(job.start_hosts(&[1, 2, 3], |_| "state".into()));
+    job.shell("rm state/*/held-by*; for k in 1 2 3; do cp -a state disk-$k; done");
+    let (_, reported) = commit(job.start_hosts(&[1, 2, 3], own_disk));
+    assert!(commit(job.start_hosts(&[2, 1, 3], own_disk)).0 >= reported);
+}
+
+#[test]
 fn hosts_with_new_names_do_not_go_back_to_leftovers() {
     let (job, reported) = moved_to_three_hosts();
     let disk = |host: u8| own_disk(host - 3);
