@@ -378,3 +378,4 @@ died before their first round, and the job gave up with 75 at its last commit. E
 restores took 0.08 to 1.8 s of CPU time, and a profile of another put nearly all of the ranks' time in the kernel's clearing of new pages. That host is a virtual machine that
 hands free pages back. The release has the same peak on this job. Promise 1 asks for an attempt that lives for a step and its commit, which these did
 not, but statement 40 has no such excuse. Reading a plan's stages only as they are needed might meet it.
+That was [tried later](bugs/H7-an-attempt-shorter-than-its-restore.md), when cuts after failures were also mended.

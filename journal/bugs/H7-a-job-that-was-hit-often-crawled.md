@@ -27,4 +27,5 @@ Those are debug builds on 4 cores, at a load average near 45. With no cost for r
 **Tests.** `crates/cli/tests/end_to_end/faults/short_lives.rs`, `a_job_that_is_hit_often_cuts_where_the_last_attempt_got_and_then_doubles_that` in
 `crates/agent/src/protocol/pace_tests.rs`, and `a_sealed_array_is_not_read_again` in `crates/hashferry/src/commit/cut.rs`.
 
-**A wrong guess.** The pace was taken for the whole cause. A profile then showed the checksums at more than twice the cost of the restore's new pages.
+**Wrong guesses.** At first the waits counted toward the waiver, so two commits of 3.5 s brought one that the bound did not need.
+The pace was taken for the whole cause. A profile then showed the checksums at more than twice the cost of the restore's new pages.

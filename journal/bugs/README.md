@@ -113,6 +113,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The Slurm script did not requeue after a take-over](H6-the-slurm-script-does-not-requeue-after-a-take-over.md)
 - [A resumed propagator made committed builds again](H7-committed-builds-were-made-again.md)
 - [A job that was hit often crawled](H7-a-job-that-was-hit-often-crawled.md)
+- [An attempt that is shorter than its restore gets nowhere](H7-an-attempt-shorter-than-its-restore.md)
 - [The launcher kept a descriptor for each agent that had died](H8-a-descriptor-is-kept-for-each-dead-agent.md)
 - [A huge block size aborted the rank](H8-a-huge-block-size-aborted-the-rank.md)
 - [A path that was not UTF-8 hung the launcher](H8-a-path-that-is-not-utf-8-hangs-the-launcher.md)
@@ -143,6 +144,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Two tapes that record in one loop never free their layers](B1-two-tapes-never-free-their-layers.md)
 - [Wide records flooded their owner](B1-wide-records-flooded-their-owner.md)
 - [A later line, or a later point of its own, stopped a committed job for memory](B2-a-later-line-stopped-a-committed-job.md)
+- [An agent outweighs a lone rank](B3-an-agent-outweighs-a-lone-rank.md)
 - [Quiet ranks paid for every spread, and the figures hid it](B3-quiet-ranks-paid-for-spreads.md)
 - [The worst rank of a `pauli` job stopped falling with P](B3-the-worst-rank-stopped-falling.md)
 - [An accepted job filled the disk that `plan` asked for](B4-an-accepted-job-filled-its-disk.md)

@@ -64,6 +64,8 @@ pub struct Pacer {
     first_interval: Option<Duration>,
     has_failed: bool,
     strides: Option<Strides>,
+    /// The ranks are to wait for the next commit because the job is hit often, which says nothing of the bound's cost.
+    is_awaiting: bool,
     /// The safe point that the attempt has resumed from, and how many more it has committed in its first seconds.
     resumed_from: u64,
     gain: u64,
@@ -125,6 +127,7 @@ impl Pacer {
             first_interval: None,
             has_failed: false,
             strides: None,
+            is_awaiting: false,
             resumed_from: 0,
             gain: 0,
             earlier_gain: 0,
@@ -181,7 +184,7 @@ impl Pacer {
     /// Tells it whether the job waits for a rank or a machine that is at fault.
     pub fn note_fault(&mut self, is_at_fault: bool, now: Duration) {
         self.was_at_fault |= is_at_fault;
-        self.excused.look(is_at_fault && self.held.since.is_some(), now);
+        self.excused.look((is_at_fault || self.is_awaiting) && self.held.since.is_some(), now);
     }
 
     /// What a crash may lose without the bound, going by the last commit and by the one that is under way.
@@ -319,6 +322,7 @@ impl Pacer {
             self.urgent_from = self.urgent_from.or(is_urgent.then_some(next));
             commits.turn += 1;
         }
+        self.is_awaiting = order.is_awaited && (can_order || !is_obeyed);
         self.ordering.look(!commits.turn.is_multiple_of(2), now);
     }
 
@@ -345,16 +349,16 @@ impl Pacer {
 
     fn note_commit(&mut self, commits: &mut Commits, crews: &[&CrewView], now: Duration) {
         commits.held_time = self.held.total;
-        if commits.order.is_awaited || (self.pace == Pace::Timed && now - self.began < SHORT_LIFE) {
+        if self.is_awaiting || (self.pace == Pace::Timed && now - self.began < SHORT_LIFE) {
             self.gain = self.committed.saturating_sub(self.resumed_from);
         }
         self.safe_since = self.cutting_since.take().unwrap_or(now);
         let ran_until = (self.running_since + MAX_EXPOSURE).clamp(self.safe_since, now);
         self.running_since = self.safe_since + if commits.is_waived { Duration::ZERO } else { now - ran_until };
         (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));
-        if commits.order.is_awaited && !commits.is_waived {
+        if self.is_awaiting && !commits.is_waived {
             // The ranks have done little since the cut.
-            self.safe_since = now;
+            (self.safe_since, self.running_since) = (now, now);
         }
         self.was_forced = self.committed >= commits.order.any_from;
         if self.was_forced {

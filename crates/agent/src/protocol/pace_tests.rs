@@ -21,11 +21,13 @@ struct Step {
     checked_bytes: u64,
     /// For how long the whole job is suspended in the middle of that cut.
     suspended_tenths: u64,
+    /// What a slow sync adds to its commit.
+    late_tenths: u64,
     is_cheap: bool,
 }
 
 fn step(tenths: u64, bytes: u64) -> Step {
-    Step { tenths, bytes, checked_bytes: 0, suspended_tenths: 0, is_cheap: false }
+    Step { tenths, bytes, checked_bytes: 0, suspended_tenths: 0, late_tenths: 0, is_cheap: false }
 }
 
 /// A tenth of a second hands over so many bytes, and commits half as many.
@@ -79,7 +81,7 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
                 suspended_tenths = step.suspended_tenths;
                 (crew.stall, crew.cut_bytes) =
                     (crew.stall + time(tenths + suspended_tenths), crew.cut_bytes + step.bytes);
-                cut = Some((now + 1 + 2 * tenths, Point { safe_point, round: 0, obeyed }, work));
+                cut = Some((now + 1 + 2 * tenths + step.late_tenths, Point { safe_point, round: 0, obeyed }, work));
                 exposure.note_cut(safe_point);
                 run.cuts.push(passed);
             }
@@ -88,6 +90,7 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
         // An order takes next to no time.
         for _ in 0..2 {
             crew.held = (commits.turn, passed as u64);
+            pacer.note_fault(false, time(now));
             pacer.step(&mut commits, &[&crew], false, time(now));
         }
         run.was_waived |= commits.is_waived;
@@ -186,6 +189,15 @@ fn a_job_that_is_hit_often_cuts_where_the_last_attempt_got_and_then_doubles_that
     assert!(cuts(1000, 3, &[step(1, MB); 30])[0] <= 1);
     // Steps that have grown do not put the cut off.
     assert_eq!(cuts(1000, 1, &[step(4, MB); 20])[0], 2);
+}
+
+#[test]
+fn waiting_for_the_first_commits_of_a_job_that_is_hit_often_brings_no_waiver() {
+    let mut pacer = Pacer::new(Pace::Timed, Duration::ZERO);
+    pacer.hurry(3, Duration::ZERO);
+    pacer.brace(&Experience::default(), [3, 3], 0);
+    let run = run(pacer, &[Step { late_tenths: 35, ..step(1, MB) }; 10], false);
+    assert!(run.lost_tenths >= 60 && !run.was_waived, "{run:?}");
 }
 
 #[test]
