@@ -147,6 +147,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [An agent outweighs a lone rank](B3-an-agent-outweighs-a-lone-rank.md)
 - [Quiet ranks paid for every spread, and the figures hid it](B3-quiet-ranks-paid-for-spreads.md)
 - [The worst rank of a `pauli` job stopped falling with P](B3-the-worst-rank-stopped-falling.md)
+- [A trial's verdict comes late, and can depend on a fault](B2-a-verdict-comes-late-or-depends-on-a-fault.md)
 - [An accepted job filled the disk that `plan` asked for](B4-an-accepted-job-filled-its-disk.md)
 - [A take-over filled the disk](B4-a-take-over-filled-the-disk.md)
 - [`plan` asked each host for the mean of their disks](B4-plan-asked-for-the-mean-disk.md)
@@ -167,6 +168,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A build is not saved on a small disk](B6-a-build-is-not-saved-on-a-small-disk.md)
 - [An upgraded folder was admitted on a new job's count](B-an-upgraded-folder-was-admitted-on-a-new-jobs-count.md)
 - [A resize needed more memory than a new job](B10-a-resize-needed-more-memory-than-a-new-job.md)
+- [A sparse `zipf` job is predicted too high](B10-a-sparse-zipf-job-is-predicted-too-high.md)
 - [A refusal advised what cannot work](B10-a-refusal-advised-what-cannot-work.md)
 - [`status` told of the wrong commit](B11-status-told-of-the-wrong-commit.md)
 - [A reset on the disk was blamed on the solver](B12-a-reset-on-the-disk-is-blamed-on-the-solver.md)

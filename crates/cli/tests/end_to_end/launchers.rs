@@ -195,7 +195,10 @@ fn the_slurm_script_requeues_only_a_job_that_another_allocation_can_help() {
     assert_eq!([0, 1, 3, 75, 137].map(requeues), [false, false, false, true, true]);
 
     scratch.write("points", "[0.1, 0.2]\n".repeat(1_000_000));
-    let mut run = scratch.start("solve three-qubits.json -n 2 --points points");
+    // The user's own file has the name under which answers would be kept.
+    std::fs::create_dir(scratch.path("state")).unwrap();
+    scratch.write("state/answers", "mine");
+    let mut run = scratch.start("solve three-qubits.json -n 2 --points points --dir state");
     (0..2).for_each(|_| drop(run.next_json()));
     run.launcher().signal(Signal::TERM);
     let log = run.finish().expect(75, &["the points up to line "]).stderr;
