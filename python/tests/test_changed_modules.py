@@ -162,3 +162,37 @@ def test_a_changed_library_is_refused(changed, at_first, in_a_step, tmp_path, mo
     Path(changed).write_bytes(a_library() + b"changed")
     refused = launch("--max-restarts", 0, processes=1)
     assert refused.returncode == 2 and f"{changed} has changed" in refused.stderr
+
+
+PHASES = """
+import ctypes, os, sys, hashferry
+
+def load(folder):
+    ctypes.CDLL(f"{folder}/kernel.so")
+    sys.path.insert(0, folder)
+    sys.modules.pop("model", None)
+    import model
+    return model.AMOUNT
+
+with hashferry.join("phases") as world:
+    total = 0
+    for folder in ["coarse", "fine", "fine"]:
+        total += world.once(lambda: load(folder))
+        world.checkpoint()
+        if not os.path.exists(f"killed-{total}"):
+            open(f"killed-{total}", "w").close()
+            os.kill(os.getpid(), 9)
+    world.publish(str(total))
+"""
+
+
+def test_a_later_phase_may_load_other_files_of_the_same_names(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(PHASES)
+    for folder, amount in [("coarse", 1), ("fine", 1000)]:
+        Path(folder).mkdir()
+        Path(folder, "kernel.so").write_bytes(a_library() + folder.encode())
+        Path(folder, "model.py").write_text(f"AMOUNT = {amount}")
+    assert launch(processes=1).stdout == "2001\n"
+    Path("fine/model.py").write_text("AMOUNT = 5")
+    assert "fine/model.py has changed" in launch(processes=1).stderr

@@ -166,6 +166,8 @@ pub struct Code {
     pub recorded: CodeFiles,
     /// The recorded files that they have not loaded, or not yet, as they are now.
     others: CodeFiles,
+    /// The names that earlier attempts of this launch have loaded.
+    earlier: HashSet<OsString>,
 }
 
 impl Code {
@@ -180,7 +182,25 @@ impl Code {
             Some((name.clone(), CodeFile { content: known.content.refreshed(known.path.as_ref())?, ..known.clone() }))
         };
         self.others = self.recorded.iter().filter_map(refreshed).collect();
-        self.loaded.clear();
+        self.earlier.extend(std::mem::take(&mut self.loaded).into_keys());
+    }
+
+    /// Phases of a solver may load different files of one name, and a resumed one skips the first phase. So a file keeps
+    /// the name that it is recorded under. One that comes `late` does not take a name that this launch has given to
+    /// another file, if that is still there.
+    pub fn tell_namesakes_apart(&self, files: &mut [(OsString, LoadedPath)], is_late: bool) {
+        for (name, loaded) in files {
+            let path = from_here(loaded);
+            if self.recorded.get(name).is_none_or(|file| file.path == path) {
+                continue;
+            }
+            let is_elsewhere = |other: &CodeFile| Path::new(&other.path).parent() != path.parent();
+            if let Some((own, _)) = self.recorded.iter().find(|(_, file)| file.path == path) {
+                name.clone_from(own);
+            } else if is_late && self.earlier.contains(name) && self.others.get(name).is_some_and(is_elsewhere) {
+                *name = path.into();
+            }
+        }
     }
 
     /// What has been written `since` the ranks started, the job has generated.

@@ -226,6 +226,7 @@ impl Guard {
         self.code.look_again();
         if let Some(loader) = &mut self.loader {
             let mut files = loader.new_code(true, &self.code.recorded);
+            self.code.tell_namesakes_apart(&mut files, false);
             files.retain(|(name, path)| self.code.recorded.contains_key(name) || is_new(path));
             self.code.add(files, self.started, &mut self.allowance_bytes);
         }
@@ -241,7 +242,8 @@ impl Guard {
         if reads_maps {
             self.next_library_look = Instant::now() + SOURCE_POLL;
         }
-        let files = loader.new_code(reads_maps, &self.code.recorded);
+        let mut files = loader.new_code(reads_maps, &self.code.recorded);
+        self.code.tell_namesakes_apart(&mut files, true);
         if !self.code.note_rewrites() && files.is_empty() {
             return Ok(None);
         }
