@@ -33,6 +33,9 @@ pub struct StatusFile {
     pub message: Option<String>,
     pub status: Status,
     pub identity: [u8; 32],
+    /// The epoch that the writer's folder had promised when its agent started.
+    #[serde(default)]
+    pub promised: u64,
 }
 
 /// Looks at a state folder, and changes nothing.
@@ -58,6 +61,10 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
         ))
     };
     let mut files: Vec<_> = folders.iter().filter_map(read).collect();
+    // A machine may lead for a moment while the leader's agent restarts, and write after that has ended the launch.
+    let has_ended = |file: &StatusFile| matches!(file.status.state, State::Stopped | State::Finished);
+    let ended = files.iter().filter(|(_, file)| has_ended(file)).map(|(_, file)| file.promised).max().unwrap_or(0);
+    files.retain(|(_, file)| has_ended(file) || !(1..=ended).contains(&file.status.epoch));
     // A leader that was taken over writes once more when it wakes. A launch that has no attempt yet has the epoch 0.
     let epoch = files.iter().map(|(_, file)| file.status.epoch).max().unwrap_or(0);
     files.retain(|(_, file)| [0, epoch].contains(&file.status.epoch));
@@ -138,17 +145,21 @@ mod tests {
     #[test]
     fn a_leader_that_was_taken_over_does_not_have_the_last_word() {
         let dir = tempfile::tempdir().unwrap();
-        let write_last = |machine: u16, state, epoch| {
+        let write_last = |machine: u16, state, epoch, promised| {
             let status = Status { state, epoch, ..Status::stopped(3, 3) };
             let folder = Folder::path_of(dir.path(), machine);
             fs::create_dir(&folder).unwrap();
             let file = fs::File::create(folder.join(STATUS)).unwrap();
-            serde_json::to_writer(&file, &StatusFile { message: None, status, identity: [0; 32] }).unwrap();
+            serde_json::to_writer(&file, &StatusFile { message: None, status, identity: [0; 32], promised }).unwrap();
             file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(machine.into())).unwrap();
             super::status(dir.path()).unwrap().state
         };
-        assert_eq!(write_last(0, State::Finished, 2), State::Finished);
-        assert_eq!(write_last(1, State::Running, 1), State::Finished);
-        assert_eq!(write_last(2, State::Stopped, 0), State::Stopped);
+        assert_eq!(write_last(0, State::Finished, 2, 0), State::Finished);
+        assert_eq!(write_last(1, State::Running, 1, 0), State::Finished);
+        assert_eq!(write_last(2, State::Stopped, 0, 0), State::Stopped);
+        // An agent that has started again ends the launch, and one that led meanwhile writes late.
+        assert_eq!(write_last(3, State::Finished, 0, 3), State::Finished);
+        assert_eq!(write_last(4, State::Running, 3, 0), State::Finished);
+        assert_eq!(write_last(5, State::Running, 4, 0), State::Stopped);
     }
 }

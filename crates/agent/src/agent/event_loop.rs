@@ -70,12 +70,12 @@ impl<'a> Agent<'a> {
                 RANK_LISTENER_TOKEN + 1,
             )
         };
-        let is_new = standing.record.is_none();
+        let status_writer = StatusWriter::start(site, &disk_thread.folder, &standing)?;
         let mut node = Node::new(config.clone(), life, standing, site.setback.clone(), Duration::ZERO);
         node.forgive(site.forgiven);
         Ok(Self {
             mesh: (!listeners.is_empty()).then(mesh).transpose()?,
-            status_writer: StatusWriter::start(site, &disk_thread.folder, is_new)?,
+            status_writer,
             node,
             attempt: None,
             last_crew: None,

@@ -8,7 +8,7 @@ use crate::bounds::STATUS_INTERVAL;
 use crate::folder::{STATUS, StatusFile};
 use crate::protocol::{Ending, Node};
 use crate::site::Site;
-use crate::store::Folder;
+use crate::store::{Folder, Standing};
 use crate::{ErrorKind, State, Status};
 
 /// Keeps the status file up to date, on a thread of its own. Nothing depends on that file, so errors are dropped.
@@ -50,7 +50,7 @@ fn obey(folder: &Folder, orders: &Receiver<Order>) {
 }
 
 impl StatusWriter {
-    pub fn start(site: &Site, folder: &Folder, is_new_job: bool) -> io::Result<Self> {
+    pub fn start(site: &Site, folder: &Folder, standing: &Standing) -> io::Result<Self> {
         let writer = || {
             let (folder, (sender, orders), (present, presence)) = (folder.clone(), channel(), channel());
             let write = move || {
@@ -62,10 +62,10 @@ impl StatusWriter {
         let status = Status::stopped(site.launch.processes, site.hosts.len() as u16);
         Ok(Self {
             writer: site.dir.is_some().then(writer).transpose()?,
-            content: StatusFile { message: None, status, identity: site.launch.identity },
+            content: StatusFile { message: None, status, identity: site.launch.identity, promised: standing.promised },
             machine: site.machine,
             is_alone: !site.shares_launcher() && !site.launch.shared_storage,
-            is_new_job,
+            is_new_job: standing.record.is_none(),
             is_let_in: false,
             next_due: Duration::ZERO,
         })
