@@ -182,9 +182,12 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A signal at the very start was acted on only after the grace](B-a-signal-at-the-start-is-heard-late.md)
 - [A warning that came while the job file was read killed the launcher](B-an-early-warning-kills-the-launcher.md)
 - [Installing a release ended a running job at its next restart](B-installing-a-release-ends-a-running-job.md)
+- [A passing leader's status hid the culprit](B-a-passing-leader-hid-the-culprit.md)
 
 ## Seen once, or only in the code
 
 - [Combining records that share an owner hash takes quadratic time](N3-combining-one-hash-is-quadratic.md)
 - [Steps with Clifford gates took the square of the time](N3-steps-with-clifford-gates-took-the-square.md)
+- [Pages disagreed with each other, and with the brief](N4-pages-disagreed.md)
+- [The stated limits, held against the brief](N6-stated-limits.md)
 - [A test's kill came after the phase that it was meant for](N5-a-kill-came-after-its-phase.md)
