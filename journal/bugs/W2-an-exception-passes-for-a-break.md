@@ -38,3 +38,7 @@ Another found that a function which was called again from a handler passed for t
 Code after a named loop's `break` also counted as part of its step. Now a declaration ends that loop too, a round there is an error unless another
 `for` goes on with the loop, and a loop that has been ended so refuses to go on, where it gave no more steps. The test of that asserted the silence, and now
 asserts the error.
+
+## What is left
+After an exception has left a loop that `next` drives, a section that follows the handler is still taken for part of the step. The program stands where
+it would after `with lock: step = next(steps)`, in which that is right. `test_nothing_is_committed_after_the_handler_around_a_loop_of_next` is expected to fail.

@@ -10,14 +10,18 @@ A function declared a variable, looped, and returned its value. A kill in the se
 The commit no longer had the first variable, and the resumed run skipped its loop.
 
 ## The fix
-Each variable of up to 16 KiB is copied when a section ends. Once it is freed, commits keep its last copy, under its name and the place of its
+Each variable of up to 16 KiB is copied when a section beside its declaration ends. Once it is freed, commits keep its last copy, under its name and the place of its
 declaration, until the step that declared it ends. A resumed run gives it that value after each section that it skips.
 
-Columns, larger variables and, after a resize, values that differed between ranks are not kept. They fall under
+A resize is refused if the solver is seen to read one that the old ranks did not hold alike. Columns and larger variables are not kept. They fall under
 [looks between steps](W3-a-look-between-steps-sees-the-commit.md).
 
 ## What it cost
-That copy, for each section, though not for each step of a loop. Kept copies take up to 256 KiB outside the budget.
+That copy. Kept copies lie outside the budget, as the results of `once` do.
+
+## What failed
+A model that tested the first fix found that it dropped copies in silence, beyond 256 KiB in all or if ranks differed, and that a copy at every nested section
+cost 0.3 ms for ten Python variables.
 
 ## The tests
 `a_variable_that_was_freed_shows_what_its_steps_left`, and the case `variables_are_freed` in Python.

@@ -11,17 +11,29 @@ A solver reads `total` between two loops, and the second loop changes it. After 
 ## The cause
 A resumed program has only the state of its commit while it catches up.
 
-## Why it is not fixed
-Two fixes were weighed, and neither was built.
+## Why no fix is right
+Take two solvers that read `total` between two loops. One keeps that number as `halfway`. The other goes on counting it up beside `total`, as the
+tutorial's solver does with an index that it fills from its declared keys. They make the same calls, touch the same declared memory and write the same commit.
+After a crash in the second loop the first needs the old value, and the second the commit's. So any value is wrong for one of them, and any refusal
+stops the second, which the manual shows.
 
-- **Give the look its old value.** A commit could hold what each variable was at each earlier section. But the manual has solvers rebuild
-  what they do not save, such as an index, from declared state between steps. That read needs the commit's value, and `halfway = *total`
-  needs the old one. They are the same call, so this would make programs that follow the manual wrong in silence. For columns it would also
-  keep a copy for each section.
-- **Refuse the look in the first run.** A step that ends with a `checkpoint` is itself code between steps, and reads what later steps
-  change. So that would refuse most solvers. Reads through a C pointer or a numpy view cannot be seen at all.
+## What was built
+Both ways are in [experiments/looks-between-steps](../../experiments/looks-between-steps). Each spares a look just after the declaration, for the tutorial's
+sake. `test-resume` gave:
 
-A look within a `once` is right, and `hashferry test-resume` finds the others.
+| the look | today | given its old value | refused if a later step changes the part |
+| --- | --- | --- | --- |
+| is kept | **wrong** | right | refused |
+| is counted on beside the variable | right | **wrong** | refused |
+| is only logged | right | right | refused |
+| is part of `total *= 2` | right | right | refused |
+| is kept, just after the declaration | **wrong** | **wrong** | **wrong** |
+
+The first makes right programs wrong in silence, and could serve columns only with a copy for each section. The second stops three sound programs for one
+that it saves, and cannot see reads through a C pointer or a numpy view. Neither closes the hole.
+
+A look within a `once` is right, and `hashferry test-resume` finds the others. [A freed variable](W3-a-freed-variable-showed-its-first-value.md) and
+[a build's inputs](W4-a-build-ran-again-on-other-inputs.md) have only one right value, and now get it.
 
 ## The test
 `known_issue_a_look_between_steps_sees_the_state_of_the_commit`, which is expected to fail.

@@ -11,26 +11,31 @@ the variable's, with status 0. The object that is given to `Variable` as its fir
 Reading a variable back made a new object.
 
 ## The fix
-Whatever a program gives to a variable between steps, as its first value or by assignment, a resumed run gives again. So that object and its
-pieces get labels, made of the place among the steps and the path within the object. A commit says which labelled objects it still has, by their
-numbers in the pickle's memo. A resumed run fills just those, and those that `.value` has shown it while catching up, and links all else to them.
-It does so at the first `.value`, in a build, or on arriving, so a first guess can be read under its own name until then.
+A resumed run makes a variable's first object again. So that object and its pieces get labels, made of the place of the declaration, a digest of the whole
+and the path within it. A commit says which labelled objects it still has. If the program holds any, a resumed run fills just those, and those that `.value`
+has shown it while catching up, and links all else to them. Otherwise it takes the unpickled object, as earlier releases did. A first object with another
+digest, such as a random guess, is filled only if steps had changed it, and its pieces never.
 
-It fills only types for which that equals unpickling. An object of another type stays if it is equal to the saved one. If such an object
+Filling waits for the first `.value`, or the first skipped section that changed the object. Until then a first guess can be read under its own name.
+
+Only types for which filling equals unpickling are filled. An object of another type stays if it is equal to the saved one. If such an object
 was changed between steps and is still held, arrival is an error that names the variable.
 
 ## What is left
-A name still goes stale, with no error, for an object that is assigned within a step, put into another object, or changed and of a type that cannot
-be filled. A resumed run skips the step, so nothing in it ties the name to the variable, and the library sees no call when one object is put
-into another. It can count the holders of an object, but a name that is never used again, such as a loop's last `x = point.value`, counts
-the same as one that is. A refusal by that count was built in the first fix, and stopped sound programs.
+A name still goes stale, with no error, for an object that is assigned to a variable, put into another object, or changed and of a type that cannot
+be filled. So does any name in the first resume of an earlier release's folder, which has no labels.
+
+Labels for objects that are assigned between steps were built, and taken out. In `current.value = bins[stage.value]`, a resumed run
+[sees the commit's `stage`](W3-a-look-between-steps-sees-the-commit.md), so it labelled another bin, and filling overwrote that: 102 for 111. Equal bins have
+equal digests, so nothing tells. A refusal by the count of an object's holders was built too, and stopped sound programs: a name that is never used again
+counts the same as one that is.
 
 ## What it cost
-A region of labels for each variable. A `.value` takes one more Python call. Only the first 1,000 elements of an object are searched for pieces.
-Folders of earlier releases have no labels, and their objects are replaced as before.
+A region of labels for each variable, and a digest at its declaration. A `.value` takes one more Python call. About 1,000 pieces are followed, among
+the first 100 elements of each container. Filling an object that the program holds takes about two more copies of it for a moment.
 
 ## The tests
-`python/tests/test_variables.py`, with 300 drawn graphs and an expected failure for what is left.
+`python/tests/test_variables.py`, with 300 drawn graphs and two expected failures for what is left.
 Also `test_names_for_a_variables_object_still_lead_to_it_after_a_restart` and `test_a_held_object_that_resuming_must_replace_is_named`.
 
 ## What failed
@@ -40,4 +45,7 @@ piece that was only read.
 
 The second knew the first object by a digest, and filled it at the declaration. Another model found four more. It overwrote a first guess that the
 program had yet to read, missed an object whose first value held a time, kept sharing that a step had undone, and its digest walked every path
-of a graph, for minutes. No digest is now taken at a declaration. The one that a resize needs sees sharing, and pickles each object once.
+of a graph, for minutes. The digest now sees sharing, and pickles each object once.
+
+The third labelled pieces by their paths alone, and filled classes with their own pickling. A third model found that it scrambled inputs that were drawn at
+random, stripped what `__getstate__` leaves out, refused an `Enum`, and left a name unfilled until arrival. Each has a case in `named_pieces.py`.

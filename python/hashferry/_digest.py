@@ -1,5 +1,6 @@
 """Comparing objects between processes, whose pickles differ in the order within sets and in which strings are one."""
 
+import contextlib
 import hashlib
 import io
 import pickle
@@ -43,7 +44,7 @@ class _Canonical(pickle.Pickler):
         if kind in (set, frozenset):
             return _hash(repr((kind, sorted(map(self.digests.of, one)))).encode())
         if kind is tuple and all(type(element) in (int, float, str) for element in one):
-            return _hash(repr(one).encode())
+            return _hash(repr([(hex(part),) if type(part) is int else part for part in one]).encode())
         return None
 
 
@@ -60,5 +61,8 @@ def digest(value: object) -> int:
 
 
 def digest_of_pickle(pickled: bytes) -> int:
-    """Bytes that are no pickle stand for themselves."""
-    return digest(pickle.loads(pickled)) if pickled.startswith(pickle.PROTO) else _hash(pickled)
+    """Bytes that are no pickle, or whose class is yet to be defined, stand for themselves."""
+    with contextlib.suppress(Exception):
+        if pickled.startswith(pickle.PROTO):
+            return digest(pickle.loads(pickled))
+    return _hash(pickled)

@@ -1,10 +1,12 @@
 """The objects within an object, and giving one the content of another."""
 
+import copyreg
 import io
 import pickle
 import random
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from itertools import chain, islice
 from types import SimpleNamespace
 from typing import Any
 
@@ -12,42 +14,54 @@ import numpy as np
 
 from hashferry._digest import digest
 
+# How far an object is searched.
+_MOST_PIECES = 1000
+_MOST_CHILDREN = 100
+
 _SCALARS = (int, float, complex, str, bytes, type(None), np.generic)
+_OWN_PICKLING = ("__new__", "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__")
 _SEQUENCES = (list, bytearray, deque)
 _MAPPINGS = (dict, Counter, OrderedDict, defaultdict)
 _GENERATORS = (random.Random, np.random.RandomState)
 
 
-def pieces(root: object, most: float) -> Iterator[tuple[str, object]]:
-    """Each object that could change, with its path, from the top down. It looks at `most` elements."""
+def pieces(root: object) -> Iterator[tuple[str, object]]:
+    """The objects near the top that could change, with their paths. An object and its unpickled copy give the same."""
     waiting, seen = deque([("", root)]), {id(root)}
     while waiting:
         path, piece = waiting.popleft()
         if not isinstance(piece, (*_SCALARS, tuple)):
             yield path, piece
-        for key, child in _children(piece):
-            if (most := most - 1) < 0:
-                break
+        for key, child in children(piece) if len(seen) < _MOST_PIECES else ():
             if not isinstance(child, _SCALARS) and id(child) not in seen:
                 seen.add(id(child))
                 waiting.append((f"{path[-200:]}/{key!r}", child))
 
 
-def _children(piece: Any) -> Iterator[tuple[object, object]]:
-    if _is_plain(type(piece)):
-        yield from getattr(piece, "__dict__", {}).items()
-        yield from ((name, getattr(piece, name, None)) for name in getattr(type(piece), "__slots__", ()))
-    if isinstance(piece, dict):
-        yield from ((key if isinstance(key, str | int) else at, one) for at, (key, one) in enumerate(dict.items(piece)))
-    elif type(piece) in (list, deque) or isinstance(piece, tuple):
-        yield from enumerate(piece)
+def children(piece: Any) -> Iterator[tuple[object, object]]:
+    found: Iterable[tuple[object, object]] = ()
+    if type(piece) in _MAPPINGS:
+        found = ((key if isinstance(key, str) else at, one) for at, (key, one) in enumerate(piece.items()))
+    elif type(piece) in (list, deque, tuple):
+        found = enumerate(piece)
+    elif _is_plain(type(piece)):
+        attributes, slots = _state(piece)
+        found = chain(attributes.items(), slots.items())
+    return islice(found, _MOST_CHILDREN)
+
+
+def _state(plain: object) -> tuple[dict[str, Any], dict[str, Any]]:
+    """Its attributes and its slots."""
+    state: Any = plain.__reduce_ex__(4)[2]
+    attributes, slots = state if isinstance(state, tuple) else (state, {})
+    return attributes or {}, slots
 
 
 def _is_plain(kind: Any) -> bool:
-    """Whether unpickling makes an empty instance, and then gives it its state."""
-    is_default = kind.__reduce__ is object.__reduce__ and kind.__reduce_ex__ is object.__reduce_ex__
-    is_empty = kind.__new__ in (object.__new__, dict.__new__, list.__new__) and kind.__module__ != "builtins"
-    return kind is SimpleNamespace or (is_default and is_empty)
+    """Whether its instances are pickled as just their attributes."""
+    is_default = all(getattr(kind, name, None) is getattr(object, name, None) for name in _OWN_PICKLING)
+    is_own = kind.__module__ != "builtins" and kind not in copyreg.dispatch_table
+    return kind is SimpleNamespace or (is_default and is_own)
 
 
 def _can_fill(old: Any, new: Any) -> bool:
@@ -72,8 +86,9 @@ def _content(new: Any) -> Any:
         return new.view()
     if kind is np.random.Generator or kind in _GENERATORS:
         return getattr(new, "bit_generator", new).__getstate__()
-    items = list(new.items()) if isinstance(new, dict) else list(new) if isinstance(new, (set, *_SEQUENCES)) else []
-    return (new.__reduce_ex__(4)[2] if _is_plain(kind) else None), items
+    if _is_plain(kind):
+        return tuple(map(dict, _state(new)))
+    return list(new.items() if kind in _MAPPINGS else new)
 
 
 def _fill(old: Any, content: Any) -> None:
@@ -82,28 +97,17 @@ def _fill(old: Any, content: Any) -> None:
         old[...] = content
     elif kind is np.random.Generator or kind in _GENERATORS:
         getattr(old, "bit_generator", old).__setstate__(content)
-    else:
-        state, items = content
-        if _is_plain(kind):
-            _set_state(old, state)
-        if isinstance(old, dict):
-            old.clear()
-            for key, value in items:
-                old[key] = value
-        elif isinstance(old, (set, *_SEQUENCES)):
-            old.clear()
-            (old.update if isinstance(old, set) else old.extend)(items)
-
-
-def _set_state(old: Any, state: Any) -> None:
-    getattr(old, "__dict__", {}).clear()
-    if state is not None and hasattr(type(old), "__setstate__"):
-        old.__setstate__(state)
-    elif state is not None:
-        attributes, slots = state if isinstance(state, tuple) else (state, {})
-        getattr(old, "__dict__", {}).update(attributes or {})
+    elif _is_plain(kind):
+        attributes, slots = content
+        for name in _state(old)[1]:
+            object.__delattr__(old, name)
+        getattr(old, "__dict__", {}).clear()
+        getattr(old, "__dict__", {}).update(attributes)
         for name, value in slots.items():
             object.__setattr__(old, name, value)
+    else:
+        old.clear()
+        (old.extend if kind in _SEQUENCES else old.update)(dict(content) if kind in _MAPPINGS else content)
 
 
 def transplant(root: object, pairs: list[tuple[Any, Any]], marked: list[object]) -> tuple[object, list[object]]:

@@ -59,7 +59,7 @@ impl Session {
         {
             self.broken_step.get_or_insert(ABANDONED);
         }
-        self.label_assigned_objects(py)
+        Ok(())
     }
 
     /// A loop that has a name outlives its `break`, and another `for` may go on with it until this is called.
@@ -94,7 +94,6 @@ impl Session {
         if let Some(open) = self.open_sections.last_mut() {
             open.left = open.left.filter(|&left| left == Left::Somehow);
         }
-        self.forget_assignments(py)?;
         self.call(py, Section::next_step)
     }
 
@@ -120,7 +119,6 @@ impl Session {
 
     fn end_section(&mut self, py: Python<'_>, result: Vec<u8>) -> PyResult<Vec<u8>> {
         self.open_sections.pop();
-        self.forget_assignments(py)?;
         self.call(py, |world| Section::end(world, result))
     }
 }

@@ -3,11 +3,11 @@
 use hashferry::{Declared, Error, Likeness, Part, Result, Save, Saved, World};
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyList};
+use pyo3::types::PyBytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::error::abandon;
-use crate::world::{PyWorld, Session};
+use crate::world::PyWorld;
 
 /// A pickle, as it is stored.
 struct Pickled(Vec<u8>);
@@ -31,7 +31,7 @@ pub fn digest_of_pickle(pickle: &[u8]) -> u64 {
     })
 }
 
-/// The pieces of a pickle that the program gave between steps: the label of each, and its number in the memo.
+/// The pieces of a pickle that were pieces of the first object: the label and the number of each.
 type Labels = Vec<(String, i64)>;
 
 fn labels_region(name: &str) -> String {
@@ -46,7 +46,7 @@ fn read(name: &str, saved: &mut Saved<'_>) -> Result<(Pickled, Labels)> {
     // An earlier format said only whether it still had the first object.
     let region = format!("first digest of {name}");
     let has_first = saved.has(&region)? && saved.value::<Vec<u8>>(&region)?.is_some_and(|digest| !digest.is_empty());
-    Ok((pickled, has_first.then(|| (String::new(), -1)).into_iter().collect()))
+    Ok((pickled, has_first.then(|| (String::new(), 0)).into_iter().collect()))
 }
 
 fn in_python<T>(work: impl FnOnce(Python<'_>) -> PyResult<T>) -> T {
@@ -89,6 +89,10 @@ impl Part for Object {
         in_python(|py| self.holder.call_method1(py, "settle", (is_arriving,)).map(drop));
     }
 
+    fn pass_section(&mut self, was_skipped: bool) {
+        in_python(|py| self.holder.call_method1(py, intern!(py, "pass_section"), (was_skipped,)).map(drop));
+    }
+
     fn copy(&self, most_bytes: usize) -> Option<Vec<u8>> {
         let copy = |py: Python<'_>| self.holder.call_method0(py, intern!(py, "copy"))?.extract::<Vec<u8>>(py);
         // An object may well be unfit to pickle where no safe point falls.
@@ -101,22 +105,6 @@ impl Part for Object {
 
     fn likeness(&self) -> Option<Likeness> {
         Some(Likeness::Whole(digest_of_pickle(&self.image().0.0)))
-    }
-}
-
-impl Session {
-    /// Code before a section runs again on resuming, so what it has assigned to variables can be known again.
-    pub fn label_assigned_objects(&mut self, py: Python<'_>) -> PyResult<()> {
-        let Some(assigned) = self.assigned.as_ref().map(|list| list.bind(py).clone()) else { return Ok(()) };
-        if !assigned.is_empty() {
-            let place = format!("assigned {}", self.world()?.describe_place());
-            assigned.iter().try_for_each(|holder| holder.call_method1("label", (&place,)).map(drop))?;
-        }
-        self.forget_assignments(py)
-    }
-
-    pub fn forget_assignments(&self, py: Python<'_>) -> PyResult<()> {
-        self.assigned.as_ref().map_or(Ok(()), |list| list.bind(py).del_slice(0, usize::MAX))
     }
 }
 
@@ -137,9 +125,8 @@ impl PyVariable {
     #[new]
     fn new(world: Bound<'_, PyWorld>, name: &str, initial: Bound<'_, PyAny>) -> PyResult<Self> {
         let (py, mut session) = (world.py(), world.get().session_to_declare(world.py())?);
-        let assigned = session.assigned.get_or_insert_with(|| PyList::empty(py).unbind()).clone_ref(py);
-        let holder = py.import("hashferry._objects")?.call_method1("Holder", (name, initial, assigned))?;
-        holder.call_method1("label", (format!("declared {}", session.world()?.describe_place()),))?;
+        let place = session.world()?.describe_place();
+        let holder = py.import("hashferry._objects")?.call_method1("Holder", (name, initial, place))?;
         let object = Object { holder: holder.unbind() };
         Ok(Self { part: session.call(py, |world| Declared::new(world, name, object))? })
     }

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use hashferry::{Alarm, Budget, Result, World};
 use pyo3::prelude::*;
-use pyo3::types::PyList;
 
 use crate::budget::PyBudget;
 use crate::error::{UsageError, ensure, raise, report};
@@ -48,8 +47,6 @@ pub struct Session {
     /// Why a loop of steps has ended with one half done.
     pub broken_step: Option<&'static str>,
     pub sections_begun: u64,
-    /// The holders of the variables that have been assigned to since a step last began or ended.
-    pub assigned: Option<Py<PyList>>,
     /// The process that joined. A forked child shares its links, and must leave them alone.
     owner: u32,
 }
@@ -110,7 +107,6 @@ impl PyWorld {
             open_sections: Vec::new(),
             broken_step: None,
             sections_begun: 0,
-            assigned: None,
         };
         Self {
             rank,

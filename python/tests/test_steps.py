@@ -289,3 +289,14 @@ def test_a_loop_that_next_drives_tells_a_handler_within_its_step_from_one_around
         finally:
             assert caught == [1, 1, 1]
             world.checkpoint()
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: with no `for`, nothing shows where the step's code ends")
+def test_nothing_is_committed_after_the_handler_around_a_loop_of_next() -> None:
+    with contextlib.suppress(hashferry.UsageError), hashferry.join("by hand") as world:
+        steps = world.steps(5)
+        with contextlib.suppress(KeyError):
+            next(steps)
+            raise KeyError
+        with pytest.raises(hashferry.UsageError):
+            world.checkpoint()

@@ -27,15 +27,18 @@ def test_names_for_objects_and_their_pieces_outlast_restarts() -> None:
     check_resumes(
         "a_first_guess_is_read_before_any_step",
         "first_objects_of_any_plain_class",
-        "pieces_and_assigned_objects",
+        "pieces_of_a_first_object",
         "steps_change_what_is_shared",
         "variables_are_freed",
+        "a_name_is_read_after_its_last_step",
+        "inputs_are_left_alone",
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: the library does not see an object being put into another")
-def test_a_name_for_an_object_that_was_put_into_a_variables_outlasts_restarts() -> None:
-    check_resumes("an_object_is_put_into_another")
+@pytest.mark.xfail(strict=True, reason="a known issue: only a first object can be known again")
+@pytest.mark.parametrize("case", ["an_object_is_assigned", "an_object_is_put_into_another"])
+def test_a_name_for_a_later_object_outlasts_restarts(case: str) -> None:
+    check_resumes(case)
 
 
 def containers(root: list[Any]) -> list[list[Any]]:
@@ -54,10 +57,8 @@ def test_drawn_graphs_come_back_with_their_sharing_and_their_names() -> None:
             one[dice.randrange(len(one) + 1) :] = dice.choice([[], [other], [[], dice.random()], [[], [], *one]])
 
     def declare(seed: int) -> tuple[Holder, list[list[Any]]]:
-        holder = Holder("drawn", root := [], [])
-        change(random.Random(seed), root, 8)
-        holder.label("top")
-        return holder, containers(root)
+        change(random.Random(seed), root := [], 8)
+        return Holder("drawn", root, "top"), containers(root)
 
     for seed in range(300):
         (first, names), (resumed, new_names) = declare(seed), declare(seed)

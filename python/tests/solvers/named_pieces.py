@@ -1,7 +1,9 @@
 """Ways to hold a variable's objects. Each function declares, yields its step, and yields what it has found."""
 
 import dataclasses
+import enum
 import os
+import random
 import sys
 import time
 import types
@@ -39,6 +41,8 @@ def a_first_guess_is_read_before_any_step():
     guess = np.ones(2)
     point = Variable(world, "point", guess)
     scale = np.linalg.norm(guess)
+    world.once(lambda: None)
+    scale += guess.sum()
     yield
     yield lambda: point.value.__iadd__(1 / scale)
     yield point.value, guess
@@ -48,6 +52,7 @@ def first_objects_of_any_plain_class():
     stats, model = {"started": time.time(), "pid": os.getpid(), "count": 0}, Model()
     plain = [Derived(), Slotted(), types.SimpleNamespace(count=0)]
     variables = [Variable(world, f"first {at}", one) for at, one in enumerate([stats, model, *plain])]
+    world.once(lambda: stats.update(count=1))
 
     def advance():
         stats["count"] += 1
@@ -60,26 +65,22 @@ def first_objects_of_any_plain_class():
     yield stats["count"], model.count, plain, [one.value for one in variables[2:]]
 
 
-def pieces_and_assigned_objects():
+def pieces_of_a_first_object():
     given, seen = [], set()
     state = Variable(world, "state", {"given": given, "taken": [], "replaced": [0], "counts": (np.zeros(2), seen)})
     taken, replaced, counts = state.value["taken"], [0], state.value["counts"][0]
     state.value["taken"].append("between steps")
-    assigned = Variable(world, "assigned", None)
     yield
-    assigned.value = outer = Derived()
-    inner = outer.more
 
     def advance():
-        for one in (given, taken, inner):
+        for one in (given, taken):
             one.append(len(one))
         seen.add(len(seen))
         counts[:] += 1
-        outer.count += 1
         state.value["replaced"] = [state.value["replaced"][0] + 1]
 
     yield advance
-    yield state.value, assigned.value, given, taken, replaced, outer
+    yield state.value, given, taken, replaced
 
 
 def steps_change_what_is_shared():
@@ -109,6 +110,54 @@ def variables_are_freed():
     yield
     yield lambda: None
     yield powers
+
+
+def a_name_is_read_after_its_last_step():
+    def train(name):
+        weights = np.ones(2)
+        variable = Variable(world, name, weights)
+        for _ in world.steps(2):
+            weights *= 2
+        return weights.sum(), variable
+
+    norms = train("freed")[0], train("kept")
+    yield
+    yield lambda: None
+    yield norms[0], norms[1][0]
+
+
+class Phase(enum.Enum):
+    WARM = 1
+
+
+class Forgetful:
+    def __init__(self):
+        self.rate, self.rule = 2, lambda: 10
+
+    def __getstate__(self):
+        return {"rate": self.rate}
+
+
+def inputs_are_left_alone():
+    cities, model = [{"number": number} for number in range(9)], Forgetful()
+    given = [random.sample(cities, 9), random.choice(cities), model]
+    variables = [Variable(world, f"input {at}", one) for at, one in enumerate(given)]
+    stage, current = Variable(world, "stage", 0), Variable(world, "current", None)
+    phase, bins = Variable(world, "phase", Phase.WARM), [[], []]
+    current.value = bins[stage.value]
+    world.once(lambda: setattr(stage, "value", 1))
+    world.build(lambda: phase.value)
+    yield
+    yield lambda: (variables[0].value.reverse(), current.value.append(1))
+    yield cities, model.rule(), bins[1], current.value
+
+
+def an_object_is_assigned():
+    history = Variable(world, "history", None)
+    history.value = named = []
+    yield
+    yield lambda: named.append(1)
+    yield history.value, named
 
 
 def an_object_is_put_into_another():

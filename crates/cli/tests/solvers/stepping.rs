@@ -202,11 +202,11 @@ fn build_from_changing_inputs(world: &mut World, column: &str) -> Result<()> {
 }
 
 /// Reads variables after their last steps, and frees them.
-fn free_variables(world: &mut World) -> Result<()> {
+fn free_variables(world: &mut World, first: u64) -> Result<()> {
     let mut sum = 0;
     for (name, base) in [("power", 2), ("other", 3), ("power", 5)] {
         let power = Variable::declare(world, name, 0)?;
-        power.set(1);
+        power.set(first);
         world.steps(2, |_, _| {
             power.update(|power| *power *= base);
             Ok(())
@@ -311,7 +311,8 @@ fn main() -> std::process::ExitCode {
         "local-and-sound" => work_locally(world, true),
         column @ ("scaled" | "set" | "unread") => build_from_changing_inputs(world, column),
         "amount" => send_an_amount(world),
-        "freed" => free_variables(world),
+        "freed" => free_variables(world, 1),
+        "freed-own" => free_variables(world, (world.rank() + 1).into()),
         "equal-sums" => keep_equal_partial_sums(world),
         "looking" => look_between_steps(world),
         "settings" => build_with_settings(world),

@@ -1,9 +1,10 @@
 //! What steps left in variables that have since been freed. A resumed run skips those steps, and still reads that.
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::common::common;
-use super::moving::{read_old_ranks, serialised};
+use super::moving::{check_one_rank_can_tell, read_old_ranks, serialised};
 use crate::{Result, Saved, World};
 
 pub(super) const FREED_REGION: &str = "the solver's freed variables";
@@ -17,20 +18,25 @@ pub(super) struct LastValue {
     /// The steps that were under way there.
     pub depth: usize,
     pub copy: Vec<u8>,
+    /// After a resize: the old ranks are not known to have held it alike.
+    #[serde(skip)]
+    pub is_lost: bool,
 }
 
-/// Those of the commit. After a resize, they are those that all old ranks had alike. All ranks must call it.
+/// Those of the commit. All ranks must call it.
 pub(super) fn saved_last_values(world: &mut World) -> Result<Vec<LastValue>> {
     let read = |saved: &mut Saved<'_>| Ok(saved.optional_value::<Vec<LastValue>>(FREED_REGION)?.unwrap_or_default());
     if world.inherited_size().is_none() {
         return read(&mut world.saved());
     }
-    let (lists, mut shared) = (read_old_ranks(world, read)?, Vec::new());
-    let mut count = [lists.iter().map(|(_, list)| list.len() as u64).max().unwrap_or(0)];
-    world.all_reduce(&mut count, u64::max)?;
-    for index in 0..count[0] as usize {
-        let values = lists.iter().map(|(_, list)| list.get(index).cloned());
-        shared.extend(common(world, values, serialised)?.flatten());
+    let lists = read_old_ranks(world, read)?;
+    let mut values = world.broadcast_value(&lists.first().map(|(_, list)| list.clone()))?.unwrap_or_default();
+    let digest = world.state.digest_of_result.unwrap_or(xxh3_64);
+    let form = |copy: &Option<Vec<u8>>| serialised(&copy.as_deref().map(digest));
+    for value in &mut values {
+        let is_it = |one: &&LastValue| one.name == value.name && one.place == value.place;
+        let copies = lists.iter().map(|(_, list)| list.iter().find(is_it).map(|one| one.copy.clone()));
+        value.is_lost = common(world, copies, form)?.is_none() || check_one_rank_can_tell(world, &value.name).is_err();
     }
-    Ok(shared)
+    Ok(values)
 }

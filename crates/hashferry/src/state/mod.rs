@@ -32,10 +32,10 @@ pub use self::variable::{Replicated, Variable};
 use crate::layer::Handles;
 
 /// The largest variable whose earlier values are kept: those that builds found, and its last once it is freed. It is
-/// copied at the end of every section, which takes about a microsecond at this size.
+/// copied at the end of every section beside its declaration, which takes about a microsecond at this size.
 const COPIED_VARIABLE_BYTES: usize = 16 << 10;
 
-/// The most that the copies of either kind may take, outside the budget.
+/// The most that the copies for builds may take, outside the budget.
 const COPIED_BYTES: usize = 256 << 10;
 
 /// The region that holds a [`Bookmark`](place::Bookmark).

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::freed::LastValue;
 use super::moving::{cannot_move, read_old_ranks};
 use super::uses::Uses;
-use super::{COPIED_BYTES, COPIED_VARIABLE_BYTES, PLACE_REGION, State};
+use super::{COPIED_VARIABLE_BYTES, PLACE_REGION, State};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
 use crate::{Error, Result, Save, Saved, World};
@@ -25,9 +25,13 @@ pub trait Part: Send + Sync + 'static {
         Err(cannot_move(&format!("{name:?}"), "it belongs to one rank"))
     }
 
-    /// For a part that puts off what it has read back: the solver is about to use it, in a build or on arriving.
+    /// For a part that puts off what it has read back: the solver is about to use it, within a step or on arriving.
     #[doc(hidden)]
     fn settle(&mut self, _is_arriving: bool) {}
+
+    /// For the same kind of part: a section has ended at the level of its declaration.
+    #[doc(hidden)]
+    fn pass_section(&mut self, _was_skipped: bool) {}
 
     /// All that a variable holds, unless that is over `most_bytes`.
     #[doc(hidden)]
@@ -203,6 +207,8 @@ enum Reading {
     Misfit(String),
     /// It was freed before the commit, which has its last value.
     Freed,
+    /// The same, but the old ranks of a resize did not have that value alike.
+    Lost,
 }
 
 /// A part that the solver may free.
@@ -245,9 +251,16 @@ impl Parts {
         self.live().for_each(|(_, part)| part.try_write().into_iter().for_each(|mut part| part.settle(is_arriving)));
     }
 
-    /// Notes what the variables hold at the end of a section, in case they are freed before the next.
-    pub fn copy_variables(&mut self) {
-        for entry in self.entries.iter_mut().filter(|entry| !entry.is_too_large) {
+    pub fn pass_section(&self, depth: usize, was_skipped: bool) {
+        for part in self.entries.iter().filter(|entry| entry.depth == depth).filter_map(|entry| entry.part.upgrade()) {
+            part.try_write().into_iter().for_each(|mut part| part.pass_section(was_skipped));
+        }
+    }
+
+    /// Copies the variables that were declared at `depth`, where a section has ended, in case they are freed
+    /// before the next.
+    pub fn copy_variables(&mut self, depth: usize) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.depth == depth && !entry.is_too_large) {
             let Some(part) = entry.part.upgrade() else { continue };
             entry.last_copy = part.try_read().ok().and_then(|part| part.copy(COPIED_VARIABLE_BYTES));
             entry.is_too_large = entry.last_copy.is_none();
@@ -256,7 +269,10 @@ impl Parts {
 
     /// Does for the variables that the commit no longer has what a section that is skipped did.
     pub fn rewind_freed(&self) -> Result<()> {
-        for Entry { name, part, last_copy, reading, .. } in &self.entries {
+        for Entry { name, part, last_copy, reading, uses, .. } in &self.entries {
+            if matches!(reading, Reading::Lost) {
+                uses.take_borrowed();
+            }
             if let (Reading::Freed, Some(part), Some(copy)) = (reading, part.upgrade(), last_copy) {
                 borrowed(name, part.try_write())?.rewind(copy);
             }
@@ -265,14 +281,18 @@ impl Parts {
     }
 
     /// Keeps the last values of variables that have been freed, until the step that declared them ends.
-    pub fn sweep(&mut self, depth: usize) {
-        for Entry { name, place, depth, last_copy, .. } in self.entries.extract_if(.., |entry| entry.is_freed()) {
-            let room_bytes = COPIED_BYTES.saturating_sub(self.freed.iter().map(|last| last.copy.len()).sum());
-            let copy = last_copy.filter(|copy| copy.len() <= room_bytes);
+    pub fn sweep(&mut self, depth: usize) -> Result<()> {
+        for entry in self.entries.extract_if(.., |entry| entry.is_freed()) {
+            let Entry { name, place, depth, last_copy, reading, uses, .. } = entry;
+            if matches!(reading, Reading::Lost) && uses.take_borrowed() {
+                let reason = "it is read after its last step, and the old ranks are not known to have held it alike";
+                return Err(cannot_move(&format!("{name:?}"), reason));
+            }
             let at = self.freed.partition_point(|last| last.depth <= depth);
-            self.freed.splice(at..at, copy.map(|copy| LastValue { name, place, depth, copy }));
+            self.freed.splice(at..at, last_copy.map(|copy| LastValue { name, place, depth, copy, is_lost: false }));
         }
         while self.freed.pop_if(|last| last.depth > depth).is_some() {}
+        Ok(())
     }
 
     pub fn watch(&self) -> Vec<Watched> {
@@ -311,7 +331,7 @@ impl World {
     fn add_part(&mut self, name: &str, part: Shared, uses: Arc<Uses>) -> Result<()> {
         self.use_state()?;
         let State { parts, place, expected_parts, expected_freed, .. } = &mut self.state;
-        parts.sweep(place.depth());
+        parts.sweep(place.depth())?;
         require!(
             name != PLACE_REGION && parts.entries.iter().all(|entry| entry.name != name),
             "{name:?} is declared twice"
@@ -319,9 +339,9 @@ impl World {
         let (depth, is_expected) = (place.depth(), expected_parts.iter().any(|expected| expected == name));
         let place = place.to_string();
         let last = expected_freed.iter().find(|last| last.name == name && last.place == place);
-        let (mut reading, last_copy) = (Reading::None, last.map(|last| last.copy.clone()));
-        if last_copy.is_some() {
-            reading = Reading::Freed;
+        let (mut reading, last_copy) = (Reading::None, last.filter(|last| !last.is_lost).map(|last| last.copy.clone()));
+        if let Some(last) = last {
+            reading = if last.is_lost { Reading::Lost } else { Reading::Freed };
         } else if is_expected && self.is_repeating_code_between_steps() {
             reading = self.all_or_fail("reading the commit", |world| {
                 world.check_no_round_between_steps()?;
@@ -360,7 +380,7 @@ impl World {
         let (parts, expected) = (&self.state.parts, std::mem::take(&mut self.state.expected_parts));
         for Entry { name, reading, .. } in parts.entries.iter().filter(|entry| !entry.is_freed()) {
             match reading {
-                Reading::None | Reading::Freed => {
+                Reading::None | Reading::Freed | Reading::Lost => {
                     return Err(Error::Usage(format!("{name:?} was never saved: the commit has {expected:?}")));
                 }
                 Reading::Misfit(message) => return Err(Error::Usage(message.clone())),
@@ -378,7 +398,7 @@ impl World {
         }
         self.state.expected_freed.clear();
         self.state.parts.settle(true);
-        self.state.parts.copy_variables();
+        self.state.parts.copy_variables(self.state.place.depth());
         Ok(())
     }
 

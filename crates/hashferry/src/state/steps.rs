@@ -233,12 +233,16 @@ impl World {
         self.leave_edge_of_section()?;
         let has_safe_point = self.state.place.end_step()?;
         self.state.parts.check_none_outlives_its_step(self.state.place.depth())?;
-        self.state.parts.sweep(self.state.place.depth());
+        self.state.parts.sweep(self.state.place.depth())?;
         if has_safe_point {
             self.pass_with_state(Occasion::Ordinary)?;
         }
         self.mark_between_steps();
-        Ok(self.state.place.begin_step())
+        let step = self.state.place.begin_step();
+        if step.is_some() && self.state.is_catching_up() {
+            self.state.parts.settle(false);
+        }
+        Ok(step)
     }
 
     fn end_section(&mut self, result: Vec<u8>) -> Result<Vec<u8>> {
@@ -251,15 +255,17 @@ impl World {
         let was_rebuilding = self.state.place.is_rebuilding();
         let (result, safe_point) = self.state.place.end(result, self.arena.handles().next().0, built)?;
         self.state.parts.check_none_outlives_its_step(self.state.place.depth())?;
-        self.state.parts.sweep(self.state.place.depth());
+        self.state.parts.sweep(self.state.place.depth())?;
         self.mark_between_steps();
         if was_rebuilding && !self.state.place.is_rebuilding() {
             self.end_rebuild()?;
         }
         if was_catching_up {
-            self.state.parts.rewind_freed()?
-        } else {
-            self.state.parts.copy_variables()
+            self.state.parts.rewind_freed()?;
+        }
+        self.state.parts.pass_section(self.state.place.depth(), was_catching_up);
+        if !was_catching_up {
+            self.state.parts.copy_variables(self.state.place.depth());
         }
         if was_catching_up && !self.state.is_catching_up() {
             self.arrive(None)?;

@@ -25,6 +25,8 @@ fn a_variable_that_was_freed_shows_what_its_steps_left() {
     scratch.run(&format!("test-resume -n 2 -- {solver}")).expect(0, &[]);
     stop(&scratch, "-n 2 --dir state", &solver);
     assert_eq!(scratch.run(&format!("run -n 3 --dir state --resize -- {solver}")).expect(0, &[]).stdout.trim(), "41");
+    stop(&scratch, "-n 2 --dir own", &format!("{solver}-own"));
+    scratch.run(&format!("run -n 3 --dir own --resize -- {solver}-own")).expect(2, &["read after its last step"]);
 }
 
 #[test]
