@@ -17,3 +17,4 @@ still in doubt, a new job's ranks are started once more, this time with the file
 the job's end was weighed: a solver may write its output only after `finish`, so that would refuse the same jobs after all their work.
 
 **Tests.** `old_outputs_that_differ_refuse_no_new_job_though_a_wrapper_computes_their_name`, in `crates/cli/tests/end_to_end/shards.rs`, and `only_the_first_reading_after_a_write_passes_for_that`, in `crates/agent/src/sources/content.rs`.
+Inside MPI: `old_outputs_that_nobody_has_read_refuse_no_new_job` and the expected failure after it, in `crates/c/tests/c_interface/inside_mpi.rs`.

@@ -65,14 +65,13 @@ pub struct Shards {
     flag: Option<&'static str>,
     /// As the file has it. `Some(None)` if that is damaged, which matches no place.
     stored: Option<Option<Place>>,
-    is_resuming: bool,
 }
 
 impl Shards {
     pub fn open(site: &Site, folder: Folder) -> io::Result<Self> {
         let stored = folder.list()?.iter().any(|name| name == NAME).then(|| read(&folder)).transpose()?;
         let flag = (!site.launch.accept_changes).then(|| accepting_flag(site.placed.is_some()));
-        Ok(Self { folder, host: site.hosts[usize::from(site.machine)].clone(), flag, stored, is_resuming: false })
+        Ok(Self { folder, host: site.hosts[usize::from(site.machine)].clone(), flag, stored })
     }
 
     /// Call before each job of the disk. If it returns a refusal, the job must not be done.
@@ -87,13 +86,10 @@ impl Shards {
             return Ok(None);
         };
         match job {
-            Job::Promise { .. } => self.is_resuming = false,
-            Job::Survey { .. } => {
-                self.is_resuming = true;
-                return Ok(self.refusal(&place, tell));
-            }
+            Job::Survey { .. } => return Ok(self.refusal(&place, tell)),
             Job::Record(_) | Job::RecordProvisional(_) | Job::Settle(_) if has_shards => self.store(place)?,
-            Job::Record(_) if self.stored.is_some() && (self.flag.is_none() || !self.is_resuming) => {
+            // The files have been made equal, or have proved to be outputs.
+            Job::Record(_) if self.stored.is_some() => {
                 self.folder.remove(NAME)?;
                 self.stored = None;
             }

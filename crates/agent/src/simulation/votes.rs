@@ -255,6 +255,18 @@ fn a_copy_that_has_run_on_never_replaces_its_original_at_a_launch() {
     }
 }
 
+/// The job's own folder holds just what a snapshot of the clone's would, which must catch up.
+#[test]
+#[should_panic = "unwrap_err"]
+fn known_issue_a_clone_of_a_snapshot_that_has_run_on_passes_for_the_job() {
+    let (mut world, twin) = with_a_twin(2, 1);
+    world.put_in(1, &twin.back_up(1));
+    // The twin's oracle knows the commits of both.
+    world.oracle = twin.oracle;
+    world.boot_all();
+    world.fail(ErrorKind::Usage, &["two histories"]);
+}
+
 #[test]
 fn a_copy_that_has_run_on_alone_is_turned_away_by_the_running_job() {
     let (mut world, twin) = with_a_copied_twin(2, 1);

@@ -37,6 +37,8 @@ fn no_rank_moves_to_another_hosts_shard() {
     // The two that are left have equal shards.
     expect(&scratch, (&[0, 1, 2], 2), &format!("{STORED} --take-over --timeout 2s"), 75, "no host can take over");
     expect(&scratch, (&[0, 1, 2], 3), STORED, 0, "resumed from round");
+    // A resume must not make the hosts forget.
+    expect(&scratch, (&[2, 1, 0], 3), STORED, 2, moved);
 }
 
 #[test]
