@@ -28,6 +28,13 @@ The times differ by less than their noise, and the values have the same bits.
 | `ising-200k` | 256 | 369, 1,429 | 1.2, 0.8 |
 | `ising-10m` | 48 | 531, 9,111 | 2.1, 1.7 |
 
+The worst case is a layer in which each rank sends four values to every other, but for one rank that is idle. With ranks as threads on the same cores, over TCP:
+
+| P | ms for a replay with no idle rank, and with one | MiB of all ranks and routers |
+| --: | --: | --: |
+| 256 | 14, 48 | 83, 182 |
+| 1,024 | 90, 1,618 | 551, 912 |
+
 **Tests.** `crates/hashferry/tests/library/quiet_ranks.rs`, and the stored journals in `crates/cli/tests/end_to_end/stored_folders.rs`.
 Twelve jobs on 40 to 130 processes that the build before the fix began under `--commit-every 1` also resumed with the right bits.
 
