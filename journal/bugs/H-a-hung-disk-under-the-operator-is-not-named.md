@@ -10,6 +10,8 @@
 rank has not woken for `--timeout`, it is named as stalled, with the file where the call has a descriptor. The job waits, as for its own disk.
 Marking calls on the rank's board was weighed, but would have covered only the operator.
 
+**What failed.** A rank that lingered in closing a socket was named too. A `close` now counts only in a sleep that no signal ends.
+
 **Cost.** Up to two reads of `/proc` a beat. The kernel shows the call only to a process that may trace the rank, so ranks of `mpirun` can stay unnamed under Yama.
 
 **Test.** `a_rank_that_a_disk_holds_up_is_named_and_waited_for`, in `crates/agent/tests/jobs/culprits.rs`, where a file lease holds up an `open`. The finder's FUSE script passed too.

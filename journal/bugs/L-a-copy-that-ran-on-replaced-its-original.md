@@ -15,6 +15,8 @@ folder that is not on it, and is no copy itself, is a stranger: a launch is refu
 **Cost.** Up to 29 bytes in the ledger. After a job was moved, a host that still has its original folder must move that away, where it used to be overwritten.
 
 **Left.** A clone of a snapshot leaves no trace, and so begins no branch. Nor do copies under `--take-over`, which is the user's word that they are the job. See [a disk that goes back](L6-a-disk-that-goes-back-votes.md), and the expected failure `known_issue_a_clone_of_a_snapshot_that_has_run_on_passes_for_the_job`.
+Copies that ran on under `--take-over`, beside one original, are the very folders of a job that was moved while that host was away, which must go on
+(`known_issue_copies_that_have_run_on_under_take_over_pass_for_the_job`).
 
 **Tests.** In `crates/agent/src/simulation/votes.rs`: `a_copy_that_has_run_on_never_replaces_its_original_at_a_launch`, `a_copy_that_has_run_on_alone_is_turned_away_by_the_running_job`,
 and for what must still work, `a_backup_from_before_a_move_still_catches_up` and `a_move_is_refused_for_no_folder_whenever_the_power_fails`.

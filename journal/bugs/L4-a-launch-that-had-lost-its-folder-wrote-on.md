@@ -20,7 +20,7 @@ SMB, would not fence it.
 **Cost.** Two `stat` calls and an `open` for each check, about six checks a commit. On NFS each `open` is a round trip. A launch on a network disk copies 8 KiB and syncs twice more.
 
 **A later repair.** An heir still removed the files of an inherited folder by name. If it was suspended for a whole lease between a check and one `unlink`, a file of the next launch
-went. It now moves each file into a bin first, a folder that bears its launch's name and is made before the check. A successor removes the bin with the drafts, so a late move fails. That costs three more calls a file, once
+went. It now moves each file into a bin first, a folder that bears its launch's name and is made before the check. A successor removes the bin with the drafts, so a late move fails. That costs three more calls a file, once, and room for one folder
 (`an_heir_that_was_about_to_remove_a_file_cannot_once_its_folder_is_taken`).
 
 **Limit.** No real NFS or Lustre was tried.

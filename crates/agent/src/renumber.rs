@@ -69,6 +69,14 @@ pub fn reclaim_folder(site: &Site, has_turn: bool) -> io::Result<Option<String>>
         if listed == Some(name) || (listed.is_some() && listed == last_host(&stray)?.as_ref() && !is_free()) {
             continue;
         }
+        // A launch on one host has ended if the turn could be had, so its folder's lock is worth no wait.
+        if has_turn
+            && listed.is_some()
+            && last_host(&stray)?.is_none()
+            && lock::is_any_held(std::slice::from_ref(&stray))
+        {
+            continue;
+        }
         match lock::parts(dir, machine, u16::MAX) {
             Err(error) if lock::is_in_use(&error) => continue,
             lock => drop(lock?),

@@ -72,5 +72,8 @@ pub fn file_call(pid: u32, thread: u32) -> Option<FileCall> {
     // A named pipe has a path too, and waits for a process.
     let place = text(task.join("wchan"));
     let is_pipe = ["pipe", "fifo", "partner"].iter().any(|word| place.contains(word));
-    Some(FileCall { sleeps: field(task.join("status"), "voluntary_ctxt_switches:").filter(|_| !is_pipe)?, path })
+    // Closing a socket can linger too, but in a sleep that a signal would end.
+    let is_socket = number == libc::SYS_close && !text(task.join("status")).contains("State:\tD");
+    let sleeps = field(task.join("status"), "voluntary_ctxt_switches:").filter(|_| !is_pipe && !is_socket)?;
+    Some(FileCall { sleeps, path })
 }
