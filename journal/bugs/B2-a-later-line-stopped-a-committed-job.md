@@ -26,7 +26,7 @@ took a later line for that step when it was run again; a step's mark now says wh
 if the take-over has lowered the failing rank's budget, or the kernel has killed a rank. That also ends a job with 3 that outgrows its own `--memory` during a take-over, where it gave 75.
 
 **Cost.** A refused line starts the ranks again. Its work is saved like any other, so if it lasted to a commit, the earlier build or terms must be made again. Cuts no
-longer come sooner near the budget while a request runs. A job with no gradient that is not served logs `count saved` where it logged `committed round`.
+longer come sooner near the budget while a request runs. A line that is very near the budget may fit after a restart and not before, since new ranks hold less scratch. A job with no gradient that is not served logs `count saved` where it logged `committed round`.
 
 **Tests.** `crates/cli/tests/end_to_end/memory/lines.rs`, `a_line_that_outgrows_the_given_budget_is_refused_while_a_host_is_away`, and two in `python/tests/test_rebuild.py`.
 

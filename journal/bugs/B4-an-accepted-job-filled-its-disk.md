@@ -13,7 +13,8 @@
 | A cut within a pass of eight points is eight times as large | points share a pass only if the share holds four such cuts |
 | The first cut within an evaluation shares its files with the plan, and stays until they are half garbage | `plan` asks for that cut too |
 
-**Cost.** None on a roomy disk. On a tight one, cuts and points go one at a time. `plan` asks for up to a third more for a `pauli` job with a gradient.
+**Cost.** None on a roomy disk. On a tight one, cuts and points go one at a time: small jobs that commit every round, on just the disk that they ask for and with
+each sync delayed by 20 ms, took two to three times as long. `plan` asks for up to a third more for a `pauli` job with a gradient.
 The ledger, the index and 256 KiB of garbage a machine are still not in its figure, which matters only for a job of a few megabytes.
 
 **Tests.** `crates/cli/tests/end_to_end/faults/small_disks.rs`.

@@ -15,31 +15,30 @@ fn asked_bytes(scratch: &Scratch, job: &str) -> u64 {
 }
 
 /// Runs a synthetic job that commits after every round, on the disk that it asks for.
-fn commit_often(terms: u64, layers: u64, one_in: u64, shell: &str) {
+fn commit_often([terms, layers, evaluations]: [u64; 3], processes: u32, shell: &str) {
     let scratch = Scratch::new();
     let Some(mounts) = Namespace::new(&scratch) else { return };
     let job = json!({
-        "kind": "synthetic", "pattern": "uniform", "terms": terms, "layers": layers, "one_in": one_in, "evaluations": 6,
+        "kind": "synthetic", "pattern": "uniform", "terms": terms, "layers": layers, "one_in": 4, "evaluations": evaluations,
     });
     scratch.write("job.json", job.to_string());
-    let job = "job.json -n 4 --commit-every 1";
+    let job = &format!("job.json -n {processes} --commit-every 1");
     mount(&mounts, asked_bytes(&scratch, job));
     mounts.start_after(shell, &format!("solve {job} --dir state/job")).finish().expect(0, &[]);
 }
 
 #[test]
 fn cuts_do_not_pile_up_beyond_a_slow_disk() {
-    let trace =
-        "strace -f --seccomp-bpf -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=500ms:when=20..24";
+    let trace = "strace -f --seccomp-bpf -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=20ms";
     if !Scratch::new().program("sh").args(["-c", &format!("{trace} true")]).output().unwrap().status.success() {
         return hashferry_testing::skip("a slow disk, which needs strace");
     }
-    commit_often(1_000_000, 10, 20, &format!("set -- {trace} \"$@\""));
+    commit_often([500_000, 4, 12], 4, &format!("set -- {trace} \"$@\""));
 }
 
 #[test]
 fn a_journal_gives_way_to_an_image_before_it_fills_the_disk() {
-    commit_often(400_000, 40, 4, "true");
+    commit_often([400_000, 40, 6], 8, "true");
 }
 
 #[test]
