@@ -22,7 +22,8 @@ function's bytecode shows: the place can be reached without entering the loop's 
 a newer exception is being handled by a `try` that lies around the call which asked. At first any handler counted, which refused a `once` in a handler within a step.
 
 ## What it cost
-Programs that leave such a hidden loop early must call `stop()`, also after a `break` from a named wrapper. Each step makes one more Python call. The test of an outer loop that ends an inner one used `next`. It
+Programs that leave such a hidden loop early must call `stop()`, also after a `break` from a named wrapper. An empty Python step takes 2.1 µs for 0.5, and with a nested `once` 9 for 4
+(a lightly optimised build against the last release, on a busy machine). The test of an outer loop that ends an inner one used `next`. It
 now uses `break`, and its old form is a test of the refusal.
 
 ## The tests

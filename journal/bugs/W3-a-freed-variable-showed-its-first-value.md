@@ -17,7 +17,7 @@ A resize is refused if the solver is seen to read one that the old ranks did not
 [looks between steps](W3-a-look-between-steps-sees-the-commit.md).
 
 ## What it cost
-That copy. Kept copies lie outside the budget, as the results of `once` do.
+That copy: beside a number and a short array, an empty Python `once` takes 25 µs for 3, in a lightly optimised build. Kept copies lie outside the budget, as the results of `once` do.
 
 ## What failed
 A model that tested the first fix found that it dropped copies in silence, beyond 256 KiB in all or if ranks differed, and that a copy at every nested section

@@ -31,7 +31,7 @@ equal digests, so nothing tells. A refusal by the count of an object's holders w
 counts the same as one that is.
 
 ## What it cost
-A region of labels for each variable, and a digest at its declaration. A `.value` takes one more Python call. About 1,000 pieces are followed, among
+A region of labels for each variable, and a digest at its declaration. `value += 1` takes 0.55 µs for 0.16, in a lightly optimised build. About 1,000 pieces are followed, among
 the first 100 elements of each container. Filling an object that the program holds takes about two more copies of it for a moment.
 
 ## The tests
