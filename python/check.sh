@@ -9,7 +9,8 @@ PATH=$PWD/target/python/venv/bin:$PATH
 # Linking as one unit would take minutes on a single core.
 CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 pip install --quiet --disable-pip-version-check '.[test]'
 
-pytest --quiet "$@"
+# A test starts several ranks, so each worker gets four cores. With fewer, pytest needs no workers.
+pytest --quiet --numprocesses $(($(nproc) / 4)) --maxprocesses 6 "$@"
 ruff check
 ruff format --check
 mypy
