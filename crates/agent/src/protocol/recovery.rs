@@ -130,9 +130,9 @@ pub fn adoption(
     };
     let (newest, newcomers) = (census.newest, census.newcomers());
     let [sound, copies] = [Worth::Sound, Worth::Copy].map(|worth| census.those(worth).len());
-    // A machine that is away has an original too, and must be able to return.
+    // With a sound folder among them, machines that take over are the job itself, and those away may return.
     let leaves_originals =
-        copies > 0 && 2 * sound < census.record.machines.into() && reports.len() == config.hosts.len();
+        copies > 0 && 2 * sound < census.record.machines.into() && (sound == 0 || reports.len() == config.hosts.len());
     Adoption {
         // Machines that were just added hold nothing yet, and would pass for lost. They count from the next commit.
         record: Record { machines: record.machines.min(census.record.machines), ..record },

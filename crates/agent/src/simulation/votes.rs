@@ -281,9 +281,10 @@ fn a_copy_that_has_run_on_alone_is_turned_away_by_the_running_job() {
     assert!(ending.verdict.as_ref().is_err_and(|error| error.message.contains("two histories")));
 }
 
-fn copies_have_taken_over() -> World {
+/// So many of two folders are copies. They take over from the third, and commit.
+fn copies_have_taken_over(copies: u16) -> World {
     let mut world = stopped(3, |world| (world.config.max_restarts, world.config.take_over) = (5, true));
-    (0..2).for_each(|machine| world.put_back(machine, &world.back_up(machine), Restore::CopyAll));
+    (0..copies).for_each(|machine| world.put_back(machine, &world.back_up(machine), Restore::CopyAll));
     world.boot_these(&[0, 1]);
     world.commit_more(2);
     world.black_out();
@@ -291,17 +292,16 @@ fn copies_have_taken_over() -> World {
 }
 
 #[test]
-fn a_host_that_was_away_while_copies_took_over_catches_up() {
-    assert!(copies_have_taken_over().succeed(None).resumed_from_round >= 10);
+fn a_host_that_was_away_while_a_copy_and_an_original_took_over_catches_up() {
+    assert!(copies_have_taken_over(1).succeed(None).resumed_from_round >= 10);
 }
 
-/// These are the very folders of the last test, in which the copies were meant.
 #[test]
-#[should_panic = "unwrap_err"]
-fn known_issue_copies_that_have_run_on_under_take_over_pass_for_the_job() {
-    let mut world = copies_have_taken_over();
-    world.boot_all();
-    world.fail(ErrorKind::Usage, &["two histories"]);
+fn copies_that_have_taken_over_by_themselves_replace_no_original() {
+    let mut world = copies_have_taken_over(2);
+    world.refuse(&[0, 1, 2], ErrorKind::Usage, &["two histories", "from a copy"]);
+    world.destroy(2);
+    assert!(world.succeed(None).resumed_from_round >= 10);
 }
 
 #[test]
