@@ -71,9 +71,13 @@ impl World {
 
         // Too many may have drawn the same turn. They then draw again in the next pass.
         drop(loads);
-        let loads = self.loads(&drawn, combine, stages)?;
+        let mut others = self.loads(&drawn, combine, stages)?;
+        // A sender's own records are drawn together, so they must not hold each other back.
+        for (owner, &demand) in self.build.by_owner.iter().enumerate() {
+            places(stages, size as usize, owner).for_each(|place| others[place] -= demand as u32);
+        }
         let first_refused = costs(&drawn, combine, &self.build.combiner, size)
-            .position(|(owner, _)| heaviest(&loads, stages, owner) > MOST_ROOMS * room + self.build.by_owner[owner]);
+            .position(|(owner, _)| heaviest(&others, stages, owner) > MOST_ROOMS * room);
         Ok(first_refused.unwrap_or(drawn.len()))
     }
 

@@ -121,3 +121,22 @@ fn wide_records_on_a_grid_come_to_their_owner_a_few_at_a_time() {
         assert!(shares.concat().len() == 8 && senders.iter().all(|sender| shares.concat().contains(sender)));
     }
 }
+
+#[test]
+fn small_and_huge_records_that_share_a_relay_all_get_their_turn() {
+    for (seed, combine) in (0..6).zip([Combine::No, Combine::Equal].into_iter().cycle()) {
+        // The first one, two or three ranks each send a small record and then huge ones, one of which shares its first relay.
+        let senders = 1 + seed as u32 / 2;
+        let arrived = local::run(8, |world| {
+            world.set_radix(2)?;
+            let first = draw([seed, world.rank().into(), 0]) as u32 % 8;
+            let hashes = [first, (first + 4) % 8, (first + 1) % 8].map(|owner| first_hash(owner, 8) as u32);
+            let lengths = &[8, 9 << 20, 9 << 20][..if world.rank() < senders { 3 } else { 0 }];
+            let bytes = vec![world.rank() as u8; lengths.iter().sum::<u32>() as usize];
+            let route =
+                world.open_round(Records::ragged(&hashes[..lengths.len()], &bytes, lengths), combine, |_| Ok(()))?;
+            Ok(route.arrived())
+        });
+        assert_eq!(arrived.unwrap().iter().sum::<usize>(), 3 * senders as usize);
+    }
+}
