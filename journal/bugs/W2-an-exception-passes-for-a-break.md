@@ -41,5 +41,5 @@ Code after a named loop's `break` also counted as part of its step. Now a declar
 asserts the error.
 
 ## What is left
-After an exception has left a loop that `next` drives, a section that follows the handler is still taken for part of the step. The program stands where
+After an exception has left a loop that no `for` drives, as with `next` or a named `map`, a section that follows the handler is still taken for part of the step. So is one in the handler, if a helper called `next`. The program stands where
 it would after `with lock: step = next(steps)`, in which that is right. `test_nothing_is_committed_after_the_handler_around_a_loop_of_next` is expected to fail.

@@ -68,7 +68,8 @@ def _can_fill(old: Any, new: Any) -> bool:
     """It takes only types for which that gives just what unpickling does."""
     kind = type(old)
     if kind is np.ndarray:
-        return (old.shape, old.dtype) == (new.shape, new.dtype) and old.flags.writeable
+        # Unpickling may change the order of bytes.
+        return old.shape == new.shape and np.can_cast(new.dtype, old.dtype, "equiv") and old.flags.writeable
     if kind is np.random.Generator:
         return type(old.bit_generator) is type(new.bit_generator)
     if kind is deque:

@@ -67,7 +67,9 @@ def first_objects_of_any_plain_class():
 
 def pieces_of_a_first_object():
     given, seen = [], set()
-    state = Variable(world, "state", {"given": given, "taken": [], "replaced": [0], "counts": (np.zeros(2), seen)})
+    state = Variable(
+        world, "state", {"given": given, "taken": [], "replaced": [0], "counts": (np.zeros(2, ">f8"), seen)}
+    )
     taken, replaced, counts = state.value["taken"], [0], state.value["counts"][0]
     state.value["taken"].append("between steps")
     yield
@@ -80,7 +82,7 @@ def pieces_of_a_first_object():
         state.value["replaced"] = [state.value["replaced"][0] + 1]
 
     yield advance
-    yield state.value, given, taken, replaced
+    yield state.value, given, taken, replaced, counts.tolist()
 
 
 def steps_change_what_is_shared():
