@@ -21,7 +21,7 @@ The results of Python's `once` are now compared between ranks as variables are, 
 
 ## What is left
 A build that reads a changed column through a pointer, or a large variable through a name, that was taken before it is not seen. Nor is a table whose keys
-were replaced by as many others. Both break the manual's rule for builds, and a pointer that is merely held is what the C example has.
+were replaced by as many others. Both break the manual's rule for builds, and a pointer that is merely held is what the C example has. `test_variables.py` has the case of a name as an expected failure.
 
 ## What it cost
 A build hashes each row of a column that has changed since the last. Copies take up to 256 KiB outside the budget. A build that only asks

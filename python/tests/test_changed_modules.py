@@ -64,6 +64,16 @@ def test_a_module_that_is_edited_between_its_import_and_the_join_is_refused(tmp_
     assert launch(processes=1).stdout == "6\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: nothing has seen the module's old bytes")
+def test_a_module_that_is_edited_before_the_package_is_imported_is_refused(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text("import early\nopen('early.py', 'w').write('FACTOR = 50')\n" + SOLVER)
+    Path("early.py").write_text("FACTOR = 2")
+    Path("late.py").write_text("FACTOR = 3")
+    launch(processes=1).check_returncode()
+    assert launch(processes=1).returncode == 2
+
+
 def test_a_module_that_is_only_written_again_before_the_join_blocks_nothing(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("solver.py").write_text(SOLVER.replace("early\n", "early\nopen('early.py', 'w').write('FACTOR = 2')\n", 1))

@@ -120,3 +120,26 @@ def test_builds_find_their_settings_after_a_resume_and_a_resize(padding, right, 
         monkeypatch.setenv("STOP", stop)
         ended = run_ranks(f"{options} --dir {tmp_path}/state", tmp_path / "solver.py")
     assert ended.stdout == right + os.linesep, ended.stderr
+
+
+EARLY_NAME = """
+import numpy as np, hashferry
+with hashferry.join("name") as world:
+    weights = np.ones(10_000)
+    variable = hashferry.Variable(world, "weights", weights)
+    found = world.build(lambda: float(weights[0]))
+    world.once(lambda: weights.fill(2))
+    second = world.build(lambda: float(weights[0]))
+    world.once(lambda: weights.fill(3))
+    world.checkpoint()
+    if world.rank == 0:
+        world.publish(str([found, second]))
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a read through an earlier name is unseen")
+def test_a_build_that_reads_a_large_variable_by_its_own_name_is_right_or_refused_in_a_resize(tmp_path) -> None:
+    (tmp_path / "solver.py").write_text(EARLY_NAME)
+    run_ranks(f"-n 2 --dir {tmp_path}/state", tmp_path / "solver.py").check_returncode()
+    resized = run_ranks(f"-n 3 --resize --dir {tmp_path}/state", tmp_path / "solver.py")
+    assert resized.returncode == 2 or resized.stdout == "[1.0, 2.0]" + os.linesep
