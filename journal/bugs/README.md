@@ -91,6 +91,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A dropped reset let earlier gates through](W-a-dropped-reset-let-earlier-gates-through.md)
 - [Qiskit's circuit for a state, or for a controlled matrix, was taken unchecked](W-qiskits-circuit-for-a-state-was-taken-unchecked.md)
 - [A rank moved to another host's shard](W-a-rank-moved-to-another-hosts-shard.md)
+- [A kept answer named an operator that was not written](W-a-kept-answer-named-an-unwritten-operator.md)
+- [A file that was run again went on from a later line's step](W-a-rerun-file-went-on-from-a-later-lines-step.md)
 
 ## Hangs and crashes
 
@@ -135,6 +137,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Old outputs that differed between hosts refused a new job](H-old-outputs-refused-a-new-job.md)
 - [A host that got its folder back was never tried again](H-a-host-with-its-folder-back-was-not-tried.md)
 - [Sound folders passed for copies](H-sound-folders-passed-for-copies.md)
+- [Refused steps keep a file from ending (open)](H-refused-steps-keep-a-file-from-ending.md)
 
 ## Broken bounds and promises
 
@@ -183,6 +186,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A warning that came while the job file was read killed the launcher](B-an-early-warning-kills-the-launcher.md)
 - [Installing a release ended a running job at its next restart](B-installing-a-release-ends-a-running-job.md)
 - [A passing leader's status hid the culprit](B-a-passing-leader-hid-the-culprit.md)
+- [A file that was run again called a large step an overflow](B-a-rerun-file-called-a-large-step-an-overflow.md)
+- [A kept refusal outlives its cause (open)](B-a-kept-refusal-outlives-its-cause.md)
 
 ## Seen once, or only in the code
 

@@ -6,7 +6,7 @@ use hashferry_workloads::job::PauliJob;
 use hashferry_workloads::pauli::{self, Broken, Dialogue, Found, Input, Standing};
 use serde::Serialize;
 
-use super::lines::{Ahead, Ticket};
+use super::lines::{Ahead, Line, Ticket};
 use super::{Place, Server, evaluated};
 use crate::display::{Evaluation, operator_name, say};
 use crate::error::{budget, failed, usage};
@@ -73,41 +73,35 @@ impl Server {
             }
             Err(broken) => return self.give_up(&broken),
         };
-        // The last point whose answer was recalled, if its operator has yet to be put in place.
-        let mut unwritten: Option<Vec<u8>> = None;
+        // A recalled answer that names an operator, and the recalled refusals after it. Unless a later recalled answer
+        // replaces that operator, the point is asked again to put it in place, and gets the new reply.
+        let mut held: Vec<(Line, pauli::Reply)> = Vec::new();
         loop {
             let line = lines.next().filter(|_| self.takes_line()).transpose()?;
             let is_kept = self.replies().kept.is_some();
             let point = line.as_ref().filter(|_| is_kept).and_then(|line| dialogue.name_point(&line.text));
             let recalled = point.and_then(|point| self.recall(point));
-            if let Some(text) = unwritten.take_if(|_| recalled.is_none())
-                && let Err(broken) = dialogue.reply(&text, None)
-            {
-                return self.give_up(&broken);
+            if let Some((line, reply)) = held.first_mut().filter(|_| recalled.is_none()) {
+                match dialogue.reply(&line.text, None) {
+                    Ok(new) => *reply = new,
+                    Err(broken) => return self.give_up(&broken),
+                }
+            }
+            if !matches!(recalled, Some(pauli::Reply::TooLarge(_))) {
+                held.drain(..).for_each(|(line, reply)| self.deliver(reply, line.ticket));
             }
             let Some(line) = line else { break };
-            if let Some(pauli::Reply::Found(_, Found { operator: Some(_), .. })) = recalled {
-                unwritten = Some(line.text.clone());
-            }
-            let ask = || {
-                let reply = dialogue.reply(&line.text, lines.peek().map(|next| &next.text[..]));
-                reply.inspect(|reply| point.iter().for_each(|(_, name)| self.keep(*name, reply)))
-            };
-            match recalled.map_or_else(ask, Ok) {
-                Ok(pauli::Reply::Found(steps, found)) => {
-                    self.replies().steps = steps;
-                    self.replies().settle(answer(steps, found), line.ticket)
-                }
-                Ok(pauli::Reply::Overflow) => self.replies().settle(super::Reply::overflow(), line.ticket),
-                Ok(pauli::Reply::TooLarge(cause)) => {
-                    self.replies().settle(super::Reply::too_large(line.ticket.number, &cause), line.ticket)
-                }
-                Ok(pauli::Reply::Place(steps)) => {
-                    self.replies().steps = steps;
-                    self.replies().settle(super::Reply::Afresh(Reply::Place { steps }), line.ticket)
-                }
-                Ok(pauli::Reply::Refusal(error)) => self.replies().refuse(line.ticket, error),
-                Err(broken) => return self.give_up(&broken),
+            match recalled {
+                Some(reply @ pauli::Reply::Found(_, Found { operator: Some(_), .. })) => held.push((line, reply)),
+                Some(reply) if !held.is_empty() => held.push((line, reply)),
+                Some(reply) => self.deliver(reply, line.ticket),
+                None => match dialogue.reply(&line.text, lines.peek().map(|next| &next.text[..])) {
+                    Ok(reply) => {
+                        point.iter().for_each(|(_, name)| self.keep(*name, &reply));
+                        self.deliver(reply, line.ticket);
+                    }
+                    Err(broken) => return self.give_up(&broken),
+                },
             }
         }
         self.replies().lacks_step = dialogue.lacks_step();
@@ -115,6 +109,23 @@ impl Server {
             self.replies().broken.get_or_insert(usage(doubt));
         }
         Ok(())
+    }
+
+    fn deliver(&self, reply: pauli::Reply, ticket: Ticket) {
+        let mut replies = self.replies();
+        match reply {
+            pauli::Reply::Found(steps, found) => {
+                replies.steps = steps;
+                replies.settle(answer(steps, found), ticket)
+            }
+            pauli::Reply::Overflow => replies.settle(super::Reply::overflow(), ticket),
+            pauli::Reply::TooLarge(cause) => replies.settle(super::Reply::too_large(ticket.number, &cause), ticket),
+            pauli::Reply::Place(steps) => {
+                replies.steps = steps;
+                replies.settle(super::Reply::Afresh(Reply::Place { steps }), ticket)
+            }
+            pauli::Reply::Refusal(error) => replies.refuse(ticket, error),
+        }
     }
 
     fn recall(&self, (steps, name): (usize, blake3::Hash)) -> Option<pauli::Reply> {

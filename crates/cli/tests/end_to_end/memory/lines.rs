@@ -1,5 +1,6 @@
 //! A job's own points are its start-up. A later line that outgrows the budget gets an error, and the job serves on.
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::support::Scratch;
@@ -15,6 +16,10 @@ fn steps(count: usize, angle: impl Fn(usize) -> (&'static str, Value)) -> Vec<Va
     let step: Vec<_> =
         kicks.chain((0..16).map(|qubit| gate(format!("Z{qubit} Z{}", (qubit + 1) % 16), angle(1)))).collect();
     step.iter().cycle().take(count * step.len()).cloned().collect()
+}
+
+fn grow(count: usize, angle: f64) -> Value {
+    json!({"grow": steps(count, |_| ("angle", json!(angle)))})
 }
 
 fn ring(fields: Value) -> Scratch {
@@ -78,8 +83,7 @@ fn a_point_that_does_not_fit_afresh_costs_only_its_own_answer() {
 #[test]
 fn a_step_that_does_not_fit_is_not_added_and_no_later_one_takes_its_place_unasked() {
     let scratch = ring(json!({"gradient": false}));
-    let step = |count, angle: f64| json!({"grow": steps(count, |_| ("angle", json!(angle)))});
-    let (small, large) = (step(1, 0.01), step(9, 0.8));
+    let (small, large) = (grow(1, 0.01), grow(9, 0.8));
     let wanted = serve(&scratch, "--no-commit", &[small.clone(), small.clone()]);
     let lines = [&small, &large, &small, &json!(SMALL), &json!({"steps": 1}), &small].map(Value::clone);
     let replies = serve(&scratch, &format!("{BUDGET} --dir state"), &lines);
@@ -103,9 +107,8 @@ fn a_file_with_a_line_that_does_not_fit_is_answered_to_its_end_and_fails_until_i
 #[test]
 fn a_file_that_has_grown_on_without_a_step_gets_the_same_answers_again() {
     let scratch = ring(json!({"gradient": false}));
-    let step = |count, angle: f64| json!({"grow": steps(count, |_| ("angle", json!(angle)))});
-    let (small, point) = (step(1, 0.01), json!([0.11, 0.4]));
-    let lines = [&step(9, 0.8), &small, &point, &json!({"steps": 0}), &small, &point];
+    let (small, point) = (grow(1, 0.01), json!([0.11, 0.4]));
+    let lines = [&grow(9, 0.8), &small, &point, &json!({"steps": 0}), &small, &point];
     scratch.write("lines", lines.map(|line| format!("{line}\n")).concat());
     let answers = || {
         let done = scratch.run(&format!("solve job.json -n 2 --points lines --dir state {BUDGET}")).expect(1, &[]);
@@ -148,4 +151,48 @@ fn another_build_in_the_folder_does_not_stop_a_job_that_fits() {
     assert_eq!(scratch.json(&solve)["evaluations"], first["evaluations"]);
     serve(&scratch, "--dir state", &far);
     assert_eq!(serve(&scratch, &format!("--dir state {BUDGET}"), &point)[0], first["evaluations"][0]);
+}
+
+#[test]
+fn a_kept_answer_is_not_given_if_its_operator_no_longer_fits() {
+    let scratch = ring(json!({"gradient": false, "operator": {"folder": "out", "above": 1e-3}}));
+    let points = format!("{}\n{}\n", json!([0.11, 0.4]), json!(LARGE));
+    let solve = "solve job.json -n 2 --points lines --dir state";
+    // The later points keep the job from ending before it is stopped.
+    let later: String = (0..10_000).map(|number| format!("[0.12, 0.4{number:04}]\n")).collect();
+    scratch.write("lines", points.clone() + &later);
+    let mut run = scratch.start(solve);
+    (0..4).for_each(|_| drop(run.next_json()));
+    run.launcher().signal(Signal::TERM);
+    run.finish().expect(75, &[]);
+    scratch.write("lines", points);
+    let again = scratch.run(&format!("{solve} {BUDGET}")).expect(1, &["1 of 2 lines need a larger --memory"]);
+    assert_too_large(&again.stdout.lines().last().unwrap().parse().unwrap(), 2);
+}
+
+/// The replies of two launches of one file. Its first step fits, its second does not, and `rest` follows.
+fn run_twice_past_a_large_step(rest: &[Value]) -> [Vec<Value>; 2] {
+    let scratch = ring(json!({"gradient": false}));
+    let lines = [&[grow(1, 0.01), grow(9, 0.8)], rest].concat();
+    scratch.write("lines", lines.iter().map(|line| format!("{line}\n")).collect::<String>());
+    [(); 2].map(|()| {
+        let done = scratch.run(&format!("solve job.json -n 2 --points lines --dir state {BUDGET}")).expect(1, &[]);
+        let replies: Vec<Value> = done.stdout.lines().skip(1).map(|line| line.parse().unwrap()).collect();
+        assert_too_large(&replies[1], 2);
+        replies
+    })
+}
+
+#[test]
+fn a_rerun_file_cannot_go_on_from_a_step_that_a_later_line_has_made() {
+    let rest = [json!({"steps": 2}), json!([0.2, 0.5]), json!({"steps": 1}), grow(1, 0.2), json!({"steps": 2})];
+    let [first, again] = run_twice_past_a_large_step(&rest);
+    assert!(first[3]["error"].is_string() && first[6] == json!({"steps": 2}), "{first:?}");
+    assert_eq!(first[2..], again[2..]);
+}
+
+#[test]
+fn a_step_that_did_not_fit_is_still_called_so_after_the_file_has_repeated_its_steps() {
+    let [first, again] = run_twice_past_a_large_step(&[json!({"steps": 0}), grow(1, 0.01), grow(1, 0.2)]);
+    assert_eq!(first[2..], again[2..]);
 }

@@ -186,7 +186,9 @@ impl<'a> Dialogue<'a> {
     }
 
     fn go_to(&mut self, steps: u64) -> Result<Reply, Stop> {
-        let count = self.grown.count();
+        // Steps that later lines of this file have made were not there when this line was first read.
+        let is_later = |&mark: &u64| self.input.maker(mark).is_some_and(|maker| maker.line > self.maker.line);
+        let count = self.marks.iter().position(is_later).unwrap_or(self.grown.count());
         if steps > count as u64 {
             let why = format!("the job cannot go on from {steps} steps, since it has grown by {count}");
             self.place = Place::Unknown(why.clone());
@@ -245,11 +247,12 @@ impl<'a> Dialogue<'a> {
                 self.grown.pop();
                 return Ok(Reply::Overflow);
             }
+            self.maker.follows_lack = false;
             found
         } else {
             self.answer(number, &point, next)?
         };
-        (self.place, self.maker.follows_lack) = (Place::After(number), false);
+        self.place = Place::After(number);
         Ok(Reply::Found(number, found))
     }
 
