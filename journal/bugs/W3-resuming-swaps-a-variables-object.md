@@ -49,3 +49,22 @@ of a graph, for minutes. The digest now sees sharing, and pickles each object on
 
 The third labelled pieces by their paths alone, and filled classes with their own pickling. A third model found that it scrambled inputs that were drawn at
 random, stripped what `__getstate__` leaves out, refused an `Enum`, and left a name unfilled until arrival. Each has a case in `named_pieces.py`.
+
+The fourth filled a `defaultdict` and an `OrderedDict` with their items alone. A model that tested it found that a resume lost a changed `default_factory`
+and the attributes of an `OrderedDict`, both of which 94b79f1 kept. Filling now restores them, which is all else that these types pickle, at the cost of a copy
+of the attributes. `test_a_mapping_comes_back_with_its_factory_and_its_attributes` fails without that. An array's `writeable` flag is still not restored.
+
+## A regression of ours that stays open
+The same model found that filling shows the commit too early to a program that still uses the first object as its input. 94b79f1 never touched that object,
+and gives the right answer in these three cases. We give a wrong one, with status 0.
+
+| between steps, the program | straight | resumed |
+| --- | --- | --- |
+| halves a rate in a dict that the first object holds, before each of three loops | 4, 2, 1 | 4, 0, 0 |
+| reads its first guess after a `once` and a look at `.value` | 8.0 | 1.0 |
+| reads its first guess after 20 `once` calls, of which only 16 are watched | 8.0 | 1.0 |
+
+Two changes were built and run. Watching every section mends only the third case, and takes a digest of a held, unchanged object at every section without end.
+Not filling at a skipped section mends the first and the third, but `test_names_for_objects_and_their_pieces_outlast_restarts` then gets a wrong answer.
+Neither mends the second, since `.value` must show the commit, and is the first object. We kept neither. A variable that is given a `copy.deepcopy` of the
+input shares nothing with it. `test_an_input_that_a_first_object_shares_reads_the_same_after_a_restart` is an expected failure for the first two cases.

@@ -89,7 +89,9 @@ def _content(new: Any) -> Any:
         return getattr(new, "bit_generator", new).__getstate__()
     if _is_plain(kind):
         return tuple(map(dict, _state(new)))
-    return list(new.items() if kind in _MAPPINGS else new)
+    if kind in _MAPPINGS:
+        return list(new.items()), getattr(new, "default_factory", None), dict(getattr(new, "__dict__", {}))
+    return list(new)
 
 
 def _fill(old: Any, content: Any) -> None:
@@ -106,9 +108,19 @@ def _fill(old: Any, content: Any) -> None:
         getattr(old, "__dict__", {}).update(attributes)
         for name, value in slots.items():
             object.__setattr__(old, name, value)
+    elif kind in _MAPPINGS:
+        items, factory, attributes = content
+        # Only these two are pickled with more than their items.
+        if kind is defaultdict:
+            old.default_factory = factory
+        elif kind is OrderedDict:
+            vars(old).clear()
+            vars(old).update(attributes)
+        kind.clear(old)
+        kind.update(old, dict(items))
     else:
         old.clear()
-        (old.extend if kind in _SEQUENCES else old.update)(dict(content) if kind in _MAPPINGS else content)
+        (old.extend if kind in _SEQUENCES else old.update)(content)
 
 
 def transplant(root: object, pairs: list[tuple[Any, Any]], marked: list[object]) -> tuple[object, list[object]]:

@@ -41,6 +41,18 @@ def test_a_name_for_a_later_object_outlasts_restarts(case: str) -> None:
     check_resumes(case)
 
 
+def test_a_mapping_comes_back_with_its_factory_and_its_attributes() -> None:
+    check_resumes("mappings_have_more_than_items")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a first object shows the commit early")
+@pytest.mark.parametrize(
+    "case", ["settings_in_a_first_object_change_between_steps", "a_first_guess_is_read_after_a_look"]
+)
+def test_an_input_that_a_first_object_shares_reads_the_same_after_a_restart(case: str) -> None:
+    check_resumes(case)
+
+
 def containers(root: list[Any]) -> list[list[Any]]:
     found = [root]
     for one in found:

@@ -1,5 +1,6 @@
 """Ways to hold a variable's objects. Each function declares, yields its step, and yields what it has found."""
 
+import collections
 import dataclasses
 import enum
 import os
@@ -152,6 +153,48 @@ def inputs_are_left_alone():
     yield
     yield lambda: (variables[0].value.reverse(), current.value.append(1))
     yield cities, model.rule(), bins[1], current.value
+
+
+def mappings_have_more_than_items():
+    groups, cache = collections.defaultdict(int), collections.OrderedDict()
+    cache.is_new = True
+    state = Variable(world, "mappings", [groups, cache])
+    yield
+
+    def advance():
+        if not cache:
+            groups.default_factory, cache.hits, cache.groups = list, 0, groups
+            del cache.is_new
+        cache.groups[len(cache)].append(cache.hits)
+        cache[len(cache)] = None
+        cache.hits += 1
+
+    yield advance
+    yield state.value, vars(cache), cache.groups is groups
+
+
+def settings_in_a_first_object_change_between_steps():
+    settings, rates = {"rate": 8}, []
+    state = Variable(world, "state", {"x": 0, "settings": settings})
+    for _ in range(3):
+        settings["rate"] //= 2
+        rates.append(settings["rate"])
+        for _ in world.steps(2):
+            state.value["x"] += settings["rate"]
+    yield
+    yield lambda: None
+    yield state.value["x"], rates
+
+
+def a_first_guess_is_read_after_a_look():
+    guess = np.ones(2)
+    point = Variable(world, "point", guess)
+    world.once(lambda: None)
+    size = len(point.value)
+    scale = guess.sum() / size
+    yield
+    yield lambda: point.value.__imul__(2)
+    yield point.value / scale
 
 
 def an_object_is_assigned():
