@@ -11,11 +11,15 @@ solver that sends structs with uninitialised padding.
 A journal holds what arrived in each round since the last image, and fits only a program that sends the same bytes again. Nothing could leave it aside.
 
 ## The fix
-If any host has `--accept-changes`, the rounds of an earlier launch's journal run again from its image, between the ranks, and the log names them. The
+If any host has `--accept-changes` and `--accept-loss`, the rounds of an earlier launch's journal run again from its image, between the ranks, and the log names them. The
 error names that remedy.
 
 Padding in C or C++ still stops the resume that meets it. The library gets only bytes, so it cannot tell padding from a field that differs, and to ignore
 the difference would give a solver that is not repeatable a mixed state. [Zeroing it](W10-gaps-between-fields-are-hashed.md) works in Python, and failed in C++.
+
+## What failed
+At first `--accept-changes` was enough. The independent check's trial `changes-26137-0` then saw round 781 reported after round 918: every accepted change undid
+reported commits, also one that altered nothing sent. Going back past a reported commit takes the option that says so.
 
 ## What it cost
 The change applies from the image on, which is up to 5 s of work before the last commit. That was already so for a change that altered nothing sent.

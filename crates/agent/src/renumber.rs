@@ -5,6 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -20,6 +21,9 @@ const HOST: &str = "host";
 /// Each launch that failed in another order leaves a folder with no history. More than these are other hosts'.
 const MOST_UNUSED: usize = 32;
 
+/// Hosts of one launch start within about this of each other. If the owner is later, it fetches its ranks again.
+const OWNERS_GRACE: Duration = Duration::from_secs(1);
+
 /// The job's folder, if it may be this host's alone.
 fn local_dir(site: &Site) -> Option<&Path> {
     site.dir.as_deref().filter(|_| site.hosts.len() > 1 && !site.launch.shared_storage && !site.shares_launcher())
@@ -32,7 +36,25 @@ fn folder_of(site: &Site, dir: &Path, machine: u16) -> Folder {
 /// Hold it until the machine's folder is locked. Hosts may all see the folder that a launch on one has left.
 pub fn take_turn(site: &Site) -> Option<LockedFile> {
     let dir = local_dir(site)?;
-    LockedFile::take_turn(dir, !folder_of(site, dir, site.machine).has_history().ok()?)
+    let own = folder_of(site, dir, site.machine);
+    let may_rename = !own.has_history().ok()?;
+    if may_rename && lock::is_local_disk(dir) {
+        let present = own.visible_machines().unwrap_or_default();
+        let began = Instant::now();
+        while present.iter().take(MOST_UNUSED).any(|machine| awaits_owner(site, dir, *machine))
+            && began.elapsed() < OWNERS_GRACE
+        {
+            std::thread::sleep(OWNERS_GRACE / 50);
+        }
+    }
+    LockedFile::take_turn(dir, may_rename)
+}
+
+/// The folder bears the name of another host that is listed at its number, and nobody holds it.
+fn awaits_owner(site: &Site, dir: &Path, machine: u16) -> bool {
+    let (folder, name) = (Folder::path_of(dir, machine), &site.hosts[usize::from(site.machine)]);
+    let owner = site.hosts.get(usize::from(machine)).filter(|listed| *listed != name);
+    owner.is_some() && owner == last_host(&folder).ok().flatten().as_ref() && !lock::is_any_held(&[folder])
 }
 
 /// If its host has this machine's folder under another number, renames that, and returns what to tell.
@@ -64,7 +86,7 @@ pub fn reclaim_folder(site: &Site, has_turn: bool) -> io::Result<Option<String>>
     }
     for machine in used {
         let (stray, listed) = (folder(machine).path, site.hosts.get(usize::from(machine)));
-        // Hosts may have exchanged their names. Where they do share the disk, it is all one which of them takes it.
+        // Hosts may have exchanged their names. Where they do share the disk, the owner has had time to take it.
         let is_free = || has_turn && lock::is_local_disk(dir) && !lock::is_any_held(std::slice::from_ref(&stray));
         if listed == Some(name) || (listed.is_some() && listed == last_host(&stray)?.as_ref() && !is_free()) {
             continue;

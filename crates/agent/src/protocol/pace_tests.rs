@@ -143,10 +143,10 @@ fn a_state_that_grows_fast_is_priced_before_it_is_dear() {
 #[test]
 fn cuts_that_cost_just_under_a_tenth_bring_no_waiver() {
     let run = undisturbed(&[&[step(2, MB); 20][..], &[step(2, 140 * MB); 180]].concat());
-    assert!(
-        !run.was_waived && run.most_at_risk <= 100 && run.cuts.iter().filter(|cut| **cut >= 20).count() <= 6,
-        "{run:?}"
-    );
+    // The small state of the first four seconds is cut once a second.
+    let early_cuts = run.cuts.iter().filter(|cut| **cut < 20).count();
+    assert!(!run.was_waived && run.most_at_risk <= 100, "{run:?}");
+    assert!(early_cuts <= 4 && run.cuts.len() - early_cuts <= 6, "{run:?}");
 }
 
 #[test]
@@ -229,6 +229,12 @@ fn cuts_after_a_failure_are_spaced_by_the_running_time_and_not_by_the_restoring(
     pacer.hurry(9, Duration::ZERO);
     let steps = [&[step(30, MB)][..], &[step(1, MB); 20]].concat();
     assert!(run(pacer, &steps, false).cuts.iter().any(|cut| (5..20).contains(cut)));
+}
+
+#[test]
+fn a_state_that_is_checked_in_no_time_is_cut_at_most_once_a_second() {
+    let run = undisturbed(&[Step { checked_bytes: 10 * MB, ..step(1, 1000) }; 80]);
+    assert!((1..=8).contains(&run.cuts.len()) && run.lost_tenths == 0, "{run:?}");
 }
 
 #[test]

@@ -166,10 +166,12 @@ impl World {
             Action::Crew(order) => self.order(machine, order)?,
             Action::Tell(event) => {
                 let epoch = agent.node.directive().epoch.or(agent.crew.as_ref().map(|crew| crew.epoch));
+                // Only the trial of a resize may be given up, whatever else is called a count.
+                let store = agent.crew.as_ref().and_then(|crew| crew.store.as_ref());
+                let is_resizing = store.is_none_or(|store| store.old_processes().is_some());
                 match (&event, epoch) {
-                    (Event::Committed { round, is_count: false }, Some(epoch)) => {
-                        self.oracle.report(Some((epoch, *round)))?
-                    }
+                    (Event::Committed { round: ..=LAST_OF_A_TRIAL, is_count: true }, _) if is_resizing => {}
+                    (Event::Committed { round, .. }, Some(epoch)) => self.oracle.report(Some((epoch, *round)))?,
                     (Event::Notice(notice), _) if notice.contains("is undone") => self.oracle.warn(notice, epoch)?,
                     _ => {}
                 }

@@ -33,6 +33,8 @@ pub struct Monitor {
     estimate: Estimate,
     last_progress: Progress,
     holdup: Option<u32>,
+    /// A commit can lie before the first round, and a restart then resumes from it.
+    has_committed: bool,
     /// Why a line of a rank's could not be printed.
     pub loss: Option<Error>,
 }
@@ -58,6 +60,7 @@ impl Monitor {
             estimate,
             last_progress: Progress::default(),
             holdup: None,
+            has_committed: false,
             loss: None,
         }
     }
@@ -82,14 +85,16 @@ impl Monitor {
                 // The ranks have yet to say where they are.
                 (self.course, self.holdup, self.last_line) = (Course::default(), None, Instant::now());
                 match round {
-                    0 => self.log("started".into()),
+                    0 if !self.has_committed => self.log("started".into()),
                     _ => self.line(format!("resumed from round {round}")),
                 }
             }
             Event::Progress(progress) => self.progress(*progress),
             Event::HeldBack(time) => self.log(format!("the ranks waited {:.1} s for a commit", time.as_secs_f64())),
-            Event::Committed { round, is_count: true } => self.log(format!("count saved at round {round}")),
-            Event::Committed { round, .. } => self.log(format!("committed round {round}")),
+            Event::Committed { round, is_count } => {
+                self.has_committed = true;
+                self.log(format!("{} round {round}", if *is_count { "count saved at" } else { "committed" }));
+            }
             Event::Notice(notice) => self.line(notice.clone()),
             _ => {}
         }

@@ -50,7 +50,7 @@ pub(crate) struct Commits {
     /// The round of the commit that this attempt started from.
     resumed_round: Option<u64>,
     is_resume_of_this_launch: bool,
-    accepts_changes: bool,
+    may_drop_journal: bool,
     /// That commit's spare work, and whether there is room to read it back.
     pub spare: Option<(Spare, bool)>,
     earlier_peak: Peak,
@@ -100,7 +100,7 @@ impl Commits {
             folder_is_kept: welcome.is_some_and(|welcome| welcome.commits && welcome.folder_is_kept),
             every_rounds: welcome.and_then(|welcome| welcome.commit_every),
             resumed_round: resume.map(|resume| resume.round),
-            accepts_changes: welcome.is_some_and(|welcome| welcome.accepts_changes),
+            may_drop_journal: welcome.is_some_and(|welcome| welcome.may_drop_journal),
             is_resume_of_this_launch: welcome.is_some_and(|welcome| welcome.is_resume_of_this_launch),
             spare: None,
             earlier_peak: Peak::default(),

@@ -119,17 +119,17 @@ impl World {
         if self.must_run_journal_afresh()? {
             let (first, last) = (self.round + 1, std::mem::replace(&mut self.commits.last_cut_round, self.round));
             return self.notify(&format!(
-                "changes are accepted, so rounds {first} to {last}, which a journal holds, run again"
+                "changes and loss are accepted, so rounds {first} to {last}, which a journal holds, run again"
             ));
         }
         self.links.journal.replay(self.commits.streams.length(JOURNAL_STREAM), routing);
         Ok(())
     }
 
-    /// A journal fits only the program that wrote it. The user may have given the option on one host alone.
+    /// A journal fits only the program that wrote it. The user may have given the options on one host alone.
     fn must_run_journal_afresh(&mut self) -> Result<bool> {
         let is_of_earlier_launch = self.round < self.commits.last_cut_round && !self.commits.is_resume_of_this_launch;
-        Ok(is_of_earlier_launch && self.is_so_on_any_rank(self.commits.accepts_changes)?)
+        Ok(is_of_earlier_launch && self.is_so_on_any_rank(self.commits.may_drop_journal)?)
     }
 }
 

@@ -43,7 +43,8 @@ impl Links {
             return Err(Error::Usage(format!(
                 "rank {} is {}, and sends something else than before it was resumed; \
                  after a safe point, a solver must run the same rounds with the same data every time, also in the \
-                 padding of a struct. To run the journal's rounds afresh, launch once with --accept-changes",
+                 padding of a struct. To give up the journal's rounds and run them afresh, launch once with \
+                 --accept-changes and --accept-loss",
                 self.rank, self.label
             )));
         }

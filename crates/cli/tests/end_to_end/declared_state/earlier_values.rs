@@ -52,7 +52,10 @@ fn an_accepted_change_runs_the_rounds_of_a_journal_afresh() {
         launch(dir, ("AMOUNT", "2")).finish().stderr.contains("sends something else")
     };
     let dir = (0..5).map(|attempt| format!("--dir state-{attempt}")).find(leaves_journal).expect("a journal");
-    let accepted = launch(&format!("{dir} --accept-changes"), ("AMOUNT", "2")).finish().expect(0, &["run again"]);
+    // That undoes reported commits, which an accepted change alone may not.
+    launch(&format!("{dir} --accept-changes"), ("AMOUNT", "2")).finish().expect(1, &["and --accept-loss"]);
+    let accepted = launch(&format!("{dir} --accept-changes --accept-loss"), ("AMOUNT", "2"));
+    let accepted = accepted.finish().expect(0, &["run again"]);
     let first: u64 = accepted.stderr.split("so rounds ").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
     assert_eq!(accepted.stdout.trim(), (2 * (first - 1) + 4 * (1001 - first)).to_string());
 }
