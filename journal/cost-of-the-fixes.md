@@ -13,3 +13,19 @@ This holds `8d11a21` against `94b79f1`: release builds on an idle machine of 32 
 No change in time stands out of the ranges. A rank has gained about 50 kB and an agent about 0.6 MB, and the bytes written are the same.
 These jobs run on one machine and commit seldom, so they do not show the cost of the extra sync and round trip between hosts, or of the library's
 checks of types in Python.
+
+## With many ranks, on several machines
+
+This holds `04b01cd` against `94b79f1` in the same way, with `--machines`, so the machines share 32 cores and talk over loopback. Other work took some of those cores' time.
+
+| job | P, machines | build, s | first evaluation, s | worst rank, MB | median messages |
+| --- | --- | --- | --- | --- | --- |
+| `ising-91m`, before | 512, 32 | 21.5 (17.0 to 21.5) | 2.84 (2.15 to 2.92) | 11.7 | 538 |
+| after | | 20.3 (18.5 to 21.1) | 2.46 (2.30 to 2.99) | 11.8 | 661 |
+| `ising-10m`, before | 48, 12 | 2.09 (1.75 to 2.21) | 0.28 (0.19 to 0.30) | 14.91 | 531 |
+| after | | 1.98 (1.98 to 2.16) | 0.34 (0.31 to 0.38) | 14.95 | 9,112 |
+| `zipf-9m`, before | 128, 8 | 1.48 (1.09 to 1.64) | 1.44 (0.91 to 1.65) | 7.11 | 9,121 |
+| after | | 1.35 (1.32 to 1.62) | 1.19 (1.18 to 1.55) | 7.18 | 9,121 |
+
+Only the evaluation of `ising-10m` stands out of the ranges, by about a quarter. Its replays no longer wait for ranks that have no part in a layer, and send more messages for that.
+A real network may make those dearer; none was measured.

@@ -379,3 +379,9 @@ restores took 0.08 to 1.8 s of CPU time, and a profile of another put nearly all
 hands free pages back. The release has the same peak on this job. Promise 1 asks for an attempt that lives for a step and its commit, which these did
 not, but statement 40 has no such excuse. Reading a plan's stages only as they are needed might meet it.
 That was [tried later](bugs/H7-an-attempt-shorter-than-its-restore.md), when cuts after failures were also mended.
+
+## After the fixes to replays, folders and budgets
+
+The whole check ran on `04b01cd` with the seed 26137, drawn beforehand, and passed 93 of 96 trials. All three failures came from fixes that had passed their own tests:
+[`changes`](bugs/H-an-accepted-change-could-not-pass-a-journal.md), [`folders`](bugs/L-whole-folders-passed-for-lost-after-a-renaming.md) and
+[`tight`](bugs/B-a-resume-at-round-0-was-logged-as-a-start.md). The system was mended, and the trials were not changed.

@@ -185,6 +185,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A signal at the very start was acted on only after the grace](B-a-signal-at-the-start-is-heard-late.md)
 - [A warning that came while the job file was read killed the launcher](B-an-early-warning-kills-the-launcher.md)
 - [Installing a release ended a running job at its next restart](B-installing-a-release-ends-a-running-job.md)
+- [A resume at round 0 was logged as a start](B-a-resume-at-round-0-was-logged-as-a-start.md)
 - [A passing leader's status hid the culprit](B-a-passing-leader-hid-the-culprit.md)
 - [A file that was run again called a large step an overflow](B-a-rerun-file-called-a-large-step-an-overflow.md)
 - [A kept refusal outlives its cause (open)](B-a-kept-refusal-outlives-its-cause.md)

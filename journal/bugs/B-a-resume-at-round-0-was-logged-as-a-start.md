@@ -1,0 +1,11 @@
+# A resume at round 0 was logged as a start
+
+**Found by** the independent check, in the trial `tight-26137-0`.
+
+**How it showed.** Two jobs ended with 0 in a budget that `plan` refuses. The promise allows that only for a count that was resumed after a fault, and the log said `started` after each restart.
+
+**Cause.** A job that is hit often now [cuts sooner](H7-a-job-that-was-hit-often-crawled.md), often before its first round. The log told a start from a resume by the round alone.
+
+**Fix.** After a commit, a launch logs `resumed from round 0`. A new launch on such a commit still says `started`. That a fault can turn a refusal into an acceptance is a known issue of its own.
+
+**Cost.** None. **Test.** The trial, unchanged, passes. CI runs one of its kind.
