@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::jobs::{self, Random, synthetic};
-use super::{declaring, peak_bytes, solve};
+use super::{declaring, exact_peak_bytes, peak_bytes, solve};
 use crate::own_solvers::example;
 use crate::support::Scratch;
 
@@ -113,7 +113,7 @@ fn evaluations_add_neither_memory_nor_disk() {
             scratch.vary(job, "job.json", changes[at].clone());
             let result = scratch.json(&format!("solve job.json -n 3 --dir {job}-{at} --commit-every 500"));
             let files = scratch.tree(&format!("{job}-{at}"));
-            [peak_bytes(&result), files.iter().map(|path| path.metadata().unwrap().len()).sum()]
+            [exact_peak_bytes(&result), files.iter().map(|path| path.metadata().unwrap().len()).sum()]
         });
         assert!(many[0] <= few[0] + NOISE_BYTES && many[1] <= 2 * few[1] + (64 << 10), "{job}: {few:?}, then {many:?}");
     }
