@@ -61,6 +61,8 @@ pub enum Event {
         /// What ran out.
         cause: String,
     },
+    /// An attempt is about to take its first request, with so much memory.
+    Serving(hashferry_control::Budgets),
 }
 
 /// Where the job is.

@@ -103,6 +103,27 @@ pub enum Sizing {
         /// That of the cut. All earlier cuts at this P were provisional too.
         safe_point: u64,
     },
+    /// The attempt begins to take requests, with so much memory.
+    Serving(Budgets),
+}
+
+/// The memory of all ranks in an attempt, on which it depends whether a request fits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Budgets {
+    /// The least budget of any rank, and the sum of all.
+    pub bytes: [u64; 2],
+    /// The same, less what chance may have added to a share of a machine's free memory.
+    pub sure_bytes: [u64; 2],
+    /// A journal takes some of it.
+    pub has_journal: bool,
+}
+
+impl Budgets {
+    /// Whether a request that has outgrown `earlier` is worth another try.
+    pub fn are_more_than(&self, earlier: &Self) -> bool {
+        let has_grown = self.sure_bytes.iter().zip(earlier.bytes).any(|(&now, then)| now > then);
+        has_grown || (earlier.has_journal && !self.has_journal)
+    }
 }
 
 /// From an agent to one of its ranks.

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytesize::ByteSize;
-use hashferry_control::{MAX_PROCESSES, Sizing, ToAgent};
+use hashferry_control::{Budgets, MAX_PROCESSES, Sizing, ToAgent};
 use hashferry_router::shared_bytes;
 
 use crate::limits::{BUDGET_PER_NEAR_PEAK, PROCESS_SPREAD_BYTES};
@@ -12,6 +12,9 @@ use crate::{Error, Result, World};
 
 /// One that is being deleted, the last commit, one that is being synced and one that is being written.
 const CUTS_ON_DISK: u64 = 4;
+
+/// A share of a machine's free memory differs from launch to launch, by up to about one part in so many.
+const ROUGH_SHARE_PARTS: u64 = 32;
 
 /// Whether the job is known to fit.
 #[derive(Default)]
@@ -24,6 +27,8 @@ pub(crate) struct Admission {
     is_on_trial: bool,
     /// Once a propagation afresh has begun: whether one has come to its end.
     pub has_fitted: Option<bool>,
+    /// The launcher knows the budgets of this attempt.
+    has_told_budgets: bool,
     /// A propagator has built in this attempt.
     pub has_built: bool,
     /// What the last safe point of the trial has named, with the layers, and the most that any has since the build.
@@ -219,6 +224,19 @@ impl World {
     /// Hands the launcher what a trial has counted, so that it can spare later launches theirs. Call it on rank 0.
     pub fn report_count(&mut self, count: Vec<u8>) -> Result<()> {
         self.tell_sizing(Sizing::Counted(count))
+    }
+
+    /// Tells the launcher, once in an attempt, what memory its requests have. All ranks must call it.
+    pub(crate) fn tell_budgets(&mut self) -> Result<()> {
+        if std::mem::replace(&mut self.admission.has_told_budgets, true) {
+            return Ok(());
+        }
+        let (own_bytes, share_bytes) = (self.budget.limit_bytes(), self.admission.share_bytes.unwrap_or(u64::MAX));
+        let own_sure_bytes = own_bytes.min(share_bytes - share_bytes / ROUGH_SHARE_PARTS);
+        let mut all = [[own_bytes; 2], [own_sure_bytes; 2]];
+        self.all_reduce(&mut all, |a, b| [a[0].min(b[0]), a[1].saturating_add(b[1])])?;
+        let ([bytes, sure_bytes], has_journal) = (all, self.commits.every_rounds.is_some());
+        self.tell_sizing(Sizing::Serving(Budgets { bytes, sure_bytes, has_journal }))
     }
 
     /// Warns the user if the solver begins its first round without a word about its size.

@@ -62,6 +62,7 @@ impl World {
     /// goes on from its last commit.
     pub fn share_requests(&mut self, most: usize) -> Result<Option<SharedRequests>> {
         let Some(own) = self.links.agent.as_ref().map(|agent| agent.requests.clone()) else { return Ok(None) };
+        self.tell_budgets()?;
         // This also waits for a slow rank that is still reading the last ones.
         let mut has_other_files = [u8::from(own.is_own_to_write)];
         self.all_reduce(&mut has_other_files, u8::max)?;

@@ -19,7 +19,7 @@ use hashferry_workloads::job::{Method, PauliJob};
 use hashferry_workloads::pauli::{Asker, Dialogue};
 use hashferry_workloads::{Answer, Job};
 
-use self::kept::{Budget, KeptAnswers};
+use self::kept::KeptAnswers;
 use self::lines::{Line, Lines, Ticket};
 use self::replies::{Place, Reader, Replies, Reply};
 use super::solve::decode;
@@ -27,7 +27,7 @@ use crate::args::Solve;
 use crate::cluster::Cluster;
 use crate::display::{Evaluation, is_unread};
 use crate::error::{Error, ErrorKind, Result, failed, usage};
-use crate::fit::{Setting, program_key};
+use crate::fit::program_key;
 use crate::launch::{self, Launcher};
 use crate::{input, limits};
 
@@ -42,7 +42,6 @@ impl Server {
         whole_job: &Job,
         cluster: &Cluster<'_>,
         &Launcher { ref launch, machine, .. }: &Launcher,
-        setting: &Setting,
     ) -> Result<Option<(Self, Receiver<Vec<u8>>)>> {
         let Some(path) = arguments.points.clone() else { return Ok(None) };
         let Job::Pauli(job) = whole_job else {
@@ -65,7 +64,7 @@ impl Server {
             _ => replies.unannounced = Some(job.parameters.clone()),
         }
         if launch.pace != Pace::Never && file.metadata().is_ok_and(|it| it.is_file()) {
-            replies.kept = Some(kept_answers(whole_job, launch, setting));
+            replies.kept = Some(kept_answers(whole_job, launch));
         }
         *server.replies() = replies;
         let cannot_start = |error| hashferry_agent::blame("cannot read the points", &error, ErrorKind::Failed);
@@ -144,7 +143,8 @@ impl Server {
         (reader, mut ticket): (Reader, Ticket),
         is_awaited: bool,
     ) -> Option<bool> {
-        let mut replies = self.replies();
+        let awaits_budgets = |replies: &mut Replies| replies.kept.as_ref().is_some_and(KeptAnswers::awaits_budgets);
+        let mut replies = self.0.1.wait_while(self.replies(), awaits_budgets).unwrap_or_else(PoisonError::into_inner);
         let recalled = replies.kept.as_mut().and_then(|kept| {
             let (number, hash) = (ticket.number, *ticket.request.insert(blake3::hash(&request)));
             kept.recall(hash, |outcome| (Reply::read(reader, number, outcome), outcome.is_ok()))
@@ -153,6 +153,8 @@ impl Server {
             replies.settle(reply, ticket);
             return Some(fits);
         }
+        // The ranks take points for one build until an order comes between them, so from here on they must see every line.
+        replies.kept.iter_mut().for_each(KeptAnswers::end_recall);
         replies.queue.push_back((Place::Open(reader), ticket));
         drop(replies);
         ranks.send(request).ok()?;
@@ -166,7 +168,7 @@ impl Server {
         match event {
             Event::Published(bytes) => match (decode(bytes), replies.unannounced.take()) {
                 (Ok(Answer { terms, results: answer::Results::Pauli { pairs, .. }, .. }), Some(parameters)) => {
-                    let ready = Reply::Ready { ready: true, terms, pairs, parameters };
+                    let ready = Reply::ready([terms, pairs], parameters, None);
                     replies.queue.push_front((Place::Settled(ready), Ticket::default()));
                 }
                 (_, Some(_)) => replies.broken = Some(failed("rank 0 gave no readable account of the build")),
@@ -181,6 +183,7 @@ impl Server {
                 None => replies.settle_oldest(Err(cause)),
             },
             Event::Committed { is_count: false, .. } => replies.has_committed = true,
+            Event::Serving(budgets) => replies.kept.iter_mut().for_each(|kept| kept.use_budgets(*budgets)),
             Event::Folder(dir) => replies.kept.iter_mut().for_each(|kept| kept.use_folder(dir)),
             _ => {}
         }
@@ -203,10 +206,9 @@ impl Server {
     }
 }
 
-fn kept_answers(job: &Job, launch: &Launch, setting: &Setting) -> KeptAnswers {
+fn kept_answers(job: &Job, launch: &Launch) -> KeptAnswers {
     let key = blake3::keyed_hash(&program_key("hashferry answers 1", job), &launch.processes.to_le_bytes());
-    let budget = Budget { bytes: setting.budget_bytes(), is_rough: setting.is_machine_bound() };
-    KeptAnswers::open(launch.dir.as_deref(), key.into(), budget, launch.timeout)
+    KeptAnswers::open(launch.dir.as_deref(), key.into(), launch.timeout)
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {

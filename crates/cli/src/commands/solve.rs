@@ -43,7 +43,7 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
     let setting = Setting::new(&job, options, &cluster);
     drop(watch);
-    let (server, requests) = Server::start(arguments, &job, &cluster, &launcher, &setting)?.unzip();
+    let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
     let mut admission = Admission::begin(job, mode, setting, saved, &mut launcher.launch)?;
 
     let mut loading = None;

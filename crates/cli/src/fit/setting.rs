@@ -88,12 +88,12 @@ impl Setting {
         (self.room.ranks_bytes / self.ranks_here(processes)).min(self.allowed_bytes().unwrap_or(u64::MAX))
     }
 
-    pub fn budget_bytes(&self) -> u64 {
+    pub(super) fn budget_bytes(&self) -> u64 {
         self.budget_bytes_at(self.processes)
     }
 
     /// Whether it is the machine that sets the budget.
-    pub fn is_machine_bound(&self) -> bool {
+    pub(super) fn is_machine_bound(&self) -> bool {
         Some(self.budget_bytes()) != self.allowed_bytes()
     }
 

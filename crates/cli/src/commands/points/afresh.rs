@@ -14,17 +14,6 @@ use crate::error::{budget, failed, usage};
 #[derive(Serialize)]
 #[serde(untagged)]
 pub enum Reply {
-    Ready {
-        ready: bool,
-        terms: u64,
-        pairs: u64,
-        parameters: Vec<f64>,
-        grown_steps: usize,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        operator: Option<String>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        warning: Option<&'static str>,
-    },
     Answer {
         #[serde(flatten)]
         evaluation: Evaluation,
@@ -36,6 +25,16 @@ pub enum Reply {
     Place {
         steps: usize,
     },
+}
+
+/// What the first line adds for a job that can grow.
+#[derive(Serialize)]
+pub struct Growth {
+    grown_steps: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    operator: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    warning: Option<&'static str>,
 }
 
 /// What an answer says of a circuit that has grown.
@@ -95,7 +94,7 @@ impl Server {
                 Some(reply @ pauli::Reply::Found(_, Found { operator: Some(_), .. })) => held.push((line, reply)),
                 Some(reply) if !held.is_empty() => held.push((line, reply)),
                 Some(reply) => self.deliver(reply, line.ticket),
-                None => match dialogue.reply(&line.text, lines.peek().map(|next| &next.text[..])) {
+                None => match self.reply(&mut dialogue, &line.text, lines.peek().map(|next| &next.text[..])) {
                     Ok(reply) => {
                         point.iter().for_each(|(_, name)| self.keep(*name, &reply));
                         self.deliver(reply, line.ticket);
@@ -109,6 +108,25 @@ impl Server {
             self.replies().broken.get_or_insert(usage(doubt));
         }
         Ok(())
+    }
+
+    /// The commits hold the steps that were added, and the launcher keeps the refusals of those that did not fit.
+    fn reply(&self, dialogue: &mut Dialogue<'_>, line: &[u8], next: Option<&[u8]>) -> Result<pauli::Reply, Broken> {
+        let is_kept = self.replies().kept.is_some();
+        let Some((name, is_new)) = is_kept.then(|| dialogue.name_step(line)).flatten() else {
+            return dialogue.reply(line, next);
+        };
+        match self.recall((0, name)) {
+            Some(refusal @ pauli::Reply::TooLarge(_)) if is_new => {
+                dialogue.skip_step();
+                Ok(refusal)
+            }
+            _ => dialogue.reply(line, next).inspect(|reply| {
+                if is_new && matches!(reply, pauli::Reply::TooLarge(_)) {
+                    self.keep(name, reply);
+                }
+            }),
+        }
     }
 
     fn deliver(&self, reply: pauli::Reply, ticket: Ticket) {
@@ -154,17 +172,19 @@ impl Server {
                  {{\"steps\": 0}} to repeat them; a file that made them needs neither"
             ));
         }
-        let (terms, pairs, operator) = (found.terms, found.pairs, found.operator.map(operator_name));
-        let ready = Reply::Ready { ready: true, terms, pairs, parameters, grown_steps: steps, operator, warning: loss };
+        let growth = Growth { grown_steps: steps, operator: found.operator.map(operator_name), warning: loss };
+        let ready = super::Reply::ready([found.terms, found.pairs], parameters, Some(growth));
         self.replies().steps = steps;
-        self.replies().settle(super::Reply::Afresh(ready), Ticket::default());
+        self.replies().settle(ready, Ticket::default());
     }
 
     fn give_up(&self, broken: &Broken) -> io::Result<()> {
         match broken {
             // The reply that is missing makes the verdict.
             Broken::Ended => self.replies().queue.push_back((Place::Open(evaluated), Ticket::default())),
-            Broken::Unreadable => _ = self.replies().broken.get_or_insert(failed(broken.to_string())),
+            Broken::Unreadable | Broken::Unsettled(_) => {
+                _ = self.replies().broken.get_or_insert(failed(broken.to_string()))
+            }
             Broken::TooLarge(cause) => _ = self.replies().broken.get_or_insert(budget(cause)),
         }
         Ok(())

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use blake3::Hash;
 use hashferry_agent::DiskWatch;
+use hashferry_control::Budgets;
 use hashferry_control::wire::MAX_MESSAGE_BYTES;
 
 use crate::display::say;
@@ -29,13 +30,14 @@ const HEADER_BYTES: u64 = 8 + blake3::OUT_LEN as u64;
 /// A request's answer, or else what ran out.
 pub type Outcome<'a> = Result<&'a [u8], &'a str>;
 
-/// How it is stored. A refusal has the budget that it was made in.
-type Stored<'a> = Result<&'a [u8], (u64, &'a str)>;
+/// How it is stored. A refusal has the budgets that it was made in.
+type Stored<'a> = Result<&'a [u8], (Budgets, &'a str)>;
 
 pub struct KeptAnswers {
     /// Covers the job, the program and P.
     key: [u8; 32],
-    budget: Budget,
+    /// Those of the latest attempt. None come before its first request.
+    budgets: Option<Budgets>,
     /// After which a disk that hangs is named.
     timeout: Duration,
     dir: Option<PathBuf>,
@@ -47,20 +49,6 @@ pub struct KeptAnswers {
     has_failed: bool,
 }
 
-/// What each rank may hold in this launch.
-#[derive(Clone, Copy)]
-pub struct Budget {
-    pub bytes: u64,
-    /// It is a share of what happened to be free, and so differs a little from launch to launch.
-    pub is_rough: bool,
-}
-
-impl Budget {
-    fn is_more_than(self, other_bytes: u64) -> bool {
-        self.bytes - if self.is_rough { self.bytes / 32 } else { 0 } > other_bytes
-    }
-}
-
 struct Writer {
     file: File,
     most_bytes: u64,
@@ -69,13 +57,14 @@ struct Writer {
 
 impl KeptAnswers {
     /// It changes nothing, since the folder may yet refuse this launch.
-    pub fn open(dir: Option<&Path>, key: [u8; 32], budget: Budget, timeout: Duration) -> Self {
+    pub fn open(dir: Option<&Path>, key: [u8; 32], timeout: Duration) -> Self {
         let _watch = DiskWatch::over(dir, timeout);
         let unasked = dir.and_then(|dir| {
             let mut file = BufReader::new(File::open(regular(dir.join(NAME))?).ok()?);
             is_ours(&mut file).ok()?.then(|| next_answer(file))?
         });
-        Self { key, budget, timeout, dir: None, unasked, end: FIRST_LINE.len() as u64, writer: None, has_failed: false }
+        let end = FIRST_LINE.len() as u64;
+        Self { key, budgets: None, timeout, dir: None, unasked, end, writer: None, has_failed: false }
     }
 
     /// Says where new answers go.
@@ -83,17 +72,26 @@ impl KeptAnswers {
         self.dir = Some(dir.into());
     }
 
+    pub fn use_budgets(&mut self, budgets: Budgets) {
+        self.budgets = Some(budgets);
+    }
+
+    /// Whether it takes the ranks' budgets to tell which of the earlier answers hold.
+    pub fn awaits_budgets(&self) -> bool {
+        self.unasked.is_some() && self.budgets.is_none()
+    }
+
     /// Whether a later launch would have all answers so far.
     pub fn is_complete(&self) -> bool {
         self.dir.is_some() && !self.has_failed
     }
 
-    /// The next answer of an earlier launch, if it is to the request with this hash. A refusal holds until the budget grows.
+    /// The next answer of an earlier launch, if it is to the request with this hash. A refusal holds until the budgets grow.
     pub fn recall<T>(&mut self, request: Hash, read: impl FnOnce(Outcome<'_>) -> T) -> Option<T> {
         let (stored, answer, _) = self.unasked.as_ref()?;
         let outcome: Stored<'_> =
             (*stored == checksum(self.key, request, answer)).then(|| postcard::from_bytes(answer))?.ok()?;
-        if outcome.is_err_and(|(budget_bytes, _)| self.budget.is_more_than(budget_bytes)) {
+        if outcome.is_err_and(|(earlier, _)| self.budgets.is_none_or(|budgets| budgets.are_more_than(&earlier))) {
             return None;
         }
         let reply = read(outcome.map_err(|(_, cause)| cause));
@@ -102,20 +100,26 @@ impl KeptAnswers {
         Some(reply)
     }
 
+    /// Gives up the answers that have not been asked for.
+    pub fn end_recall(&mut self) {
+        self.unasked = None;
+    }
+
     /// Adds a new answer, in place of those that have not been asked for.
     pub fn keep(&mut self, request: Hash, outcome: Outcome<'_>) {
-        let stored: Stored<'_> = outcome.map_err(|cause| (self.budget.bytes, cause));
+        let stored: Stored<'_> = outcome.map_err(|cause| (self.budgets.unwrap_or_default(), cause));
         let answer = &postcard::to_stdvec(&stored).expect("plain data serialises");
-        self.unasked = None;
+        self.end_recall();
         let Some(dir) = self.dir.clone().filter(|_| !self.has_failed) else { return };
         let _watch = DiskWatch::over(Some(&dir), self.timeout);
-        if let Err(error) = self.append(&dir, checksum(self.key, request, answer), answer) {
+        if let Err(error) = self.append(&dir, checksum(self.key, request, answer), answer, outcome.is_err()) {
             self.has_failed = true;
             say(format_args!("no more answers are kept for a later launch in {}: {error}", dir.join(NAME).display()));
         }
     }
 
-    fn append(&mut self, dir: &Path, checksum: Hash, answer: &[u8]) -> io::Result<()> {
+    /// A refusal has cost a restart, so it is synced at once.
+    fn append(&mut self, dir: &Path, checksum: Hash, answer: &[u8], is_refusal: bool) -> io::Result<()> {
         let writer = match &mut self.writer {
             Some(writer) => writer,
             none => none.insert(Writer::open(dir, self.end)?),
@@ -125,7 +129,7 @@ impl KeptAnswers {
             return Err(io::Error::other("the rest of the disk is left to the commits"));
         }
         writer.file.write_all(&[&(answer.len() as u64).to_le_bytes()[..], checksum.as_bytes(), answer].concat())?;
-        if writer.synced.elapsed() >= SYNC_INTERVAL {
+        if is_refusal || writer.synced.elapsed() >= SYNC_INTERVAL {
             writer.file.sync_data()?;
             writer.synced = Instant::now();
         }
@@ -195,8 +199,7 @@ mod tests {
     use super::*;
 
     fn open(dir: &Path, key: u8) -> KeptAnswers {
-        let mut kept =
-            KeptAnswers::open(Some(dir), [key; 32], Budget { bytes: 100, is_rough: false }, Duration::from_secs(600));
+        let mut kept = KeptAnswers::open(Some(dir), [key; 32], Duration::from_secs(600));
         kept.use_folder(dir);
         kept
     }
@@ -241,6 +244,25 @@ mod tests {
                     }
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_refusal_holds_until_the_least_budget_or_their_sum_is_surely_larger_or_the_journal_has_gone() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut kept = open(dir.path(), 1);
+        kept.use_budgets(Budgets { bytes: [10, 100], sure_bytes: [9, 97], has_journal: true });
+        kept.keep(request(0), Err("the terms"));
+        for (sure_bytes, has_journal, holds) in [
+            ([10, 100], true, true),
+            ([5, 50], true, true),
+            ([11, 90], true, false),
+            ([10, 101], true, false),
+            ([10, 100], false, false),
+        ] {
+            let mut kept = open(dir.path(), 1);
+            kept.use_budgets(Budgets { bytes: sure_bytes.map(|bytes| bytes + 3), sure_bytes, has_journal });
+            assert_eq!(kept.recall(request(0), |outcome| outcome == Err("the terms")), holds.then_some(true));
         }
     }
 

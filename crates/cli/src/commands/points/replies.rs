@@ -20,6 +20,8 @@ pub enum Reply {
         terms: u64,
         pairs: u64,
         parameters: Vec<f64>,
+        #[serde(flatten)]
+        growth: Option<afresh::Growth>,
     },
     Built {
         built: bool,
@@ -50,6 +52,10 @@ impl Reply {
     pub fn read(reader: Reader, line: usize, outcome: Outcome<'_>) -> Self {
         let unreadable = |error| Self::Failure { error: format!("rank 0 gave no readable answer: {error}") };
         outcome.map_or_else(|cause| Self::too_large(line, cause), |answer| reader(answer).unwrap_or_else(unreadable))
+    }
+
+    pub fn ready([terms, pairs]: [u64; 2], parameters: Vec<f64>, growth: Option<afresh::Growth>) -> Self {
+        Self::Ready { ready: true, terms, pairs, parameters, growth }
     }
 
     pub fn overflow() -> Self {

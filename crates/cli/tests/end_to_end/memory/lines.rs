@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::Scratch;
+use crate::support::{Port, Scratch};
 
 const SMALL: [f64; 2] = [0.1, 0.5];
 const LARGE: [f64; 2] = [0.8, 0.8];
@@ -102,6 +102,51 @@ fn a_file_with_a_line_that_does_not_fit_is_answered_to_its_end_and_fails_until_i
     let again = solve(&format!("--dir state {BUDGET}")).expect(1, &[]);
     assert!(again.stdout == short.stdout && again.stderr.matches("resumed").count() == 1, "{again:?}");
     assert_eq!(solve("--dir state").expect(0, &[]).stdout, solve("--no-commit").stdout);
+}
+
+#[test]
+fn a_file_s_steps_that_did_not_fit_are_tried_again_only_with_more_memory() {
+    let scratch = ring(json!({"gradient": false}));
+    let (small, back) = (grow(1, 0.01), json!({"steps": 1}));
+    let lines = [&small, &grow(9, 0.8), &small, &json!([0.11, 0.4]), &back, &grow(9, 0.81), &back, &json!([0.12, 0.4])];
+    scratch.write("lines", lines.map(|line| format!("{line}\n")).concat());
+    let solve = |options: &str| scratch.run(&format!("solve job.json -n 2 --points lines --dir state {options}"));
+    let [first, again] = [(); 2].map(|()| solve(BUDGET).expect(1, &["2 of 8 lines need a larger --memory"]));
+    assert!(first.stdout.lines().skip(1).eq(again.stdout.lines().skip(1)), "{first:?} {again:?}");
+    assert_eq!(again.stderr.matches("resumed").count(), 1, "{again:?}");
+    let larger = solve("--memory 11MiB").expect(1, &[]);
+    assert_eq!(larger.stderr.matches("resumed").count(), 3, "{larger:?}");
+}
+
+/// The line that does not fit leaves the first file's answers in the folder.
+#[test]
+fn new_points_above_a_kept_build_line_leave_those_below_it_on_that_build() {
+    let scratch = ring(json!({}));
+    let (points, build) = ("[0.11, 0.4]\n".repeat(3), json!({"build": [0.12, 0.5]}));
+    let solve = |options: &str| scratch.run(&format!("solve job.json -n 2 --points lines {BUDGET} {options}"));
+    scratch.write("lines", format!("{build}\n{}\n", json!({"build": LARGE})));
+    solve("--dir state").expect(1, &[]);
+    scratch.write("lines", format!("{points}{build}\n{points}"));
+    assert_eq!(solve("--dir state").expect(0, &[]).stdout, solve("--no-commit").stdout);
+}
+
+#[test]
+fn a_kept_refusal_goes_once_any_host_has_more_memory() {
+    for fields in [json!({"gradient": false}), json!({"check": true})] {
+        let (scratch, port) = (ring(fields), Port::claim());
+        scratch.write("lines", format!("{}\n", json!([0.7, 0.6])));
+        for (second_budget, status, attempts) in [("10MiB", 1, 2), ("10MiB", 1, 1), ("500MiB", 0, 1)] {
+            let hosts = [(0, "500MiB"), (1, second_budget)].map(|(machine, budget)| {
+                let place = format!("--hosts 127.0.0.[61-62] --port {port} --machine {machine} --dir disk-{machine}");
+                let mut solve =
+                    scratch.command(&format!("solve job.json -n 2 --points lines --memory {budget} {place}"));
+                crate::support::Running::start(solve.env("HASHFERRY_SECRET", "0123456789abcdef0123"))
+            });
+            let [first, _] = hosts.map(|host| host.finish());
+            let log = first.expect(status, &[]).stderr;
+            assert_eq!(log.matches("] started").count() + log.matches("] resumed").count(), attempts, "{log}");
+        }
+    }
 }
 
 #[test]

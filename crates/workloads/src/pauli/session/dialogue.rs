@@ -24,6 +24,9 @@ pub enum Broken {
     /// An order has outgrown the budget. Within a line, that costs only the line.
     #[error("{0}")]
     TooLarge(String),
+    /// So has the order to take a refused line's notes back.
+    #[error("memory ran out at a line's commit, which may or may not hold the line: {0}")]
+    Unsettled(String),
 }
 
 /// The job as its folder has it.
@@ -164,6 +167,24 @@ impl<'a> Dialogue<'a> {
         Some((steps, blake3::hash(&Request::encode(&point, &self.grown.digest_after(steps).to_le_bytes()))))
     }
 
+    /// For a line that may be a step: what names its refusal, and whether it would add to the folder's steps.
+    pub fn name_step(&self, line: &[u8]) -> Option<(blake3::Hash, bool)> {
+        let (&Place::After(steps), true) = (&self.place, is_object(line)) else { return None };
+        let mut name = blake3::Hasher::new_derive_key("hashferry step");
+        name.update(&self.grown.digest_after(steps).to_le_bytes()).update(line);
+        Some((name.finalize(), steps == self.grown.count()))
+    }
+
+    /// Goes on as if the next line were a new step that does not fit in memory.
+    pub fn skip_step(&mut self) {
+        self.maker.line += 1;
+        self.note_lack(self.grown.count());
+    }
+
+    fn note_lack(&mut self, steps: usize) {
+        (self.place, self.maker.follows_lack) = (Place::Before(steps), true);
+    }
+
     /// Whether a step did not fit in memory, and the input has not said to go on without it.
     pub fn lacks_step(&self) -> bool {
         matches!(self.place, Place::Before(_))
@@ -220,7 +241,7 @@ impl<'a> Dialogue<'a> {
         })?;
         let reply = self.take_step(number, step, next);
         if matches!(reply, Err(Stop::Broken(Broken::TooLarge(_)))) {
-            (self.place, self.maker.follows_lack) = (Place::Before(number - 1), true);
+            self.note_lack(number - 1);
         }
         reply
     }
@@ -296,7 +317,7 @@ impl<'a> Dialogue<'a> {
             let step = is_new_step.then(|| (self.grown.step(steps).clone(), self.input.mark(self.maker)));
             let record = Record { question, step, found };
             let bytes = self.notes.encode(&record);
-            if self.keep(notes_bytes as usize, &bytes)? {
+            if self.keep(notes_bytes as usize, &bytes).map_err(|broken| self.take_back(broken))? {
                 self.notes.extend(&bytes).expect("a record decodes");
                 return Ok(record.found);
             }
@@ -342,6 +363,18 @@ impl<'a> Dialogue<'a> {
                 Report::Done if !rest.is_empty() => start += NOTES_AT_ONCE,
                 report => return Ok(matches!(report, Report::Done)),
             }
+        }
+    }
+
+    /// Memory may have run out just after the commit. The folder must not hold a step whose line is refused.
+    fn take_back(&mut self, broken: Broken) -> Broken {
+        if !matches!(broken, Broken::TooLarge(_)) {
+            return broken;
+        }
+        match self.order(&[], &Order::Forget { start: self.notes.bytes.len() as u64 }) {
+            Ok(_) => broken,
+            Err(Broken::TooLarge(cause)) => Broken::Unsettled(cause),
+            Err(other) => other,
         }
     }
 

@@ -64,6 +64,8 @@ pub enum Order {
     Keep { start: u64, bytes: Vec<u8>, is_last: bool },
     /// Say whether these files are in place.
     FindOperator(OperatorName),
+    /// Commit without the end of the notes, if they reach so far.
+    Forget { start: u64 },
 }
 
 #[derive(Serialize, Deserialize)]

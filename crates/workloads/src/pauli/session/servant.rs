@@ -69,6 +69,13 @@ impl<'a> Servant<'a> {
                 }
                 Ok(Report::Done)
             }
+            Order::Forget { start } => {
+                if start < self.propagator.notes_bytes() {
+                    self.propagator.write_notes(world, start, &[])?;
+                    self.propagator.commit(world)?;
+                }
+                Ok(Report::Done)
+            }
             Order::FindOperator(name) => {
                 let is_there = self.reader.operator().map_or(Ok(false), |files| files.are_of(world, name))?;
                 Ok(if is_there { Report::Done } else { Report::Missing })

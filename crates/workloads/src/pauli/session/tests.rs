@@ -29,9 +29,26 @@ fn job(fields: &Value, gates: &[Value]) -> PauliJob {
 
 /// The replies, and the size of each request. The ranks start anew before each request whose number is a loss.
 fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize]) -> (Vec<Reply>, Vec<usize>) {
+    let mut sizes = Vec::new();
+    let replies = with_ranks(job, processes, |ranks| {
+        let mut ask = |request: Vec<u8>| {
+            let is_lost = losses.contains(&sizes.len());
+            sizes.push(request.len());
+            ranks(request, is_lost)
+        };
+        let (mut dialogue, _) = Dialogue::begin(job.clone(), Input::default(), &mut ask).unwrap();
+        lines.iter().map(|line| dialogue.reply(line.to_string().as_bytes(), None).unwrap()).collect()
+    });
+    (replies, sizes)
+}
+
+/// They take a request, and whether to start anew before it.
+type Ranks<'a> = &'a dyn Fn(Vec<u8>, bool) -> Option<Vec<u8>>;
+
+fn with_ranks<T>(job: &PauliJob, processes: u32, launcher: impl FnOnce(Ranks<'_>) -> T) -> T {
     let payload = crate::payload(&Job::Pauli(job.clone()), Mode::default());
     let ((requests, taken), (reports, given)) = (channel::<Option<Vec<u8>>>(), channel());
-    let (taken, mut sizes) = (Mutex::new(taken), Vec::new());
+    let taken = Mutex::new(taken);
     // Returns whether to start again.
     let serve = |world: &mut World| {
         let payload = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
@@ -47,24 +64,20 @@ fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize]) -
             }
         }
     };
-    let replies = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         scope.spawn(|| {
             let run = || local::run_with(processes, Options { payload: &payload, ..Options::default() }, serve);
             while run().inspect_err(|_| reports.send(None).unwrap()).unwrap()[0] {}
         });
         let requests = requests;
-        let mut ask = |request: Vec<u8>| {
-            if losses.contains(&sizes.len()) {
+        launcher(&|request, is_lost| {
+            if is_lost {
                 requests.send(None).unwrap();
             }
-            sizes.push(request.len());
             requests.send(Some(request)).unwrap();
             given.recv().unwrap()
-        };
-        let (mut dialogue, _) = Dialogue::begin(job.clone(), Input::default(), &mut ask).unwrap();
-        lines.iter().map(|line| dialogue.reply(line.to_string().as_bytes(), None).unwrap()).collect()
-    });
-    (replies, sizes)
+        })
+    })
 }
 
 fn assert_matches_reference(reply: &Reply, mut whole: PauliJob, point: &[f64]) {
@@ -158,6 +171,26 @@ fn a_long_step_goes_in_bounded_requests_and_survives_a_loss_at_each() {
     assert!(sizes.iter().sum::<usize>() > 200 << 10 && sizes.iter().all(|&bytes| bytes < 48 << 10), "{sizes:?}");
     for loss in 0..sizes.len() {
         assert_eq!(converse(&grown, &lines, 2, &[loss]).0, plain);
+    }
+}
+
+/// Each order of a step in turn is carried out, and memory runs out before it is answered.
+#[test]
+fn the_ranks_hold_no_step_that_was_refused() {
+    let (grown, line) = (job(&json!({}), &[rotation(5)]), json!({"grow": [rotation(77)]}));
+    let orders = |lines| converse(&grown, lines, 2, &[]).1.len();
+    for refused in orders(&[])..orders(std::slice::from_ref(&line)) {
+        with_ranks(&grown, 2, |ranks| {
+            let mut numbers = 0..;
+            let mut ask = |request| {
+                let report = ranks(request, false);
+                if numbers.next() == Some(refused) { Some(Dialogue::too_large("a buffer".into())) } else { report }
+            };
+            let (mut dialogue, _) = Dialogue::begin(grown.clone(), Input::default(), &mut ask).unwrap();
+            assert_eq!(dialogue.reply(line.to_string().as_bytes(), None).unwrap(), Reply::TooLarge("a buffer".into()));
+            let (_, standing) = Dialogue::begin(grown.clone(), Input::default(), &mut ask).unwrap();
+            assert_eq!(standing.steps, 0, "order {refused}");
+        });
     }
 }
 
