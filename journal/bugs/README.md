@@ -93,6 +93,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A rank moved to another host's shard](W-a-rank-moved-to-another-hosts-shard.md)
 - [A kept answer named an operator that was not written](W-a-kept-answer-named-an-unwritten-operator.md)
 - [A file that was run again went on from a later line's step](W-a-rerun-file-went-on-from-a-later-lines-step.md)
+- [A kept `build` line put later points on another build](W-a-kept-build-line-put-points-on-another-build.md)
+- [A refused step could stay in the folder](W-a-refused-step-could-stay-in-the-folder.md)
 
 ## Hangs and crashes
 
@@ -137,7 +139,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Old outputs that differed between hosts refused a new job](H-old-outputs-refused-a-new-job.md)
 - [A host that got its folder back was never tried again](H-a-host-with-its-folder-back-was-not-tried.md)
 - [Sound folders passed for copies](H-sound-folders-passed-for-copies.md)
-- [Refused steps keep a file from ending (open)](H-refused-steps-keep-a-file-from-ending.md)
+- [Refused steps kept a file from ending](H-refused-steps-keep-a-file-from-ending.md)
 
 ## Broken bounds and promises
 
@@ -188,7 +190,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A resume at round 0 was logged as a start](B-a-resume-at-round-0-was-logged-as-a-start.md)
 - [A passing leader's status hid the culprit](B-a-passing-leader-hid-the-culprit.md)
 - [A file that was run again called a large step an overflow](B-a-rerun-file-called-a-large-step-an-overflow.md)
-- [A kept refusal outlives its cause (open)](B-a-kept-refusal-outlives-its-cause.md)
+- [A kept refusal outlived its cause](B-a-kept-refusal-outlives-its-cause.md)
 
 ## Seen once, or only in the code
 
