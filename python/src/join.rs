@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hashferry::{Settings, World, local};
 use pyo3::exceptions::{PySystemExit, PyValueError};
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{IntoPyDict, PyBytes};
@@ -147,7 +148,10 @@ impl PyWorld {
             (session.broken_step, session.open_sections) = (None, Vec::new());
         }
         let exception = exception.filter(|exception| !is_clean_exit(exception));
-        let verdict = if exception.is_none() { session.check_ready() } else { Ok(()) };
+        let verdict = match exception {
+            None => session.check_ready().and_then(|()| session.tell_variables(intern!(py, "end"))),
+            Some(_) => Ok(()),
+        };
         let Some(world) = session.world.take() else { return Ok(()) };
         let cause = exception.or_else(|| verdict.as_ref().err().map(|error| error.value(py).clone().into_any()));
         let Some(cause) = cause else { return py.detach(|| world.finish()).map_err(raise) };

@@ -8,11 +8,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use hashferry::{Section, World};
-use pyo3::PyTypeInfo;
 use pyo3::exceptions::{PyGeneratorExit, PySystemExit};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyBytes;
+use pyo3::{PyTypeInfo, intern};
 
 use crate::error::{UsageError, ensure};
 use crate::world::{PyWorld, Session};
@@ -59,7 +59,7 @@ impl Session {
         {
             self.broken_step.get_or_insert(ABANDONED);
         }
-        Ok(())
+        self.tell_variables(intern!(py, "before_step"))
     }
 
     /// A loop that has a name outlives its `break`, and another `for` may go on with it until this is called.
@@ -94,6 +94,7 @@ impl Session {
         if let Some(open) = self.open_sections.last_mut() {
             open.left = open.left.filter(|&left| left == Left::Somehow);
         }
+        self.tell_variables(intern!(py, "before_step"))?;
         self.call(py, Section::next_step)
     }
 

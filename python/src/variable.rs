@@ -1,13 +1,13 @@
-//! Any object as declared state. A `Holder` of `_objects.py` has it, and knows how to put a saved value back.
+//! Any object as declared state. A `Holder` of `_objects.py` has it, and watches the objects that it has left.
 
 use hashferry::{Declared, Error, Likeness, Part, Result, Save, Saved, World};
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyString};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::error::abandon;
-use crate::world::PyWorld;
+use crate::world::{PyWorld, Session};
 
 /// A pickle, as it is stored.
 struct Pickled(Vec<u8>);
@@ -31,22 +31,8 @@ pub fn digest_of_pickle(pickle: &[u8]) -> u64 {
     })
 }
 
-/// The pieces of a pickle that were pieces of the first object: the label and the number of each.
-type Labels = Vec<(String, i64)>;
-
-fn labels_region(name: &str) -> String {
-    format!("labels of {name}")
-}
-
-fn read(name: &str, saved: &mut Saved<'_>) -> Result<(Pickled, Labels)> {
-    let pickled = saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))?;
-    if saved.has(&labels_region(name))? {
-        return Ok((pickled, saved.value(&labels_region(name))?.unwrap_or_default()));
-    }
-    // An earlier format said only whether it still had the first object.
-    let region = format!("first digest of {name}");
-    let has_first = saved.has(&region)? && saved.value::<Vec<u8>>(&region)?.is_some_and(|digest| !digest.is_empty());
-    Ok((pickled, has_first.then(|| (String::new(), 0)).into_iter().collect()))
+fn read(name: &str, saved: &mut Saved<'_>) -> Result<Pickled> {
+    saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))
 }
 
 fn in_python<T>(work: impl FnOnce(Python<'_>) -> PyResult<T>) -> T {
@@ -58,39 +44,32 @@ struct Object {
 }
 
 impl Object {
-    fn image(&self) -> (Pickled, Labels) {
-        in_python(|py| {
-            let (pickle, labels): (Bound<'_, PyBytes>, _) = self.holder.bind(py).call_method0("save")?.extract()?;
-            Ok((Pickled(pickle.as_bytes().to_vec()), labels))
-        })
+    fn pickle(&self) -> Pickled {
+        Pickled(in_python(|py| self.holder.call_method0(py, "save")?.extract(py)))
     }
 
-    fn put_back(&self, (pickled, labels): (Pickled, Labels)) {
-        in_python(|py| self.holder.call_method1(py, "restore", (PyBytes::new(py, &pickled.0), labels)).map(drop));
+    fn put_back(&self, pickled: Pickled) {
+        in_python(|py| self.holder.call_method1(py, "restore", (PyBytes::new(py, &pickled.0),)).map(drop));
     }
 }
 
 impl Part for Object {
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
-        let (pickled, labels) = self.image();
-        save.value(name, &pickled).value(&labels_region(name), &labels);
+        save.value(name, &self.pickle());
     }
 
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
-        read(name, saved).map(|image| self.put_back(image))
+        read(name, saved).map(|pickled| self.put_back(pickled))
     }
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        let form = |(pickled, _): &(Pickled, Labels)| digest_of_pickle(&pickled.0).to_le_bytes().to_vec();
-        world.inherit_shared(name, &form(&self.image()), |old| read(name, old), form).map(|image| self.put_back(image))
+        let form = |pickled: &Pickled| digest_of_pickle(&pickled.0).to_le_bytes().to_vec();
+        let shared = world.inherit_shared(name, &form(&self.pickle()), |old| read(name, old), form);
+        shared.map(|pickled| self.put_back(pickled))
     }
 
-    fn settle(&mut self, is_arriving: bool) {
-        in_python(|py| self.holder.call_method1(py, "settle", (is_arriving,)).map(drop));
-    }
-
-    fn pass_section(&mut self, was_skipped: bool) {
-        in_python(|py| self.holder.call_method1(py, intern!(py, "pass_section"), (was_skipped,)).map(drop));
+    fn arrive(&mut self) {
+        in_python(|py| self.holder.call_method0(py, "arrive").map(drop));
     }
 
     fn copy(&self, most_bytes: usize) -> Option<Vec<u8>> {
@@ -104,7 +83,23 @@ impl Part for Object {
     }
 
     fn likeness(&self) -> Option<Likeness> {
-        Some(Likeness::Whole(digest_of_pickle(&self.image().0.0)))
+        Some(Likeness::Whole(digest_of_pickle(&self.pickle().0)))
+    }
+}
+
+impl Session {
+    fn holders<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let holders = match self.holders.take() {
+            Some(holders) => holders,
+            None => py.import("hashferry._objects")?.call_method0("Holders")?.unbind(),
+        };
+        Ok(self.holders.insert(holders).bind(py).clone())
+    }
+
+    /// Calls a method of `Holders`. If that finds a mistake, the world is of no further use.
+    pub fn tell_variables(&mut self, method: &Bound<'_, PyString>) -> PyResult<()> {
+        let (py, Some(holders)) = (method.py(), &self.holders) else { return Ok(()) };
+        holders.call_method0(py, method).map(drop).map_err(|error| self.failure.insert(error).clone_ref(py))
     }
 }
 
@@ -125,8 +120,7 @@ impl PyVariable {
     #[new]
     fn new(world: Bound<'_, PyWorld>, name: &str, initial: Bound<'_, PyAny>) -> PyResult<Self> {
         let (py, mut session) = (world.py(), world.get().session_to_declare(world.py())?);
-        let place = session.world()?.describe_place();
-        let holder = py.import("hashferry._objects")?.call_method1("Holder", (name, initial, place))?;
+        let holder = session.holders(py)?.call_method1("declare", (name, initial))?;
         let object = Object { holder: holder.unbind() };
         Ok(Self { part: session.call(py, |world| Declared::new(world, name, object))? })
     }

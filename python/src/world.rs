@@ -47,6 +47,8 @@ pub struct Session {
     /// Why a loop of steps has ended with one half done.
     pub broken_step: Option<&'static str>,
     pub sections_begun: u64,
+    /// The `Holders` of `_objects.py`, once a variable has been declared.
+    pub holders: Option<Py<PyAny>>,
     /// The process that joined. A forked child shares its links, and must leave them alone.
     owner: u32,
 }
@@ -107,6 +109,7 @@ impl PyWorld {
             open_sections: Vec::new(),
             broken_step: None,
             sections_begun: 0,
+            holders: None,
         };
         Self {
             rank,

@@ -20,14 +20,15 @@ def test_a_restart_at_every_safe_point_changes_nothing() -> None:
     assert tested.stdout == "the result is the same after 14 restarts\n", tested.stderr
 
 
-def test_names_for_a_variables_object_still_lead_to_it_after_a_restart() -> None:
+def test_changes_to_a_variables_object_between_steps_count_once() -> None:
     tested = command("test-resume", "-n", 2, "--", sys.executable, ALIASES)
     assert tested.stdout == "the result is the same after 5 restarts\n", tested.stderr
 
 
-def test_a_held_object_that_resuming_must_replace_is_named() -> None:
+def test_a_held_object_that_resuming_must_replace_is_named(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
     tested = command("test-resume", "-n", 2, "--", sys.executable, ALIASES, "held")
-    assert "'opaque' was changed between steps, and resuming must replace it" in tested.stderr
+    assert "an object that the variable 'opaque' no longer has" in tested.stderr
 
 
 def test_equal_sets_move_to_another_size(tmp_path: Path) -> None:

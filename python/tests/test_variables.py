@@ -1,8 +1,11 @@
-"""A variable's objects keep their names across resumes and resizes."""
+"""A program that has names for a variable's objects is right, or is refused."""
 
+import contextlib
 import os
 import pickle
 import random
+import runpy
+import subprocess
 import sys
 from pathlib import Path
 from typing import Any
@@ -12,45 +15,102 @@ import pytest
 
 import hashferry
 from hashferry._digest import digest
-from hashferry._objects import Holder
+from hashferry._objects import Holders
 from support import command, run_ranks
 
 NAMED = Path(__file__).parent / "solvers/named_pieces.py"
+NO_LONGER_HAS = "the program has changed an object that the variable '{}' no longer has"
 
 
-def check_resumes(*cases: str) -> None:
-    tested = command("test-resume", "-n", 1, "--", sys.executable, NAMED, *cases)
+def resume(every: int, *cases: str) -> subprocess.CompletedProcess[str]:
+    return command("test-resume", "-n", 1, "--every", every, "--", sys.executable, NAMED, *cases)
+
+
+def check_resumes(every: int, *cases: str) -> None:
+    tested = resume(every, *cases)
     assert tested.stdout.startswith("the result is the same"), tested.stderr
 
 
-def test_names_for_objects_and_their_pieces_outlast_restarts() -> None:
+def test_sound_uses_of_names_outlast_restarts() -> None:
     check_resumes(
+        1,
         "a_first_guess_is_read_before_any_step",
-        "first_objects_of_any_plain_class",
-        "pieces_of_a_first_object",
         "steps_change_what_is_shared",
         "variables_are_freed",
-        "a_name_is_read_after_its_last_step",
         "inputs_are_left_alone",
+        "names_from_value_last_while_nothing_changes_between_steps",
+        "a_first_guess_is_changed_once_its_variable_is_freed",
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: only a first object can be known again")
-@pytest.mark.parametrize("case", ["an_object_is_assigned", "an_object_is_put_into_another"])
-def test_a_name_for_a_later_object_outlasts_restarts(case: str) -> None:
-    check_resumes(case)
-
-
-def test_a_mapping_comes_back_with_its_factory_and_its_attributes() -> None:
-    check_resumes("mappings_have_more_than_items")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a first object shows the commit early")
 @pytest.mark.parametrize(
-    "case", ["settings_in_a_first_object_change_between_steps", "a_first_guess_is_read_after_a_look"]
+    ("every", "case"),
+    [
+        (1, "a_first_guess_is_read_after_a_look"),
+        (1, "stale_names_are_merely_kept"),
+        # The fourth safe point is a checkpoint within a step, and a whole step follows it.
+        (4, "stale_names_are_merely_kept"),
+        (4, "a_buffer_is_given_again_in_each_step"),
+    ],
 )
-def test_an_input_that_a_first_object_shares_reads_the_same_after_a_restart(case: str) -> None:
-    check_resumes(case)
+def test_an_object_that_a_variable_has_left_may_be_kept(every: int, case: str) -> None:
+    check_resumes(every, case)
+
+
+@pytest.mark.parametrize(
+    ("case", "name"),
+    [
+        ("first_objects_of_any_plain_class", "first ."),
+        ("pieces_of_a_first_object", "state"),
+        ("a_name_is_read_after_its_last_step", "freed"),
+        ("mappings_have_more_than_items", "mappings"),
+        ("settings_in_a_first_object_change_between_steps", "state"),
+        ("a_view_of_the_first_value_is_changed", "part"),
+    ],
+)
+def test_a_change_to_a_first_value_fails_in_the_first_run_even_with_no_commits(case, name, monkeypatch) -> None:
+    monkeypatch.setattr(sys, "argv", ["solver", case])
+    with pytest.raises(hashferry.UsageError, match=NO_LONGER_HAS.format(name)):
+        runpy.run_path(str(NAMED))
+
+
+@pytest.mark.parametrize(
+    ("case", "name"),
+    [
+        ("an_object_is_assigned", "history"),
+        ("an_object_is_put_into_another", "container"),
+        ("a_name_is_changed_between_steps", "point"),
+        ("a_stale_name_is_assigned_again", "state"),
+    ],
+)
+def test_a_change_through_a_name_that_a_resume_has_left_stale_is_refused(case, name, tmp_path, monkeypatch) -> None:
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    tested = resume(4 if case.endswith("again") else 1, case)
+    assert "failed once restarted" in tested.stderr
+    assert NO_LONGER_HAS.format(name) in tested.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a read through a stale name is unseen")
+@pytest.mark.parametrize("case", ["a_stale_name_is_read", "a_name_is_read_after_the_last_step_of_a_freed_variable"])
+def test_a_read_through_a_stale_name_is_right_or_refused(case, tmp_path, monkeypatch) -> None:
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    assert "the solver goes on from" not in resume(1, case).stderr
+
+
+def test_a_first_value_is_copied_only_if_the_program_keeps_any_of_it() -> None:
+    class OneWay(list[int]):
+        def __reduce__(self) -> tuple[Any, ...]:
+            return int, ("no number",)
+
+    with hashferry.join("copies") as world:
+        kept = np.ones(2)
+        variable = hashferry.Variable(world, "kept", {"x": kept})
+        variable.value["x"] += 1
+        assert (kept.tolist(), variable.value["x"].tolist()) == ([1, 1], [2, 2])
+        assert type(hashferry.Variable(world, "only one", [OneWay(), np.ones(4).reshape(2, 2)]).value[0]) is OneWay
+        unfit = OneWay()
+        with pytest.raises(hashferry.UsageError, match="'unfit' cannot be read back"):
+            _ = hashferry.Variable(world, "unfit", unfit).value
 
 
 def containers(root: list[Any]) -> list[list[Any]]:
@@ -62,28 +122,24 @@ def containers(root: list[Any]) -> list[list[Any]]:
     return found
 
 
-def test_drawn_graphs_come_back_with_their_sharing_and_their_names() -> None:
-    def change(dice: random.Random, root: list[Any], times: int) -> None:
+def test_a_resume_leaves_drawn_graphs_alone_and_sees_a_change_to_any_piece_that_is_held() -> None:
+    def draw(seed: int, times: int) -> list[Any]:
+        dice, root = random.Random(seed), []
         for _ in range(times):
             one, other = dice.choice(containers(root)), dice.choice(containers(root))
             one[dice.randrange(len(one) + 1) :] = dice.choice([[], [other], [[], dice.random()], [[], [], *one]])
-
-    def declare(seed: int) -> tuple[Holder, list[list[Any]]]:
-        change(random.Random(seed), root := [], 8)
-        return Holder("drawn", root, "top"), containers(root)
+        return root
 
     for seed in range(300):
-        (first, names), (resumed, new_names) = declare(seed), declare(seed)
-        change(random.Random(-seed), names[0], 4)
-        resumed.restore(*first.save())
-        if seed % 2:
-            change(random.Random(seed + 1), resumed.get(), 2)
-            resumed.restore(*first.save())
-        resumed.settle(is_arriving=True)
-        assert resumed.save() == first.save()
-        assert resumed.value is new_names[0]
-        for one, new in zip(containers(names[0]), containers(new_names[0]), strict=True):
-            assert [one is name for name in names] == [new is name for name in new_names]
+        holder, saved = Holders().declare("drawn", draw(seed, 8)), pickle.dumps(draw(seed, 12))
+        name = random.Random(seed).choice(containers(holder.value)) if seed % 3 else []
+        before = pickle.dumps(name)
+        holder.restore(saved)
+        holder.arrive()
+        assert (holder.save(), pickle.dumps(name), len(holder.watches)) == (saved, before, min(seed % 3, 1))
+        random.Random(seed).choice(containers(name)).append(0)
+        with pytest.raises(hashferry.UsageError) if seed % 3 else contextlib.nullcontext():
+            holder.save()
 
 
 class Node:
@@ -101,7 +157,7 @@ def test_a_digest_ignores_only_what_differs_between_processes() -> None:
         node.near = {ring[at - 1], ring[(at + 1) % 30]}
     assert digest(ring) != digest(ring[1:])
     with hashferry.join("ring") as world:
-        assert hashferry.Variable(world, "ring", ring).value is ring
+        assert len(hashferry.Variable(world, "ring", ring).value) == len(ring)
 
 
 BUILDS = """
@@ -111,16 +167,16 @@ with hashferry.join("builds") as world:
     given = types.SimpleNamespace(stride=2, order="stride", names=names, padding=np.zeros(int(os.environ["PADDING"])))
     settings = hashferry.Variable(world, "settings", given)
     given.stride *= 2
-    found = [world.build(lambda: given.stride)]
+    found = [world.build(lambda: settings.value.stride)]
     if not len(given.padding):
-        world.once(lambda: setattr(given, "stride", 10))
+        world.once(lambda: setattr(settings.value, "stride", 10))
         found.append(world.build(lambda: settings.value.stride))
         settings.value.stride += 1
     for stop in "12":
         world.checkpoint()
         assert os.environ["STOP"] != stop
     if world.rank == 0:
-        world.publish(str([*found, given.stride]))
+        world.publish(str([*found, settings.value.stride]))
 """
 
 
@@ -137,8 +193,8 @@ def test_builds_find_their_settings_after_a_resume_and_a_resize(padding, right, 
 EARLY_NAME = """
 import numpy as np, hashferry
 with hashferry.join("name") as world:
-    weights = np.ones(10_000)
-    variable = hashferry.Variable(world, "weights", weights)
+    variable = hashferry.Variable(world, "weights", np.ones(10_000))
+    weights = variable.value
     found = world.build(lambda: float(weights[0]))
     world.once(lambda: weights.fill(2))
     second = world.build(lambda: float(weights[0]))

@@ -1,4 +1,4 @@
-"""Keeps names for its variables' objects, and changes them between steps and within them."""
+"""Changes its variables' objects between steps and within them. With `held`, it keeps a name for one."""
 
 import array
 import collections
@@ -25,7 +25,6 @@ with hashferry.join("aliases") as world:
     given = np.ones(2)
     objects = [np.zeros(2), [], {}, np.random.default_rng(1), random.Random(1), Tally(), collections.deque(), set()]
     variables = [hashferry.Variable(world, f"variable {at}", one) for at, one in enumerate([*objects, given])]
-    point, history, seen, generator, dice, tally, recent, words, _ = (variable.value for variable in variables)
     replaced = hashferry.Variable(world, "replaced", [0])
     replaced.value = constant = [2]
     doubled = hashferry.Variable(world, "doubled", np.ones(1))
@@ -40,8 +39,10 @@ with hashferry.join("aliases") as world:
     opaque.value.append(2)
 
     def advance() -> None:
+        point, history, seen, generator, dice, tally, recent, words, tripled = (one.value for one in variables)
+        (opaque.value if held is None else held).append(3)
         point[:] = point / 2 + generator.random() + dice.random() + generator.spawn(1)[0].random()
-        given[:] *= 3
+        tripled *= 3
         tally.count += 1
         looped.value.itself.count += 1
         seen[len(seen)] = constant[0]
@@ -56,7 +57,8 @@ with hashferry.join("aliases") as world:
         replaced.value = [replaced.value[0] + 1]
     world.checkpoint()
     if world.rank == 0:
-        named = [point, history, seen, tally, recent, sorted(words), given, constant, looped.value.count]
+        point, history, seen, _, _, tally, recent, words, _ = (one.value for one in variables)
+        named = [point, history, seen, tally, recent, sorted(words), given, constant, looped.value.count, opaque.value]
         world.publish(
             f"{named} {[one.value for one in (*variables[:3], variables[-1], start, doubled, phase, replaced, nested)]}"
         )

@@ -213,6 +213,118 @@ def an_object_is_put_into_another():
     yield state.value, history
 
 
+def a_name_is_changed_between_steps():
+    point = Variable(world, "point", np.zeros(2))
+    named = point.value
+    named[:] = [8, 16]
+    yield
+    yield lambda: named.__imul__(0.5)
+    yield point.value
+
+
+def a_stale_name_is_assigned_again():
+    state = Variable(world, "state", {"x": np.ones(2)})
+    named = state.value["x"]
+    yield
+
+    def advance():
+        named[:] *= 2
+        state.value["x"] = named
+        world.checkpoint()
+
+    yield advance
+    yield state.value
+
+
+def a_view_of_the_first_value_is_changed():
+    whole = np.zeros(4)
+    part = Variable(world, "part", whole[:2])
+    yield
+    yield lambda: whole.__iadd__(1)
+    yield part.value
+
+
+def names_from_value_last_while_nothing_changes_between_steps():
+    given = np.zeros(2)
+    point, model = Variable(world, "set up", given), Variable(world, "model", Model())
+    given[0] = 8
+    dice, state = Variable(world, "dice", np.random.default_rng(1)), Variable(world, "defaults", {})
+    x, rule, generator, history = point.value, model.value.rule, dice.value, state.value.setdefault("history", [])
+    yield
+    yield lambda: (x.__iadd__(generator.random()), rule(), history.append(len(history)))
+    yield point.value, x, given, model.value.count, state.value
+
+
+def stale_names_are_merely_kept():
+    guess, rows = np.ones(2), Variable(world, "rows", [[0], [0]])
+    point, best = Variable(world, "assigned", None), Variable(world, "best", rows.value)
+    point.value = guess
+    for row in rows.value:
+        row.append(1)
+    yield
+
+    def advance():
+        x = point.value
+        x *= 2
+        rows.value[1].append(len(rows.value[1]))
+        world.checkpoint()
+
+    yield advance
+    yield point.value, rows.value, best.value
+
+
+def a_buffer_is_given_again_in_each_step():
+    buffer, last, count = np.zeros(2), Variable(world, "last", {}), Variable(world, "count", 0)
+    yield
+
+    def advance():
+        buffer.fill(count.value)
+        last.value["x"] = buffer
+        count.value += 1
+        world.checkpoint()
+
+    yield advance
+    yield last.value
+
+
+def a_first_guess_is_changed_once_its_variable_is_freed():
+    def solve(guess):
+        point = Variable(world, "solved", guess)
+        for _ in world.steps(2):
+            point.value *= 2
+        return point.value
+
+    guess = np.ones(2)
+    for _ in range(2):
+        guess[:] = solve(guess)
+    yield
+    yield lambda: None
+    yield guess
+
+
+def a_stale_name_is_read():
+    point = Variable(world, "point", np.zeros(2))
+    named = point.value
+    named[:] = [8, 16]
+    yield
+    yield lambda: point.value.__imul__(0.5)
+    yield named
+
+
+def a_name_is_read_after_the_last_step_of_a_freed_variable():
+    def train():
+        variable = Variable(world, "freed", np.ones(2))
+        weights = variable.value
+        for _ in world.steps(2):
+            weights *= 2
+        return weights.sum()
+
+    norm = train()
+    yield
+    yield lambda: None
+    yield norm
+
+
 with hashferry.join("named pieces") as world:
     cases = [globals()[name]() for name in sys.argv[1:]]
     for case in cases:

@@ -77,7 +77,6 @@ impl World {
                 rerun.doubtful.push((one, is_read_unseen));
             }
         }
-        self.state.parts.settle(false);
         for (one, _) in &rerun.doubtful {
             one.uses.take_borrowed();
         }

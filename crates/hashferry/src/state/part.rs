@@ -25,13 +25,9 @@ pub trait Part: Send + Sync + 'static {
         Err(cannot_move(&format!("{name:?}"), "it belongs to one rank"))
     }
 
-    /// For a part that puts off what it has read back: the solver is about to use it, within a step or on arriving.
+    /// A resumed solver has come to the place of its commit.
     #[doc(hidden)]
-    fn settle(&mut self, _is_arriving: bool) {}
-
-    /// For the same kind of part: a section has ended at the level of its declaration.
-    #[doc(hidden)]
-    fn pass_section(&mut self, _was_skipped: bool) {}
+    fn arrive(&mut self) {}
 
     /// All that a variable holds, unless that is over `most_bytes`.
     #[doc(hidden)]
@@ -246,17 +242,6 @@ impl Parts {
         self.entries.iter().filter_map(live).collect()
     }
 
-    pub fn settle(&self, is_arriving: bool) {
-        // The solver cannot hold a borrow of a part that puts anything off.
-        self.live().for_each(|(_, part)| part.try_write().into_iter().for_each(|mut part| part.settle(is_arriving)));
-    }
-
-    pub fn pass_section(&self, depth: usize, was_skipped: bool) {
-        for part in self.entries.iter().filter(|entry| entry.depth == depth).filter_map(|entry| entry.part.upgrade()) {
-            part.try_write().into_iter().for_each(|mut part| part.pass_section(was_skipped));
-        }
-    }
-
     /// Copies the variables that were declared at `depth`, where a section has ended, in case they are freed
     /// before the next.
     pub fn copy_variables(&mut self, depth: usize) {
@@ -397,7 +382,8 @@ impl World {
             self.has_changed(&one)?.then(|| self.read_again(&one)).transpose()?;
         }
         self.state.expected_freed.clear();
-        self.state.parts.settle(true);
+        // A part that does anything on arriving is one of which the solver cannot hold a borrow.
+        self.state.parts.live().for_each(|(_, part)| part.try_write().into_iter().for_each(|mut part| part.arrive()));
         self.state.parts.copy_variables(self.state.place.depth());
         Ok(())
     }

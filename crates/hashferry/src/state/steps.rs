@@ -108,12 +108,6 @@ impl World {
         self.state.digest_of_result = Some(digest);
     }
 
-    /// For a binding: the place in words, which is the same in every run.
-    #[doc(hidden)]
-    pub fn describe_place(&self) -> String {
-        self.state.place.to_string()
-    }
-
     /// On first use, finds the place that the solver must catch up with.
     pub(super) fn use_state(&mut self) -> Result<()> {
         self.links.check_nothing_has_failed()?;
@@ -238,11 +232,7 @@ impl World {
             self.pass_with_state(Occasion::Ordinary)?;
         }
         self.mark_between_steps();
-        let step = self.state.place.begin_step();
-        if step.is_some() && self.state.is_catching_up() {
-            self.state.parts.settle(false);
-        }
-        Ok(step)
+        Ok(self.state.place.begin_step())
     }
 
     fn end_section(&mut self, result: Vec<u8>) -> Result<Vec<u8>> {
@@ -262,9 +252,7 @@ impl World {
         }
         if was_catching_up {
             self.state.parts.rewind_freed()?;
-        }
-        self.state.parts.pass_section(self.state.place.depth(), was_catching_up);
-        if !was_catching_up {
+        } else {
             self.state.parts.copy_variables(self.state.place.depth());
         }
         if was_catching_up && !self.state.is_catching_up() {
