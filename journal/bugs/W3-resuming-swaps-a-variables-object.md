@@ -11,34 +11,40 @@ the variable's, with status 0. The object that is given to `Variable` as its fir
 Reading a variable back made a new object.
 
 ## The fix
-A resumed run makes a variable's first object again. So that object and its pieces get labels, made of the place of the declaration, a digest of the whole
-and the path within it. A commit says which labelled objects it still has. If the program holds any, a resumed run fills just those, and those that `.value`
-has shown it while catching up, and links all else to them. Otherwise it takes the unpickled object, as earlier releases did. A first object with another
-digest, such as a random guess, is filled only if steps had changed it, and its pieces never.
+A resume still rebinds, as 94b79f1 did, and never writes into an object of the program's. Two rules cover the names that this leaves stale.
 
-Filling waits for the first `.value`, or the first skipped section that changed the object. Until then a first guess can be read under its own name.
+- **A variable copies a first value that the program keeps, in every run.** A kept first guess then reads the same with and without a resume. The copy is made at the
+  first `.value` or section, so `x[0] = 1` just after the declaration still counts.
+- **What the program holds of an object that a variable has left is watched.** Its checksum is compared before each commit, when the variable is freed, and at the end,
+  and a change is an error that names the variable. For a first value that happens in the first run too. Counts of references tell what is held. They decide only what
+  is copied and watched, so one that is too high refuses nothing.
 
-Only types for which filling equals unpickling are filled. An object of another type stays if it is equal to the saved one. If such an object
-was changed between steps and is still held, arrival is an error that names the variable.
+Two changes are sound, and pass: one to a first value that is another variable's object, and one to a buffer that is given to the variable again.
+The commit has only the pickle, as in earlier releases, so their folders get the same checks.
 
-## What is left
-A name still goes stale, with no error, for an object that is assigned to a variable, put into another object, or changed and of a type that cannot
-be filled. So does any name in the first resume of an earlier release's folder, which has no labels.
+## What is left, and why
+A *read* through a name that a resume has left stale gives old values. Take `x = point.value; x[:] = guess`, and then steps that change `point.value` in place. One program
+prints `x` at the end, and another never uses it again. Both make the same calls and hold the same objects, and Python reports no reads. A refusal stops the second, which follows
+the manual. A new object is wrong for the first. The old object, filled, is wrong for a third whose steps assign to `point.value` and which prints `x` as its guess; telling that one
+apart took the labels below, which failed. The same holds for a name that outlives the steps of a freed variable. `test_a_read_through_a_stale_name_is_right_or_refused` is expected to fail.
 
-Labels for objects that are assigned between steps were built, and taken out. In `current.value = bins[stage.value]`, a resumed run
-[sees the commit's `stage`](W3-a-look-between-steps-sees-the-commit.md), so it labelled another bin, and filling overwrote that: 102 for 111. Equal bins have
-equal digests, so nothing tells. A refusal by the count of an object's holders was built too, and stopped sound programs: a name that is never used again
-counts the same as one that is.
+A change through such a name fails only after a resume. The first run cannot tell `history = state.value.setdefault("history", [])`, which changes nothing in a commit and so
+keeps its name, from a change that does.
 
 ## What it cost
-A region of labels for each variable, and a digest at its declaration. `value += 1` takes 0.55 µs for 0.16, in a lightly optimised build. About 1,000 pieces are followed, among
-the first 100 elements of each container. Filling an object that the program holds takes about two more copies of it for a moment.
+A program that changes `.value` in place and reads the result under its own first name now sees the first value, with no error. 94b79f1 did that only after a resume. Its manual
+and examples keep no such name. A program that changes its first value as an input of its own, such as a dict of settings, is refused, where 94b79f1 was right if the variable's
+share was never read; nothing shows which name is read. It must give the variable a deep copy.
+
+A first value is pickled once more. One that is kept takes its memory twice, as it did after any resume, and is pickled twice at each commit.
 
 ## The tests
-`python/tests/test_variables.py`, with 300 drawn graphs and two expected failures for what is left.
-Also `test_names_for_a_variables_object_still_lead_to_it_after_a_restart` and `test_a_held_object_that_resuming_must_replace_is_named`.
+`python/tests/test_variables.py` runs each case of `named_pieces.py`: it is right, refused in the first run, or refused after a resume. It also draws 300 graphs.
 
 ## What failed
+Five versions filled the old objects in place. The last is in 825172f, as `_objects.py` and `_pieces.py`. A refusal by the count of an object's holders was built too, and stopped sound
+programs: a name that is never used again counts the same as one that is.
+
 The first fix filled any object that was put in at the same place, of any type, and refused held pieces. A model that tested it found four
 new bugs. It overwrote an object that two variables shared, lost a generator's spawned streams, wiped an `Enum` member, and refused a
 piece that was only read.
@@ -51,20 +57,8 @@ The third labelled pieces by their paths alone, and filled classes with their ow
 random, stripped what `__getstate__` leaves out, refused an `Enum`, and left a name unfilled until arrival. Each has a case in `named_pieces.py`.
 
 The fourth filled a `defaultdict` and an `OrderedDict` with their items alone. A model that tested it found that a resume lost a changed `default_factory`
-and the attributes of an `OrderedDict`, both of which 94b79f1 kept. Filling now restores them, which is all else that these types pickle, at the cost of a copy
-of the attributes. `test_a_mapping_comes_back_with_its_factory_and_its_attributes` fails without that. An array's `writeable` flag is still not restored.
+and the attributes of an `OrderedDict`, both of which 94b79f1 kept.
 
-## A regression of ours that stays open
-The same model found that filling shows the commit too early to a program that still uses the first object as its input. 94b79f1 never touched that object,
-and gives the right answer in these three cases. We give a wrong one, with status 0.
-
-| between steps, the program | straight | resumed |
-| --- | --- | --- |
-| halves a rate in a dict that the first object holds, before each of three loops | 4, 2, 1 | 4, 0, 0 |
-| reads its first guess after a `once` and a look at `.value` | 8.0 | 1.0 |
-| reads its first guess after 20 `once` calls, of which only 16 are watched | 8.0 | 1.0 |
-
-Two changes were built and run. Watching every section mends only the third case, and takes a digest of a held, unchanged object at every section without end.
-Not filling at a skipped section mends the first and the third, but `test_names_for_objects_and_their_pieces_outlast_restarts` then gets a wrong answer.
-Neither mends the second, since `.value` must show the commit, and is the first object. We kept neither. A variable that is given a `copy.deepcopy` of the
-input shares nothing with it. `test_an_input_that_a_first_object_shares_reads_the_same_after_a_restart` is an expected failure for the first two cases.
+The fifth mended that, and showed the commit too early to a program that still used the first object as its input: a first guess read 1.0 for 8.0, and halved rates 4, 0, 0 for 4, 2, 1.
+94b79f1 was right in both. Filling later gave other wrong answers, since `.value` must show the commit and was the first object. Labels for assigned objects overwrote the wrong one
+in `current.value = bins[stage.value]`. Each version had to guess which of a resumed run's objects stood for which of the first run's, so filling was taken out.
