@@ -206,3 +206,24 @@ def test_a_later_phase_may_load_other_files_of_the_same_names(tmp_path, monkeypa
     assert launch(processes=1).stdout == "2001\n"
     Path("fine/model.py").write_text("AMOUNT = 5")
     assert "fine/model.py has changed" in launch(processes=1).stderr
+
+
+ONE_RANK_IMPORTS = """
+import hashferry
+
+with hashferry.join("one rank") as world:
+    world.once(lambda: __import__("late").FACTOR if world.rank == 0 else 0)
+    world.checkpoint()
+"""
+
+
+def test_a_module_of_one_machine_is_checked_though_its_folder_is_lost(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(ONE_RANK_IMPORTS)
+    Path("late.py").write_text("FACTOR = 3")
+    launch("--machines", 2).check_returncode()
+    shutil.rmtree("state/machine-0")
+    Path("late.py").write_text("FACTOR = 4")
+    assert "late.py has changed" in launch("--machines", 2).stderr
+    Path("late.py").write_text("FACTOR = 3")
+    launch("--machines", 2).check_returncode()

@@ -19,6 +19,7 @@ use crate::net::{Copier, Endpoint, Routes};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
 use crate::ranks::{Crew, DiskWaits, News, RankListener, Tally, Teardown, Terms};
 use crate::site::Site;
+use crate::sources::SharedGuard;
 use crate::store::{Epoch, Inventory, Store};
 use crate::trace::Trace;
 use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
@@ -100,7 +101,7 @@ impl Attempt {
         Ok(Self { epoch, layout, crew, tally, disk_waits, copier, inventory, store: None, routes })
     }
 
-    pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, view: &mut CrewView) {
+    pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, guard: SharedGuard, view: &mut CrewView) {
         let (site, crew) = (&fixtures.site, &self.crew);
         match order {
             CrewOrder::Welcome { has_committed } => {
@@ -112,6 +113,7 @@ impl Attempt {
                 view.is_crowded = room(&welcome) < room(&site.welcome(&home, home.ranks_of(site.machine).len(), false));
                 crew.welcome(Terms {
                     welcome,
+                    guard,
                     store: self.store.clone().expect("the store opens before the welcome"),
                     shipper: self
                         .layout

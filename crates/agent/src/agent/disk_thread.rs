@@ -18,7 +18,7 @@ use crate::lock::{self, Lock};
 use crate::mailbox::Mailbox;
 use crate::renumber::NewerFolders;
 use crate::site::Site;
-use crate::sources::{Guard, GuardSettings, Watch};
+use crate::sources::{Guard, GuardSettings, SharedGuard, Watch};
 use crate::store::{Disk, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, sweep};
 use crate::{DiskWatch, Error, Event, renumber};
 
@@ -28,6 +28,7 @@ pub struct DiskThread {
     presence: Receiver<()>,
     pub stall_detector: StallDetector,
     pub watch: Arc<Watch>,
+    pub guard: SharedGuard,
     pub shard_news: Arc<ShardNews>,
     pub folder: Folder,
     /// What the folder's files took at the last survey.
@@ -77,12 +78,13 @@ impl DiskThread {
         };
         let guard = Guard::open(settings, folder.clone(), &standing)?;
         let (watch, stall_detector) = (guard.watch.clone(), StallDetector::new(folder.calls.clone()));
+        let guard = SharedGuard::new(guard);
         let mut worker = Worker {
             life,
             epoch: Epoch::default(),
             folder: folder.clone(),
             runner,
-            guard,
+            guard: guard.clone(),
             shards: Shards::open(site, folder.clone())?,
             shard_news: Arc::default(),
             inbox: fixtures.inbox.clone(),
@@ -113,7 +115,7 @@ impl DiskThread {
             worker.folder.calls.close_files();
             drop(worker);
         })?;
-        Ok((Self { jobs, presence, stall_detector, watch, shard_news, folder, folder_bytes }, standing))
+        Ok((Self { jobs, presence, stall_detector, watch, guard, shard_news, folder, folder_bytes }, standing))
     }
 
     /// After a failure, which has been reported, jobs are dropped.
@@ -137,7 +139,7 @@ struct Worker {
     epoch: Epoch,
     folder: Folder,
     runner: JobRunner,
-    guard: Guard,
+    guard: SharedGuard,
     shards: Shards,
     shard_news: Arc<ShardNews>,
     inbox: Mailbox<Input>,
@@ -159,11 +161,11 @@ impl Worker {
             match queue.recv_timeout(FLUSH_INTERVAL) {
                 Ok((epoch, job)) => self.execute(epoch, job)?,
                 Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return self.folder.counted(|| self.guard.look_closely()),
+                Err(RecvTimeoutError::Disconnected) => return self.folder.counted(|| self.guard.lock().look_closely()),
             }
-            let refusal = self.folder.counted(|| self.guard.look())?;
+            let refusal = self.folder.counted(|| self.guard.lock().look())?;
             self.pass_on(refusal);
-            self.guard.notices.drain(..).for_each(&self.tell);
+            self.guard.lock().notices.drain(..).for_each(&self.tell);
             self.runner.look_after()?;
             self.folder.calls.close_files();
             self.look_at_space();
@@ -172,7 +174,8 @@ impl Worker {
 
     fn execute(&mut self, epoch: Epoch, job: Job) -> io::Result<()> {
         self.epoch = epoch;
-        let refusal = self.folder.counted(|| self.guard.before(&job, &self.runner.standing()))?;
+        let (standing, annexes) = (self.runner.standing(), self.runner.annexes());
+        let refusal = self.folder.counted(|| self.guard.lock().before(&job, &standing, &annexes))?;
         let refusal = refusal.or_else(|| self.newer_folders.as_ref()?.refuse(&job));
         if self.pass_on(refusal) {
             return Ok(());
@@ -211,7 +214,8 @@ impl Worker {
 
     /// Tells the loop what the guard has found, ahead of any vote that rests on it. Returns whether that is a refusal.
     fn pass_on(&mut self, refusal: Option<Error>) -> bool {
-        self.guard.news().into_iter().for_each(|digests| self.inbox.send(Input::Sources(self.epoch, digests.into())));
+        let news = self.guard.lock().news();
+        news.into_iter().for_each(|digests| self.inbox.send(Input::Sources(self.epoch, digests.into())));
         refusal.map(|error| self.inbox.send(Input::Refused(error))).is_some()
     }
 

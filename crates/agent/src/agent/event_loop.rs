@@ -18,6 +18,7 @@ use crate::mailbox::EventQueue;
 use crate::net::{Arrival, Endpoint, Mesh, Purpose};
 use crate::protocol::{Action, Config, CrewOrder, CrewView, Ending, Ident, JOINING_ADVICE, Layout, Node, Setback};
 use crate::ranks::{News, Teardown};
+use crate::sources::Roster;
 use crate::store::{Done, Epoch, Job, is_disk_error};
 use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
 
@@ -207,7 +208,8 @@ impl<'a> Agent<'a> {
             Action::Send(machine, gossip) => self.mesh.iter_mut().for_each(|mesh| mesh.send(machine, gossip.clone())),
             Action::Disk(epoch, job) => {
                 if let (Job::Promise { .. }, Some(attempt)) = (&job, &self.attempt) {
-                    self.disk_thread.watch.note_ranks(attempt.crew.pids());
+                    let roster = Roster { epoch, processes: self.config.processes, ranks: attempt.crew.ranks().into() };
+                    self.disk_thread.watch.note_ranks(attempt.crew.pids(), roster);
                 }
                 if self.node.directive().has_shards && self.node.directive().epoch == Some(epoch) {
                     self.disk_thread.shard_news.note_shards();
@@ -231,8 +233,9 @@ impl<'a> Agent<'a> {
             }
             Action::Crew(CrewOrder::Dismiss(reason)) => self.dismiss(reason),
             Action::Crew(order) => {
+                let guard = self.disk_thread.guard.clone();
                 if let Some((attempt, view, fixtures)) = self.current() {
-                    attempt.obey(order, fixtures, view);
+                    attempt.obey(order, fixtures, guard, view);
                 }
             }
             Action::Tell(mut event) => {

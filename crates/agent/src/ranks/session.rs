@@ -15,7 +15,8 @@ use super::rank_listener;
 use super::shared::{News, Shared};
 use crate::bounds::{BLOCK_BYTES, MAX_HELLO_BYTES, MAX_PENDING_CUTS, PENDING_DISK_PARTS};
 use crate::frames::Frames;
-use crate::store::{CutWriter, Extent, Parcel, Store, misuse};
+use crate::sources::SharedGuard;
+use crate::store::{CutWriter, Extent, Parcel, Store, misuse, replace_annex};
 use crate::{Error, ErrorKind};
 
 /// Between cuts, no more than this is read at once, or a socket full of tiny ones would overrun their bound.
@@ -26,6 +27,8 @@ pub struct Terms {
     /// But for what differs between ranks.
     pub welcome: Welcome,
     pub store: Arc<Store>,
+    /// Says which files each cut comes from.
+    pub guard: SharedGuard,
     /// Takes each cut to its second copy.
     pub shipper: Option<Sender<Parcel>>,
 }
@@ -62,6 +65,8 @@ pub struct Session {
     /// The safe points of its cuts that are not yet committed, and whether it awaits each, and their bytes.
     uncommitted: VecDeque<(u64, bool, u64)>,
     uncommitted_bytes: u64,
+    /// What the guard knew when a cut last carried that.
+    annex_version: Option<u64>,
     wants_request: bool,
     /// The start of its next result or answer.
     parts: Vec<u8>,
@@ -82,6 +87,7 @@ impl Session {
             cut: None,
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
+            annex_version: None,
             wants_request: false,
             parts: Vec::new(),
             outgoing: VecDeque::new(),
@@ -229,14 +235,18 @@ impl Session {
         let news = match (message, &self.terms) {
             (ToAgent::Failed(failure), _) => News::Failed(failure),
             (ToAgent::Hello { .. }, _) | (_, None) => return Err(misuse(format!("rank {rank} spoke out of turn"))),
-            (ToAgent::Cut(cut), Some(terms)) => {
+            (ToAgent::Cut(mut cut), Some(terms)) => {
                 let Cut { safe_point, awaited, .. } = cut;
                 let bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
                 self.uncommitted.push_back((safe_point, awaited, bytes));
                 self.uncommitted_bytes = self.uncommitted_bytes.saturating_add(bytes);
                 self.shared.last_cut.fetch_max(safe_point, Relaxed);
                 self.shared.cut_bytes.fetch_add(bytes, Relaxed);
-                self.cut = Some((CutWriter::new(terms.store.clone(), rank, cut), Instant::now()));
+                let annex = terms.guard.lock().annex(rank, &mut self.annex_version);
+                annex.iter().for_each(|bytes| replace_annex(&mut cut, bytes));
+                let mut writer = CutWriter::new(terms.store.clone(), rank, cut);
+                writer.write(&annex.unwrap_or_default())?;
+                self.cut = Some((writer, Instant::now()));
                 return Ok(());
             }
             (ToAgent::Read { inherited_rank, stream, range }, Some(terms)) => {

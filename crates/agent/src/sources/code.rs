@@ -4,7 +4,7 @@
 //! the rank keeps open, as a name, a path and a stamp for each, all ended by zero bytes. A library that it opens
 //! is listed with no name.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashSet, btree_map};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::Read;
@@ -217,6 +217,27 @@ impl Code {
             let Some(content) = content else { continue };
             let maker = maker.max(if content.stamp.is_after(since) { Maker::Job } else { Maker::User });
             self.loaded.insert(name, CodeFile { path: path.into(), content, maker });
+        }
+    }
+
+    /// What the commits come from, but for the files that each host makes for itself.
+    pub fn users(&self) -> CodeFiles {
+        let mut files = self.recorded.clone();
+        files.extend(self.others.clone().into_iter().chain(self.loaded.clone()));
+        files.retain(|_, file| file.maker == Maker::User);
+        files
+    }
+
+    /// Records the files that only another machine's rank has loaded so far.
+    pub fn inherit(&mut self, files: CodeFiles) {
+        for (name, file) in files {
+            let btree_map::Entry::Vacant(entry) = self.recorded.entry(name.clone()) else { continue };
+            if !self.loaded.contains_key(&name) {
+                let content = file.content.refreshed(file.path.as_ref());
+                self.others.extend(content.map(|content| (name.clone(), CodeFile { content, ..file.clone() })));
+            }
+            let own = self.loaded.get(&name).or(self.others.get(&name));
+            entry.insert(own.filter(|own| !own.content.differs_across_hosts(&file.content)).cloned().unwrap_or(file));
         }
     }
 

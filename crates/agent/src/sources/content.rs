@@ -89,6 +89,12 @@ impl Content {
         self.digest.and_then(|digest| digest.first_chunk().copied()).map_or(self.stamp.bytes, u64::from_le_bytes)
     }
 
+    /// Whether it differs from what another host has seen. Times say nothing of two copies that are too large to hash.
+    pub fn differs_across_hosts(&self, other: &Self) -> bool {
+        let is_comparable = (self.is_hashed() && other.is_hashed()) || self.stamp.inode.1 == other.stamp.inode.1;
+        self.stamp.bytes != other.stamp.bytes || (is_comparable && self.change_from(other).is_some())
+    }
+
     /// How this differs from an earlier content, as the end of a sentence.
     pub fn change_from(&self, old: &Self) -> Option<String> {
         let (old_bytes, bytes) = (old.stamp.bytes, self.stamp.bytes);

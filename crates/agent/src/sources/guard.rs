@@ -5,48 +5,23 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Instant, SystemTime};
 
 use super::agreement::{Digest, Digests, RecordState, Role};
 use super::candidates::Candidates;
-use super::code::{Code, Loader, Maker};
+use super::carried::{Carried, Roster};
+use super::code::{Code, CodeFiles, Loader, Maker};
 use super::content::{Content, Stamp};
 use super::moved::MovedInputs;
+use super::named::Named;
 use super::record::{self, Input, Record};
-use super::usage::{Tracker, Usage};
+use super::usage::Usage;
+use super::watch::Touches;
 use super::{Source, Sources, Watch, accepting_flag, names};
 use crate::bounds::{MAX_HASHED_BYTES, MAX_NAMED_CHANGES, SOURCE_POLL};
-use crate::store::{Folder, Job, Lineage, Standing};
+use crate::store::{Annex, Folder, Job, Lineage, Standing};
 use crate::{Error, ErrorKind};
-
-/// A file of this launch.
-struct Named {
-    tracker: Tracker,
-    /// As of the last check. `None` if it had gone.
-    current: Option<Content>,
-    /// What the commits come from. `None` for a file that the job has made.
-    recorded: Option<Content>,
-    /// Only the ranks' own arguments name it. They may name another next time, so it is not missed.
-    is_of_ranks: bool,
-    /// The job may have read it before it was watched.
-    is_past_unknown: bool,
-}
-
-impl Named {
-    fn new(source: Source, input: Option<Input>, is_past_unknown: bool, watch: &Watch) -> Self {
-        let is_past_unknown = is_past_unknown && !source.was_unread;
-        let unrecorded_usage = if is_past_unknown { Usage::Opened } else { Usage::Untouched };
-        let usage = if source.is_output {
-            Usage::Written
-        } else {
-            input.as_ref().map_or(unrecorded_usage, |input| input.usage)
-        };
-        let (current, tracker) = (Some(source.content), Tracker::start(source, usage, watch));
-        let is_past_unknown = is_past_unknown || tracker.watched_as.is_none();
-        Self { tracker, current, recorded: input.map(|input| input.content), is_of_ranks: false, is_past_unknown }
-    }
-}
 
 /// What a guard must know of its launch.
 pub struct GuardSettings<'a> {
@@ -82,8 +57,15 @@ pub struct Guard {
     allowance_bytes: u64,
     record: RecordState,
     may_differ: bool,
-    /// Other machines have yet to hear of something.
-    has_news: bool,
+    /// That of the attempt under way, and of the last that was let in.
+    roster: Roster,
+    admitted: Roster,
+    /// Counts what it has learnt, and how much of that other machines have heard of.
+    version: u64,
+    told_version: u64,
+    /// What has been noted at a cut, and is left for the disk's thread to check and to write.
+    has_new_code: bool,
+    is_record_behind: bool,
     /// The attempt under way carries on from a commit.
     is_resuming: bool,
     /// The attempt under way has been let in.
@@ -93,6 +75,20 @@ pub struct Guard {
     is_hashing: bool,
     has_accepted_change: bool,
     next_poll: Instant,
+}
+
+/// A guard for the disk's thread, and for those that take the ranks' cuts.
+#[derive(Clone)]
+pub struct SharedGuard(Arc<Mutex<Guard>>);
+
+impl SharedGuard {
+    pub fn new(guard: Guard) -> Self {
+        Self(Arc::new(Mutex::new(guard)))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Guard> {
+        self.0.lock().expect("nobody panics with it locked")
+    }
 }
 
 fn has_commit(standing: &Standing) -> bool {
@@ -117,8 +113,10 @@ impl Guard {
             None => RecordState::None,
         };
         // Ranks that another launcher started may have read their input by now, and so may those of 0.1.0.
-        let is_past_unknown = settings.is_adopted || (record.is_none() && has_commit(standing));
-        let (Record { inputs, rank_inputs, code, may_differ }, watch) = (record.unwrap_or_default(), Watch::new());
+        let is_past_unknown =
+            settings.is_adopted || (record.is_none() && has_commit(standing) && folder.has_index()?);
+        let (Record { inputs, rank_inputs, code, may_differ, roster }, watch) =
+            (record.unwrap_or_default(), Watch::new());
         // Only hosts that are compared need to know.
         let is_wanted = settings.has_other_hosts && !settings.is_adopted;
         let candidates = Candidates::watch(if is_wanted { sources } else { &[] }, &watch);
@@ -151,7 +149,12 @@ impl Guard {
             started: SystemTime::now(),
             first_started: None,
             record: state,
-            has_news: false,
+            roster: Roster::default(),
+            admitted: roster,
+            version: 0,
+            told_version: 0,
+            has_new_code: false,
+            is_record_behind: false,
             is_resuming: false,
             is_admitted: false,
             has_written: false,
@@ -170,8 +173,9 @@ impl Guard {
     /// Call before each job of the disk. If it returns a refusal, the job must not be done.
     ///
     /// A promise comes once the ranks have loaded their program, and before the attempt's first write. A survey shows
-    /// that there is a commit, also to a machine that was away for it. No rank can commit until the store is open.
-    pub fn before(&mut self, job: &Job, standing: &Standing) -> io::Result<Option<Error>> {
+    /// that there is a commit, also to a machine that was away for it. A seal comes once the cuts of all its
+    /// ranks are here, with their `annexes`, and no rank can commit until then.
+    pub fn before(&mut self, job: &Job, standing: &Standing, annexes: &[Annex]) -> io::Result<Option<Error>> {
         match job {
             _ if self.files.is_empty() => {}
             Job::Promise { .. } | Job::Survey { .. } => {
@@ -187,15 +191,23 @@ impl Guard {
                 {
                     *current = current.unwrap_or(tracker.source.content).refreshed(tracker.source.path.as_ref());
                 }
-                self.has_news = true;
+                self.version += 1;
                 return Ok(self.refusal());
             }
             // A folder of 0.1.0 must not pass for one that has lost its record, wherever this launch ends.
-            Job::Adopt(..) if self.record == RecordState::None => self.admit()?,
+            Job::Adopt(..) if self.record == RecordState::None && self.folder.has_index()? => self.admit(false)?,
             Job::Open { .. } => {
                 self.note(false)?;
                 self.is_hashing = false;
-                self.admit()?;
+            }
+            Job::Seal { .. } => {
+                let is_own_change = self.changes().is_some();
+                self.inherit(annexes)?;
+                if let Some(refusal) = self.refusal() {
+                    return Ok(Some(refusal));
+                }
+                self.admitted = self.roster.clone();
+                self.admit(is_own_change)?;
             }
             Job::Record(_) | Job::RecordProvisional(_) => {
                 self.note(true)?;
@@ -208,14 +220,15 @@ impl Guard {
 
     /// Learns what the ranks that have just joined really run, and which files their own arguments name.
     fn ask_ranks(&mut self) -> io::Result<()> {
-        let (spawned, pids) = self.watch.ranks();
+        let (spawned, pids, roster) = self.watch.ranks();
         let started = pids.first().filter(|_| self.is_adopted).and_then(|pid| names::start_of(*pid));
         (self.started, self.loader) = (started.unwrap_or(spawned), pids.first().map(|pid| Loader::of(*pid)));
         let first_started = *self.first_started.get_or_insert(self.started);
         let known: Vec<_> = self.files.iter().filter_map(|file| Stamp::of(file.tracker.source.path.as_ref())).collect();
         let is_new = |path: &Path| Stamp::of(path).is_some_and(|new| known.iter().all(|old| old.inode != new.inode));
         let mut moved_inputs = MovedInputs::default();
-        for path in names::paths_of_ranks(&pids).into_iter().filter(|path| is_new(path.as_ref())) {
+        let mut ranks_by_path = names::paths_of_ranks(roster.ranks.iter().copied().zip(pids));
+        for path in ranks_by_path.keys().filter(|path| is_new(path.as_ref())).cloned() {
             let is_past_unknown = !self.candidates.is_unopened(path.as_ref());
             let is_output = Stamp::of(path.as_ref()).is_some_and(|stamp| stamp.is_after(first_started));
             let source = (!is_output).then(|| Source::read(Some(path.clone()), path, &mut self.allowance_bytes));
@@ -223,6 +236,10 @@ impl Guard {
             let input = if self.is_resuming { moved_inputs.find(&self.folder, &source)? } else { None };
             self.files.push(Named { is_of_ranks: true, ..Named::new(source, input, is_past_unknown, &self.watch) });
         }
+        for file in self.files.iter_mut().filter(|file| file.is_of_ranks) {
+            file.ranks = ranks_by_path.remove(&file.tracker.source.path).unwrap_or_default();
+        }
+        self.roster = roster;
         self.code.look_again();
         if let Some(loader) = &mut self.loader {
             let mut files = loader.new_code(true, &self.code.recorded);
@@ -234,22 +251,75 @@ impl Guard {
         Ok(())
     }
 
-    /// Checks and records the code that has been loaded since the last look. Libraries take longer to find, so that is
-    /// done before a commit if the size of the code has changed, and once in a while.
-    fn follow_modules(&mut self, is_committing: bool) -> io::Result<Option<Error>> {
-        let Some(loader) = self.loader.as_mut().filter(|_| self.is_admitted) else { return Ok(None) };
+    /// Takes in what the ranks that come from another machine have used there.
+    fn inherit(&mut self, annexes: &[Annex]) -> io::Result<()> {
+        for annex in annexes.iter().filter(|annex| self.roster.includes(annex) && !self.admitted.has_seen(annex)) {
+            let Carried { inputs, code } = Carried::decode(&annex.read()?).unwrap_or_default();
+            // After a resize, an heir has arguments of its own.
+            for input in inputs.iter().filter(|input| !input.is_of_ranks || annex.rank < self.roster.processes) {
+                let name = Some(input.name.clone());
+                let known = self.files.iter().position(|file| file.tracker.source.name == name);
+                // If it was edited during this launch, it has been taken for an output.
+                if known.is_none() && input.usage == Usage::Read {
+                    let source = Source::read(name.clone(), input.name.clone(), &mut self.allowance_bytes);
+                    let named = source.map(|source| Named::new(source, None, true, &self.watch));
+                    self.files.extend(named.map(|file| Named { is_of_ranks: true, ranks: vec![annex.rank], ..file }));
+                }
+                if let Some(file) = self.files.iter_mut().find(|file| file.tracker.source.name == name) {
+                    file.inherit(input, &self.watch);
+                }
+            }
+            self.code.inherit(code);
+        }
+        Ok(())
+    }
+
+    /// What a rank's cut must carry, unless nothing has been learnt since `version`. It writes nothing.
+    pub fn annex(&mut self, rank: u32, version: &mut Option<u64>) -> Option<Vec<u8>> {
+        if self.files.is_empty() {
+            return None;
+        }
+        let (touches, is_first) = (self.watch.touches(), self.roster.ranks.first() == Some(&rank));
+        self.folder.clone().counted(|| {
+            if !touches.is_empty() {
+                self.track(&touches, false, false);
+            }
+            if is_first {
+                self.find_new_code(true);
+            }
+        });
+        (version.replace(self.version) != Some(self.version)).then(|| {
+            let inputs = self.files.iter().filter_map(|file| file.carried_by(rank)).collect();
+            let code = if is_first { self.code.users() } else { CodeFiles::new() };
+            Carried { inputs, code }.encode()
+        })
+    }
+
+    /// Notes the code that has been loaded since the last look. Libraries take longer to find, so that is done before a
+    /// commit if the size of the code has changed, and once in a while.
+    fn find_new_code(&mut self, is_committing: bool) {
+        let Some(loader) = self.loader.as_mut().filter(|_| self.is_admitted) else { return };
         let reads_maps = (is_committing && loader.has_code_size_changed()) || Instant::now() >= self.next_library_look;
         if reads_maps {
             self.next_library_look = Instant::now() + SOURCE_POLL;
         }
         let mut files = loader.new_code(reads_maps, &self.code.recorded);
         self.code.tell_namesakes_apart(&mut files, true);
-        if !self.code.note_rewrites() && files.is_empty() {
+        if self.code.note_rewrites() || !files.is_empty() {
+            self.code.add(files, self.started, &mut self.allowance_bytes);
+            (self.version, self.has_new_code) = (self.version + 1, true);
+        }
+    }
+
+    /// Checks and records that code.
+    fn follow_modules(&mut self, is_committing: bool) -> io::Result<Option<Error>> {
+        self.find_new_code(is_committing);
+        if !std::mem::take(&mut self.has_new_code) || !self.is_admitted {
             return Ok(None);
         }
-        self.code.add(files, self.started, &mut self.allowance_bytes);
-        self.has_news = true;
         let refusal = self.refusal();
+        // No later commit of the attempt may pass either.
+        self.has_new_code = refusal.is_some();
         if refusal.is_none() && self.code.record(false) {
             self.write()?;
         }
@@ -258,7 +328,7 @@ impl Guard {
 
     /// What the other machines must agree with, if that has changed since the last call.
     pub fn news(&mut self) -> Option<Digests> {
-        if !std::mem::take(&mut self.has_news) {
+        if std::mem::replace(&mut self.told_version, self.version) == self.version {
             return None;
         }
         let digest = |title: String, role, name: &OsStr, now: Content, before: Option<Content>| {
@@ -273,8 +343,7 @@ impl Guard {
             |file: &&Named| file.tracker.usage != Usage::Written && (file.recorded.is_some() || self.takes_all());
         let named = self.files.iter().filter(is_named).filter_map(|file| {
             let name = file.tracker.source.name.as_deref().unwrap_or("the program".as_ref());
-            let may_be_read = file.tracker.is_read() || (file.is_past_unknown && file.tracker.usage == Usage::Opened);
-            let role = match may_be_read {
+            let role = match file.may_be_read() {
                 _ if file.tracker.source.is_code() => Role::Code,
                 true if self.can_watch_anew(file) => Role::Unwatched,
                 true => Role::Input,
@@ -320,9 +389,13 @@ impl Guard {
         if is_polling {
             self.next_poll = now + SOURCE_POLL;
         }
-        self.candidates.note(&touches);
+        self.track(&touches, is_polling, is_committing);
+        if self.is_record_behind && self.has_written { self.write() } else { Ok(()) }
+    }
+
+    fn track(&mut self, touches: &HashMap<i32, Touches>, is_polling: bool, is_committing: bool) {
+        self.candidates.note(touches);
         self.watch_anew();
-        let mut is_news = false;
         for Named { tracker, recorded, is_of_ranks, .. } in &mut self.files {
             let (touched, usage) = (tracker.watched_as.and_then(|number| touches.get(&number)), tracker.usage);
             let was_read = tracker.is_read();
@@ -332,10 +405,9 @@ impl Guard {
                 (touched.opened, touched.read) = (false, false);
             }
             tracker.note(touched, is_polling, is_committing, &self.watch);
-            is_news |= tracker.usage != usage && recorded.is_some();
-            self.has_news |= tracker.is_read() != was_read || tracker.usage != usage;
+            self.is_record_behind |= tracker.usage != usage && recorded.is_some();
+            self.version += u64::from(tracker.is_read() != was_read || tracker.usage != usage);
         }
-        if is_news && self.has_written { self.write() } else { Ok(()) }
     }
 
     /// Whether a new job's file was found only in its first attempt, so that a second would show if it is read.
@@ -392,26 +464,27 @@ impl Guard {
         !(self.record == RecordState::Whole && self.is_resuming && self.missing.is_empty())
     }
 
-    /// Makes the files of this attempt those of the folder.
-    fn admit(&mut self) -> io::Result<()> {
-        self.has_accepted_change |= self.changes().is_some();
+    /// Makes the files of this attempt those of the folder. `is_own_change` if they differ from this machine's earlier ones.
+    fn admit(&mut self, is_own_change: bool) -> io::Result<()> {
+        self.has_accepted_change |= is_own_change;
         self.notices.extend(self.changes().map(|changes| format!("{changes}; carrying on anyway")));
         // An option that was given for a change says nothing of whether the hosts are meant to differ.
         let may_differ = !self.has_accepted_change && (self.accepts_changes || (self.may_differ && self.is_resuming));
         let takes_all = self.takes_all();
-        let mut is_news = self.code.record(!self.is_resuming) || !self.has_written;
+        self.code.record(!self.is_resuming);
         // An accepted wrapper may pass on other files.
         let is_taken =
             |file: &&mut Named| takes_all || file.recorded.is_some() || (file.is_of_ranks && self.accepts_changes);
         for file in self.files.iter_mut().filter(is_taken) {
-            is_news |= std::mem::replace(&mut file.recorded, file.current) != file.current;
+            file.recorded = file.current;
         }
         (self.missing, self.record, self.may_differ) = (Vec::new(), RecordState::Whole, may_differ);
-        (self.is_admitted, self.has_written, self.has_news) = (true, true, true);
-        if is_news { self.write() } else { Ok(()) }
+        (self.is_admitted, self.has_written, self.version) = (true, true, self.version + 1);
+        self.write()
     }
 
-    fn write(&self) -> io::Result<()> {
+    fn write(&mut self) -> io::Result<()> {
+        self.is_record_behind = false;
         let inputs = |are_of_ranks| {
             let files = self.files.iter().filter(|file| file.is_of_ranks == are_of_ranks);
             let input = |Named { tracker, recorded, .. }: &Named| {
@@ -420,7 +493,8 @@ impl Guard {
             // Another machine's record may still have a rank's output as an input.
             files.filter_map(input).filter(|input| are_of_ranks || input.usage != Usage::Written).collect()
         };
-        let (code, may_differ) = (self.code.recorded.clone(), self.may_differ);
-        record::write(&self.folder, &Record { inputs: inputs(false), rank_inputs: inputs(true), code, may_differ })
+        let (code, may_differ, roster) = (self.code.recorded.clone(), self.may_differ, self.admitted.clone());
+        let record = Record { inputs: inputs(false), rank_inputs: inputs(true), code, may_differ, roster };
+        record::write(&self.folder, &record)
     }
 }

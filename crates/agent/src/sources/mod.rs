@@ -3,15 +3,17 @@
 //!
 //! A launch looks at those of its command, and each attempt at those of its ranks. Each machine's `guard` holds them
 //! against the `record` in its folder, and leaves out the files whose `usage` shows that the job writes them itself.
-//! The leader checks the machines' `agreement`.
+//! The leader checks the machines' `agreement`. What a rank has used is also `carried` in its cuts, for its next machine.
 
 mod agreement;
 mod candidates;
+mod carried;
 mod code;
 mod content;
 mod guard;
 mod libraries;
 mod moved;
+mod named;
 mod names;
 mod record;
 mod usage;
@@ -22,8 +24,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 pub use agreement::{Digests, disagreement};
+pub use carried::Roster;
 use content::Content;
-pub use guard::{Guard, GuardSettings};
+pub use guard::{Guard, GuardSettings, SharedGuard};
 use serde::{Deserialize, Serialize};
 pub use watch::Watch;
 

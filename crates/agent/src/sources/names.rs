@@ -1,6 +1,6 @@
 //! Which files a command may name. No reading of its words is preferred: any that leads to a file counts.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -101,16 +101,21 @@ pub fn is_script(name: &OsStr) -> bool {
 }
 
 /// The files that ranks name in the arguments which they really got, after any shell and wrapper, or have as their input.
-pub fn paths_of_ranks(pids: &[u32]) -> BTreeSet<OsString> {
+/// It takes each rank with its process, and gives each file with its ranks.
+pub fn paths_of_ranks(ranks: impl Iterator<Item = (u32, u32)>) -> BTreeMap<OsString, Vec<u32>> {
     let (own_folder, link) =
         (std::env::current_dir().ok(), |pid, name| fs::read_link(format!("/proc/{pid}/{name}")).ok());
-    let commands: HashSet<_> =
-        pids.iter().map(|pid| (link(pid, "cwd"), link(pid, "fd/0"), arguments_of(*pid))).collect();
-    let mut paths = BTreeSet::new();
-    for (folder, input, arguments) in commands {
+    let mut commands = HashMap::<_, Vec<_>>::new();
+    for (rank, pid) in ranks {
+        commands.entry((link(pid, "cwd"), link(pid, "fd/0"), arguments_of(pid))).or_default().push(rank);
+    }
+    let mut paths = BTreeMap::<_, Vec<_>>::new();
+    for ((folder, input, arguments), ranks) in commands {
         let folder = folder.filter(|folder| Some(folder) != own_folder.as_ref()).unwrap_or_default();
-        paths.extend(paths_in(&arguments, &folder).iter().map(|path| folder.join(path).into()));
-        paths.extend(input.filter(|path| path.is_absolute() && !is_made_by_kernel(path)).map(OsString::from));
+        let named = paths_in(&arguments, &folder).into_iter().map(|path| folder.join(path));
+        for path in named.chain(input.filter(|path| path.is_absolute() && !is_made_by_kernel(path))) {
+            paths.entry(path.into()).or_default().extend(&ranks);
+        }
     }
     paths
 }

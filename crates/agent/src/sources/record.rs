@@ -5,6 +5,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
+use super::carried::Roster;
 use super::code::CodeFiles;
 use super::content::Content;
 use super::usage::Usage;
@@ -32,6 +33,8 @@ pub struct Record {
     pub code: CodeFiles,
     /// A launch was told to accept changes, so the files may be meant to differ between hosts.
     pub may_differ: bool,
+    /// The ranks that it speaks for.
+    pub roster: Roster,
 }
 
 /// `None` in a new folder, in one of 0.1.0, and if the record is damaged.
@@ -90,7 +93,7 @@ mod tests {
         let mut first_version = Vec::new();
         Chain::default().push(&mut first_version, &(1u32, &inputs));
         assert_eq!(decode(&first_version.repeat(2)).unwrap().inputs, inputs);
-        let inputs = Record { rank_inputs: inputs.clone(), inputs, code, may_differ: true };
+        let inputs = Record { rank_inputs: inputs.clone(), inputs, code, may_differ: true, roster: Roster::default() };
         let whole = encode(&inputs);
         for bit in 0..8 * whole.len() {
             let mut bytes = whole.clone();

@@ -14,6 +14,8 @@ use std::time::SystemTime;
 use hashferry_control::env;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
+use super::Roster;
+
 /// What has been done to a file since the last look. The kernel does not say by whom.
 #[derive(Clone, Copy, Default)]
 pub struct Touches {
@@ -29,23 +31,25 @@ pub struct Watch {
     queue: OnceLock<Option<OwnedFd>>,
     has_begun: AtomicBool,
     /// When this attempt's ranks were started, and their processes once they have joined.
-    ranks: Mutex<(SystemTime, Vec<u32>)>,
+    ranks: Mutex<(SystemTime, Vec<u32>, Roster)>,
 }
 
 impl Watch {
     pub fn new() -> Self {
-        Self { queue: OnceLock::new(), has_begun: false.into(), ranks: Mutex::new((SystemTime::now(), Vec::new())) }
+        let ranks = Mutex::new((SystemTime::now(), Vec::new(), Roster::default()));
+        Self { queue: OnceLock::new(), has_begun: false.into(), ranks }
     }
 
-    pub fn note_ranks(&self, pids: Vec<u32>) {
-        self.ranks.lock().unwrap_or_else(PoisonError::into_inner).1 = pids;
+    pub fn note_ranks(&self, pids: Vec<u32>, roster: Roster) {
+        let mut ranks = self.ranks.lock().unwrap_or_else(PoisonError::into_inner);
+        (ranks.1, ranks.2) = (pids, roster);
     }
 
     pub fn spawned(&self) -> SystemTime {
         self.ranks.lock().unwrap_or_else(PoisonError::into_inner).0
     }
 
-    pub fn ranks(&self) -> (SystemTime, Vec<u32>) {
+    pub fn ranks(&self) -> (SystemTime, Vec<u32>, Roster) {
         self.ranks.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
@@ -65,7 +69,7 @@ impl Watch {
 
     /// Call before ranks start. Whoever read the files until then, such as another launcher, was not the job.
     pub fn begin(&self) {
-        *self.ranks.lock().unwrap_or_else(PoisonError::into_inner) = (SystemTime::now(), Vec::new());
+        *self.ranks.lock().unwrap_or_else(PoisonError::into_inner) = (SystemTime::now(), Vec::new(), Roster::default());
         if !self.has_begun.load(SeqCst) {
             self.drain();
             self.has_begun.store(true, SeqCst);

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 
+use super::annex::Annex;
 use super::disk::{Folder, LEDGER};
 use super::garbage;
 use super::index::IndexWriter;
@@ -247,6 +248,12 @@ impl JobRunner {
                 Done::Settled(commit.safe_point)
             }
         })
+    }
+
+    /// Those of the commit that the attempt goes on from, while its store is open and not yet sealed.
+    pub fn annexes(&self) -> Vec<Annex> {
+        let Some((store, None)) = &self.store else { return Vec::new() };
+        store.annexes()
     }
 
     /// Work for when no job waits: flushes the cuts that are still arriving, and tidies up.

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use hashferry_control::{Cut, Edit, Resume};
 use serde::{Deserialize, Serialize};
 
+use super::annex::ANNEX;
 use super::disk::Folder;
 use super::index::{Entry, IndexWriter, places};
 use super::parcel::Parcel;
@@ -296,7 +297,8 @@ impl Store {
         let commit = if inherited { self.inherited_processes().and(self.started_from) } else { self.resumed_from() }?;
         let (state, is_provisional) = (self.state(), self.provisional.is_some());
         let streams = if is_provisional { &state.parts.get(&rank)?.base } else { state.origin.get(&rank)? };
-        let streams = streams.iter().map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
+        let streams = streams.iter().filter(|(name, _)| *name != ANNEX);
+        let streams = streams.map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
         Some(Resume { safe_point: commit.safe_point, round: commit.round, streams, is_provisional })
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Each machine lays out and tidies its own files. What machines share is the content of each rank's streams.
 
+mod annex;
 mod disk;
 mod error;
 mod format;
@@ -28,6 +29,7 @@ mod tidy;
 mod transfer;
 mod write_count;
 
+pub use annex::{Annex, replace_annex};
 #[cfg(test)]
 pub use disk::FileTimes;
 pub use disk::{Disk, DiskFile, Folder, LEDGER};

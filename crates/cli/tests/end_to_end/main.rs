@@ -17,6 +17,7 @@ mod late_commits;
 mod launch_mistakes;
 mod launchers;
 mod memory;
+mod moved_inputs;
 mod operator_files;
 mod output;
 mod own_propagator;

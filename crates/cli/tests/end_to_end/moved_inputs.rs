@@ -1,0 +1,101 @@
+//! What a rank has read is checked wherever it goes, though its old host's folder is lost or out of sight.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::own_solvers::example;
+use crate::support::{Port, Running, Scratch};
+
+const RESUMED: &str = "resumed from round";
+const EVERYONE: &[u8] = &[0, 1, 2];
+const PARTS: &str = "exec SOLVER part-$HASHFERRY_RANK";
+
+/// Three hosts, each with its own folder and its own copies of the inputs.
+struct Cluster {
+    scratch: Scratch,
+    port: Port,
+}
+
+impl Cluster {
+    fn new(wrapper: &str, solver: &str) -> Self {
+        let scratch = Scratch::new();
+        scratch.write("solver.sh", wrapper.replace("SOLVER", &example(solver)));
+        EVERYONE.iter().for_each(|host| fs::create_dir(scratch.path(&format!("host-{host}"))).unwrap());
+        let cluster = Self { scratch, port: Port::claim() };
+        ["rate", "part-0", "part-1", "part-2"].iter().for_each(|name| cluster.write(name, "1\n"));
+        cluster
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        EVERYONE.iter().for_each(|host| self.scratch.write(&format!("host-{host}/{name}"), text));
+    }
+
+    fn start(&self, hosts: &[u8], options: &str) -> Vec<Running> {
+        let start = |host| {
+            let place = format!("--hosts 127.0.4.[1-3] --port {} --machine {host} --dir state", self.port);
+            let command = format!("run -n 3 --commit-every 5 --timeout 3s {place} {options} -- sh ../solver.sh rate");
+            let shell = format!("export HASHFERRY_SECRET='a secret of the tests'; cd host-{host}");
+            Running::start(&mut self.scratch.command_after(&shell, &command))
+        };
+        hosts.iter().map(start).collect()
+    }
+
+    fn expect(&self, hosts: &[u8], options: &str, status: i32, text: &str) {
+        self.start(hosts, options).into_iter().for_each(|host| drop(host.finish().expect(status, &[text])));
+    }
+
+    fn lose_folder(&self, host: u8) {
+        fs::remove_dir_all(self.scratch.path(&format!("host-{host}/state"))).unwrap();
+    }
+}
+
+#[test]
+fn a_spare_refuses_the_edited_input_of_its_rank() {
+    let cluster = Cluster::new(&format!("read part < part-$HASHFERRY_RANK; {PARTS}"), "collatz");
+    cluster.expect(EVERYONE, "", 0, "started");
+    cluster.write("part-2", "2\n");
+    cluster.lose_folder(2);
+    (0..2).for_each(|_| cluster.expect(EVERYONE, "", 2, "on 127.0.4.3, part-2 has changed"));
+    cluster.write("part-2", "1\n");
+    cluster.expect(EVERYONE, "", 0, RESUMED);
+
+    // The job is over, so its cuts keep the old digest.
+    cluster.write("part-2", "2\n");
+    cluster.lose_folder(2);
+    ["--accept-changes", ""].iter().for_each(|options| cluster.expect(EVERYONE, options, 0, RESUMED));
+}
+
+#[test]
+fn a_host_that_takes_over_a_rank_refuses_its_edited_input() {
+    let cluster = Cluster::new(&format!("read part < part-$HASHFERRY_RANK; {PARTS}"), "collatz");
+    cluster.expect(EVERYONE, "", 0, "started");
+    cluster.write("part-2", "2\n");
+    cluster.expect(&[0, 1], "--take-over", 2, "part-2 has changed");
+    cluster.write("part-2", "1\n");
+    cluster.expect(&[0, 1], "--take-over", 0, RESUMED);
+}
+
+#[test]
+fn an_edit_while_the_job_runs_is_refused_though_the_only_host_that_read_the_file_is_lost() {
+    let cluster = Cluster::new("if [ $HASHFERRY_RANK = 2 ]; then read rate < rate; fi; exec SOLVER", "plodding");
+    let mut hosts = cluster.start(EVERYONE, "");
+    hosts[0].wait_for_log("committed round");
+    cluster.write("rate", "22\n");
+    hosts.pop().unwrap().kill_all();
+    hosts.into_iter().for_each(|host| drop(host.finish().expect(2, &["rate has changed, from 2 to 3 bytes"])));
+}
+
+#[test]
+fn outputs_stop_no_take_over() {
+    let writes = "read count < part-$HASHFERRY_RANK; echo $((count + 1)) > part-$HASHFERRY_RANK; echo $$ >> rate";
+    let cluster = Cluster::new(&format!("{writes}; {PARTS}"), "plodding");
+    let mut hosts = cluster.start(EVERYONE, "");
+    hosts[0].wait_for_log("committed round");
+    hosts.pop().unwrap().kill_all();
+    hosts[0].wait_for("a commit", |run| run.stderr().split_once("take over")?.1.contains("committed").then_some(()));
+    hosts[0].launcher().signal(Signal::TERM);
+    hosts.into_iter().for_each(|host| drop(host.finish().expect(75, &[])));
+    cluster.lose_folder(2);
+    cluster.start(EVERYONE, "")[0].wait_for_log("committed round");
+}
