@@ -1,7 +1,5 @@
 # The record of an input stayed with its host
 
-Two cases are fixed, and two are open.
-
 **Found by** a model that wrote none of the code, testing the checks of a changed input through changes of hosts.
 
 **How it showed.** A job resumed on an edited input, and gave a mixed result with status 0:
@@ -20,5 +18,23 @@ unless one of them knows it for an output.
 
 **Tests.** `the_files_of_a_rank_follow_it_to_another_machine` fails without either part, and `a_change_is_refused_though_the_only_host_that_read_the_file_has_lost_its_folder` covers the second case.
 
-**Still open.** On local disks no other folder is in sight, so the first case remains after a take-over or with a spare. So does the second, if the file is edited while the job runs: the other hosts then take it for an output.
-Both want the digests of what a rank has read to be stored with its cuts, which follow it anywhere. That was not built. `tests/known_bugs/operating/a_spare_takes_a_ranks_edited_input.py` shows the first.
+## On local disks
+
+No other folder is in sight there, so the first case remained after a take-over or with a spare. So did the second, if the file was edited while the job ran: the other hosts then took it for an output.
+A module that only one machine's rank imported had the same gap.
+
+**Fix.** The agent adds a stream of its own to each rank's cuts, the *annex*. It holds the digests of that rank's files, of the command's files that its machine has read, and for a machine's first rank of the code.
+So it is as durable as the commit, and goes wherever the rank goes. A machine takes in the annexes of ranks that are new to it once it has fetched them, and only then writes its record.
+
+Three things decided the design:
+
+- The annex is made as the cut arrives, after a look at the kernel's queue of reads. The guard's own look, ten times a second, would miss a read just before the last commit.
+- A machine's own record is newer than the annexes that it wrote or took in, so `sources` names the ranks that it speaks for. Otherwise a change that is accepted after the last cut would be refused again.
+- An old output that was only opened is not carried as an input, since the heir's copy may well differ.
+
+Sending every host's list to all, through the leader, was weighed and dropped: with a file for each rank it grows with P on every machine.
+
+**Cost.** The formats of a cut and of `sources` grow. An annex is written in a rank's first cut of an attempt, and again when the machine has learnt something. Each cut takes a lock and one read of that queue, and each attempt writes `sources`.
+If a change was accepted and the rank moves to a host that has not read the file before the next commit, the option is needed once more. A commit of an earlier release has no annex.
+
+**Tests.** `crates/cli/tests/end_to_end/moved_inputs.rs`, whose first three fail without the fix, and `test_a_module_of_one_machine_is_checked_though_its_folder_is_lost`.
