@@ -35,6 +35,23 @@ comes back under the rules of 94b79f1, as it did in that release.
 are dropped and made again, and the log says so. A solver's own program that has been given some already commits without them and ends with an error, and its
 next launch is right. The test is `evaluations_of_a_build_that_comes_out_otherwise_are_made_again`, in `faults/resumed_builds.rs`.
 
-**Still open:** a folder of 752b25e that has ties, and that propagates afresh or serves. Its build or its stored answers have that engine's ties, and new
-propagations have today's. So a `fresh_value` can differ from the `value` at the build's own point, by what the ties add. Only the old engine's order of products
-could give the same pairs, and to drop the old ones would change answers that were given. `tests/known_bugs/engine/an_old_builds_ties_differ_from_its_check.py` shows it.
+## A check beside an old build
+
+**How it showed.** A checked job's folder of 752b25e kept its build, with that engine's ties, and new propagations had today's. So `value` and `fresh_value` were 1.4e-3 apart at the
+build's own point. It was the same after a launch of 94b79f1 in between, and the other way round after a resize, where the propagation was the stored one.
+
+**Fix.** Commits note that a build is an earlier release's. Before the first new propagation, such a build is made again and held against its stored counts. A checked job does that before
+it recalls anything. If the counts agree, every stored result stays. If not, its evaluations and all stored propagations are made again, with a warning. The rules stay the folder's, under which one engine's
+build and propagation round alike. A job that is finished, or has no check, keeps its build and its bits. 0.1.0 had no propagations afresh.
+
+**Cost.** One build, once, for an unfinished or served job with `check` and a cut-off. Folders of 94b79f1 pay it too, since they do not say which engine made their build. Where ties differ,
+a served line gets another value than it got from 752b25e. Only that engine's order of products could keep both the value and a true check of it.
+
+**Tests.** `a_served_check_has_the_ties_of_its_build` and `a_stored_check_has_the_ties_of_its_build`, in `stored_folders.rs`, on `tests/folders/752b25e-ties`.
+
+**Wrong guesses.** The first try took any stored summary for a build's. 752b25e also stored one for a propagation, so a job with no gradient made a whole build:
+see `a_served_folder_with_no_gradient_keeps_its_ties_and_makes_no_build`. That try also dropped such a job's stored terms, for fear of two answers at one point. There were never two, since
+the first answer at the job's own point is kept.
+
+**What is left.** Only a folder's latest build is made again. A Rust program that retraces earlier builds gets their evaluations as 752b25e gave them, and a `propagate` at those points by today's engine.
+Both are truncations that the folder's rules allow.

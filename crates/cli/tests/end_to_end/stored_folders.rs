@@ -329,6 +329,44 @@ fn a_build_that_is_made_again_has_the_rules_of_the_stored_evaluations() {
     }
 }
 
+/// The ready line of a stored folder with ties, and its answers at its own point before and after another.
+fn serve_ties(job: &str) -> ([Value; 3], String) {
+    let scratch = unedited_copy_of("752b25e-ties");
+    let own = &scratch.read_json(&format!("{job}.json"))["parameters"];
+    scratch.write("points", format!("{own}\n[0.5, 0.6]\n{own}\n"));
+    let ended = scratch.run(&format!("solve {job}.json -n 2 --dir {job}-served --points points")).expect(0, &[]);
+    let replies: Vec<Value> = ended.stdout.lines().map(|line| line.parse().unwrap()).collect();
+    ([0, 1, 3].map(|line| replies[line].clone()), ended.stderr)
+}
+
+#[test]
+fn a_served_check_has_the_ties_of_its_build() {
+    let ([ready, first, again], log) = serve_ties("checked");
+    assert!(is_near(&first["value"], &first["fresh_value"]) && first == again, "{first} and {again}");
+    assert!(log.contains(&format!("the build has {} pairs, and that of the folder's", ready["pairs"])), "{log}");
+}
+
+#[test]
+fn a_served_folder_with_no_gradient_keeps_its_ties_and_makes_no_build() {
+    let ([_, first, again], log) = serve_ties("afresh");
+    let stored = unedited_copy_of("752b25e-ties").read_json("served-folders.json");
+    assert!(is_near(&first, &stored["afresh-served"]["replies"][0]) && first == again, "{first} and {again}");
+    assert!(!log.contains("the build has"), "{log}");
+}
+
+/// The folder has the build, and the propagation at the build's point.
+#[test]
+fn a_stored_check_has_the_ties_of_its_build() {
+    for options in ["-n 2", "-n 3 --resize"] {
+        let scratch = unedited_copy_of("752b25e-ties");
+        let [result, again] =
+            [(); 2].map(|()| scratch.json(&format!("solve checked.json {options} --dir checked-propagating")));
+        let first = &result["evaluations"][0];
+        assert!(is_near(&first["value"], &first["fresh_value"]), "{first}");
+        assert_eq!(again["evaluations"], result["evaluations"]);
+    }
+}
+
 #[test]
 fn the_size_of_a_build_under_earlier_rules_is_no_count_for_new_jobs() {
     let scratch = copy_of("752b25e");

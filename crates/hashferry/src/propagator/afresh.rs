@@ -95,11 +95,13 @@ impl Afresh {
         Ok(Self { run, has_own_terms: false, rules, results, notes, has_new_result: false })
     }
 
-    /// A propagation that checks an earlier release's build goes by its rules too. All ranks must call it.
-    pub fn restore_rules(&mut self, world: &mut World, has_build: bool) -> Result<()> {
+    /// A propagation that checks an earlier release's build goes by its rules too. Returns whether the commit names any.
+    /// All ranks must call it.
+    pub fn restore_rules(&mut self, world: &mut World, has_build: bool) -> Result<bool> {
         let is_unused = !has_build && self.run.is_none() && self.results.is_empty() && self.notes.is_empty();
-        self.rules = common_value(world, RULES)?.unwrap_or(if is_unused { Rules::Current } else { Rules::Of94b79f1 });
-        Ok(())
+        let named = common_value(world, RULES)?;
+        self.rules = named.unwrap_or(if is_unused { Rules::Current } else { Rules::Of94b79f1 });
+        Ok(named.is_some())
     }
 
     /// Whether the last commit is. No earlier release named any rules.
@@ -137,6 +139,11 @@ impl Afresh {
         }
     }
 
+    /// Returns whether the program has been given any.
+    pub fn drop_results(&mut self) -> Result<bool> {
+        self.results.clear()
+    }
+
     /// For a call whose result is recalled. The call itself dropped the terms that earlier ones had left, so the next
     /// propagation must not go on from them either.
     pub fn drop_own_terms(&mut self, world: &mut World) {
@@ -171,6 +178,7 @@ impl<A: Algebra> Propagator<A> {
     pub fn pass_circuit<'a>(&mut self, world: &mut World, point: impl Into<Point<'a>>, stops: &[usize]) -> Result<()> {
         let (point, gates) = (&point.into(), self.circuit.gate_count());
         require!(stops.is_sorted() && stops.last() <= Some(&gates), "stops must rise, up to the {gates} gates");
+        self.renew_earlier_build(world)?;
         self.ready_to_pass(world, point)?;
         let passed = world.all_or_fail("a propagation", |world| {
             self.take_up(world, point, stops).and_then(|()| self.pass_gates(world, None, point, stops))

@@ -32,6 +32,7 @@ mod retracing;
 mod size;
 mod state;
 mod summaries;
+mod ties;
 mod window;
 mod words;
 
@@ -83,6 +84,8 @@ pub struct Propagator<A> {
     state: State,
     pace: Pace,
     retracing: Retracing,
+    /// The program has been given stored results that were then dropped.
+    has_stale_results: bool,
     has_told_of_blind_spots: bool,
     /// The safe point at which this attempt finished a build, or 0.
     built_at: u64,
@@ -122,6 +125,7 @@ impl<A: Algebra> Propagator<A> {
             state,
             pace: Pace::default(),
             retracing: Retracing::default(),
+            has_stale_results: false,
             has_told_of_blind_spots: false,
             built_at: 0,
             build_image_bytes: 0,
@@ -292,13 +296,17 @@ impl<A: Algebra> Propagator<A> {
 
     fn forget_build(&mut self, world: &mut World) -> Result<()> {
         let Progress { build, summary, .. } = self.state.progress;
-        if !matches!(self.state.phase, Phase::Unbuilt) {
+        self.drop_phase(world);
+        self.state.progress = Progress { build: self.digest(), ..Progress::default() };
+        self.state.has_earlier_build = false;
+        summary.map_or(Ok(()), |summary| world.all_or_fail("a build", |_| self.state.summaries.push(build, summary)))
+    }
+
+    fn drop_phase(&mut self, world: &mut World) {
+        if !matches!(std::mem::replace(&mut self.state.phase, Phase::Unbuilt), Phase::Unbuilt) {
             world.drop_layers_from(Layer(self.state.progress.first_layer));
             world.discard_journal();
         }
-        (self.state.phase, self.state.progress) =
-            (Phase::Unbuilt, Progress { build: self.digest(), ..Progress::default() });
-        summary.map_or(Ok(()), |summary| world.all_or_fail("a build", |_| self.state.summaries.push(build, summary)))
     }
 
     /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
@@ -334,6 +342,7 @@ impl<A: Algebra> Propagator<A> {
             Phase::Building(build) => {
                 let (prune, [terms, pairs]) = Prune::start(world, *build, circuit.words(), algebra)?;
                 progress.summary = Some(Summary { terms, pairs, seconds: 0.0 });
+                self.state.has_earlier_build = false;
                 Phase::Pruning(Box::new(prune))
             }
             Phase::Pruning(mut prune) if !prune.is_done() => {

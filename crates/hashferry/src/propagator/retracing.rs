@@ -1,7 +1,6 @@
 //! A resumed program asks again for the builds that later ones have replaced. It gets what they gave, and they are not made.
 
 use super::{Algebra, Phase, Propagator, Size, Summary};
-use crate::error::require;
 use crate::{Result, World};
 
 #[derive(Default)]
@@ -10,8 +9,6 @@ pub struct Retracing {
     /// Digests of builds: the last that was passed over, and the last whose size was stored.
     skipped: Option<u64>,
     measured: Option<u64>,
-    /// The program has been given evaluations that were then dropped.
-    has_stale_results: bool,
 }
 
 impl<A: Algebra> Propagator<A> {
@@ -56,36 +53,5 @@ impl<A: Algebra> Propagator<A> {
         if std::mem::replace(&mut self.retracing.skipped, build) != build && self.state.log.latest_build != build {
             self.state.afresh.drop_own_terms(world);
         }
-    }
-
-    /// A build that is made again can have other pairs, where an earlier release left ties to its own rounding. No result
-    /// may mix the two, so the stored evaluations go.
-    pub(super) fn check_against_earlier_build(&mut self, world: &mut World, earlier: Summary) -> Result<()> {
-        let Some(Summary { terms, pairs, .. }) = self.state.progress.summary else { return Ok(()) };
-        if (terms, pairs) == (earlier.terms, earlier.pairs) || !self.threshold.has_cut_off() {
-            return Ok(());
-        }
-        let (dropped, were_given) = self.state.log.drop_build(self.digest())?;
-        self.retracing.has_stale_results |= were_given;
-        if dropped == 0 {
-            return Ok(());
-        }
-        world.notify(&format!(
-            "the build has {pairs} pairs, and that of the folder's evaluations had {}, so {dropped} of them are made again; \
-             earlier releases left ties with min_coefficient to rounding",
-            earlier.pairs
-        ))
-    }
-
-    /// Ends a program that holds such evaluations, once its next launch can go on without them.
-    pub(super) fn refuse_stale_results(&mut self, world: &mut World) -> Result<()> {
-        if self.retracing.has_stale_results {
-            self.commit(world)?;
-        }
-        require!(
-            !self.retracing.has_stale_results,
-            "this program has been given stored evaluations with other pairs than the build now has; launch it again to make them anew"
-        );
-        Ok(())
     }
 }

@@ -14,6 +14,8 @@ use super::{Circuit, Summary, evaluation};
 use crate::commit::Spare;
 use crate::{Budget, Result, Save, World};
 
+const EARLIER_BUILD: &str = "build of an earlier release";
+
 pub enum Phase {
     Unbuilt,
     Building(Box<Build>),
@@ -67,12 +69,17 @@ pub struct State {
     pub is_serving: bool,
     /// The build was begun for one.
     pub is_build_spare: bool,
+    /// The summary's pairs were found by an earlier release's engine.
+    pub has_earlier_build: bool,
     budget: Budget,
 }
 
 impl State {
     pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
         self.log.save(save.value("propagator", &self.progress).value("propagator's circuit", &self.origin));
+        if self.has_earlier_build {
+            save.value(EARLIER_BUILD, &true);
+        }
         self.summaries.save(save);
         self.afresh.save_results(save);
     }
@@ -102,7 +109,11 @@ impl State {
         }
         let mut state = Self::restore_work(world, circuit, build)?;
         let has_build = state.progress.summary.is_some() || state.log.ahead() > 0;
-        state.afresh.restore_rules(world, has_build).map(|()| state)
+        let is_earlier = !state.afresh.restore_rules(world, has_build)?;
+        let was_earlier = common_value(world, EARLIER_BUILD)? == Some(true);
+        // A summary alone may be that of a propagation.
+        let has_pairs = !matches!(state.phase, Phase::Unbuilt) || state.log.ahead() > 0;
+        Ok(Self { has_earlier_build: was_earlier || (is_earlier && has_pairs), ..state })
     }
 
     fn restore_work(world: &mut World, circuit: &Circuit, build: u64) -> Result<Self> {
@@ -121,6 +132,7 @@ impl State {
             afresh,
             is_serving: false,
             is_build_spare: matches!(world.commits.spare, Some((Spare { has_build: true, .. }, true))),
+            has_earlier_build: false,
             budget: world.budget().clone(),
         };
         if !world.saved().has("propagator")? {

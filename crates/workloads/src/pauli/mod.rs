@@ -50,6 +50,9 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
     if let Some(summary) = released_summary(world)? {
         propagator.assume(summary);
     }
+    if header.method == Method::Checked && (header.mode.serve || !propagator.has_finished(header.points)) {
+        propagator.distrust_earlier_build(world);
+    }
     propagator.expect(if header.mode.only_counts { 0 } else { header.points as u64 });
     let reader = Reader::new(world, &payload)?;
     let counts_first = header.method != Method::Afresh || header.mode.only_counts;

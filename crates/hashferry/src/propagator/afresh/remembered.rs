@@ -46,6 +46,13 @@ impl Remembered {
         self.bytes.extend(&postcard::to_stdvec(found).expect("plain numbers serialise"))
     }
 
+    /// Returns whether this run has pushed or recalled any.
+    pub fn clear(&mut self) -> Result<bool> {
+        self.index.resize(0)?;
+        self.bytes.resize(0)?;
+        Ok(self.next.swap(0, Relaxed) > 0)
+    }
+
     pub fn recall(&self, world: &mut World, digest: u64) -> Result<Option<Propagation>> {
         let two_from = |world: &mut World, entry: u64| self.index.read(world, entry..self.index.len().min(entry + 2));
         let mut entry = self.next.load(Relaxed);
