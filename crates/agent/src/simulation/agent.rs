@@ -167,8 +167,7 @@ impl World {
             Action::Tell(event) => {
                 let epoch = agent.node.directive().epoch.or(agent.crew.as_ref().map(|crew| crew.epoch));
                 // Only the trial of a resize may be given up, whatever else is called a count.
-                let store = agent.crew.as_ref().and_then(|crew| crew.store.as_ref());
-                let is_resizing = store.is_none_or(|store| store.old_processes().is_some());
+                let is_resizing = epoch.is_some_and(|epoch| self.oracle.is_resizing(epoch));
                 match (&event, epoch) {
                     (Event::Committed { round: ..=LAST_OF_A_TRIAL, is_count: true }, _) if is_resizing => {}
                     (Event::Committed { round, .. }, Some(epoch)) => self.oracle.report(Some((epoch, *round)))?,
@@ -209,7 +208,7 @@ impl World {
                     committed: 0,
                     is_waived: false,
                 });
-                self.oracle.attempt_begins(epoch);
+                self.oracle.attempt_begins(epoch, self.config.processes);
                 self.began.entry(epoch).or_insert(self.now);
                 match self.joining_time {
                     Duration::ZERO => self.soon(machine, Due::Crew(epoch, CrewStage::Joined)),

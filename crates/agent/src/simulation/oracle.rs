@@ -15,6 +15,8 @@ pub type Place = Option<(Epoch, u64)>;
 pub struct Oracle {
     cuts: BTreeMap<(Place, u32), Content>,
     started_from: BTreeMap<Epoch, Place>,
+    /// The P with which each attempt was launched.
+    processes: BTreeMap<Epoch, u32>,
     /// What had been reported when each attempt began.
     owed: BTreeMap<Epoch, Place>,
     /// The attempts that have said that they may go back.
@@ -29,8 +31,15 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn attempt_begins(&mut self, epoch: Epoch) {
+    pub fn attempt_begins(&mut self, epoch: Epoch, processes: u32) {
         self.owed.entry(epoch).or_insert(self.reported);
+        self.processes.insert(epoch, processes);
+    }
+
+    /// Whether an attempt has resumed from a commit of another P.
+    pub fn is_resizing(&self, epoch: Epoch) -> bool {
+        let from = self.started_from.get(&epoch).copied().flatten();
+        from.is_some_and(|(earlier, _)| self.processes[&earlier] != self.processes[&epoch])
     }
 
     pub fn rank_cuts(&mut self, place: Place, rank: u32, content: Content) {

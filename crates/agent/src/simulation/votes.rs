@@ -160,10 +160,9 @@ fn a_stranger_that_inherits_folders_is_still_one_host() {
 
 #[test]
 fn a_copy_of_the_job_that_has_run_on_by_itself_is_refused() {
-    let run_on = |launches: u64| {
+    let run_on = |launches: u64, seeds_from: u64| {
         let mut world = stopped(2, few_restarts);
-        // The world began with the seed 1, which would give the agents their old lives.
-        world.rng = Rng::with_seed(100 + launches);
+        world.rng = Rng::with_seed(seeds_from + launches);
         for _ in 0..launches {
             world.boot_all();
             world.commit_more(3);
@@ -171,9 +170,13 @@ fn a_copy_of_the_job_that_has_run_on_by_itself_is_refused() {
         }
         world
     };
-    let mut world = run_on(1);
-    world.put_in(1, &run_on(3).back_up(1));
-    world.refuse(&[0, 1], ErrorKind::Usage, &["two histories", "job/machine-0 on host0", "job/machine-1 on host1"]);
+    // The world began with the seed 1, so from 0 the job's agents even get their old lives again.
+    for seeds_from in [0, 100] {
+        let mut world = run_on(1, seeds_from);
+        world.put_in(1, &run_on(3, seeds_from).back_up(1));
+        let words = ["two histories", "job/machine-0 on host0", "job/machine-1 on host1"];
+        world.refuse(&[0, 1], ErrorKind::Usage, &words);
+    }
 }
 
 /// The job has a third of its commits. A twin has run on from there, in so many launches of one commit or more.
