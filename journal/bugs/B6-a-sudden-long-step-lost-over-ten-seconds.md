@@ -13,9 +13,17 @@ every step with about 1 s at risk.
 **What it costs.** Up to a hundredth of the run, and a `committed round` line each second while the state is small.
 
 **Test.** `steps_that_suddenly_take_nine_seconds_lose_about_ten`, in `crates/agent/src/protocol/pace_tests.rs`. Two tests there counted the cuts of a small
-state. One now counts those of its large state, against the same limit, and the other has a state that is too large for the new rule.
+state, and [still do](N5-three-tests-had-become-looser.md).
 
 **What is left.** A state whose cut costs over 10 ms has up to 9 s at risk when a step begins. No pace can remove that. Two solvers that have taken the same
 short steps look alike until one of them takes a step of 10 s, so only a commit at every safe point is safe, and that costs the other one far more than a tenth.
-Spending the whole tenth would narrow the gap for states of up to a few hundred MB a core, and would slow every such job by that much. It was not done.
+Spending the whole tenth was built, by setting `RUN_PER_TRIFLING_STALL` to 10 and dropping that rule's regard for the latency. In the model of `pace_tests.rs`, with steps that go from 0.1 s to 9 s:
+
+| a cut costs | most at risk | with the whole tenth | cost to a job with even steps | with the whole tenth |
+| --: | --: | --: | --: | --: |
+| 0.1 s | 17.7 s | 10.0 s | 1.2% | 10.0% |
+| 0.2 s | 17.5 s | 11.0 s | 2.4% | 10.6% |
+| 0.5 s | 16.9 s | 14.0 s | 7.0% | 11.0% |
+
+So it keeps the bound only where a cut costs 0.1 s at most, and every job would pay its whole tenth for that, with nothing left for a slow cut. It was dropped.
 `known_issue_a_large_state_loses_about_ten_seconds_when_steps_suddenly_grow` shows it.

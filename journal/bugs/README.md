@@ -158,6 +158,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [`plan` asked each host for the mean of their disks](B4-plan-asked-for-the-mean-disk.md)
 - [The command did not build with Rust 1.89](B5-the-command-does-not-build-with-rust-1-89.md)
 - [A sudden long step lost over ten seconds](B6-a-sudden-long-step-lost-over-ten-seconds.md)
+- [The bound was waived where saving cost less than a tenth](B6-a-needless-waiver.md)
+- [A cut that was ordered far ahead lifted the wait](B6-a-far-cut-lifted-the-wait.md)
 - [The waiver's notice understated the loss](B6-the-waivers-notice-understated-the-loss.md)
 - [Replays waited for ranks that they did not need](B7-replays-waited-for-ranks-that-they-did-not-need.md)
 - [The first half of a replay waited for a late rank](B7-the-first-half-of-a-replay-waited.md)
@@ -199,4 +201,5 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Pages disagreed with each other, and with the brief](N4-pages-disagreed.md)
 - [The stated limits, held against the brief](N6-stated-limits.md)
 - [A test's kill came after the phase that it was meant for](N5-a-kill-came-after-its-phase.md)
+- [Three tests had become looser](N5-three-tests-had-become-looser.md)
 - [A test compared the kernel's rough peaks](N5-a-test-compared-the-kernels-rough-peaks.md)

@@ -79,6 +79,9 @@ pub const RUN_PER_STALL: u32 = 10;
 /// also the most of that share that can be saved up for later cuts.
 pub const FIRST_WAIT: Duration = Duration::from_secs(3);
 
+/// A cut that is priced at up to twice its share of an interval may well cost less, so the price alone brings no waiver.
+pub const DOUBTFUL_COST: Duration = Duration::from_millis(1800);
+
 /// A cut that the bound does not call for waits until it costs half of that share.
 pub const RUN_PER_EARLY_STALL: u32 = 2 * RUN_PER_STALL;
 

@@ -21,6 +21,8 @@ pub enum Mutation {
     TrustStranger,
     /// Leave their votes to the folders that a launch on fewer machines inherits.
     SpareOrphans,
+    /// Make no cut only because it costs next to nothing.
+    SkipTrifles,
 }
 
 #[cfg(test)]

@@ -26,6 +26,7 @@ const IDLE_NANOS: usize = 40;
 const WAIVED: usize = 48;
 const DEAR: usize = 56;
 const AWAITED: usize = 64;
+const FAR_OFF: usize = 72;
 
 // A post has two cache lines to itself, since processors fetch them in pairs.
 const POST_BYTES: usize = 128;
@@ -56,6 +57,8 @@ pub struct Order {
     pub any_from: u64,
     /// A rank that has made the cut waits at its next safe point for the commit.
     pub is_awaited: bool,
+    /// The cut lies further ahead than it must, so no rank passes its limit to reach it. A later release may bring it forward.
+    pub is_far_off: bool,
 }
 
 /// What a rank is blocked on.
@@ -179,6 +182,7 @@ impl Board {
         self.memory.word(CHEAP_FROM).store(order.cheap_from, SeqCst);
         self.memory.word(ANY_FROM).store(order.any_from, SeqCst);
         self.memory.word(AWAITED).store(order.is_awaited.into(), SeqCst);
+        self.memory.word(FAR_OFF).store(order.is_far_off.into(), SeqCst);
         self.memory.word(ORDER_NUMBER).store(order.number, SeqCst);
         self.memory.half_word(HELD).store(0, SeqCst);
         self.wake_ranks();
@@ -274,6 +278,7 @@ impl Post {
             cheap_from: self.orders.word(CHEAP_FROM).load(SeqCst),
             any_from: self.orders.word(ANY_FROM).load(SeqCst),
             is_awaited: self.orders.word(AWAITED).load(SeqCst) != 0,
+            is_far_off: self.orders.word(FAR_OFF).load(SeqCst) != 0,
         })
     }
 
@@ -366,7 +371,7 @@ mod tests {
         assert_eq!(far.reach(7), Some(Order::default()));
         assert_eq!(board.hold(), 7);
         assert_eq!(near.reach(4), None);
-        let order = Order { number: 1, cheap_from: 8, any_from: 9, is_awaited: true };
+        let order = Order { number: 1, cheap_from: 8, any_from: 9, is_awaited: true, is_far_off: true };
         board.release(order);
         assert_eq!(near.reach(4), Some(order));
         far.show_wait(Wait::Receive(17), 5);

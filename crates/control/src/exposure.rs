@@ -44,7 +44,7 @@ impl Exposure {
     pub fn must_wait(&mut self, committed: u64, order: Order, obeyed: u64) -> bool {
         self.note_commit(committed);
         // A cheap safe point may never come, so only an order for any one will do.
-        let is_near_a_cut = order.number > obeyed && order.any_from != u64::MAX;
+        let is_near_a_cut = order.number > obeyed && order.any_from != u64::MAX && !order.is_far_off;
         let awaits_commit = order.is_awaited && order.number == obeyed && self.cut.is_some();
         awaits_commit || (self.running == MAX_EXPOSURE && !is_near_a_cut)
     }
@@ -60,7 +60,7 @@ impl Exposure {
 mod tests {
     use super::*;
 
-    const FIRST: Order = Order { number: 1, cheap_from: 5, any_from: 7, is_awaited: false };
+    const FIRST: Order = Order { number: 1, cheap_from: 5, any_from: 7, is_awaited: false, is_far_off: false };
 
     fn seconds(count: f64) -> Duration {
         Duration::from_secs_f64(count)
@@ -88,6 +88,7 @@ mod tests {
         exposure.run_until(MAX_EXPOSURE);
         assert!(exposure.must_wait(0, Order::default(), 0));
         assert!(exposure.must_wait(0, Order { any_from: u64::MAX, ..FIRST }, 0));
+        assert!(exposure.must_wait(0, Order { is_far_off: true, ..FIRST }, 0));
         assert!(!exposure.must_wait(0, FIRST, 0));
         exposure.note_cut(7);
         assert!(exposure.must_wait(0, FIRST, 1));

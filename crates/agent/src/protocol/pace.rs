@@ -4,16 +4,18 @@ use std::time::Duration;
 
 use hashferry_control::{Forecast, MAX_EXPOSURE, Order};
 
+use super::credit::Credit;
 use super::message::{Commits, CrewView, Experience};
 use super::price::{Price, Prices};
 use super::steps::Steps;
 use super::strides::Strides;
 use super::waiver::Waiver;
 use crate::bounds::{
-    ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT, LEAST_EARLY_INTERVAL, LONG_STEP,
-    LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL, RUN_PER_TRIFLING_STALL, SAMPLE_CUT_BYTES,
-    SHORT_LIFE, STEP_GROWTH, WAIVER_DUE, beat,
+    ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, DOUBTFUL_COST, FIRST_CUT_AFTER_FAILURE, LEAST_EARLY_INTERVAL,
+    LONG_STEP, LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL, RUN_PER_TRIFLING_STALL,
+    SAMPLE_CUT_BYTES, SHORT_LIFE, STEP_GROWTH, WAIVER_DUE, beat,
 };
+use crate::mutation::Mutation;
 use crate::{Pace, Progress};
 
 pub struct Pacer {
@@ -33,9 +35,8 @@ pub struct Pacer {
     pub prices: Prices,
     /// Of a cut at an ordinary safe point, as things stand.
     price: Price,
-    /// What cuts may still cost. It grows by a tenth of the running time, and one interval's worth is given in advance,
-    /// since a cut also serves the interval after it.
-    credit: Duration,
+    hoped_cost: Duration,
+    credit: Credit,
     steps: Steps,
     last_look: Duration,
     /// The memory of the fullest machine's ranks at the last commit.
@@ -108,7 +109,8 @@ impl Pacer {
             cut_bytes_so_far: 0,
             prices: Prices::default(),
             price: Price::default(),
-            credit: LOSS_TARGET / RUN_PER_STALL,
+            hoped_cost: Duration::ZERO,
+            credit: Credit::new(),
             steps: Steps::default(),
             last_look: now,
             saved_bytes: 0,
@@ -226,13 +228,23 @@ impl Pacer {
         (STEP_GROWTH * self.steps.longest()).min(LOSS_TARGET)
     }
 
-    /// How soon after the last cut the next must be ordered, to be committed within the bound.
-    fn interval(&self, crews: &[&CrewView]) -> Duration {
+    /// How soon after the last cut the next must be ordered, to be committed within the bound if it waits `lead` for a
+    /// safe point.
+    fn interval(&self, lead: Duration, crews: &[&CrewView]) -> Duration {
         // What the ranks have gained since the last cut will be in the next, which takes that much longer.
         let grown_bytes = fullest_bytes(crews).saturating_sub(self.saved_bytes);
         let guess = Duration::from_secs_f64(grown_bytes as f64 / ASSUMED_BYTES_PER_SECOND);
         let latency = self.latency.max(self.forced_latency).max(self.price.latency).max(guess);
-        LOSS_TARGET.saturating_sub(latency).max(LOSS_TARGET / 4).saturating_sub(self.lead())
+        LOSS_TARGET.saturating_sub(latency).max(LOSS_TARGET / 4).saturating_sub(lead)
+    }
+
+    /// If the bound calls for a cut at any safe point, whether there is credit for it.
+    fn is_paid_for(&self, crews: &[&CrewView], now: Duration) -> Option<bool> {
+        let is_due = |lead| now - self.safe_since >= self.interval(lead, crews);
+        is_due(self.lead()).then(|| match is_due(self.steps.longest()) {
+            true => self.credit.covers_need(self.price.cost, self.hoped_cost),
+            false => self.credit.covers_precaution(self.price.cost),
+        })
     }
 
     /// A cheap safe point that has not been seen yet is taken to have half the bytes of an ordinary one.
@@ -246,7 +258,7 @@ impl Pacer {
     /// The first cheap one gets the second half of the interval to come along, or three quarters if none came in the
     /// last. Once the solver has shown that it has them, they are taken as often as that costs little.
     fn due_cuts(&self, commits: &Commits, crews: &[&CrewView], now: Duration) -> (bool, bool) {
-        let (forecast, age, interval) = (forecast(crews), now - self.safe_since, self.interval(crews));
+        let (forecast, age, interval) = (forecast(crews), now - self.safe_since, self.interval(self.lead(), crews));
         let is_short_job = self.is_short_job(now) && !forecast.is_near_budget;
         if self.pace != Pace::Timed || self.is_cutting() || is_short_job {
             return (false, false);
@@ -257,15 +269,16 @@ impl Pacer {
         let is_worth_any_cost = is_hurried && (self.has_failed || self.committed == 0);
         // If the ranks will wait anyway, they first run all that they may.
         let has_run = commits.is_waived || self.latency < LOSS_TARGET || now - self.running_since >= LOSS_TARGET;
-        let is_affordable = |price: Price| has_run && self.credit >= price.cost;
+        let is_affordable = |price: Price| has_run && self.credit.covers(price.cost);
         let is_slight = |price: Price| has_run && age >= RUN_PER_EARLY_STALL * price.cost;
 
-        let is_due = (age >= interval || is_hurried) && is_affordable(self.price);
+        let is_paid = self.is_paid_for(crews, now) == Some(true);
+        let is_due = (is_paid && has_run) || (is_hurried && is_affordable(self.price));
         // The first large cut has no price, so it is made while the state is still small.
         let is_sample = !self.prices.is_measured() && !self.has_sampled && would_sample(forecast);
         let least_age = (RUN_PER_TRIFLING_STALL * self.price.cost).max(RUN_PER_STALL * self.forced_latency);
         let is_trifle = forecast.any_cut_bytes.is_some() && age >= least_age.max(LEAST_EARLY_INTERVAL);
-        let is_due = is_due || (is_trifle && is_affordable(self.price));
+        let is_due = is_due || (is_trifle && is_affordable(self.price) && !Mutation::SkipTrifles.is_active());
         let any = is_due || is_worth_any_cost || ((forecast.is_near_budget || is_sample) && is_slight(self.price));
         let any = any && !lacks_disk(crews);
         let cheap_price = self.cheap_price(forecast);
@@ -275,10 +288,21 @@ impl Pacer {
     }
 
     /// Whether the bound is about to be passed, and is known to cost over a tenth of the run.
-    fn foresees_waiver(&self, now: Duration) -> bool {
+    fn foresees_waiver(&self, is_ordered: bool, now: Duration) -> bool {
+        let Price { cost, latency } = self.price;
+        // Ranks do not count their handing over. A longer stall may be that of copies, which they do count.
+        let at_risk =
+            self.at_risk(now).saturating_sub(if self.stall <= DOUBTFUL_COST { self.stall } else { Duration::ZERO });
+        let under_way = now - self.cutting_since.unwrap_or(now);
+        let at_commit = at_risk.saturating_sub(under_way) + latency.saturating_sub(cost.min(DOUBTFUL_COST));
+        let wait = at_commit.saturating_sub(MAX_EXPOSURE).min(latency.saturating_sub(under_way));
+        let is_in_time = self.is_cutting() || (is_ordered && at_risk < MAX_EXPOSURE);
         // One cut is under way at a time, so two commits must fit in the bound.
-        let is_slow = 2 * self.price.latency > MAX_EXPOSURE;
-        self.pace == Pace::Timed && now - self.running_since >= WAIVER_DUE && (is_slow || self.was_put_off)
+        let is_dear = self.was_put_off || 2 * latency > MAX_EXPOSURE;
+        self.pace == Pace::Timed
+            && at_risk >= WAIVER_DUE
+            && is_dear
+            && !(is_in_time && self.credit.covers_wait(wait, cost))
     }
 
     /// Holds and releases the boards.
@@ -295,12 +319,11 @@ impl Pacer {
         let is_young = commits.order.number < 2 || now - self.began < SHORT_LIFE;
         let strides = self.strides.as_ref().filter(|_| is_young && !self.is_cutting() && !lacks_disk(crews));
         let goal = strides.map(|strides| self.resumed_from + strides.goal(self.gain));
-        let is_far_off = self.strides.as_ref().is_some_and(|strides| strides.is_ordered);
 
         let order = &mut commits.order;
         let is_obeyed = commits.committed.map_or(0, |point| point.obeyed) == order.number;
         let can_order = (wants_cheap || goal.is_some()) && is_obeyed;
-        let can_escalate = wants_any && (order.any_from == u64::MAX || (is_far_off && !is_obeyed));
+        let can_escalate = wants_any && (order.any_from == u64::MAX || (order.is_far_off && !is_obeyed));
         if commits.turn.is_multiple_of(2) {
             commits.turn += u64::from(can_order || can_escalate);
         } else if crews.iter().all(|crew| crew.held.0 == commits.turn) {
@@ -308,15 +331,15 @@ impl Pacer {
             if can_order {
                 let number = order.number + 1;
                 *order = match goal.map(|goal| goal.max(next)) {
-                    Some(from) => Order { number, cheap_from: from, any_from: from, is_awaited: true },
-                    None => Order { number, cheap_from: next, any_from: u64::MAX, is_awaited: false },
+                    Some(from) => {
+                        Order { number, cheap_from: from, any_from: from, is_awaited: true, is_far_off: from > next }
+                    }
+                    None => Order { number, cheap_from: next, any_from: u64::MAX, ..Order::default() },
                 };
-            }
-            if let Some(strides) = &mut self.strides {
-                strides.is_ordered = order.is_awaited && !wants_any && (can_order || strides.is_ordered);
             }
             if wants_any {
                 (order.cheap_from, order.any_from) = (order.cheap_from.min(next), order.any_from.min(next));
+                order.is_far_off = false;
                 self.has_sampled |= would_sample(forecast(crews));
             }
             self.urgent_from = self.urgent_from.or(is_urgent.then_some(next));
@@ -338,7 +361,8 @@ impl Pacer {
         // A crash loses nothing of a wait for requests.
         self.safe_since = now.min(self.safe_since + idle);
         self.running_since = now.min(self.running_since + idle);
-        self.credit = (self.credit + running / RUN_PER_STALL).min(FIRST_WAIT.max(self.price.cost));
+        self.credit.earn(running, self.price.cost);
+        self.credit.pay_for_wait(if self.was_at_fault || self.is_awaiting { Duration::ZERO } else { held });
         let rearmost = crews.iter().filter_map(|crew| crew.rearmost).min().map(|(safe_point, _)| safe_point);
         let last_cut = crews.iter().map(|crew| crew.last_cut).max().unwrap_or(0);
         if rearmost > Some(0) || last_cut > 0 {
@@ -370,12 +394,11 @@ impl Pacer {
         let bytes = bytes_so_far.saturating_sub(std::mem::replace(&mut self.cut_bytes_so_far, bytes_so_far));
         // A small cut holds the ranks up for less than its order does.
         let price = Price { cost: self.stall.max(std::mem::take(&mut self.ordering.total)), latency: self.latency };
-        if !std::mem::take(&mut self.was_at_fault) {
+        let is_telling = !std::mem::take(&mut self.was_at_fault);
+        if is_telling {
             self.prices.note(bytes, price);
-            self.credit = self.credit.saturating_sub(price.cost);
         }
-        // What was saved up for a dear cut goes with the work that this one has made safe.
-        self.credit = self.credit.min(FIRST_WAIT);
+        self.credit.pay_for_cut(if is_telling { price.cost } else { Duration::ZERO });
         (self.was_put_off, self.has_foreseen_waiver) = (false, false);
         self.steps.note_commit(self.stall);
         self.waiver.note_commit(self.latency, self.stall);
@@ -390,13 +413,14 @@ impl Pacer {
         // A cut that has been ordered is paid for, however the state grows meanwhile.
         let is_ordered = commits.order.any_from != u64::MAX && commits.order.any_from > committed;
         if !is_ordered && !self.is_cutting() {
-            self.price = self.prices.of(forecast(crews).any_cut_bytes.unwrap_or(0));
+            let bytes = forecast(crews).any_cut_bytes.unwrap_or(0);
+            (self.price, self.hoped_cost) = (self.prices.of(bytes), self.prices.hoped_cost(bytes));
         }
         let cost = self.stall_so_far + self.held.total.saturating_sub(self.excused.total);
         self.waiver.weigh(cost, now - self.began, self.held.since.is_some() && self.excused.since.is_none());
-        let is_due = now - self.safe_since >= self.interval(crews).max(LOSS_TARGET / 4);
-        self.was_put_off |= is_due && !self.is_cutting() && (self.credit < self.price.cost || lacks_disk(crews));
-        self.has_foreseen_waiver |= self.foresees_waiver(now);
+        let is_held_up = self.is_paid_for(crews, now).is_some_and(|is_paid| !is_paid || lacks_disk(crews));
+        self.was_put_off |= is_held_up && !self.is_cutting() && now - self.safe_since >= LOSS_TARGET / 4;
+        self.has_foreseen_waiver |= self.foresees_waiver(is_ordered && !commits.order.is_far_off, now);
         commits.is_dear = self.cheap_price(forecast(crews)).cost > LOSS_TARGET.max(now - self.began) / RUN_PER_STALL;
         commits.is_waived = self.waiver.is_given || self.has_foreseen_waiver;
         if let Some(new) = crews.iter().filter_map(|crew| crew.progress).reduce(Progress::merge) {

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_control::{Exposure, Forecast};
+use hashferry_control::{Exposure, Forecast, MAX_EXPOSURE};
 
 use super::message::{Commits, CrewView, Experience, HeldBack};
 use super::pace::Pacer;
 use crate::Pace;
+use crate::mutation::{ACTIVE, Mutation};
 use crate::store::Point;
 
 const MB: u64 = 1_000_000;
@@ -23,11 +24,13 @@ struct Step {
     suspended_tenths: u64,
     /// What a slow sync adds to its commit.
     late_tenths: u64,
+    /// What a busy machine adds to its handing over.
+    slow_tenths: u64,
     is_cheap: bool,
 }
 
 fn step(tenths: u64, bytes: u64) -> Step {
-    Step { tenths, bytes, checked_bytes: 0, suspended_tenths: 0, late_tenths: 0, is_cheap: false }
+    Step { tenths, bytes, checked_bytes: 0, suspended_tenths: 0, late_tenths: 0, slow_tenths: 0, is_cheap: false }
 }
 
 /// A tenth of a second hands over so many bytes, and commits half as many.
@@ -76,7 +79,7 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
             let Forecast { any_cut_bytes, cheap_cut_bytes, .. } = &mut crew.forecast;
             *(if step.is_cheap { cheap_cut_bytes } else { any_cut_bytes }) = Some(step.bytes + step.checked_bytes);
             if order.number > obeyed && safe_point >= if step.is_cheap { order.cheap_from } else { order.any_from } {
-                let tenths = step.bytes / BYTES_PER_TENTH;
+                let tenths = step.bytes / BYTES_PER_TENTH + step.slow_tenths;
                 (obeyed, crew.last_cut, busy_until) = (order.number, safe_point, now + 1 + tenths);
                 suspended_tenths = step.suspended_tenths;
                 (crew.stall, crew.cut_bytes) =
@@ -101,6 +104,14 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
 
 fn undisturbed(steps: &[Step]) -> Run {
     run(Pacer::new(Pace::Timed, Duration::ZERO), steps, false)
+}
+
+/// As [`undisturbed`], but with no cut that is made only because it costs next to nothing.
+fn without_trifles(steps: &[Step]) -> Run {
+    ACTIVE.set(Some(Mutation::SkipTrifles));
+    let run = undisturbed(steps);
+    ACTIVE.set(None);
+    run
 }
 
 fn work_tenths(steps: &[Step]) -> u64 {
@@ -142,11 +153,58 @@ fn a_state_that_grows_fast_is_priced_before_it_is_dear() {
 
 #[test]
 fn cuts_that_cost_just_under_a_tenth_bring_no_waiver() {
-    let run = undisturbed(&[&[step(2, MB); 20][..], &[step(2, 140 * MB); 180]].concat());
-    // The small state of the first four seconds is cut once a second.
-    let early_cuts = run.cuts.iter().filter(|cut| **cut < 20).count();
-    assert!(!run.was_waived && run.most_at_risk <= 100, "{run:?}");
-    assert!(early_cuts <= 4 && run.cuts.len() - early_cuts <= 6, "{run:?}");
+    let steps = [&[step(2, MB); 20][..], &[step(2, 140 * MB); 180]].concat();
+    let (run, plain) = (undisturbed(&steps), without_trifles(&steps));
+    assert!(!plain.was_waived && plain.most_at_risk <= 100 && plain.cuts.len() <= 6, "{plain:?}");
+    assert!(!run.was_waived && run.most_at_risk <= 100 && run.lost_tenths <= plain.lost_tenths, "{run:?}");
+    // Only the small state of the first four seconds is cut more often, and for nothing.
+    assert!(run.cuts[..3] == [5, 11, 17] && run.cuts[3] >= 20 && run.cuts.len() - 3 <= 6, "{run:?}");
+}
+
+/// A cut of 100 MB costs 0.5 s, and any one of them up to five times that. The first has none to be compared with.
+#[test]
+fn one_slow_cut_brings_no_waiver() {
+    for (slow_tenths, first) in (1..=20).flat_map(|tenths| (0..200).step_by(10).map(move |first| (tenths, first))) {
+        let mut steps = [step(2, 100 * MB); 300];
+        let slow = *undisturbed(&steps).cuts.iter().find(|cut| **cut >= first).unwrap();
+        steps[slow].slow_tenths = if first == 0 { slow_tenths.min(12) } else { slow_tenths };
+        let run = undisturbed(&steps);
+        assert!(!run.was_waived && run.most_at_risk <= 100, "{slow_tenths} at {slow}: {run:?}");
+    }
+}
+
+#[test]
+fn cuts_that_allow_for_longer_steps_do_not_use_up_what_the_bound_needs() {
+    for (tenths, megabytes) in (8..=20).flat_map(|tenths| [60, 80, 100, 120].map(|megabytes| (tenths, megabytes))) {
+        let run = undisturbed(&[step(tenths, megabytes * MB); 100]);
+        assert!(!run.was_waived && run.most_at_risk <= 100, "{tenths}, {megabytes} MB: {run:?}");
+    }
+}
+
+#[test]
+fn a_spell_of_slow_syncs_brings_no_waiver() {
+    for late_tenths in 20..=50 {
+        let mut steps = [step(2, 60 * MB); 300];
+        steps[..100].iter_mut().for_each(|step| step.late_tenths = late_tenths);
+        let run = undisturbed(&steps);
+        assert!(!run.was_waived && run.most_at_risk <= 100, "{late_tenths}: {run:?}");
+    }
+}
+
+/// Whatever the cuts cost, from one to the next too.
+#[test]
+fn saving_takes_a_tenth_and_three_seconds_at_most_beyond_what_was_not_foreseen() {
+    for seed in 0..300 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (tenths, bytes, most_slow_tenths) = (rng.u64(1..20), rng.u64(10..500) * MB, rng.u64(..15));
+        let noisy = |_| Step { slow_tenths: rng.u64(..=most_slow_tenths), ..step(tenths, bytes) };
+        let steps: Vec<_> = (0..2000 / tenths).map(noisy).collect();
+        let run = undisturbed(&steps);
+        assert!(
+            run.lost_tenths <= (work_tenths(&steps) + run.lost_tenths) / 10 + 30 + most_slow_tenths,
+            "{seed}: {run:?}"
+        );
+    }
 }
 
 #[test]
@@ -232,15 +290,39 @@ fn cuts_after_a_failure_are_spaced_by_the_running_time_and_not_by_the_restoring(
 }
 
 #[test]
-fn a_state_that_is_checked_in_no_time_is_cut_at_most_once_a_second() {
-    let run = undisturbed(&[Step { checked_bytes: 10 * MB, ..step(1, 1000) }; 80]);
-    assert!((1..=8).contains(&run.cuts.len()) && run.lost_tenths == 0, "{run:?}");
+fn a_large_state_that_hardly_changes_is_sampled_once() {
+    let steps = |megabytes| [Step { checked_bytes: megabytes * MB, ..step(1, 1000) }; 80];
+    for run in [without_trifles(&steps(10)), undisturbed(&steps(200))] {
+        assert_eq!(run.cuts.len(), 1, "{run:?}");
+    }
 }
 
+/// One cut in these 8 s would be too few: nothing shows that a long step is to come.
 #[test]
-fn a_large_state_that_hardly_changes_is_sampled_once() {
-    let run = undisturbed(&[Step { checked_bytes: 200 * MB, ..step(1, 1000) }; 80]);
-    assert_eq!(run.cuts.len(), 1, "{run:?}");
+fn a_state_that_is_checked_in_no_time_is_cut_once_a_second() {
+    let short = [Step { checked_bytes: 10 * MB, ..step(1, 1000) }; 80];
+    let run = undisturbed(&short);
+    assert!(run.cuts == [2, 13, 24, 35, 46, 57, 68, 79] && run.lost_tenths == 0, "{run:?}");
+    let steps = [&short[..], &[Step { tenths: 90, ..short[0] }; 2]].concat();
+    assert!(undisturbed(&steps).most_at_risk <= 102 && without_trifles(&steps).most_at_risk > 160);
+}
+
+/// The leader would bring the cut forward, but may be frozen.
+#[test]
+fn a_cut_that_is_ordered_far_ahead_does_not_lift_the_wait() {
+    let (mut pacer, experience) =
+        (Pacer::new(Pace::Timed, Duration::ZERO), Experience { gain: 1000, ..Experience::default() });
+    pacer.hurry(1, experience.respite);
+    pacer.brace(&experience, [5, 1], 0);
+    let (mut commits, mut exposure) = (Commits::default(), Exposure::default());
+    exposure.run_until(MAX_EXPOSURE);
+    for (tenths, any_from, must_wait) in [(1, 1000, true), (95, 8, false)] {
+        for _ in 0..2 {
+            let crew = CrewView { held: (commits.turn, 7), ..CrewView::default() };
+            pacer.step(&mut commits, &[&crew], false, time(tenths));
+        }
+        assert_eq!((commits.order.any_from, exposure.must_wait(0, commits.order, 0)), (any_from, must_wait));
+    }
 }
 
 #[test]

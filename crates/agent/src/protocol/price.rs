@@ -20,6 +20,8 @@ pub struct Prices {
     small_cost: Duration,
     /// The bytes of the largest cut, and what they would take now.
     large: Option<(u64, Price)>,
+    /// The same before the last cut that changed it.
+    earlier_large: Option<(u64, Price)>,
 }
 
 impl Prices {
@@ -30,18 +32,23 @@ impl Prices {
         if bytes < LARGE_CUT_BYTES {
             self.small_cost = price.cost;
         } else if bytes >= known_bytes {
-            self.large = Some((bytes, price));
+            self.earlier_large = self.large.replace((bytes, price));
         } else if bytes >= known_bytes / LEAST_SHARE_PARTS {
             // The new cut stands for as many of the known bytes as it had.
             let rest = 1.0 - bytes as f64 / known_bytes as f64;
             let (cost, latency) = (price.cost + known.cost.mul_f64(rest), price.latency + known.latency.mul_f64(rest));
-            self.large = Some((known_bytes, Price { cost, latency }));
+            self.earlier_large = self.large.replace((known_bytes, Price { cost, latency }));
         }
     }
 
     /// Whether any cut has shown what a byte takes.
     pub fn is_measured(&self) -> bool {
         self.large.is_some()
+    }
+
+    /// What a cut would cost if the last large one was only unlucky.
+    pub fn hoped_cost(&self, bytes: u64) -> Duration {
+        self.of(bytes).cost.min(Self { large: self.earlier_large.or(self.large), ..*self }.of(bytes).cost)
     }
 
     /// Bytes that no measurement speaks for are taken to be stored at the best speed. A price that is too low is

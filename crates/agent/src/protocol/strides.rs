@@ -6,8 +6,6 @@
 
 pub struct Strides {
     first: u64,
-    /// An order lies ahead, which a more pressing one may bring forward.
-    pub is_ordered: bool,
 }
 
 impl Strides {
@@ -18,7 +16,7 @@ impl Strides {
             2 => gain / 4,
             _ => 0,
         };
-        Self { first, is_ordered: false }
+        Self { first }
     }
 
     /// How far from its start the next cut lies, in an attempt that has committed `gain`.
