@@ -1,6 +1,5 @@
 //! Entering a job, and leaving it at the end of a `with` block.
 
-use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -40,7 +39,7 @@ pub fn join(py: Python<'_>, fingerprint: Fingerprint) -> PyResult<PyWorld> {
 
 /// Python holds back what goes to a pipe, and a stop or a restart kills the rank with it.
 fn print_line_by_line(py: Python<'_>) {
-    if std::fs::metadata("/dev/stdout").is_ok_and(|file| file.file_type().is_fifo()) {
+    if hashferry::print_line_by_line() {
         // A stream that the program has replaced is its own affair.
         let _ = [("line_buffering", true)]
             .into_py_dict(py)

@@ -2,11 +2,10 @@
 
 use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hashferry::{Error, Settings, World};
+use hashferry::{Error, Settings, World, print_line_by_line};
 
 use crate::foreign::{array, one, optional_text, out_handle, present};
 use crate::status::{Failure, guard, hf_error_message, hf_status, returned};
@@ -22,17 +21,6 @@ pub unsafe extern "C" fn hf_join(fingerprint: *const c_void, bytes: usize, world
         *world = hf_world::new(World::join(array::<u8>(fingerprint.cast(), bytes, "fingerprint")?)?)?;
         Ok(())
     })
-}
-
-/// The C library holds back what goes to a pipe, and a stop or a restart kills the rank with it.
-unsafe fn print_line_by_line() {
-    unsafe extern "C" {
-        static stdout: *mut libc::FILE;
-    }
-    if std::fs::metadata("/dev/stdout").is_ok_and(|file| file.file_type().is_fifo()) {
-        libc::fflush(stdout);
-        libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0);
-    }
 }
 
 /// Gathers `bytes` bytes from every rank into `all`, in order of rank, as `MPI_Allgather` does.

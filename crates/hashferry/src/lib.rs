@@ -35,6 +35,7 @@ mod link;
 pub mod local;
 mod memory;
 mod owner;
+mod printing;
 mod propagator;
 mod round;
 mod serving;
@@ -56,6 +57,8 @@ pub use join::{Invitation, run};
 pub use layer::{Ends, Entries, Home, Layer, OpenLayer, Replay, Suspended};
 pub use memory::{Budget, Buffer, Plain, Prediction, Reservation, Sizes, Traffic};
 pub use owner::{LinearHash, first_hash, mixing_hash, owner};
+#[doc(hidden)]
+pub use printing::print_line_by_line;
 pub use propagator::{
     Algebra, Angle, BLOCK_TERMS, Circuit, CircuitWriter, CompensatedSum, Evaluation, Evaluations, Gate, Gathering,
     MOST_POINTS, OwnTerms, Point, Propagation, Propagator, Size, Summary,
