@@ -1,8 +1,8 @@
 """Lists the modules that a rank loads, so that its agent can refuse to resume with changed ones.
 
 The list is a file with no path, which the agent finds among the rank's descriptors. Each entry is a name that does not
-depend on the host, a path, and the file's size, times and perhaps digest as it is loaded, each ended by a zero
-byte.
+depend on the host, a path, and a stamp, each ended by a zero byte. The stamp has the file's size, times and digest as
+it is loaded, and a digest of the search path. A digest that is not known is a dash.
 """
 
 import contextlib
@@ -18,6 +18,8 @@ _LIST_NAME = "hashferry-modules"
 # Every rank hashes the files that it loads up to this size, but for those of installed packages.
 _MOST_HASHED_BYTES = 1 << 20
 _OWN_FOLDER = os.path.dirname(os.path.abspath(__file__)) + os.sep
+# It is there in a rank, unless the package was found without `site`.
+_EARLY = sys.modules.get("_hashferry_early")
 
 
 def _open_list() -> int:
@@ -28,14 +30,15 @@ def _open_list() -> int:
     return descriptor
 
 
-def _entry(file: str, standard_library: str, paths: dict[str, str]) -> bytes:
+def _entry(file: str, standard_library: str, paths: dict[str, str], is_loaded: bool) -> bytes:
     """Nothing for a file of Python or of hashferry, which may be upgraded under a job."""
     path = os.path.abspath(file)
     # A module in a zip file is known by that.
     while file.endswith(".py") and not os.path.exists(path):
         path = os.path.dirname(path)
     is_standard = path.startswith(standard_library) and "-packages" + os.sep not in path
-    if is_standard or path.startswith(_OWN_FOLDER) or not os.path.isfile(path):
+    is_own = path.startswith(_OWN_FOLDER) or path == getattr(_EARLY, "__file__", None)
+    if is_standard or is_own or not os.path.isfile(path):
         return b""
     folders = [os.path.join(os.path.abspath(folder), "") for folder in sys.path if isinstance(folder, str)]
     start = max((len(folder) for folder in folders if path.startswith(folder)), default=0)
@@ -43,16 +46,23 @@ def _entry(file: str, standard_library: str, paths: dict[str, str]) -> bytes:
     # The name stays when a module becomes a package or an extension.
     name = re.sub(r"(/__init__)?\.[^/]*$", "", path[start:])
     name = name if paths.setdefault(name, path) == path else path
-    return _stamped(name, path)
+    return _stamped(name, path, digest([os.fsencode(folder) for folder in folders]), is_loaded)
 
 
-def _stamped(name: str, path: str) -> bytes:
-    stamp = os.stat(path)
-    numbers = [stamp.st_size, stamp.st_mtime_ns, stamp.st_ctime_ns]
-    if stamp.st_size <= _MOST_HASHED_BYTES and "-packages" + os.sep not in path and os.path.isfile(path):
+def _stamped(name: str, path: str, search: int | None = None, is_loaded: bool = False) -> bytes:
+    stamp, is_as_loaded = (is_loaded and _EARLY and _EARLY.as_imported(path)) or (os.stat(path), True)
+    content = None
+    if (
+        is_as_loaded
+        and stamp.st_size <= _MOST_HASHED_BYTES
+        and "-packages" + os.sep not in path
+        and os.path.isfile(path)
+    ):
         with open(path, "rb") as file:
-            numbers.append(digest([file.read()]))
-    return os.fsencode(f"{name}\0{path}\0{' '.join(map(str, numbers))}\0")
+            content = digest([file.read()])
+    numbers = [stamp.st_size, stamp.st_mtime_ns, stamp.st_ctime_ns, content, search]
+    text = " ".join("-" if number is None else str(number) for number in numbers)
+    return os.fsencode(f"{name}\0{path}\0{text}\0")
 
 
 @functools.cache
@@ -63,15 +73,17 @@ def list_from_now_on() -> None:
     files: set[str] = set()
     paths: dict[str, str] = {}
 
-    def add(file: object, is_library: bool = False) -> None:
+    def add(file: object, is_library: bool = False, is_loaded: bool = False) -> None:
         if not isinstance(file, str) or file in files:
             return
         files.add(file)
         with contextlib.suppress(OSError, ValueError):
             # The program may have closed the descriptor, and got its number again.
             if os.path.samestat(os.fstat(descriptor), opened):
-                entry = _stamped("", os.path.realpath(file)) if is_library else _entry(file, standard_library, paths)
-                os.write(descriptor, entry)
+                if is_library:
+                    os.write(descriptor, _stamped("", os.path.realpath(file)))
+                else:
+                    os.write(descriptor, _entry(file, standard_library, paths, is_loaded))
 
     def hear(event: str, arguments: tuple[object, ...]) -> None:
         if event == "exec":
@@ -88,8 +100,10 @@ def list_from_now_on() -> None:
     for module in list(sys.modules.values()):
         # Asking a lazy module for its file would load it.
         with contextlib.suppress(AttributeError):
-            add(object.__getattribute__(module, "__dict__").get("__file__"))
+            add(object.__getattribute__(module, "__dict__").get("__file__"), is_loaded=True)
     sys.addaudithook(hear)
+    if _EARLY:
+        _EARLY.stop()
 
 
 # A rank that `hashferry run` or MPI has started. Any other begins when it joins.

@@ -64,7 +64,6 @@ def test_a_module_that_is_edited_between_its_import_and_the_join_is_refused(tmp_
     assert launch(processes=1).stdout == "6\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: nothing has seen the module's old bytes")
 def test_a_module_that_is_edited_before_the_package_is_imported_is_refused(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("solver.py").write_text("import early\nopen('early.py', 'w').write('FACTOR = 50')\n" + SOLVER)
@@ -80,6 +79,21 @@ def test_a_module_that_is_only_written_again_before_the_join_blocks_nothing(tmp_
     Path("early.py").write_text("FACTOR = 2")
     Path("late.py").write_text("FACTOR = 3")
     assert [launch(processes=1).stdout for _ in range(2)] == ["6\n"] * 2
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "import early\nopen('early.py', 'w').write('FACTOR = 2')\n",
+        "import os\nif not os.path.exists('made.py'):\n    open('made.py', 'w').write('')\nimport made\n",
+    ],
+    ids=["written again", "generated once"],
+)
+def test_a_module_that_the_job_writes_before_the_package_is_imported_blocks_nothing(start, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name, text in [("solver", start + SOLVER), ("early", "FACTOR = 2"), ("late", "FACTOR = 3")]:
+        Path(f"{name}.py").write_text(text)
+    assert [launch(processes=1).stdout for _ in range(3)] == ["6\n"] * 3
 
 
 def test_a_module_that_the_job_generates_blocks_nothing(tmp_path, monkeypatch):
@@ -196,16 +210,54 @@ with hashferry.join("phases") as world:
 """
 
 
-def test_a_later_phase_may_load_other_files_of_the_same_names(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    Path("solver.py").write_text(PHASES)
+def write_phases(solver):
+    Path("solver.py").write_text(solver)
     for folder, amount in [("coarse", 1), ("fine", 1000)]:
         Path(folder).mkdir()
         Path(folder, "kernel.so").write_bytes(a_library() + folder.encode())
         Path(folder, "model.py").write_text(f"AMOUNT = {amount}")
+
+
+@pytest.mark.parametrize("is_launched_again", [False, True])
+def test_a_later_phase_may_load_other_files_of_the_same_names(is_launched_again, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_phases(PHASES)
+    for _ in range(3 * is_launched_again):
+        ended = launch("--max-restarts", 0, processes=1)
+        assert "SIGKILL" in ended.stderr and "has changed" not in ended.stderr
     assert launch(processes=1).stdout == "2001\n"
     Path("fine/model.py").write_text("AMOUNT = 5")
     assert "fine/model.py has changed" in launch(processes=1).stderr
+
+
+LOADS_LATE = """
+import ctypes, os, sys, hashferry
+sys.path += ["first", "coarse"]
+with hashferry.join("late") as world:
+    {}
+    for step in world.steps(2):
+        if step == 1 and not os.path.exists("stopped"):
+            os._exit(os.mkdir("stopped") or 1)
+        world.checkpoint()
+"""
+LIBRARY = "ctypes.CDLL('kernel.so')"
+REPLACEMENTS = {
+    "another search path for modules": ("import model", lambda patch: patch.setenv("PYTHONPATH", "fine")),
+    "another for libraries": (LIBRARY, lambda patch: patch.setenv("LD_LIBRARY_PATH", "fine")),
+    "a folder that is moved into the search path": ("import model", lambda _: Path("fine").rename("first")),
+    "a new library earlier in it": (LIBRARY, lambda _: shutil.copytree("fine", "first")),
+    "a link that is made or turned": (LIBRARY, lambda _: Path("first").symlink_to("fine")),
+}
+
+
+@pytest.mark.parametrize(("load", "replace"), REPLACEMENTS.values(), ids=REPLACEMENTS)
+def test_a_file_that_takes_the_place_of_another_is_no_later_phase(load, replace, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("LD_LIBRARY_PATH", "first:coarse")
+    write_phases(LOADS_LATE.format(load))
+    assert launch("--max-restarts", 0, processes=1).returncode == 1
+    replace(monkeypatch)
+    assert "has changed" in launch(processes=1).stderr
 
 
 ONE_RANK_IMPORTS = """

@@ -42,6 +42,11 @@ impl Stamp {
         Self { changed: other.changed, ..self } == other
     }
 
+    /// Whether it has not been written, renamed or linked since.
+    pub fn is_untouched_since(self, time: SystemTime) -> bool {
+        !Self { modified: self.changed, ..self }.is_after(time)
+    }
+
     pub fn is_after(self, time: SystemTime) -> bool {
         let nanos = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or(Duration::ZERO).as_nanos();
         self.modified.min(self.changed) >= nanos as i128
@@ -69,6 +74,11 @@ impl Content {
     /// Bytes that have since been overwritten.
     pub fn bygone(stamp: Stamp) -> Self {
         Self { stamp, digest: None }
+    }
+
+    /// The same bytes, as they were before they were written again.
+    pub fn as_of(self, stamp: Stamp) -> Self {
+        Self { stamp, ..self }
     }
 
     pub fn is_hashed(&self) -> bool {

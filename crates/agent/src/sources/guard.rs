@@ -16,6 +16,7 @@ use super::content::{Content, Stamp};
 use super::moved::MovedInputs;
 use super::named::Named;
 use super::record::{self, Input, Record};
+use super::search::Search;
 use super::usage::Usage;
 use super::watch::Touches;
 use super::{Source, Sources, Watch, accepting_flag, names};
@@ -223,6 +224,7 @@ impl Guard {
         let (spawned, pids, roster) = self.watch.ranks();
         let started = pids.first().filter(|_| self.is_adopted).and_then(|pid| names::start_of(*pid));
         (self.started, self.loader) = (started.unwrap_or(spawned), pids.first().map(|pid| Loader::of(*pid)));
+        let search = pids.first().map(|pid| Search::of(*pid, self.started)).unwrap_or_default();
         let first_started = *self.first_started.get_or_insert(self.started);
         let known: Vec<_> = self.files.iter().filter_map(|file| Stamp::of(file.tracker.source.path.as_ref())).collect();
         let is_new = |path: &Path| Stamp::of(path).is_some_and(|new| known.iter().all(|old| old.inode != new.inode));
@@ -240,6 +242,7 @@ impl Guard {
             file.ranks = ranks_by_path.remove(&file.tracker.source.path).unwrap_or_default();
         }
         self.roster = roster;
+        self.code.search = search;
         self.code.look_again();
         if let Some(loader) = &mut self.loader {
             let mut files = loader.new_code(true, &self.code.recorded);

@@ -16,6 +16,7 @@ mod moved;
 mod named;
 mod names;
 mod record;
+mod search;
 mod usage;
 mod watch;
 
