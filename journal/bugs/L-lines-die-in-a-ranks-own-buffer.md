@@ -18,6 +18,11 @@ A rank's standard output is a pipe, for which Python and the C library hold back
 `hf_join` and `hashferry.join` make standard output line-buffered, if it is a pipe. Rust's always is. A flush at
 each cut was the other choice, but it would have to call into each language from the core of the library.
 
+## What failed
+
+A model that tested the fix lost the lines again after a banner before `hf_join`. For a stream that has been used, glibc's `setvbuf` with no buffer only sets a flag, and `puts` goes on
+filling the old one. The join now gives it a new buffer. A Python rank's join does so too, for the C code that it calls.
+
 ## What it cost
 
 One write for each line. A program with buffers of its own, such as Fortran's or those of `std::cout` after
@@ -25,4 +30,4 @@ One write for each line. A program with buffers of its own, such as Fortran's or
 
 ## Tests
 
-`a_line_does_not_die_in_the_buffer_of_its_rank`, in `crates/c/tests/c_interface/printing.rs` and in `python/tests/test_printing.py`.
+`a_line_does_not_die_in_the_buffer_of_its_rank`, in `crates/c/tests/c_interface/printing.rs` and in `python/tests/test_printing.py`, and the test after each.

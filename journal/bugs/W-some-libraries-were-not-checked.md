@@ -16,10 +16,14 @@ if the size of the rank's code has changed. Python lists a library that `ctypes`
 
 **What failed.** At first the maps were read before every commit. With NumPy and SciPy loaded that takes 1 ms, and a loop of 500 checkpoints took 4.3 s for 3.1.
 A model that attacked the fix found that a solver with `coarse/kernel.so` and then `fine/kernel.so` was refused at a restart between them, as it had been since libraries were first checked.
-Now a file that is loaded after the join takes no name that this launch has given to another. After a new launch at just that point it is still refused, since nothing tells it from a changed path.
+Now a file that is loaded after the join takes no name that this launch has given to another.
+
+A new launch at just that point was still refused, though `94b79f1` resumed it. To take every such file for a later phase's would miss a changed `PYTHONPATH`. So the record now says how each file was found, and the second file passes only if nothing
+but the program can have chosen it: the search variables are the same, it is older than the first one's rank, no link nearby leads to it, and for a module `sys.path` has changed. In any other case it is refused as before.
+A choice that follows some other variable now passes unseen, as variables always do.
 
 **Cost.** A launch hashes its packages' libraries, within the 1 GiB that it allows for all code. A checkpoint took 3.3 to 3.6 ms for 2.6 to 4.6, in three runs each on a loaded machine.
 
 **Left.** C code that opens and closes a library between two looks is not seen, and the manual says so. Only the loader's audit interface would show it, which must be set before the program starts.
 
-**Test.** The five cases of `test_a_changed_library_is_refused` fail without the fix. `test_a_later_phase_may_load_other_files_of_the_same_names` covers the two phases.
+**Test.** The five cases of `test_a_changed_library_is_refused` fail without the fix. `test_a_later_phase_may_load_other_files_of_the_same_names` covers the two phases, and `test_a_file_that_takes_the_place_of_another_is_no_later_phase` what must still be refused.
