@@ -18,12 +18,14 @@ leaves in good order, and commits nothing.
 
 A traceback, or a wrapper that has a name, such as a `zip`, can keep a loop alive, and then nothing is dropped. So each step notes which frames asked
 for it, and a section that would be nested in the step looks where they now stand. It is refused if their `for` has been left, which the
-function's bytecode shows: the place can be reached without entering the loop's body. With no `for`, as in `list(map(...))`, it is refused while
-a newer exception is being handled by a `try` that lies around the call which asked. At first any handler counted, which refused a `once` in a handler within a step.
+function's bytecode shows: the place can be reached without entering the loop's body. With no `for`, as with `next` or `list(map(...))`, all
+the callers' frames are noted. A section is refused if one of them stands where a handler around its call could have led it, or has such a handler and has returned.
+A block that ends with a plain `next(steps)` is exempt, since none of the step's work can raise in it.
 
 ## What it cost
 Programs that leave such a hidden loop early must call `stop()`, also after a `break` from a named wrapper. An empty Python step takes 2.1 µs for 0.5, and with a nested `once` 9 for 4
-(a lightly optimised build against the last release, on a busy machine). The test of an outer loop that ends an inner one used `next`. It
+(a lightly optimised build against the last release, on a busy machine); noting the callers has made that 4 and 16 in a debug build. With no `for`, a section that follows a `with`
+block around both the `next` and some work is refused even if nothing has raised. The test of an outer loop that ends an inner one used `next`. It
 now uses `break`, and its old form is a test of the refusal.
 
 ## The tests
@@ -40,6 +42,12 @@ Code after a named loop's `break` also counted as part of its step. Now a declar
 `for` goes on with the loop, and a loop that has been ended so refuses to go on, where it gave no more steps. The test of that asserted the silence, and now
 asserts the error.
 
+The next fix refused a section only while the exception was being handled, so one after the handler still committed the half-done step. Looking at the place, and not at the
+exception, covers both: `test_nothing_is_committed_once_a_loop_with_no_for_has_raised` has eight ways, and `test_a_step_with_no_for_may_hold_sections` what must stay allowed.
+
+Running these tests on Python 3.10 to 3.14 showed that 3.13 crashed on any generator expression over `world.steps`. The iterator is dropped as the generator's frame is cleared, and
+`sys._getframe()` from native code then gives garbage. A Python function asks for its caller now. CI has only 3.11, so `test_a_step_of_a_wrapped_loop_may_hold_sections_anywhere` shows it only on 3.13.
+
 ## What is left
-After an exception has left a loop that no `for` drives, as with `next` or a named `map`, a section that follows the handler is still taken for part of the step. So is one in the handler, if a helper called `next`. The program stands where
-it would after `with lock: step = next(steps)`, in which that is right. `test_nothing_is_committed_after_the_handler_around_a_loop_of_next` is expected to fail.
+A step may handle its own exceptions, so a handler that calls `next` or `stop()` declares the step complete. A function that has raised out of a loop that it did not make, and is called again from
+the same place, is taken for a helper within the step.

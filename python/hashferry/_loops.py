@@ -1,53 +1,78 @@
 """Whether the program is still within the loop that asked for a step.
 
 A wrapper that has a name, such as a `zip`, keeps a loop of steps alive after an exception has left its `for`. Only the
-place at which the function stands shows that.
+place at which the function stands shows that. With no `for`, a step ends with the `try` or `with` block in which it was
+asked for, since an exception may have led to what follows that.
 """
 
 import dis
 import functools
 import inspect
 import sys
-import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Container, Iterator
 from types import CodeType, FrameType
+from typing import NamedTuple
 
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _NEVER_GO_ON = ("RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE")
 _SETUPS = ("SETUP_FINALLY", "SETUP_WITH")
 _ALWAYS_JUMP = ("JUMP_FORWARD", "JUMP_ABSOLUTE", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT")
+_FOR_ITER = dis.opmap["FOR_ITER"]
+_CANNOT_FAIL = ("STORE_FAST", "STORE_NAME", "STORE_GLOBAL", "STORE_DEREF", "POP_TOP", "NOP", "NOT_TAKEN")
 
 # A frame's identity, code and offset. Holding the frame itself would keep its variables alive.
 Asker = tuple[int, CodeType, int]
-# The askers of a step, and the identity of the exception that was being handled.
-Request = tuple[list[Asker], int]
 
 
-def request() -> Request:
-    """The frames that ask for a step now: any generators and iterators, and then the function that drives those."""
-    askers, frame = [], sys._getframe().f_back
-    while frame is not None:
-        code = frame.f_code
-        askers.append((id(frame), code, frame.f_lasti))
-        frame = frame.f_back if code.co_flags & inspect.CO_GENERATOR or code.co_name == "__next__" else None
-    return askers, id(sys.exc_info()[1])
+class Request(NamedTuple):
+    # Any generators and iterators that asked for a step, and then the function that drives those.
+    askers: list[Asker]
+    # If that has no `for`: its callers, and all places from which this loop has been asked.
+    callers: list[Asker]
+    places: frozenset[tuple[CodeType, int]]
+    # The loop itself was given to `next`, so that call did none of the step's work.
+    is_plain_next: bool
+
+
+def request(last: Request | None, is_plain_next: bool) -> Request:
+    """Where the program stands as it asks for a step."""
+    askers, frame = [], sys._getframe(1)
+    while True:
+        askers.append((id(frame), code := frame.f_code, frame.f_lasti))
+        if frame.f_back is None or not (code.co_flags & inspect.CO_GENERATOR or code.co_name == "__next__"):
+            break
+        frame = frame.f_back
+    if code.co_code[frame.f_lasti] == _FOR_ITER:
+        return Request(askers, [], last.places if last else frozenset(), is_plain_next)
+    callers = []
+    # The frames of an event loop come and go while a coroutine waits.
+    while frame.f_back is not None and not frame.f_code.co_flags & inspect.CO_COROUTINE:
+        frame = frame.f_back
+        callers.append((id(frame), frame.f_code, frame.f_lasti))
+    places = frozenset((code, offset) for _, code, offset in askers + callers)
+    return Request(askers, callers, places | last.places if last else places, is_plain_next)
+
+
+def running_code() -> CodeType:
+    """For native code, which must not call `sys._getframe()` itself: as a generator ends, Python 3.13 gives garbage."""
+    return sys._getframe(1).f_code
 
 
 def has_left(request: Request) -> bool:
-    """Whether the step was left without its loop being told."""
-    askers, handled = request
-    for identity, code, offset in askers:
-        frame = next((frame for frame in _running_frames() if id(frame) == identity and frame.f_code is code), None)
-        outside = _outside_of_loop(code, offset)
-        if frame is not None and outside is not None:
-            return frame.f_lasti in outside
+    """Whether the step may have been left without its loop being told."""
+    running = {(id(frame), id(frame.f_code)): frame.f_lasti for frame in _running_frames()}
+    for number, (identity, code, offset) in enumerate(request.askers + request.callers):
+        now = running.get((identity, id(code)))
         # A generator or a coroutine that is not running may be waiting within its loop.
-        if outside is not None and not code.co_flags & _RESUMABLE and code.co_name != "__next__":
-            return True
-        # With no `for`, a handler lies outside the step if it would also catch an exception from asking for one.
-        is_in_handler = id(sys.exc_info()[1]) != handled and _has_exception_reached(identity, code)
-        if is_in_handler and (frame is None or frame.f_lasti in _handling(code, offset)):
-            return True
+        if now is None and (code.co_flags & _RESUMABLE or code.co_name == "__next__"):
+            continue
+        if number < len(request.askers) and (outside := _outside_of_loop(code, offset)) is not None:
+            return now is None or now in outside
+        if now != offset:
+            asked = frozenset(at for other, at in request.places if other is code)
+            after = _after_handlers(code, offset, asked, request.is_plain_next and number == 0)
+            if now in after or (now is None and any(at in after for at in _returns(code))):
+                return True
     return False
 
 
@@ -57,10 +82,6 @@ def _running_frames() -> Iterator[FrameType]:
         while frame is not None:
             yield frame
             frame = frame.f_back
-
-
-def _has_exception_reached(identity: int, code: CodeType) -> bool:
-    return any(id(frame) == identity and frame.f_code is code for frame, _ in traceback.walk_tb(sys.exc_info()[2]))
 
 
 class _Flow:
@@ -75,18 +96,36 @@ class _Flow:
         # Python 3.10 names its handlers in jumps.
         self.setups = [(one.offset, one.argval, one.argval) for one in bytecode if one.opname in _SETUPS]
 
-    def reach(self, starts: list[int], ends_way: Callable[[int], bool]) -> frozenset[int]:
-        """The offsets that can follow. Where `ends_way` says so, only a jump or an exception leads on."""
+    def handlers_around(self, offset: int) -> list[int]:
+        """From the innermost."""
+        around = [target for start, end, target in reversed(self.setups) if start <= offset < end]
+        # Later versions name only the innermost, whose own code lies within the next.
+        while inner := [target for start, end, target in self.handlers if start <= offset < end]:
+            around.append(offset := inner[0])
+        return around
+
+    def asker_ends_block(self, handler: int) -> bool:
+        """Whether nothing that could fail follows the asker's call in the handler's block."""
+        at = self.ends[self.asker.offset]
+        at = self.ends[at] if self.asker.opname == "PRECALL" else at
+        while self.instructions[at].opname in _CANNOT_FAIL:
+            at = self.ends[at]
+        if self.setups:
+            return self.instructions[at].opname == "POP_BLOCK"
+        return all(end <= at for _, end, target in self.handlers if target == handler)
+
+    def reach(self, starts: list[int], barred: Container[int]) -> frozenset[int]:
+        """The offsets that can follow without passing any that is barred."""
         reached = set()
         while starts:
-            if (at := starts.pop()) in reached or at not in self.instructions:
+            if (at := starts.pop()) in reached or at in barred or at not in self.instructions:
                 continue
             reached.add(at)
             one = self.instructions[at]
             starts.extend(target for start, end, target in self.handlers if start <= at < end)
             if one.opcode in dis.hasjrel or one.opcode in dis.hasjabs:
                 starts.append(one.argval)
-            if not ends_way(at) and one.opname not in _NEVER_GO_ON + _ALWAYS_JUMP:
+            if one.opname not in _NEVER_GO_ON + _ALWAYS_JUMP:
                 starts.append(self.ends[at])
         return frozenset(offset for at in reached for offset in range(at, self.ends[at]))
 
@@ -98,14 +137,23 @@ def _outside_of_loop(code: CodeType, offset: int) -> frozenset[int] | None:
     if flow.asker.opname != "FOR_ITER":
         return None
     # A generator does its step's work while its driver stands at the `for` itself.
-    return flow.reach([0], flow.asker.offset.__eq__).difference(range(offset, flow.ends[flow.asker.offset]))
+    return flow.reach([0], [flow.ends[flow.asker.offset]]).difference(range(offset, flow.ends[flow.asker.offset]))
 
 
 @functools.lru_cache(256)
-def _handling(code: CodeType, offset: int) -> frozenset[int]:
-    """The offsets that an exception at `offset` can lead to before its line is run again."""
+def _returns(code: CodeType) -> list[int]:
+    return [one.offset for one in dis.get_instructions(code) if one.opname in ("RETURN_VALUE", "RETURN_CONST")]
+
+
+@functools.lru_cache(256)
+def _after_handlers(code: CodeType, offset: int, asked: frozenset[int], is_plain_next: bool) -> frozenset[int]:
+    """The offsets to which the handlers around `offset` can lead, before any line that has `asked` is run again."""
     flow = _Flow(code, offset)
-    lines = {start: line for start, _, line in code.co_lines()}
-    own = next(line for start, end, line in code.co_lines() if start <= offset < end)
-    handlers = [target for start, end, target in flow.handlers + flow.setups if start <= offset < end]
-    return flow.reach(handlers, lambda at: lines.get(at, -1) == own)
+    lines = {at: line for start, end, line in code.co_lines() for at in range(start, end, 2)}
+    # The compiler may have made several copies of a line.
+    asking_lines = {lines[at] for at in (offset, *asked)}
+    calls = [at for at, one in flow.instructions.items() if "CALL" in one.opname and lines[at] in asking_lines]
+    handlers = flow.handlers_around(offset)
+    if handlers and is_plain_next and flow.asker_ends_block(handlers[0]):
+        return flow.reach(handlers[1:], [*calls, handlers[0]])
+    return flow.reach(handlers, calls)

@@ -23,7 +23,8 @@ pub const EXITED: &str = "`sys.exit` left a step half done";
 const ROUND_AFTER_BREAK: &str = "a round was run after a `break`, between steps, where a resumed job would repeat it; \
                                  make that a step, with `once`";
 const ABANDONED: &str = "a loop was left by an exception, or in another way that may leave its step half done; \
-                         if the step was complete, end the loop with its `stop()`";
+                         if the step was complete, end the loop with its `stop()`. With no `for`, a step ends with \
+                         the `try` or `with` block in which it was asked for";
 
 /// A section that has begun.
 pub struct OpenSection {
@@ -139,6 +140,21 @@ impl PySteps {
     }
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<u64>> {
+        self.next(py, true)
+    }
+
+    fn stop(&self, py: Python<'_>) -> PyResult<()> {
+        let mut session = self.world.get().session()?;
+        session.open_section(self.number).into_iter().for_each(|open| open.left = None);
+        if session.return_to(py, self.number)? {
+            session.end_section(py, Vec::new())?;
+        }
+        Ok(())
+    }
+}
+
+impl PySteps {
+    fn next(&self, py: Python<'_>, is_plain_next: bool) -> PyResult<Option<u64>> {
         ensure!(
             !self.is_cut_short.load(Relaxed),
             UsageError,
@@ -153,18 +169,10 @@ impl PySteps {
             session.end_section(py, Vec::new())?;
         } else if let Some(open) = session.open_section(self.number) {
             static REQUEST: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-            open.request = Some(REQUEST.import(py, LOOPS, "request")?.call0()?.unbind());
+            let request = REQUEST.import(py, LOOPS, "request")?.call1((&open.request, is_plain_next))?;
+            open.request = Some(request.unbind());
         }
         Ok(step)
-    }
-
-    fn stop(&self, py: Python<'_>) -> PyResult<()> {
-        let mut session = self.world.get().session()?;
-        session.open_section(self.number).into_iter().for_each(|open| open.left = None);
-        if session.return_to(py, self.number)? {
-            session.end_section(py, Vec::new())?;
-        }
-        Ok(())
     }
 }
 
@@ -200,7 +208,7 @@ impl StepsInLoop {
         if self.caller.get().is_none() {
             let _ = self.caller.set(running_code(py)?.unbind());
         }
-        self.steps.get().__next__(py)
+        self.steps.get().next(py, false)
     }
 }
 
@@ -223,7 +231,8 @@ impl Drop for StepsInLoop {
 }
 
 fn running_code(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
-    py.import("sys")?.call_method0("_getframe")?.getattr("f_code")
+    static RUNNING_CODE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    RUNNING_CODE.import(py, LOOPS, "running_code")?.call0()
 }
 
 fn is_in_flight<E: PyTypeInfo>(py: Python<'_>) -> bool {

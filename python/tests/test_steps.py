@@ -292,7 +292,6 @@ def test_a_loop_that_next_drives_tells_a_handler_within_its_step_from_one_around
             world.checkpoint()
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: with no `for`, nothing shows where the step's code ends")
 def test_nothing_is_committed_after_the_handler_around_a_loop_of_next() -> None:
     with contextlib.suppress(hashferry.UsageError), hashferry.join("by hand") as world:
         steps = world.steps(5)
@@ -301,3 +300,123 @@ def test_nothing_is_committed_after_the_handler_around_a_loop_of_next() -> None:
             raise KeyError
         with pytest.raises(hashferry.UsageError):
             world.checkpoint()
+
+
+def fail_in_a_while(steps):
+    while (step := next(steps, None)) is not None:
+        {0: 0}[step]
+
+
+def after_a_while(world, steps):
+    try:
+        while True:
+            {0: 0}[next(steps)]
+    except KeyError:
+        pass
+    world.checkpoint()
+
+
+def after_one_line(world, steps):
+    with contextlib.suppress(KeyError):
+        abs({}[next(steps)])
+    world.checkpoint()
+
+
+def after_a_named_map(world, steps):
+    results = map({0: 0}.__getitem__, steps)
+    with contextlib.suppress(KeyError):
+        list(results)
+    world.checkpoint()
+
+
+def after_a_helper_has_asked(world, steps):
+    with contextlib.suppress(KeyError):
+        {}[(lambda: next(steps))()]
+    world.checkpoint()
+
+
+def after_a_helper_has_raised(world, steps):
+    with contextlib.suppress(KeyError):
+        fail_in_a_while(steps)
+    world.checkpoint()
+
+
+def after_a_helper_has_handled_it(world, steps):
+    def helper():
+        with contextlib.suppress(KeyError):
+            fail_in_a_while(steps)
+
+    helper()
+    world.checkpoint()
+
+
+def after_an_outer_handler(world, steps):
+    with contextlib.suppress(KeyError):
+        try:
+            step = next(steps)
+        except StopIteration:
+            step = None
+        raise KeyError(step)
+    world.checkpoint()
+
+
+def in_a_second_attempt(world, steps):
+    for attempt in range(2):
+        with contextlib.suppress(KeyError):
+            if attempt:
+                world.checkpoint()
+            fail_in_a_while(steps)
+
+
+@pytest.mark.parametrize(
+    "commit",
+    [
+        after_a_while,
+        after_one_line,
+        after_a_named_map,
+        after_a_helper_has_asked,
+        after_a_helper_has_raised,
+        after_a_helper_has_handled_it,
+        after_an_outer_handler,
+        in_a_second_attempt,
+    ],
+)
+def test_nothing_is_committed_once_a_loop_with_no_for_has_raised(commit) -> None:
+    with contextlib.suppress(hashferry.UsageError), hashferry.join("by hand") as world:
+        steps = world.steps(5)
+        with pytest.raises(hashferry.UsageError, match="half done"):
+            commit(world, steps)
+
+
+def test_a_step_with_no_for_may_hold_sections() -> None:
+    def ask(steps):
+        try:
+            return next(steps)
+        except StopIteration:
+            return None
+
+    def work(step):
+        done.append(world.once(lambda: step))
+
+    done: list[int] = []
+    with hashferry.join("by hand") as world:
+        # Enough for the interpreter to specialise the calls.
+        for _ in world.steps(30):
+            with contextlib.nullcontext():
+                step = next(steps := world.steps(2), None)
+                while step is not None:
+                    work(step)
+                    step = next(steps, None)
+                steps = world.steps(2)
+                while (step := ask(steps)) is not None:
+                    work(step)
+                steps = world.steps(2)
+                while True:
+                    with contextlib.nullcontext():
+                        step = next(steps, None)
+                    if step is None:
+                        break
+                    work(step)
+                results = map(work, world.steps(2))
+                list(results)
+    assert done == [0, 1] * 120
