@@ -32,3 +32,7 @@ Also `a_radix_at_the_top_does_not_replace_that_of_a_solver_that_keeps_its_own_pl
 A model that tested the first fix found three faults. Putting the parts back before every build gave each the last setting of a variable
 that was set between builds. A loop that drops layers until few are left never ended, so `layers` now hides what a stretch has dropped. And
 code before a loop's first step ran after arrival.
+
+Another, testing resumes of solvers with their own safe points, found that each rank decided by itself whether it had read a region. If only some had, the ranks set different radixes, and
+the job never resumed, where 94b79f1 did. Before its first safe point, a resumed solver's `set_radix` now asks all ranks, in one small reduction.
+`ranks_that_have_read_different_regions_treat_a_radix_alike` shows it.

@@ -113,7 +113,7 @@ impl World {
     pub fn set_radix(&mut self, radix: u32) -> Result<()> {
         require!((2..=MAX_RADIX).contains(&radix), "the radix is {radix}, but must be from 2 to {MAX_RADIX}");
         // The commit has the radix of the last call, which may lie in a step that is skipped.
-        if !self.is_resumed() || !(self.is_repeating_code_between_steps() || self.has_yet_to_read_its_commit()) {
+        if !self.is_resumed() || !(self.is_repeating_code_between_steps() || self.has_yet_to_read_its_commit()?) {
             self.use_radix(radix);
         }
         Ok(())

@@ -131,6 +131,11 @@ fn a_radix_at_the_top_does_not_replace_that_of_a_solver_that_keeps_its_own_place
 }
 
 #[test]
+fn ranks_that_have_read_different_regions_treat_a_radix_alike() {
+    Scratch::new().run(&format!("test-resume -n 3 -- {} one-rank-saves", example("stepping"))).expect(0, &[]);
+}
+
+#[test]
 fn safe_points_without_a_round_are_tested_and_repeated_ones_are_not_taken_for_progress() {
     let (scratch, solver) = (Scratch::new(), example("stepping"));
     scratch.run(&format!("test-resume -n 2 -- {solver} local-and-forgetful")).expect(1, &["does not save"]);

@@ -158,6 +158,20 @@ fn change_radix_in_own_place(world: &mut World) -> Result<()> {
     publish(world, order)
 }
 
+/// Only rank 0 saves anything. It sets the radix both before and after reading that.
+fn keep_own_place_on_one_rank(world: &mut World) -> Result<()> {
+    world.set_radix(4)?;
+    let mut first = [if world.rank() == 0 { world.restore_value("step")?.unwrap_or(0u32) } else { 0 }];
+    world.broadcast(0, &mut first)?;
+    world.set_radix(2)?;
+    for step in first[0]..3 {
+        world.open_round(hashferry::Records::fixed(&[0], &[7u32], 1), Combine::No, |_| Ok(()))?;
+        let next = (world.rank() == 0).then_some(step + 1);
+        world.safe_point(|save| next.iter().for_each(|next| _ = save.value("step", next)))?;
+    }
+    publish(world, 1)
+}
+
 /// Each build reads a variable that is set just before it. The loop that follows is driven by hand.
 fn build_with_settings(world: &mut World) -> Result<()> {
     let (stride, mut read) = (Variable::declare(world, "stride", 0)?, 0);
@@ -317,6 +331,7 @@ fn main() -> std::process::ExitCode {
         "looking" => look_between_steps(world),
         "settings" => build_with_settings(world),
         "own-radix" => change_radix_in_own_place(world),
+        "one-rank-saves" => keep_own_place_on_one_rank(world),
         "partial-sum" => keep_a_partial_sum(world),
         "many-layers" => many_layers(world),
         "forgetful" => forget_a_variable(world),

@@ -67,11 +67,15 @@ impl World {
         self.discard_journal();
     }
 
-    /// Whether the commit has regions, and the solver has yet to read one. It then does not know its place, and repeats
-    /// what it did at its start.
-    pub(crate) fn has_yet_to_read_its_commit(&self) -> bool {
+    /// Whether the commit has regions, and no rank has read one. The solver then does not know its place, and repeats
+    /// what it did at its start. All ranks must call it.
+    pub(crate) fn has_yet_to_read_its_commit(&mut self) -> Result<bool> {
         let Commits { regions, is_under_way, .. } = &self.commits;
-        !is_under_way && !regions.0.is_empty() && regions.0.iter().all(|(_, region)| !region.was_read)
+        if *is_under_way || self.state.is_used {
+            return Ok(false);
+        }
+        let mut on_any_rank = [!regions.0.is_empty(), regions.0.iter().any(|(_, one)| one.was_read)].map(u8::from);
+        self.all_reduce(&mut on_any_rank, u8::max).map(|()| on_any_rank == [1, 0])
     }
 
     /// From now on the commit seems to have no regions, at this P or at the old one.
