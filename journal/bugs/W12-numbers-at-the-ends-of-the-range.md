@@ -16,3 +16,7 @@ is an error.
 
 **Tests.** `worths_of_any_size_keep_the_gradient`, in `crates/hashferry/tests/library/propagator.rs`, and
 `a_build_keeps_its_pairs_where_a_coefficient_would_overflow`, in `crates/workloads/src/pauli/tests/numbers.rs`.
+
+**`minimize` too.** A model that wrote none of the code gave it coefficients of 1e-200, and it failed with a point that was not a number. At 1e200 it learnt no curvature, and crawled to another minimum.
+It squared the slopes' changes, in the test of convexity and in its first scale. Both now do that in a power of two near the largest change, which alters no bit of other jobs. From 1e-300 to 1e300 it
+takes the same builds. See `test_units_and_a_constant_change_nothing`.

@@ -43,11 +43,14 @@ emptied terms would stay rows for longer. That cost was not measured. It would a
 
 ## The notice
 
-What can change is the silence. As a build with a cut-off starts, rank 0 looks for gates with a parameter whose cosine is so small that it leaves even the
+What can change is the silence. As a build with a cut-off starts or is taken up, rank 0 looks for gates with a parameter whose cosine is so small that it leaves even the
 largest term under the cut-off, and under 1e-3. The log names those parameters and the remedy, once in an attempt. No count or answer changes. The remedy works:
 `ising-200k`, built with its coupling 0.02 or 0.05 further and evaluated at π/2, has the slopes -0.446 and -0.475, for 318,000 and 451,000 terms. Angles that
 undo each other get no notice, since only a sum that cancels shows them, and sums cancel in any circuit with a symmetry.
 The test is `a_parameter_whose_cosine_is_0_is_named_once`, in `crates/cli/tests/end_to_end/slopes.rs`.
+
+At first a `PauliJob` logged the notice at INFO, with all else, so its user saw nothing. Nor did a launch that read its build back repeat it. Now it begins with `warning:`, and the package logs such
+lines at WARNING. `minimize` keeps this one at INFO, since it takes those slopes from builds to one side. See `test_a_slope_that_a_build_lacks_is_warned_of_by_default_unless_minimize_allows_for_it`.
 
 ## Far points
 

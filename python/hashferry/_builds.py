@@ -15,6 +15,11 @@ from hashferry._driver import PauliJob, job_text
 LIMITS = ("max_weight", "max_length")
 
 
+class MovingJob(PauliJob):
+    # The optimiser takes such slopes from builds to one side.
+    _expected_warnings = ("a cosine of 0",)
+
+
 class Builds:
     """One is alive at a time. They share their ranks, unless each is to be kept in a folder."""
 
@@ -38,7 +43,7 @@ class Builds:
 
     def _launch(self, job: str | os.PathLike[str] | Mapping[str, Any], name: str) -> PauliJob:
         dir = None if self._dir is None else Path(self._dir, name)
-        return PauliJob(job, self._processes, dir=dir, **self._options)
+        return MovingJob(job, self._processes, dir=dir, **self._options)
 
     def move_to(self, point: Vector, **floor: float) -> None:
         """Builds at a point. If that does not fit, the ranks end, and the next move starts others."""

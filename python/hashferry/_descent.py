@@ -44,6 +44,16 @@ def dot(one: Vector, other: Vector) -> float:
     return float((one * other).sum())
 
 
+def unit_of(vector: Vector) -> float:
+    """A power of two near its largest entry. Squares in that unit neither overflow nor vanish, and no bit changes."""
+    return math.ldexp(0.5, math.frexp(np.abs(vector).max())[1])
+
+
+def norm(vector: Vector) -> float:
+    unit = unit_of(vector)
+    return unit * math.sqrt(dot(vector / unit, vector / unit))
+
+
 class Curvature:
     """What the latest steps have shown of the Hessian."""
 
@@ -57,7 +67,7 @@ class Curvature:
             return
         self._steps.append((step, change, dot(step, change)))
         # Parameters may differ widely in stiffness, so each has a scale of its own (Gilbert and Lemaréchal's update).
-        diagonal = np.ones_like(step) if self._diagonal is None else self._diagonal
+        diagonal = np.full_like(step, unit_of(change)) if self._diagonal is None else self._diagonal
         diagonal = diagonal * (dot(change, change / diagonal) / dot(step, change))
         pushed = diagonal * step
         updated = diagonal + change * (change / dot(step, change)) - pushed * (pushed / dot(step, pushed))
@@ -89,7 +99,7 @@ class Curvature:
 
 
 def is_convex(step: Vector, change: Vector) -> bool:
-    return dot(step, change) > 1e-8 * math.sqrt(dot(step, step)) * math.sqrt(dot(change, change))
+    return dot(step, change) > 1e-8 * norm(step) * norm(change)
 
 
 def descend(

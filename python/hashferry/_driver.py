@@ -74,6 +74,8 @@ class PauliJob:
     summary: dict[str, Any] | None
     """Once the job is closed, what `hashferry solve --json` prints: times, memory, restarts and so on."""
 
+    _expected_warnings: tuple[str, ...] = ()
+
     def __init__(
         self,
         job: str | os.PathLike[str] | Mapping[str, Any],
@@ -98,7 +100,8 @@ class PauliJob:
         self._standing, self.summary, self._guard = Standing(), None, guard_of(job)
         if self._guard is not None and isinstance(job, Mapping):
             self._guard.check_fields(job)
-        self._launcher = launch(job, ["solve", "--points=-", "--json", *given, *options], self._standing.note)
+        arguments = ["solve", "--points=-", "--json", *given, *options]
+        self._launcher = launch(job, arguments, self._standing.note, self._expected_warnings)
         weakref.finalize(self, self._launcher.close, DROPPED_SECONDS).atexit = False
         ready = self._launcher.ready
         self._standing.begin(ready)
@@ -224,17 +227,20 @@ class PauliJob:
 
 
 def launch(
-    job: str | os.PathLike[str] | Mapping[str, Any], arguments: Sequence[str], note: Callable[[object, Reply], None]
+    job: str | os.PathLike[str] | Mapping[str, Any],
+    arguments: Sequence[str],
+    note: Callable[[object, Reply], None],
+    expected: Sequence[str],
 ) -> Launcher:
     if not isinstance(job, Mapping):
-        return Launcher([*arguments, "--", os.fspath(job)], [], note)
+        return Launcher([*arguments, "--", os.fspath(job)], [], note, expected)
     # A file with no name leaves nothing behind, however this process ends.
     with open(above_standard_streams(os.memfd_create("job.json")), "w", encoding="utf-8") as file:
         file.write(job_text(job))
         file.flush()
         path = f"/dev/fd/{file.fileno()}"
         try:
-            return Launcher([*arguments, path], [file.fileno()], note)
+            return Launcher([*arguments, path], [file.fileno()], note, expected)
         except InputError as error:
             raise InputError(str(error).replace(path, "the job")) from None
 

@@ -10,6 +10,7 @@ import logging
 import math
 import os
 import queue
+import re
 import signal
 import threading
 import time
@@ -31,6 +32,7 @@ ABANDONED_SECONDS = 1.0
 # How long a job that is dropped is waited for. The garbage collector may run under a lock that its threads need.
 DROPPED_SECONDS = 10.0
 
+WARNING = re.compile(r"hashferry: \[[\d.]+s\] warning: ")
 CLOSED = "the job is closed"
 
 Reply = dict[str, Any]
@@ -99,8 +101,14 @@ class Launcher:
     """
 
     def __init__(
-        self, arguments: Sequence[str], inherited_files: Sequence[int], note: Callable[[object, Reply], None]
+        self,
+        arguments: Sequence[str],
+        inherited_files: Sequence[int],
+        note: Callable[[object, Reply], None],
+        expected: Sequence[str] = (),
     ) -> None:
+        """A warning with one of the `expected` phrases is logged as progress."""
+        self._expected = expected
         self._note, self._owner, self._is_closed = note, os.getpid(), False
         self._log: collections.deque[str] = collections.deque(maxlen=KEPT_LOG_LINES)
         self._calls: queue.SimpleQueue[Call] = queue.SimpleQueue()
@@ -188,7 +196,8 @@ class Launcher:
     def _follow_log(self) -> None:
         for line in self._pipes.log_lines():
             self._log.append(line)
-            LOG.info("%s", line)
+            is_warning = WARNING.match(line) and not any(phrase in line for phrase in self._expected)
+            LOG.log(logging.WARNING if is_warning else logging.INFO, "%s", line)
         self.process.wait()
 
     def _serve(self) -> None:

@@ -1,6 +1,8 @@
 """The optimiser that builds again."""
 
 import json
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -102,7 +104,9 @@ def test_it_takes_a_file_and_a_folder_and_says_when_it_ran_out_of_builds(tmp_pat
     assert hashferry.minimize(tmp_path / "job.json", 2, radius=0.1, max_builds=2, dir=tmp_path / "kept").builds == 2
 
 
-@pytest.mark.parametrize(("unit", "constant"), [(1e-9, 0), (1e-3, 0), (1e7, 0), (1, -3e6), (1e-3, 40)])
+@pytest.mark.parametrize(
+    ("unit", "constant"), [(1e-9, 0), (1e-3, 0), (1e7, 0), (1, -3e6), (1e-3, 40), (1e-200, 0), (1e200, 0)]
+)
 def test_units_and_a_constant_change_nothing(unit: float, constant: float) -> None:
     terms = [term | {"coefficient": unit * term["coefficient"]} for term in ring()["observable"]]
     other = ring(observable=[*terms, {"pauli": "I", "coefficient": constant}], min_coefficient=1e-4 * unit)
@@ -131,6 +135,20 @@ HIDDEN_SLOPES = {
 def test_it_goes_on_where_a_build_shows_no_slope(job: dict, least: float) -> None:
     best = hashferry.minimize(job, 1)
     assert best.is_converged and best.value == pytest.approx(least, abs=1e-4)
+
+
+def test_a_slope_that_a_build_lacks_is_warned_of_by_default_unless_minimize_allows_for_it(tmp_path: Path) -> None:
+    def errors(call: str) -> str:
+        program = f"import hashferry; job = {HIDDEN_SLOPES['a cosine of 0'][0]}; hashferry.{call}"
+        return subprocess.run(
+            [sys.executable, "-c", program], cwd=tmp_path, capture_output=True, text=True, check=True
+        ).stderr
+
+    # The second call reads the build back.
+    for _ in range(2):
+        (line,) = errors("PauliJob(job, 2, dir='state').close()").splitlines()
+        assert "warning: at the build, parameter 0 gives a gate a cosine of 0" in line
+    assert errors("minimize(job, 2)") == ""
 
 
 def test_a_cut_off_that_removes_every_slope_is_no_convergence() -> None:

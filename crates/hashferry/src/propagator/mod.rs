@@ -87,6 +87,8 @@ pub struct Propagator<A> {
     /// The program has been given stored results that were then dropped.
     has_stale_results: bool,
     has_told_of_blind_spots: bool,
+    /// The digest of the last build that was.
+    searched_for_blind_spots: Option<u64>,
     /// The safe point at which this attempt finished a build, or 0.
     built_at: u64,
     /// The most that a safe point has named while a trial was building.
@@ -127,6 +129,7 @@ impl<A: Algebra> Propagator<A> {
             retracing: Retracing::default(),
             has_stale_results: false,
             has_told_of_blind_spots: false,
+            searched_for_blind_spots: None,
             built_at: 0,
             build_image_bytes: 0,
             bare_build_bytes: 0,
@@ -213,6 +216,7 @@ impl<A: Algebra> Propagator<A> {
         if self.state.progress.build != self.digest() {
             self.forget_build(world)?;
         }
+        self.tell_of_blind_spots(world)?;
         self.clock = Instant::now();
         world.admission.has_built = true;
         let mut done = 0.0;
@@ -311,9 +315,6 @@ impl<A: Algebra> Propagator<A> {
 
     /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
     fn step(&mut self, world: &mut World) -> Result<f64> {
-        if matches!(self.state.phase, Phase::Unbuilt) {
-            self.tell_of_blind_spots(world)?;
-        }
         let (circuit, algebra, progress) = (&self.circuit, &mut self.algebra, &mut self.state.progress);
         let earlier_summary = progress.summary;
         let gates = circuit.gate_count();

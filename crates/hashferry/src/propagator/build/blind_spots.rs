@@ -16,6 +16,10 @@ impl<A: Algebra> Propagator<A> {
         if self.has_told_of_blind_spots || least == 0.0 || world.rank() != 0 {
             return Ok(());
         }
+        let build = self.digest();
+        if self.searched_for_blind_spots.replace(build) == Some(build) {
+            return Ok(());
+        }
         // Under a very coarse cut-off, ordinary angles would count.
         let least_cosine = (least / self.circuit.unit()).min(1e-3);
         each_varied_gate(&self.circuit, &self.point, |parameter, radians| {
@@ -32,7 +36,7 @@ impl<A: Algebra> Propagator<A> {
         };
         self.has_told_of_blind_spots = true;
         world.notify(&format!(
-            "at the build, {which} a gate a cosine of 0, so min_coefficient drops terms that the gradient needs there; \
+            "warning: at the build, {which} a gate a cosine of 0, so min_coefficient drops terms that the gradient needs there; \
              for such a slope, build with that angle 0.05 or so away"
         ))
     }
