@@ -12,6 +12,10 @@ pub(crate) struct Row {
 }
 
 impl Row {
+    pub fn bits(&self) -> impl Iterator<Item = usize> {
+        self.key.iter().enumerate().flat_map(|(word, &bits)| set_bits(bits).map(move |bit| 64 * word + bit))
+    }
+
     fn has(&self, bit: usize) -> bool {
         self.key[bit / 64] >> (bit % 64) & 1 != 0
     }
@@ -46,7 +50,6 @@ pub(crate) fn reduced_basis(shifts: impl Iterator<Item = (Vec<u64>, u64)>) -> Ve
 /// Changes the pivots' columns of a linear hash, so that it is 0 on the span of a basis.
 pub(crate) fn make_blind(columns: &mut [u64], basis: &[Row]) {
     for row in basis {
-        let bits = row.key.iter().enumerate().flat_map(|(word, &bits)| set_bits(bits).map(move |bit| 64 * word + bit));
-        columns[row.pivot] ^= bits.fold(0, |hash, bit| hash ^ columns[bit]);
+        columns[row.pivot] ^= row.bits().fold(0, |hash, bit| hash ^ columns[bit]);
     }
 }

@@ -190,7 +190,7 @@ impl Record {
     ) -> Result<()> {
         self.largest_block = self.largest_block.max(visits + pairs.len());
         let start = self.bytes.len();
-        pack_pairs(visits, pairs, &mut forest.roots, &mut self.bytes)?;
+        pack_pairs(visits, pairs, forest.scratch(), &mut self.bytes)?;
         for &root in forest.list_roots(visits, pairs)? {
             key::append(key_of(root as usize), &mut self.bytes)?;
         }

@@ -67,11 +67,12 @@ impl Tests {
     }
 
     /// Makes one of the maps give the mask of the gates that act on a key.
-    pub fn set_in(&self, maps: &mut KeyMaps, map: usize) {
+    pub fn set_in(&self, maps: &mut KeyMaps, map: usize) -> Result<()> {
         maps.clear(map);
         for (word, columns) in &self.0 {
-            maps.add(map, (64 * *word as u32..).zip(columns.iter().copied()).filter(|&(_, gates)| gates != 0));
+            maps.add(map, (64 * *word as u32..).zip(columns.iter().copied()).filter(|&(_, gates)| gates != 0))?;
         }
+        Ok(())
     }
 
     /// Sets a bit for each byte of a key that some gate tests.

@@ -157,8 +157,26 @@ fn on_many_ranks_a_class_of_a_few_qubits_has_a_bound_on_its_pairs() {
 
 #[test]
 fn the_tables_of_wide_keys_take_little() {
-    let mut job = doubling(16_384);
+    let mut job = doubling(65_536);
     job["gates"].as_array_mut().unwrap().truncate(2);
     let bytes = bytes_over_the_floor(&job, 2);
-    assert!(bytes < 4 << 20, "{bytes}");
+    assert!(bytes < 1 << 20, "{bytes}");
+}
+
+/// A process takes about 2 MiB of the floor of 4, and the record of a deeper circuit takes some more.
+#[test]
+fn on_very_wide_keys_and_on_a_deep_circuit_the_worst_rank_comes_down_to_the_floor() {
+    let (mut random, mut wide, mut deep) = (Random::new(1), doubling(16_384), doubling(6));
+    wide["gates"].as_array_mut().unwrap().truncate(10);
+    let mut gate = |_| {
+        let first = random.pick(&[0, 1, 2, 3, 4, 5]);
+        let factors = [first, (first + random.pick(&[1, 2, 3, 4, 5])) % 6]
+            .map(|qubit| format!("{}{qubit} ", random.pick(&['X', 'Y', 'Z'])));
+        json!({"pauli": factors.concat(), "angle": 0.3})
+    };
+    deep["gates"] = (0..1000).map(&mut gate).collect();
+    for (job, processes, most_bytes) in [(deep, 65, 1850 << 10), (wide, 16, 2 << 20)] {
+        let bytes = bytes_over_the_floor(&job, processes);
+        assert!(bytes < most_bytes, "{bytes} at P = {processes}");
+    }
 }

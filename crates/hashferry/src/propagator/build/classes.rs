@@ -9,10 +9,11 @@
 use super::by_byte::Unions;
 use super::rotations::Rotations;
 use super::seen::Seen;
-use crate::propagator::data::bits::set_bits;
+use crate::propagator::data::bits::{mix, set_bits};
 use crate::propagator::data::key::KeyMaps;
+use crate::propagator::data::wide::Draw;
 use crate::propagator::limits::{BATCH, STAGE_GATES};
-use crate::span::{make_blind, reduced_basis};
+use crate::span::reduced_basis;
 use crate::{Budget, Result, owner};
 
 /// The maps of a key in a sweep: the gates that acted on it in the last stage, and those that act in this one; a hash
@@ -30,14 +31,6 @@ const GOLDEN_TURN: u32 = 0x9E37_79B9;
 #[inline(always)]
 pub fn bucket(class: u32, buckets: usize) -> usize {
     owner(class.wrapping_mul(GOLDEN_TURN), buckets as u32) as usize
-}
-
-/// Spreads a word's bits, one to one.
-#[inline(always)]
-pub fn mix(word: u64) -> u64 {
-    let word = (word ^ word >> 32).wrapping_mul(0xD6E8_FEB8_6659_FD93);
-    let word = (word ^ word >> 32).wrapping_mul(0xD6E8_FEB8_6659_FD93);
-    word ^ word >> 32
 }
 
 /// For each gate, the earlier ones that it is linked to.
@@ -75,18 +68,19 @@ impl Classes {
     }
 
     /// Sets the maps for cosets and coordinates, given that for masks. `stage` is the stage's number.
-    pub fn move_to(&mut self, rotations: &Rotations, words: usize, stage: u64, maps: &mut KeyMaps) {
+    pub fn move_to(&mut self, rotations: &Rotations, words: usize, stage: u64, maps: &mut KeyMaps) -> Result<()> {
         let pairing = || rotations.window.shifts().enumerate().filter(|&(gate, _)| rotations.can_pair(gate));
         let basis = reduced_basis(pairing().map(|(gate, shift)| {
             let mut key = vec![0; words];
             shift.add_to(&mut key);
             (key, 1 << gate)
         }));
-        let mut columns: Vec<u64> = (0..64 * words as u64).map(|bit| mix(mix(stage) ^ (bit + 1)) >> 32).collect();
-        make_blind(&mut columns, &basis);
-        [COSET, COORDINATES].into_iter().for_each(|map| maps.clear(map));
-        maps.add(COSET, (0..).zip(columns));
-        maps.add(COORDINATES, basis.iter().map(|row| (row.pivot as u32, row.label)));
+        let draw = Draw { seed: mix(stage), origin: 1, shift: 32, width: 32 };
+        maps.draw(COSET, draw, 0)?;
+        // No other row has a row's pivot, so this makes the hash 0 on all of them.
+        maps.add(COSET, basis.iter().map(|row| (row.pivot as u32, draw.of_bits(row.bits()))))?;
+        maps.clear(COORDINATES);
+        maps.add(COORDINATES, basis.iter().map(|row| (row.pivot as u32, row.label)))?;
 
         let (mut sets, mut moves) = ([0; STAGE_GATES], [0; STAGE_GATES]);
         let sizes = links(rotations, maps).into_iter().enumerate().map(|(gate, links)| link(&mut sets, gate, links));
@@ -96,6 +90,7 @@ impl Classes {
         self.free.set(sets[..rotations.window.len()].iter().map(free));
         self.has_sets = self.largest_set < pairing().count();
         self.turn = (stage as u32).wrapping_mul(GOLDEN_TURN);
+        Ok(())
     }
 
     /// From a mask to the coordinates that may change, unless all may.

@@ -5,9 +5,10 @@
 //!
 //! The words are drawn from the circuit's digest. Under one fixed map, the keys that collide would be the same in every job.
 
-use super::classes::mix;
-use crate::propagator::data::bits::low_bits;
+use crate::Result;
+use crate::propagator::data::bits::{low_bits, mix};
 use crate::propagator::data::key::{Images, KeyMaps};
+use crate::propagator::data::wide::Draw;
 
 pub const LOW_BITS: u32 = 63;
 pub const HIGH_BITS: u32 = 25;
@@ -25,16 +26,16 @@ pub struct Fingerprint {
 
 impl Fingerprint {
     /// Sets their two maps.
-    pub fn set_maps(maps: &mut KeyMaps, words: usize, seed: u64) {
-        let column = |bit: u32, first: u32, width: u32| match bit {
-            _ if bit >= LOW_BITS + HIGH_BITS => mix(mix(seed ^ u64::from(first)) ^ u64::from(bit)) & low_bits(width),
-            _ if (first..first + width).contains(&bit) => 1 << (bit - first),
-            _ => 0,
-        };
+    pub fn set_maps(maps: &mut KeyMaps, words: usize, seed: u64) -> Result<()> {
         for (map, first, width) in [(LOW, 0, LOW_BITS), (HIGH, LOW_BITS, HIGH_BITS)] {
-            maps.clear(map);
-            maps.add(map, (0..64 * words as u32).map(|bit| (bit, column(bit, first, width))));
+            maps.draw(
+                map,
+                Draw { seed: mix(seed ^ u64::from(first)), origin: 0, shift: 0, width },
+                LOW_BITS + HIGH_BITS,
+            )?;
+            maps.add(map, (first..(first + width).min(64 * words as u32)).map(|bit| (bit, 1 << (bit - first))))?;
         }
+        Ok(())
     }
 
     #[inline(always)]
@@ -77,7 +78,7 @@ mod tests {
     #[test]
     fn sparse_keys_differ_in_their_fingerprints_and_spread_evenly() {
         let mut maps = KeyMaps::new(&Budget::unlimited(), 5).unwrap();
-        Fingerprint::set_maps(&mut maps, 5, 0);
+        Fingerprint::set_maps(&mut maps, 5, 0).unwrap();
         let keys = (0..320)
             .flat_map(|first| (0..first).map(move |second| [first, second].map(|bit| (bit / 64, 1 << (bit % 64)))));
         let scrambled = Vec::from_iter(keys.map(|words| Fingerprint::of(maps.of_words(&words)).scrambled()));

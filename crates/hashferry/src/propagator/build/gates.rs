@@ -5,6 +5,7 @@ use super::lens::Lens;
 use super::rotations::{Rotations, Sines};
 use super::terms::Terms;
 use super::threshold::Threshold;
+use crate::Result;
 use crate::propagator::Algebra;
 use crate::propagator::data::key::{Images, KeyMaps};
 use crate::propagator::limits::fewer_if_wide;
@@ -28,13 +29,13 @@ pub struct Gates<'a> {
 
 impl<'a> Gates<'a> {
     /// `maps` give fingerprints already. The lens must be moved before it looks again.
-    pub fn new(lens: &'a mut Lens, maps: &'a mut KeyMaps, terms: &Terms, algebra: &dyn Algebra) -> Self {
+    pub fn new(lens: &'a mut Lens, maps: &'a mut KeyMaps, terms: &Terms, algebra: &dyn Algebra) -> Result<Self> {
         let (rotations, words, count) = (&lens.next, terms.words, lens.next.window.len());
         lens.cosines.set(rotations.cosines());
-        rotations.window.tests.set_in(maps, super::fingerprint::MASK);
+        rotations.window.tests.set_in(maps, super::fingerprint::MASK)?;
         let mut shifts = vec![0; words * count];
         shifts.chunks_mut(words).zip(rotations.window.shifts()).for_each(|(key, shift)| shift.add_to(key));
-        Self {
+        Ok(Self {
             rotations,
             cosines: &lens.cosines,
             threshold: lens.threshold,
@@ -45,6 +46,6 @@ impl<'a> Gates<'a> {
             sines: (0..count).map(|gate| rotations.largest_sines(gate..gate + 1)).collect(),
             sines_from: (0..=count).map(|gate| rotations.largest_sines(gate..count)).collect(),
             shown_terms: fewer_if_wide(algebra.block_terms().div_ceil(2), words),
-        }
+        })
     }
 }

@@ -83,20 +83,28 @@ impl Lens {
     }
 
     /// Moves between two stages. The next has as many of some gates as are within reach, and `stage` is its number.
-    pub fn move_to(&mut self, last: &Rotations, mut next: Rotations, reach: Reach, stage: usize, threshold: Threshold) {
-        next.window.tests.set_in(&mut self.maps, MASK);
+    pub fn move_to(
+        &mut self,
+        last: &Rotations,
+        mut next: Rotations,
+        reach: Reach,
+        stage: usize,
+        threshold: Threshold,
+    ) -> Result<()> {
+        next.window.tests.set_in(&mut self.maps, MASK)?;
         let gates = reach.length(&next, &self.maps);
         if gates < next.window.len() {
             next.truncate(gates);
-            next.window.tests.set_in(&mut self.maps, MASK);
+            next.window.tests.set_in(&mut self.maps, MASK)?;
         }
-        last.window.tests.set_in(&mut self.maps, LAST_MASK);
-        self.classes.move_to(&next, self.words, stage as u64, &mut self.maps);
+        last.window.tests.set_in(&mut self.maps, LAST_MASK)?;
+        self.classes.move_to(&next, self.words, stage as u64, &mut self.maps)?;
         self.cosines.set(last.cosines());
         self.tested_bytes.fill(0);
         [last, &next].iter().for_each(|stage| stage.window.tests.mark_bytes(&mut self.tested_bytes));
         self.pairing = (0..gates).fold(0, |pairing, gate| pairing | u64::from(next.can_pair(gate)) << gate);
         (self.sines, self.threshold, self.next) = (next.largest_sines(0..gates), threshold, next);
+        Ok(())
     }
 
     /// Whether the next stage is the one that it would be under a shorter reach.

@@ -37,7 +37,7 @@ impl Build {
         let last = self.owed(setting)?;
         self.scratch.has_looked_ahead = false;
         let (lens, sweep) = (&mut self.scratch.lens, &mut self.scratch.exchange.sweep);
-        lens.move_to(&last, Rotations::default(), Reach::FULL, 0, setting.threshold);
+        lens.move_to(&last, Rotations::default(), Reach::FULL, 0, setting.threshold)?;
         let rules = Rules { lens, fate: Fate::afresh(setting.threshold, 0.0), asking: None, are_most_acted: false };
         sweep.start(&self.terms, lens)?;
         sweep.finish_alone(&mut self.terms, &rules, algebra, &mut self.mail.unsent)?;

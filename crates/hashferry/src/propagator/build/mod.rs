@@ -250,11 +250,11 @@ impl Build {
         // Only a build that files no terms can go on with another circuit.
         let seed = setting.circuit.digest();
         if self.scratch.seed.replace(seed) != Some(seed) {
-            Fingerprint::set_maps(&mut self.scratch.block_maps, words, seed);
+            Fingerprint::set_maps(&mut self.scratch.block_maps, words, seed)?;
         }
         if !(std::mem::take(&mut self.scratch.has_looked_ahead) && self.scratch.lens.is_within(self.position.reach)) {
             let (last, next) = (self.owed(setting)?, setting.rotations_from(first)?);
-            self.scratch.lens.move_to(&last, next, self.position.reach, stages, setting.threshold);
+            self.scratch.lens.move_to(&last, next, self.position.reach, stages, setting.threshold)?;
         }
         let extent = self.scratch.lens.extent();
         if self.scratch.lens.next.has_small_gate() && !self.terms.has_first_orders() {
@@ -287,7 +287,7 @@ impl Build {
         // One reduction brings the verdict and surveys the next stage, so that is taken to be as long as it could be.
         let (lens, reach) = (&mut self.scratch.lens, self.position.reach.at_best(extent));
         let last = std::mem::take(&mut lens.next);
-        lens.move_to(&last, setting.rotations_from(first + extent.gates)?, reach, stages + 1, setting.threshold);
+        lens.move_to(&last, setting.rotations_from(first + extent.gates)?, reach, stages + 1, setting.threshold)?;
         let all = self.tally(world, setting, own)?;
         if all.largest_class > bounds.class_terms {
             self.position.reach.shorten(extent);
@@ -392,7 +392,7 @@ impl Build {
         let (keeping, Scratch { lens, block_maps, arrivals, work, .. }) = (self.keeping(setting), &mut self.scratch);
         let (mut own, mut losses) = (Tally::new(), 0.0);
         if !arrivals.is_empty() {
-            let gates = Gates::new(lens, block_maps, &self.terms, algebra);
+            let gates = Gates::new(lens, block_maps, &self.terms, algebra)?;
             let (terms, record, notices) = (&mut self.terms, &mut self.record, &mut self.mail.unsent);
             let mut sink = Sink { terms, record, notices, ids: Ids::of(world), keeping, visits: 0, pairs: 0, losses };
             // A stage of one gate cannot be shortened, so it has no limit.

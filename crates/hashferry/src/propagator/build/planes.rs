@@ -155,7 +155,6 @@ fn rows_from<T>(all: &mut [T; BATCH], first: usize) -> &mut [T; ROWS] {
 
 #[cfg(test)]
 mod tests {
-    use super::super::classes::mix;
     use super::super::first_order::FirstOrder;
     use super::super::lens::Lens;
     use super::super::reach::Reach;
@@ -163,6 +162,7 @@ mod tests {
     use super::super::terms::Terms;
     use super::super::threshold::Threshold;
     use super::*;
+    use crate::propagator::data::bits::mix;
     use crate::propagator::data::key::flip;
     use crate::propagator::window::Window;
     use crate::propagator::{Angle, CircuitWriter, Gate};
@@ -190,7 +190,7 @@ mod tests {
             let Some(mut planes) = Planes::new(&budget, words) else { return };
             let [last, next] = [seed, !seed].map(|seed| rotations(words, 1 + mix(seed) % 64, 1 + seed % 5, seed));
             let (mut lens, mut terms) = (Lens::new(&budget, words).unwrap(), Terms::new(&budget, words, false));
-            lens.move_to(&last, next, Reach::FULL, seed as usize, Threshold::new(Some(1e-6)));
+            lens.move_to(&last, next, Reach::FULL, seed as usize, Threshold::new(Some(1e-6))).unwrap();
             lens.show(&mut planes).unwrap();
             for term in 0..3000 {
                 let mut key = vec![0; words];

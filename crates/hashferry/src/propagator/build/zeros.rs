@@ -263,7 +263,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
-    use crate::propagator::build::classes::mix;
+    use crate::propagator::data::bits::mix;
 
     /// Some hashes crowd the table's first slots or its last, and some share all but their high word.
     #[test]

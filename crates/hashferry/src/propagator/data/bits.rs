@@ -13,6 +13,14 @@ pub const fn low_bits(width: u32) -> u64 {
     (1 << width) - 1
 }
 
+/// Spreads a word's bits, one to one.
+#[inline(always)]
+pub fn mix(word: u64) -> u64 {
+    let word = (word ^ word >> 32).wrapping_mul(0xD6E8_FEB8_6659_FD93);
+    let word = (word ^ word >> 32).wrapping_mul(0xD6E8_FEB8_6659_FD93);
+    word ^ word >> 32
+}
+
 /// The places of a word's set bits, ascending.
 #[inline(always)]
 pub fn set_bits(mut word: u64) -> impl Iterator<Item = usize> {

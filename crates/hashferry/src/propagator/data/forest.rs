@@ -37,6 +37,11 @@ impl Forest {
         self.bridges.release();
     }
 
+    /// For other numbers by pair, until the next pairs are joined.
+    pub fn scratch(&mut self) -> &mut Buffer<u32> {
+        &mut self.bridges
+    }
+
     /// Finds only the roots.
     pub fn grow(&mut self, visits: usize, pairs: &[Pair]) -> Result<()> {
         self.join::<false>(visits, pairs).map(|()| self.flatten::<false>())

@@ -4,6 +4,7 @@
 //! Every function takes the bytes from a key's start on, and finds its end by itself.
 
 use super::bits::{load, set_bits};
+use super::wide::{Draw, WideMaps};
 use crate::{Budget, Buffer, Result};
 
 /// The most that a packed key takes.
@@ -86,14 +87,15 @@ pub fn each_word(packed: &[u8], words: usize, mut visit: impl FnMut(usize, u64))
 fn each_word_portably(packed: &[u8], words: usize, visit: &mut impl FnMut(usize, u64)) -> usize {
     let mut bytes = packed[words..].iter();
     for (index, &present) in packed[..words].iter().enumerate() {
-        visit(
-            index,
-            set_bits(present.into())
-                .zip(&mut bytes)
-                .fold(0, |word, (place, &byte)| word | u64::from(byte) << (8 * place)),
-        );
+        visit(index, take_word(present, &mut bytes));
     }
     packed.len() - bytes.len()
+}
+
+/// The word whose `present` bytes come next.
+#[inline(always)]
+fn take_word(present: u8, bytes: &mut std::slice::Iter<'_, u8>) -> u64 {
+    set_bits(present.into()).zip(bytes).fold(0, |word, (place, &byte)| word | u64::from(byte) << (8 * place))
 }
 
 /// Returns the packed length.
@@ -128,48 +130,51 @@ const TABLED_OF_WIDE: usize = 8;
 
 /// Maps from keys to words, linear over GF(2).
 pub struct KeyMaps {
+    words: usize,
     tables: Buffer<ByteImages>,
-    /// For each later byte, the images of its bits.
-    columns: Buffer<[Images; 8]>,
-}
-
-#[inline(always)]
-fn add_columns(images: Images, columns: &[Images], bits: u64) -> Images {
-    set_bits(bits).fold(images, |images, bit| xor(images, columns[bit]))
+    /// For the words past those.
+    later: WideMaps,
 }
 
 impl KeyMaps {
     /// Maps every key to 0.
     pub fn new(budget: &Budget, words: usize) -> Result<Self> {
-        let tabled = if words <= MOST_TABLED_WORDS { words } else { TABLED_OF_WIDE };
-        Ok(Self { tables: Buffer::zeroed(budget, 8 * tabled)?, columns: Buffer::zeroed(budget, 8 * (words - tabled))? })
+        let (tabled, wide) = if words <= MOST_TABLED_WORDS { (words, 0) } else { (TABLED_OF_WIDE, words) };
+        Ok(Self { words, tables: Buffer::zeroed(budget, 8 * tabled)?, later: WideMaps::new(budget, wide)? })
     }
 
     /// Makes one map give 0 for every key.
     pub fn clear(&mut self, map: usize) {
-        for all in [self.tables.as_flattened_mut().as_flattened_mut(), self.columns.as_flattened_mut()] {
-            all.iter_mut().for_each(|images| images[map] = 0);
-        }
+        self.tables.as_flattened_mut().as_flattened_mut().iter_mut().for_each(|images| images[map] = 0);
+        self.later.reset(map, None);
+    }
+
+    /// Makes one map give random images for the bits from `first` on, which is under 512, and 0 for the others.
+    pub fn draw(&mut self, map: usize, draw: Draw, first: u32) -> Result<()> {
+        self.clear(map);
+        self.later.reset(map, Some(draw));
+        self.add(map, (first..8 * self.tables.len() as u32).map(|bit| (bit, draw.of_bits([bit as usize].into_iter()))))
     }
 
     /// Adds to one map the images of some bits.
-    pub fn add(&mut self, map: usize, columns: impl IntoIterator<Item = (u32, u64)>) {
+    pub fn add(&mut self, map: usize, columns: impl IntoIterator<Item = (u32, u64)>) -> Result<()> {
         let nibbles = self.tables.as_flattened_mut();
         for (bit, image) in columns {
-            if let Some(later) = (bit as usize).checked_sub(4 * nibbles.len()) {
-                self.columns.as_flattened_mut()[later][map] ^= image;
+            let Some(table) = nibbles.get_mut(bit as usize / 4) else {
+                self.later.add(map, bit as usize, image)?;
                 continue;
-            }
-            for (nibble, images) in nibbles[bit as usize / 4].iter_mut().enumerate() {
+            };
+            for (nibble, images) in table.iter_mut().enumerate() {
                 images[map] ^= image & (nibble as u64 >> (bit % 4) & 1).wrapping_neg();
             }
         }
+        Ok(())
     }
 
     /// Gives the images of packed keys.
     #[inline(always)]
     pub fn of_packed(&self) -> impl Fn(&[u8]) -> Images + Copy {
-        let (tables, words) = (&self.tables[..], (self.tables.len() + self.columns.len()) / 8);
+        let (tables, words) = (&self.tables[..], self.words);
         let first_places = present(&[u8::MAX; 8], 0, words);
         #[inline(always)]
         move |packed| {
@@ -199,9 +204,9 @@ impl KeyMaps {
     #[inline(never)]
     fn of_later_bytes(&self, packed: &[u8], start: usize, words: usize) -> Images {
         let (mut images, mut bytes) = ([0; MAPS], packed[start..].iter());
-        for (first, columns) in (TABLED_OF_WIDE..).step_by(8).zip(self.columns.chunks(64)) {
-            for (place, &byte) in set_bits(present(packed, first, words)).zip(&mut bytes) {
-                images = add_columns(images, &columns[place], byte.into());
+        for first in (TABLED_OF_WIDE..words).step_by(8).filter(|&first| present(packed, first, words) != 0) {
+            for word in (first..words.min(first + 8)).filter(|&word| packed[word] != 0) {
+                images = xor(images, self.later.of_word(word, take_word(packed[word], &mut bytes)));
             }
         }
         images
@@ -217,8 +222,8 @@ impl KeyMaps {
     pub fn of_words(&self, words: &[(usize, u64)]) -> Images {
         const LOWEST_BITS: u64 = 0x1111_1111_1111_1111;
         words.iter().fold([0; MAPS], |images, &(word, bits)| {
-            if let Some(later) = word.checked_sub(self.tables.len() / 8) {
-                return add_columns(images, &self.columns.as_flattened()[64 * later..], bits);
+            if word >= self.tables.len() / 8 {
+                return xor(images, self.later.of_word(word, bits));
             }
             let nibbles = &self.tables.as_flattened()[16 * word..][..16];
             let starts = set_bits((bits | bits >> 1 | bits >> 2 | bits >> 3) & LOWEST_BITS);
@@ -259,10 +264,13 @@ mod tests {
 
             let image = |bit: u32| u64::from(bit + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15);
             let mut map = KeyMaps::new(&Budget::unlimited(), words).unwrap();
-            map.add(0, bits.iter().map(|&bit| (bit, 5)));
+            map.add(0, bits.iter().map(|&bit| (bit, 5))).unwrap();
             map.clear(0);
-            map.add(1, (0..64 * words as u32).map(|bit| (bit, image(bit))));
-            let expected = [0, bits.iter().fold(0, |sum, &bit| sum ^ image(bit)), 0, 0];
+            map.add(1, (0..64 * words as u32).map(|bit| (bit, image(bit)))).unwrap();
+            let draw = Draw { seed: 7, origin: 1, shift: 3, width: 40 };
+            map.draw(2, draw, 88).and_then(|()| map.add(2, bits.first().map(|&bit| (bit, 0)))).unwrap();
+            let drawn = draw.of_bits(bits.iter().filter(|&&bit| bit >= 88).map(|&bit| bit as usize));
+            let expected = [0, bits.iter().fold(0, |sum, &bit| sum ^ image(bit)), drawn, 0];
             prop_assert_eq!((map.of_packed()(&packed), map.of_words(&Vec::from_iter((0..).zip(unpacked)))), (expected, expected));
         }
     }

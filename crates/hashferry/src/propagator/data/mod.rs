@@ -10,3 +10,4 @@ pub mod rounding;
 #[cfg(target_arch = "x86_64")]
 pub mod ssse3;
 pub mod tables;
+pub mod wide;

@@ -86,8 +86,7 @@ impl Dictionary {
 
     /// Sets the entry of each of `all_counts`.
     #[inline(always)]
-    pub fn look_up(&mut self, all_counts: &[u64], numbers: &mut Buffer<u32>) -> Result<()> {
-        numbers.set_len(all_counts.len())?;
+    pub fn look_up(&mut self, all_counts: &[u64], numbers: &mut [u32]) -> Result<()> {
         self.make_room()?;
         let mut rest = all_counts.iter().zip(numbers.iter_mut());
         loop {

@@ -242,16 +242,27 @@ impl Groups {
     #[inline(always)]
     pub fn find_due<J: Join>(&mut self, lookup: &Lookup<J>, block: &Block, masks: &mut [u64]) {
         let (due, masks) = masks.split_at_mut(block.ends.len());
-        self.find_masks(lookup, Front { visits: masks.len(), roots: self.keys.len }, masks);
-        let due = due.as_chunks_mut::<2>().0;
+        self.find_all_masks(lookup, masks);
         for (gate, run) in block.runs() {
-            let (before, after) = (before(gate), after(gate));
-            for (pair, due) in block.pairs()[run.clone()].iter().zip(&mut due[run]) {
-                for side in 0..2 {
-                    let mask = &mut masks[pair[side] as usize];
-                    (due[side], *mask) = (*mask & before, *mask & after);
-                }
-            }
+            take_due(gate, &block.pairs()[run.clone()], masks, &mut due.as_chunks_mut().0[run]);
+        }
+    }
+
+    /// Sets the mask of each visit of the block.
+    #[inline(always)]
+    pub fn find_all_masks<J: Join>(&mut self, lookup: &Lookup<J>, masks: &mut [u64]) {
+        self.find_masks(lookup, Front { visits: masks.len(), roots: self.keys.len }, masks);
+    }
+}
+
+/// Moves the cosines that are due before some pairs of one gate from their visits' masks to their ends.
+#[inline(always)]
+pub fn take_due(gate: usize, pairs: &[[u32; 2]], masks: &mut [u64], due: &mut [[u64; 2]]) {
+    let (before, after) = (before(gate), after(gate));
+    for (pair, due) in pairs.iter().zip(due) {
+        for side in 0..2 {
+            let mask = &mut masks[pair[side] as usize];
+            (due[side], *mask) = (*mask & before, *mask & after);
         }
     }
 }

@@ -208,8 +208,7 @@ fn write_blocks<'a, 'b>(
             if is_large {
                 draft.visits.release();
             }
-            counter.count(&arranger.block, groups, lookups, segments, stage)?;
-            counter.rewrite(&mut arranger.block, &turns)?;
+            counter.count((&mut arranger.block, groups), lookups, (segments, stage), &turns)?;
         } else {
             arranger.find_tree(draft, window)?;
         }

@@ -1,16 +1,18 @@
 //! Turns blocks with keys into blocks with counts.
 
-use crate::propagator::data::tables::Sum;
+use crate::propagator::data::tables::{Sum, Tables};
 use crate::propagator::limits::BATCH;
 use crate::propagator::plan::Segment;
 use crate::propagator::plan::block::Block;
 use crate::propagator::plan::counts::{Dictionary, DistinctAngles};
-use crate::propagator::plan::masks::{Groups, Lookups};
+use crate::propagator::plan::masks::{Groups, Lookups, take_due};
 use crate::propagator::plan::turns::Turns;
 use crate::{Budget, Buffer, Result};
 
+const PAIRS_AT_ONCE: usize = 2 * BATCH;
+
 pub struct Counter {
-    /// For each end and then each output. They start as the masks that are due in the stage.
+    /// For each output. They start as the masks of all visits in the stage.
     counts: Buffer<u64>,
     /// Those of the outputs in a stage that they wait through.
     masks: Buffer<u64>,
@@ -24,53 +26,58 @@ impl Counter {
         Self { masks: Buffer::new(budget), counts: Buffer::new(budget), dictionaries }
     }
 
-    /// Counts the cosines of each end and each output.
+    /// Gives a block its entries, and runs by distinct angles. `turns` has each gate's, and whether it turns the other way.
     #[inline(always)]
     pub fn count<F: Fn(&Turns, &mut [u64])>(
         &mut self,
-        block: &Block,
-        groups: &mut Groups,
+        (block, groups): (&mut Block, &mut Groups),
         lookups: &mut Lookups<'_, Sum, F>,
-        segments: &[Segment],
-        stage: usize,
+        (segments, stage): (&[Segment], usize),
+        turns: &[(usize, bool)],
     ) -> Result<()> {
-        let (ends, own) = (block.ends.len(), lookups.get(stage)?);
-        self.counts.set_len(ends + block.visits())?;
-        groups.find_due(own, block, &mut self.counts);
+        let own = lookups.get(stage)?;
+        self.counts.set_len(block.visits())?;
+        groups.find_all_masks(own, &mut self.counts);
+        self.count_ends(block, &own.entries, turns)?;
         self.masks.set_len(block.waiting_past(segments, 0).visits)?;
-        self.counts.truncate(ends + self.masks.len());
-        for masks in self.counts.chunks_mut(4 * BATCH) {
-            let counts = &mut [0; 4 * BATCH][..masks.len()];
-            own.entries.look_up(masks, counts);
-            masks.copy_from_slice(counts);
-        }
+        self.counts.truncate(self.masks.len());
+        self.masks.copy_from_slice(&self.counts);
+        own.entries.look_up(&self.masks, &mut self.counts);
         for (later, front) in block.waits(segments, stage) {
             let (lookup, masks) = (lookups.get(later)?, &mut self.masks[..front.visits]);
             groups.find_masks(lookup, front, masks);
-            lookup.entries.join(masks, &mut self.counts[ends..][..front.visits]);
+            lookup.entries.join(masks, &mut self.counts[..front.visits]);
         }
+        block.scaling[1].set_len(self.counts.len())?;
+        self.dictionaries[1].look_up(&self.counts, &mut block.scaling[1])?;
+        join_runs(&mut block.runs, turns);
         Ok(())
     }
 
-    /// Gives the block that was counted its entries, and runs by distinct angles. `turns` has each gate's, and whether
-    /// it turns the other way.
+    /// It takes a few pairs at a time, since the counts of all would be the largest array of a class of a few qubits.
     #[inline(always)]
-    pub fn rewrite(&mut self, block: &mut Block, turns: &[(usize, bool)]) -> Result<()> {
-        let (of_ends, of_outputs) = self.counts.split_at_mut(block.ends.len());
-        let (runs, mut count, mut start) = (block.runs.as_chunks_mut::<2>().0, 0, 0);
-        for run in 0..runs.len() {
-            let ([gate, end], first_end) = (runs[run], 2 * std::mem::replace(&mut start, runs[run][1]) as usize);
-            let ((angle, is_negative), ends) = (turns[gate as usize], first_end..2 * end as usize);
-            if is_negative {
-                block.ends[ends.clone()].chunks_exact_mut(2).for_each(<[_]>::reverse);
-                of_ends[ends].chunks_exact_mut(2).for_each(<[_]>::reverse);
+    fn count_ends(&mut self, block: &mut Block, entries: &Tables<Sum>, turns: &[(usize, bool)]) -> Result<()> {
+        block.scaling[0].set_len(block.ends.len())?;
+        let (mut due, mut counts) = ([[0; 2]; PAIRS_AT_ONCE], [0; 2 * PAIRS_AT_ONCE]);
+        let (mut runs, mut place) = (block.runs.as_chunks::<2>().0, 0);
+        let all_pairs = block.ends.as_chunks_mut::<2>().0.chunks_mut(PAIRS_AT_ONCE);
+        for (pairs, numbers) in all_pairs.zip(block.scaling[0].chunks_mut(2 * PAIRS_AT_ONCE)) {
+            let first = place;
+            while place < first + pairs.len() {
+                let [gate, end] = runs[0].map(|number| number as usize);
+                let some = place - first..pairs.len().min(end - first);
+                if turns[gate].1 {
+                    pairs[some.clone()].iter_mut().for_each(|pair| pair.reverse());
+                }
+                place = first + some.end;
+                take_due(gate, &pairs[some.clone()], &mut self.counts, &mut due[some]);
+                runs = &runs[usize::from(place == end)..];
             }
-            count += usize::from(count == 0 || runs[count - 1][0] != angle as u32);
-            runs[count - 1] = [angle as u32, end];
+            let counts = &mut counts[..numbers.len()];
+            entries.look_up(due[..pairs.len()].as_flattened(), counts);
+            self.dictionaries[0].look_up(counts, numbers)?;
         }
-        block.runs.truncate(2 * count);
-        self.dictionaries[0].look_up(of_ends, &mut block.scaling[0])?;
-        self.dictionaries[1].look_up(of_outputs, &mut block.scaling[1])
+        Ok(())
     }
 
     /// Frees the arrays of a block.
@@ -83,4 +90,15 @@ impl Counter {
     pub fn pack(&mut self, distinct: &DistinctAngles, bytes: &mut Buffer<u8>) -> Result<()> {
         self.dictionaries.iter_mut().try_for_each(|dictionary| dictionary.pack(distinct, bytes))
     }
+}
+
+/// Makes one run of each row of runs whose gates have the same distinct angle.
+fn join_runs(all: &mut Buffer<u32>, turns: &[(usize, bool)]) {
+    let (runs, mut count) = (all.as_chunks_mut::<2>().0, 0);
+    for run in 0..runs.len() {
+        let (angle, end) = (turns[runs[run][0] as usize].0 as u32, runs[run][1]);
+        count += usize::from(count == 0 || runs[count - 1][0] != angle);
+        runs[count - 1] = [angle, end];
+    }
+    all.truncate(2 * count);
 }
