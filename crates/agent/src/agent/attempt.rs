@@ -224,9 +224,12 @@ impl Attempt {
     /// would keep. The others then wait, as they do for memory. Ranks are taken to be like those that it has surveyed.
     pub fn check_disk(&self, Fixtures { site, free_bytes, .. }: &Fixtures, folder_bytes: u64, view: &mut CrewView) {
         let has_own_disk = !site.launch.shared_storage && !site.shares_launcher();
-        let (kept, surveyed) = (self.layout.kept_by(site.machine).len() as u64, self.inventory.parts.len() as u64);
-        if has_own_disk && self.layout.members.len() < site.hosts.len() && !site.launch.resize && kept > surveyed {
-            let need_bytes = 2 * kept * self.inventory.bytes().checked_div(surveyed).unwrap_or(0);
+        // In ranks of the commit, which may be of another P.
+        let kept = self.layout.kept_by(site.machine).len() as u64 * u64::from(self.inventory.processes);
+        let (kept, (surveyed, mean_bytes)) =
+            (kept / u64::from(site.launch.processes), self.inventory.ranks_and_mean_bytes());
+        if has_own_disk && self.layout.members.len() < site.hosts.len() && kept > surveyed {
+            let need_bytes = 2 * kept * mean_bytes;
             let room_bytes = free_bytes.load(Relaxed).saturating_add(folder_bytes);
             if need_bytes > room_bytes {
                 let place = &site.hosts[usize::from(site.machine)];

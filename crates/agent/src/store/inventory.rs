@@ -20,6 +20,8 @@ use crate::bounds::{EARLY_FLUSH_BYTES, MAX_VERIFIERS};
 /// The ranks that a folder holds whole at a commit.
 #[derive(Clone, Default)]
 pub struct Inventory {
+    /// The commit's.
+    pub processes: u32,
     pub parts: BTreeMap<u32, Streams>,
     /// Those of them that lie in another machine's folder, in order.
     pub borrowed: Vec<u32>,
@@ -61,7 +63,7 @@ impl Findings {
 impl Inventory {
     /// Whatever cannot be read is left out, since another machine may have it.
     pub fn survey(folder: &Folder, commit: Commit) -> Self {
-        let mut inventory = Self::default();
+        let mut inventory = Self { processes: commit.processes, ..Self::default() };
         History::toward(folder, commit, |moment| match moment {
             Ok(Moment { rank, at, streams }) if at == commit => drop(inventory.parts.insert(rank, streams.clone())),
             Ok(_) => {}
@@ -117,6 +119,13 @@ impl Inventory {
 
     pub fn bytes(&self) -> u64 {
         self.parts.values().flat_map(Streams::values).map(|extents| segment::length(extents)).sum()
+    }
+
+    /// How many ranks it has of the commit itself, and their mean size.
+    pub fn ranks_and_mean_bytes(&self) -> (u64, u64) {
+        let ranks = self.parts.range(..self.processes).map(|(_, streams)| streams);
+        let (count, extents) = (ranks.clone().count() as u64, ranks.flat_map(Streams::values));
+        (count, extents.map(|extents| segment::length(extents)).sum::<u64>().checked_div(count).unwrap_or(0))
     }
 
     /// A rank's whole state, to send.

@@ -194,10 +194,21 @@ fn a_commit_for_every_round_writes_what_has_moved_and_not_the_state() {
 
 #[test]
 fn a_take_over_that_lacks_the_disk_waits() {
+    assert_a_take_over_waits_for_disk("");
+}
+
+/// The option stays in the command of a job that has grown.
+#[test]
+fn so_does_one_of_a_job_that_may_be_resized() {
+    assert_a_take_over_waits_for_disk("--resize");
+}
+
+fn assert_a_take_over_waits_for_disk(options: &str) {
     let scratch = scratch();
     let Some(mounts) = Namespace::new(&scratch) else { return };
     let start = |machine: u16| {
-        let place = format!("--hosts 127.0.0.[1-5] --port 7431 --machine {machine} --dir disk-{machine}/state");
+        let place =
+            format!("--hosts 127.0.0.[1-5] --port 7431 --machine {machine} --dir disk-{machine}/state {options}");
         let command = format!("solve long.json -n 5 --timeout 2s --max-restarts 100 --commit-every 1000000 {place}");
         mounts.start_after("export HASHFERRY_SECRET='a secret of the tests'", &command)
     };
