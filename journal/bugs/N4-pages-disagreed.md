@@ -16,7 +16,7 @@
 | falling memory | A process has a floor of code and buffers, which no P divides. The README names it. |
 | a job that `plan` says fits | A rank that is larger than any prediction, as under a preloaded library, still refuses it, at the start. |
 | a propagator that builds again | `move_to` makes a new build, whose size is not known at the start. |
-| the time to a take-over | At least 4 s, and longer where a restart would cost more. |
+| the time to a take-over | The code changed: [about 4 s](B-a-take-over-came-late.md). |
 | a lost machine | One of two loses no data, but needs a spare. |
 | SIGTERM inside MPI | The code changed: it commits. |
 | `reference` | It shares the reader of job files with the solvers, and nothing else. |

@@ -179,6 +179,10 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A refusal advised what cannot work](B10-a-refusal-advised-what-cannot-work.md)
 - [`status` told of the wrong commit](B11-status-told-of-the-wrong-commit.md)
 - [A reset on the disk was blamed on the solver](B12-a-reset-on-the-disk-is-blamed-on-the-solver.md)
+- [A host that was short of memory was called absent](B12-a-short-host-was-called-absent.md)
+- [Errors named the leader's folder on other hosts](B12-errors-named-the-leaders-folder.md)
+- [A host that was cut off called the others absent](B12-a-cut-off-host-called-the-others-absent.md)
+- [A take-over came later than the promised 4 s](B-a-take-over-came-late.md)
 - [A resumed rank was named in round 0](B12-a-resumed-rank-is-named-in-round-0.md)
 - [A step whose answer overflowed was kept](B12-a-step-that-overflowed-was-kept.md)
 - [An answer that overflowed under `--points` was not counted as an error](B12-an-overflow-under-points-exits-0.md)

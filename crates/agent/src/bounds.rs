@@ -68,6 +68,9 @@ pub const SYMPTOM_GRACE: Duration = Duration::from_secs(1);
 /// How long a finished agent waits for its last words to be read.
 pub const FAREWELL: Duration = Duration::from_secs(1);
 
+/// How long a host that has refused the job tries to tell another. Hosts of one launch start within this of each other.
+pub const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
+
 /// The default pace aims to have each commit done this long after the cut before. Ranks wait for one that is over half
 /// a second late.
 pub const LOSS_TARGET: Duration = Duration::from_secs(9);

@@ -36,7 +36,7 @@ pub use bounds::open_files_needed;
 pub use disk_watch::DiskWatch;
 pub use folder::{glance, status};
 pub use launch::{Hosts, Launch, Pace, Placement};
-pub use launcher::{DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child};
+pub use launcher::{DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, tell_refusal};
 pub use net::{is_own, resolve_all};
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
 pub use room::Room;

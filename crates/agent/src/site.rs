@@ -1,6 +1,7 @@
 //! A launch as one machine sees it.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::num::NonZero;
 use std::path::PathBuf;
 
@@ -9,8 +10,8 @@ use hashferry_router::Setting;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{MAX_IO_THREADS, MAX_JOURNAL_IO_THREADS};
-use crate::net::Directory;
-use crate::protocol::{Config, Layout, Setback};
+use crate::net::{Directory, Endpoint};
+use crate::protocol::{Config, Ident, Layout, Setback};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
@@ -153,6 +154,19 @@ impl Site {
     /// The key to this machine's listener, when the ranks have to work it out for themselves.
     pub fn rank_listener_key(secret: &Secret, machine: u16) -> Secret {
         secret.derive(&[b"door", &machine.to_le_bytes()])
+    }
+
+    /// That of one life of this machine's agent.
+    pub fn endpoint(&self, me: Ident, listeners: &[TcpListener]) -> io::Result<Endpoint> {
+        Ok(Endpoint {
+            me,
+            terms: self.terms(),
+            secret: self.secret.clone(),
+            address: self.addresses[usize::from(self.machine)].expect("an agent knows its own address"),
+            ips: listeners.iter().map(|listener| Ok(listener.local_addr()?.ip())).collect::<io::Result<_>>()?,
+            directory: self.directory(),
+            waits: Default::default(),
+        })
     }
 
     pub fn directory(&self) -> Directory {

@@ -53,15 +53,7 @@ impl<'a> Agent<'a> {
         let (config, me) = (Arc::new(site.config()), Ident { machine: site.machine, life });
         let (disk_thread, standing) = DiskThread::start(fixtures, life)?;
         let listeners = &fixtures.listeners.agents;
-        let endpoint = Arc::new(Endpoint {
-            me,
-            terms: site.terms(),
-            secret: site.secret.clone(),
-            address: site.addresses[usize::from(site.machine)].expect("an agent knows its own address"),
-            ips: listeners.iter().map(|listener| Ok(listener.local_addr()?.ip())).collect::<io::Result<_>>()?,
-            directory: site.directory(),
-            waits: Default::default(),
-        });
+        let endpoint = Arc::new(site.endpoint(me, listeners)?);
         let mesh = || {
             Mesh::new(
                 config.clone(),

@@ -7,6 +7,7 @@ mod default_folder;
 mod hosts;
 mod inbox;
 mod last_resort;
+mod refusal;
 mod requests;
 mod run_site;
 mod supervisor;
@@ -19,6 +20,7 @@ pub use agent_process::serve_child;
 pub use default_folder::DefaultFolder;
 use hashferry_control::MAX_PROCESSES;
 pub use last_resort::exit_on_early_signals;
+pub use refusal::tell_refusal;
 use run_site::{run_site, usage};
 
 use crate::agent::Listeners;

@@ -49,6 +49,8 @@ pub enum Purpose {
         from_router: u32,
         to_place: u16,
     },
+    /// To say why this host will not join. It is no agent, and must not pass for a new life of one.
+    Refusal,
 }
 
 /// What an agent needs to open or accept a connection.

@@ -24,6 +24,7 @@ pub enum Topic {
     Directive,
     Report(u16),
     Gone(u16),
+    Refusal,
 }
 
 impl Topic {
@@ -34,6 +35,7 @@ impl Topic {
             Gossip::Directive(_) => Self::Directive,
             Gossip::Report(report) => Self::Report(report.from.machine),
             Gossip::Gone(agent) => Self::Gone(agent.machine),
+            Gossip::Refusal(_) => Self::Refusal,
         }
     }
 }
@@ -41,6 +43,8 @@ impl Topic {
 pub enum Standing {
     Proving(Handshake),
     Proved(Ident),
+    /// It brings only this machine's refusal.
+    Refusing(u16),
 }
 
 pub struct Link {
@@ -84,7 +88,7 @@ impl Link {
 
     pub fn peer(&self) -> Option<Ident> {
         match self.standing {
-            Standing::Proving(_) => None,
+            Standing::Proving(_) | Standing::Refusing(_) => None,
             Standing::Proved(peer) => Some(peer),
         }
     }

@@ -276,6 +276,10 @@ impl Mesh {
                 Some(greeting) => self.admit(token, greeting, now).and_then(|()| self.try_serve(token, now)),
                 None => Ok(()),
             },
+            &mut Standing::Refusing(machine) => link.receive(now, |gossip| {
+                let is_refusal = matches!(gossip, Gossip::Refusal(_));
+                self.arrivals.extend(is_refusal.then_some(Arrival::Gossip(machine, gossip)));
+            }),
             &mut Standing::Proved(Ident { machine, .. }) => {
                 let received = link.receive(now, |gossip| self.arrivals.push(Arrival::Gossip(machine, gossip)));
                 let peer = self.peers.entry(machine).or_default();
@@ -296,6 +300,9 @@ impl Mesh {
             // A caller's number is one of its own job's list. It may only be looking for a host that it has lost.
             let listed = link.dialled.or_else(|| self.endpoint.directory.machine_at(greeting.address.ip(), machine));
             self.arrivals.extend(listed.map(Arrival::Mismatch));
+        } else if greeting.purpose == Purpose::Refusal {
+            link.standing = Standing::Refusing(machine);
+            self.links.insert(token, link);
         } else if greeting.purpose != Purpose::Gossip {
             self.registry.deregister(&mut link.stream)?;
             let stream = TcpStream::from(link.stream);

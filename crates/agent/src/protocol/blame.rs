@@ -258,10 +258,10 @@ impl Scene<'_> {
     }
 
     fn hung_disk(&self) -> Option<Culprit> {
-        let machine = self.works.iter().find(|(report, _)| report.is_disk_hung)?.0.from.machine;
-        let Config { folder, timeout, .. } = self.config;
-        let detail = format!("its machine's disk has not answered for {timeout:?}, in {folder}/machine-{machine}");
-        Some(Culprit { detail, ..self.lost(machine, Fault::Stalled) })
+        let (report, _) = self.works.iter().find(|(report, _)| report.is_disk_hung)?;
+        let detail =
+            format!("its machine's disk has not answered for {:?}, in {}", self.config.timeout, report.folder());
+        Some(Culprit { detail, ..self.lost(report.from.machine, Fault::Stalled) })
     }
 
     fn cut_pair(&self, last_silent: Option<u16>) -> Option<(Culprit, Duration)> {

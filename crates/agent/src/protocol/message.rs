@@ -1,5 +1,6 @@
 //! What agents tell each other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ pub enum Gossip {
     Gone(Ident),
     /// A long message is on its way, from the sender or to it. It passes down the leader's tree.
     Coming,
+    /// The sender's host will not join, since the job does not fit there.
+    Refusal(Error),
 }
 
 /// How a launch ends.
@@ -201,9 +204,18 @@ pub struct Report {
     pub fatal: Option<Error>,
     /// Machines that it needs and cannot hear directly, with how long that has lasted.
     pub unreachable: Vec<(u16, Duration)>,
+    /// Machines whose last word to it was a refusal.
+    pub refusals: BTreeMap<u16, Error>,
     /// Its disk has left a call unanswered for a timeout.
     pub is_disk_hung: bool,
     pub work: Option<Work>,
+}
+
+impl Report {
+    /// Where its machine keeps its state. Each host may have its own `--dir`.
+    pub fn folder(&self) -> &str {
+        self.standing.seats.first().map_or("its folder", |seat| &seat.path)
+    }
 }
 
 /// A member's part in an attempt.

@@ -38,6 +38,7 @@ use hashferry_control::Order;
 pub use layout::{Layout, neighbours};
 #[cfg(test)]
 pub use message::Directive;
+use message::Report;
 pub use message::{CrewStage, CrewView, Ending, Gossip, HeldBack, Ident, Setback, Stuck, Verdict};
 pub use node::Node;
 
@@ -99,8 +100,8 @@ impl Config {
     }
 
     /// Where a machine keeps its state.
-    fn name_folder(&self, machine: u16) -> String {
-        format!("{}/machine-{machine} on {}", self.folder, self.host(machine))
+    fn name_folder(&self, report: &Report) -> String {
+        format!("{} on {}", report.folder(), self.host(report.from.machine))
     }
 
     pub fn culprit(&self, rank: u32, machine: u16, round: u64, fault: Fault, detail: impl Into<String>) -> Culprit {

@@ -176,6 +176,10 @@ impl Node {
 
     pub fn hear(&mut self, from: u16, gossip: Gossip, now: Duration) {
         self.notice_pause(now);
+        if let Gossip::Refusal(error) = gossip {
+            return drop(self.member.report.refusals.insert(from, error));
+        }
+        self.member.report.refusals.remove(&from);
         self.member.heard_from(from, now);
         self.heard.insert(from, now);
         let is_new = |newest: &mut BTreeMap<Ident, u64>, sender: Ident, serial: u64| {
@@ -185,7 +189,7 @@ impl Node {
         // Last words can come after the news of a death. Words long after it show that the news was wrong.
         let is_mourned = |agent: Ident| self.gone.get(&agent).is_some_and(|since| now - *since <= self.config.lull());
         match gossip {
-            Gossip::Beat => {}
+            Gossip::Beat | Gossip::Refusal(_) => {}
             Gossip::Coming => self.await_long_message(from, now),
             Gossip::Directive(directive)
                 if is_mourned(directive.leader) && !matches!(directive.phase, Phase::End(_)) => {}

@@ -1,7 +1,7 @@
 //! How long a silent machine is waited for, if the others can carry its ranks.
 //!
-//! A take-over is safe at any time, so it is only a matter of cost. Waiting as long as acting would take is never more
-//! than twice as dear as the better choice. Silences that have ended by themselves show what is normal for this job.
+//! A take-over loses no commit, so the wait is short. It is longer only after silences that have ended by themselves,
+//! which show what is normal for this job, and while ending the attempt would throw away more than a crash may lose.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use crate::bounds::{LAPSE_HALF_LIFE, LAPSE_MARGIN, LEAST_PATIENCE};
 
 #[derive(Default)]
 pub struct Patience {
-    /// What a restart should take. Until that is known, hosts may still be starting.
+    /// What a restart should take, if that counts. Until an attempt runs, hosts may still be starting.
     restart_cost: Option<Duration>,
     /// The wait that past silences call for, as of this time.
     learnt: (Duration, Duration),
@@ -23,8 +23,9 @@ impl Patience {
         self.restart_cost.map(|cost| cost.max(self.learnt(now)).max(LEAST_PATIENCE))
     }
 
-    pub fn note_restart_cost(&mut self, cost: Duration) {
-        self.restart_cost = Some(cost);
+    /// Under a waiver, waiting as long as acting would take is at most twice as dear as the better choice.
+    pub fn note_restart_cost(&mut self, cost: Duration, is_waived: bool) {
+        self.restart_cost = Some(if is_waived { cost } else { Duration::ZERO });
     }
 
     /// A machine is heard again after a silence. One of twice the limit was an outage, and worth a take-over.

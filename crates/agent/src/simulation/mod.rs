@@ -11,6 +11,7 @@ mod faults;
 mod oracle;
 mod outages;
 mod ranks;
+mod refusals;
 mod resizes;
 mod rules;
 mod schedules;

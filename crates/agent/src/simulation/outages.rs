@@ -73,6 +73,23 @@ fn so_does_one_that_is_frozen_or_cut_off_or_whose_agent_stays_dead() {
 }
 
 #[test]
+fn a_job_that_is_slow_to_start_waits_longer_only_while_its_bound_is_waived() {
+    for (victim, is_waived) in [(0, false), (2, false), (0, true), (2, true)] {
+        let mut world = with_defaults(1, 4, |world| world.joining_time = seconds(12));
+        if is_waived {
+            world.hang_disk(3, seconds(60));
+            assert!(world.run_until(seconds(29), |world| world.was_told("a crash may lose")).unwrap());
+            world.wait(millis(500)).unwrap();
+        }
+        let (since, wait) = (world.now, if is_waived { seconds(12) } else { LEAST_PATIENCE });
+        world.destroy(victim);
+        world.wait(seconds(20)).unwrap();
+        let time = world.restarts_told(1)[0].0 - since;
+        assert!(time.abs_diff(wait) < SLACK, "{victim}, {is_waived}: {time:?}");
+    }
+}
+
+#[test]
 fn one_leader_after_another_costs_no_more() {
     let mut world = with_defaults(1, 7, |_| {});
     for victim in 0..3 {
@@ -224,5 +241,33 @@ fn a_lost_machine_is_named_though_the_one_that_waits_for_it_is_paused_again_and_
             world.wait(millis(4500)).unwrap();
         }
         assert_eq!(world.blamed(), [(victim, Fault::CutOff)]);
+    }
+}
+
+/// As when large packets are lost: each link falls silent at its next padding.
+#[test]
+fn a_machine_whose_links_fall_silent_one_by_one_is_the_only_one_named() {
+    for seed in 0..200 {
+        let (machines, timeout) = ([3, 4, 5, 6, 20][seed as usize % 5], [1, 3, 8, 30][seed as usize / 5 % 4]);
+        let mut world = with_defaults(seed, machines, |world| world.config.timeout = seconds(timeout));
+        let (victim, spread) = (world.rng.u16(..3), 2 * world.config.beat());
+        let mut others: Vec<_> = world
+            .all()
+            .filter(|other| *other != victim)
+            .map(|other| (spread.mul_f64(world.rng.f64()), other))
+            .collect();
+        others.sort();
+        let since = world.now;
+        for (delay, other) in others {
+            world.wait(since + delay - world.now).unwrap();
+            world.cuts.extend([(victim, other), (other, victim)]);
+        }
+        world.wait(seconds(timeout + 5)).unwrap();
+        for (_, teller, event) in &world.events {
+            if let Event::Waiting(culprit) | Event::Restarting { culprit, .. } = event {
+                assert_eq!(culprit.machine, victim, "{seed}: host{teller} says: {culprit}");
+            }
+        }
+        assert_eq!(world.blamed(), [(victim, Fault::CutOff)], "{seed}");
     }
 }

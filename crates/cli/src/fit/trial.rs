@@ -34,7 +34,7 @@ impl Admission {
         let is_finished =
             matches!(status, Some(Ok(it)) if it.state == State::Finished && it.processes == launch.processes);
         if !is_finished {
-            fit.verdict()?;
+            fit.verdict().inspect_err(|error| hashferry_agent::tell_refusal(launch, mode.serve, error))?;
         }
         let need_bytes = (fit.fits() == Some(true)).then(|| fit.prediction.peak_bytes());
         let mode = Mode { need_bytes, ..mode };

@@ -119,7 +119,10 @@ fn hosts_with_different_secrets_never_start() {
 
 /// Runs [`SOLVE`] on four hosts, each with a folder of its own.
 fn on_four_hosts(options: impl Fn(u16) -> &'static str) -> Vec<Finished> {
-    let (scratch, port) = (Scratch::new(), Port::claim());
+    on_four_hosts_in(&Scratch::new(), &Port::claim(), options)
+}
+
+fn on_four_hosts_in(scratch: &Scratch, port: &Port, options: impl Fn(u16) -> &'static str) -> Vec<Finished> {
     together((0..4).map(|machine| {
         let place = format!("--hosts 127.0.0.[9-12] --port {port} --machine {machine} --dir disk-{machine}");
         let mut command = scratch.command(&format!("{SOLVE} {place} {}", options(machine)));
@@ -132,6 +135,31 @@ fn on_four_hosts(options: impl Fn(u16) -> &'static str) -> Vec<Finished> {
 fn every_host_hears_that_one_has_another_setting() {
     for finished in on_four_hosts(|machine| if machine == 2 { "--commit-every 5" } else { "" }) {
         finished.expect(2, &["give every host the same command"]);
+    }
+}
+
+#[test]
+fn every_host_hears_that_the_job_does_not_fit_on_one() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    let start = |machine: u16, memory: &str| {
+        let place = format!("--hosts 127.0.0.[9-12] --port {port} --machine {machine} --dir disk-{machine}");
+        Running::start(scratch.command(&format!("{SOLVE} {place} {memory}")).env("HASHFERRY_SECRET", SECRET))
+    };
+    let mut others = [1, 2, 3].map(|machine| start(machine, ""));
+    others[0].wait_for_log("waiting: ");
+    start(0, "--memory 100KiB").finish().expect(3, &["does not fit"]);
+    for host in others {
+        host.finish().expect(3, &["on 127.0.0.9, the job does not fit in memory", "its budget: 100"]);
+    }
+}
+
+#[test]
+fn lost_folders_are_named_by_their_own_hosts_paths() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    on_four_hosts_in(&scratch, &port, |_| "").into_iter().for_each(|host| _ = host.expect(0, &[]));
+    ["disk-2", "disk-3"].into_iter().for_each(|disk| std::fs::remove_dir_all(scratch.path(disk)).unwrap());
+    for host in on_four_hosts_in(&scratch, &port, |_| "") {
+        host.expect(1, &["disk-2/machine-2 on 127.0.0.11", "disk-3/machine-3 on 127.0.0.12"]);
     }
 }
 

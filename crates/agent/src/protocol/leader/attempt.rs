@@ -444,7 +444,7 @@ impl Attempt {
         const FULL: &str = "there is too little disk to save the build as it goes";
         if let Some((report, _)) = works.iter().find(|(_, work)| work.crew.lacks_disk) {
             if !notices.iter().any(|notice| notice.starts_with(FULL)) {
-                let folder = self.config.name_folder(report.from.machine);
+                let folder = self.config.name_folder(report);
                 notices.push(format!("{FULL} in {folder}; a crash loses what was built since the last commit"));
             }
             return;

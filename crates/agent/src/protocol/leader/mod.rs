@@ -176,7 +176,9 @@ impl Leader {
                 earlier.patience.inspect(|limit| self.patience.inherit(*limit, now));
             }
         }
-        self.attempt.as_ref().and_then(Attempt::restart_cost).inspect(|cost| self.patience.note_restart_cost(*cost));
+        if let Some(cost) = self.attempt.as_ref().and_then(Attempt::restart_cost) {
+            self.patience.note_restart_cost(cost, self.directive.commits.is_waived);
+        }
         self.patience.note_lapse(std::mem::take(&mut self.membership.lapse), now);
         // With no restart left, ending an attempt ends the job.
         let may_act = self.attempt.is_none() || self.restarts_left() > 0;
@@ -286,8 +288,9 @@ impl Leader {
         {
             return Turn::End(Err(error));
         }
-        match recovery::rule(config, &here) {
-            Ruling::Lost(what) => return Turn::End(Err(recovery::loss(&what))),
+        let ruling = recovery::rule(config, &here);
+        match &ruling {
+            Ruling::Lost(what) => return Turn::End(Err(recovery::loss(what))),
             Ruling::Found | Ruling::Resume(_) if too_few.is_none() && has_waited => {
                 return Turn::Begin(Box::new(self.plan(&here, now)));
             }
@@ -298,10 +301,21 @@ impl Leader {
             return Turn::Stay;
         }
         let why = too_few.map(|(_, why)| why.clone()).or_else(|| recovery::why_wait(config, &here));
-        let culprit = self.first_away(&away, why.as_ref());
+        let mut culprit = self.first_away(&away, why.as_ref());
         // Each timeout spent waiting stands for a restart that is not made.
         let patience = config.timeout.saturating_mul(self.restarts_left().saturating_add(1));
-        if now - self.since.max(self.membership.woke.unwrap_or_default()) >= patience {
+        let is_overdue = now - self.since.max(self.membership.woke.unwrap_or_default()) >= patience;
+        let refusal_of = |machine: &u16| Some((*machine, here.iter().find_map(|report| report.refusals.get(machine))?));
+        if let Some((machine, refusal)) = away.iter().find_map(refusal_of) {
+            let (host, is_new_launch) = (config.host(machine), here.iter().all(|report| report.last_epoch == 0));
+            let is_hopeless = matches!(ruling, Ruling::Wait) && away.iter().all(|away| refusal_of(away).is_some());
+            // A job that has committed does not stop for memory, so it waits for a better spare, or for a new launch.
+            if (is_new_launch && is_hopeless) || (is_overdue && !self.directive.experience.has_committed) {
+                return Turn::End(Err(Error::new(refusal.kind, format!("on {host}, {refusal}"))));
+            }
+            culprit.detail += &format!("; on {host}, {}", refusal.message.lines().next().unwrap_or_default());
+        }
+        if is_overdue {
             return Turn::End(Err(Error::new(ErrorKind::Resumable, format!("giving up waiting: {culprit}"))));
         }
         self.directive.waiting = Some(culprit);
@@ -345,12 +359,12 @@ impl Leader {
 
     fn first_away(&self, away: &[u16], why: Option<&String>) -> Culprit {
         let config = &*self.config;
-        let known = self
-            .directive
-            .setback
-            .as_ref()
-            .map(|setback| &setback.culprit)
-            .filter(|culprit| away.contains(&culprit.machine));
+        // A machine that has found itself cut off has no reason to call the others absent.
+        let is_isolated = |culprit: &Culprit| {
+            (culprit.machine, culprit.fault) == (config.machine, Fault::CutOff) && !self.directive.has_quorum
+        };
+        let last = self.directive.setback.as_ref().map(|setback| &setback.culprit);
+        let known = last.filter(|culprit| away.contains(&culprit.machine) || is_isolated(culprit));
         let round = self.directive.progress.round;
         let machine = away.first().copied().unwrap_or(config.machine);
         let mut culprit =

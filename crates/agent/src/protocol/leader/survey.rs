@@ -62,7 +62,8 @@ pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report
     let blank =
         works.iter().filter(|(report, _)| report.standing.record.is_none()).map(|(report, _)| report.from.machine);
     let places = usual.iter().copied().chain(blank.filter(|machine| !usual.contains(machine))).take(MOST_NAMED);
-    let places: Vec<_> = places.map(|place| config.name_folder(place)).collect();
+    let report_of = |place| works.iter().map(|(report, _)| *report).find(|report| report.from.machine == place);
+    let places: Vec<_> = places.filter_map(report_of).map(|report| config.name_folder(report)).collect();
     let what = [format!("no machine has a whole copy of {ranks} (look in {})", places.join(" and "))];
     let what = what.into_iter().chain(damage).collect::<Vec<_>>().join("; ");
     if !config.accept_loss {
