@@ -92,6 +92,10 @@ impl World {
 
     /// Counts a round, which is unfinished until the links [leave](Links::leave_round) it.
     pub(crate) fn next_round(&mut self) -> Result<u64> {
+        // A program with a propagator runs from its top, so a round of its own need not be the journal's next.
+        if std::mem::take(&mut self.commits.journal_awaits_propagator) {
+            self.discard_journal();
+        }
         self.links.enter_round(self.round + 1)?;
         self.warn_if_undeclared();
         self.round += 1;

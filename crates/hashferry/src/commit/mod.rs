@@ -51,6 +51,8 @@ pub(crate) struct Commits {
     resumed_round: Option<u64>,
     is_resume_of_this_launch: bool,
     may_drop_journal: bool,
+    /// The journal goes on from within a propagator's work, which the program has yet to take up.
+    pub journal_awaits_propagator: bool,
     /// That commit's spare work, and whether there is room to read it back.
     pub spare: Option<(Spare, bool)>,
     earlier_peak: Peak,
@@ -102,6 +104,7 @@ impl Commits {
             resumed_round: resume.map(|resume| resume.round),
             may_drop_journal: welcome.is_some_and(|welcome| welcome.may_drop_journal),
             is_resume_of_this_launch: welcome.is_some_and(|welcome| welcome.is_resume_of_this_launch),
+            journal_awaits_propagator: false,
             spare: None,
             earlier_peak: Peak::default(),
             safe_point: resume.map_or(0, |resume| resume.safe_point),

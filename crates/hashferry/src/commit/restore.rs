@@ -9,6 +9,7 @@ use super::{Commits, LAYERS_STREAM, Spare, WORLD_STREAM, region_name, region_str
 use crate::layer::Arena;
 use crate::link::JOURNAL_STREAM;
 use crate::memory::{Buffer, Plain};
+use crate::propagator::CIRCUIT_REGION;
 use crate::wave::UnsentWaves;
 use crate::{Error, Result, World};
 
@@ -127,6 +128,8 @@ impl World {
             ));
         }
         self.links.journal.replay(self.commits.streams.length(JOURNAL_STREAM), routing);
+        self.commits.journal_awaits_propagator =
+            self.round < self.commits.last_cut_round && self.saved_bytes(CIRCUIT_REGION) > 0;
         Ok(())
     }
 

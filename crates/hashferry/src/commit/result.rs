@@ -21,7 +21,9 @@ impl World {
     /// Later commits hold it, so a solver that resumes from one need not publish it again.
     pub fn publish(&mut self, result: &[u8]) -> Result<()> {
         // The commit that the solver is catching up with holds what it published here the first time.
-        if self.state.is_catching_up() { Ok(()) } else { self.hand_over(result.to_vec()) }
+        let is_repeat =
+            self.state.is_catching_up() || self.is_repeating_code_between_steps() || self.awaits_inherited_steps()?;
+        if is_repeat { Ok(()) } else { self.hand_over(result.to_vec()) }
     }
 
     pub(crate) fn hand_over(&mut self, result: Vec<u8>) -> Result<()> {

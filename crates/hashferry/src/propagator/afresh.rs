@@ -335,6 +335,7 @@ impl<A: Algebra> Propagator<A> {
             let stop = stops.get(position.values.len()).copied();
             let setting = Setting { fades_under, ..setting(circuit, point, threshold, stop.unwrap_or(gates)) };
             if build.gates_done() < setting.end {
+                world.commits.journal_awaits_propagator = false;
                 build.step(world, setting, &mut self.algebra)?;
                 position.seconds += std::mem::replace(&mut self.clock, Instant::now()).elapsed().as_secs_f64();
                 world.show_progress(build.own_terms() as u64, build.gates_done() as u64, gates as u64);

@@ -145,7 +145,7 @@ impl<A: Algebra> Propagator<A> {
     /// Runs the evaluation that is under way to its end, and keeps no more than `wanted` of its points.
     fn replay(&mut self, world: &mut World, points: &[Point<'_>], wanted: usize) -> Result<()> {
         let kept = points.len().min(wanted);
-        self.clock = Instant::now();
+        (self.clock, world.commits.journal_awaits_propagator) = (Instant::now(), false);
         loop {
             let (circuit, plan, replay) = self.ready_mut();
             if !replay.step(world, circuit, plan, points)? {

@@ -56,6 +56,7 @@ use self::replay::Replay;
 pub use self::results::{Evaluation, Evaluations, Gathering};
 use self::retracing::Retracing;
 pub use self::size::Size;
+pub(crate) use self::state::CIRCUIT_REGION;
 use self::state::{Origin, Phase, Progress, State};
 use crate::error::require;
 use crate::{Error, Layer, Reservation, Result, World};
@@ -315,6 +316,7 @@ impl<A: Algebra> Propagator<A> {
 
     /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
     fn step(&mut self, world: &mut World) -> Result<f64> {
+        world.commits.journal_awaits_propagator = false;
         let (circuit, algebra, progress) = (&self.circuit, &mut self.algebra, &mut self.state.progress);
         let earlier_summary = progress.summary;
         let gates = circuit.gate_count();

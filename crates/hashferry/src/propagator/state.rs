@@ -14,6 +14,8 @@ use super::{Circuit, Summary, evaluation};
 use crate::commit::Spare;
 use crate::{Budget, Result, Save, World};
 
+/// Every commit of a propagator has it.
+pub(crate) const CIRCUIT_REGION: &str = "propagator's circuit";
 const EARLIER_BUILD: &str = "build of an earlier release";
 
 pub enum Phase {
@@ -76,7 +78,7 @@ pub struct State {
 
 impl State {
     pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
-        self.log.save(save.value("propagator", &self.progress).value("propagator's circuit", &self.origin));
+        self.log.save(save.value("propagator", &self.progress).value(CIRCUIT_REGION, &self.origin));
         if self.has_earlier_build {
             save.value(EARLIER_BUILD, &true);
         }
@@ -117,7 +119,7 @@ impl State {
     }
 
     fn restore_work(world: &mut World, circuit: &Circuit, build: u64) -> Result<Self> {
-        let (origin, saved) = (Origin::of(circuit), common_value::<Origin>(world, "propagator's circuit")?);
+        let (origin, saved) = (Origin::of(circuit), common_value::<Origin>(world, CIRCUIT_REGION)?);
         if saved.is_some_and(|saved| (saved.words, saved.parameters) != (origin.words, origin.parameters)) {
             world.forget_saved_regions();
         }

@@ -1,6 +1,6 @@
 //! A resumed propagator makes no committed build again. Each test is also the program of its own ranks.
 
-use hashferry::{Algebra, Angle, Circuit, CircuitWriter, Gate, Propagator, Result, World};
+use hashferry::{Algebra, Angle, Circuit, CircuitWriter, Combine, Gate, Propagator, Records, Result, World};
 
 use super::solvers::solver;
 use crate::support::Scratch;
@@ -147,4 +147,36 @@ fn the_build_of_a_grown_circuit_is_kept() {
         }
         Ok(format!("found {found:?}"))
     });
+}
+
+#[test]
+fn rounds_of_the_programs_own_are_not_held_against_a_propagators_journal() {
+    let test = "resumed_builds::rounds_of_the_programs_own_are_not_held_against_a_propagators_journal";
+    let program = solver(test, |world| {
+        let own_round = |world: &mut World, when: &str| match std::fs::exists(when)? {
+            true => world.open_round(Records::fixed(&[0, u32::MAX], &[1_u64, 2], 1), Combine::No, |_| Ok(())).map(drop),
+            false => Ok(()),
+        };
+        own_round(world, "before")?;
+        let mut propagator = Propagator::new(world, circuit(600)?, Chain, &[0.9], Some(1e-6))?;
+        own_round(world, "after")?;
+        propagator.build(world)?;
+        // It keeps no record, so the last cut is within the pass.
+        let value = propagator.evaluate_some(world, &[[0.4]])?[0].value;
+        if !world.is_resumed() {
+            world.barrier()?;
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            std::process::exit(9);
+        }
+        propagator.commit(world)?;
+        if world.rank() == 0 { world.publish(format!("found {value}").as_bytes()) } else { Ok(()) }
+    });
+    let results = ["never", "before", "after"].map(|when| {
+        let scratch = Scratch::new();
+        scratch.write(when, "");
+        let finished =
+            scratch.run(&format!("run -n 2 --commit-every 1 --dir state {program}")).expect(0, &["resumed from"]);
+        finished.stdout.lines().last().unwrap().to_owned()
+    });
+    assert!(results[0].starts_with("found") && results.iter().all(|result| *result == results[0]), "{results:?}");
 }

@@ -143,3 +143,28 @@ fn a_committed_step_is_progress_though_it_makes_no_round() {
     let log = scratch().run(&format!("run -n 1 --dir state --max-restarts 2 {ranks}")).expect(0, &[]).stderr;
     assert_eq!(Log(&log).restarts().len(), 5, "{log}");
 }
+
+#[test]
+fn a_result_from_before_the_first_step_does_not_replace_a_committed_one() {
+    let program = solver("solvers::a_result_from_before_the_first_step_does_not_replace_a_committed_one", |world| {
+        let publish =
+            |world: &mut World, result: &str| if world.rank() == 0 { world.publish(result.as_bytes()) } else { Ok(()) };
+        publish(world, "none found")?;
+        world.steps(4, |world, step| {
+            world.checkpoint()?;
+            match step {
+                1 => publish(world, "one found"),
+                3 if std::fs::exists("crashes")? => std::process::exit(9),
+                _ => Ok(()),
+            }
+        })
+    });
+    for options in ["-n 2", "-n 3 --resize"] {
+        let scratch = scratch();
+        scratch.write("crashes", "");
+        scratch.run(&format!("run -n 2 --max-restarts 0 --dir state {program}")).expect(1, &[]);
+        std::fs::remove_file(scratch.path("crashes")).unwrap();
+        let finished = scratch.run(&format!("run {options} --dir state {program}")).expect(0, &[]);
+        assert_eq!(finished.stdout.lines().last(), Some("one found"), "{options}");
+    }
+}

@@ -1,0 +1,15 @@
+# A program's own round was held against its propagator's journal
+
+**Found by** a model that wrote none of the code, testing the library.
+
+**How it showed.** A program ran one round, to share out its input, and then made a propagator. Under `--commit-every`, after one killed rank, every launch failed with "sends something else than before it was resumed".
+
+**Cause.** Such a program runs from its top, so it repeats that round. The journal goes on from within the propagator's work, and the round was fed its first frames.
+
+**Fix.** If the commit is a propagator's, any round that comes before the propagator has taken up its work drops the journal. The propagator then goes on from the image, with the same bits.
+
+**Cost.** In such a program, the rounds that the journal held run again over the network, as they do at the default pace.
+
+**Test.** `rounds_of_the_programs_own_are_not_held_against_a_propagators_journal`, in `crates/cli/tests/end_to_end/faults/resumed_builds.rs`.
+
+**Seen beside it.** A layer that the program retains after a build has begun is freed with that build, and its replay is refused. The manual now says so.
