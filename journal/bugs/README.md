@@ -95,6 +95,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A file that was run again went on from a later line's step](W-a-rerun-file-went-on-from-a-later-lines-step.md)
 - [A kept `build` line put later points on another build](W-a-kept-build-line-put-points-on-another-build.md)
 - [A refused step could stay in the folder](W-a-refused-step-could-stay-in-the-folder.md)
+- [A result from the top of a program replaced the committed one](W-an-early-result-replaced-the-committed-one.md)
 
 ## Hangs and crashes
 
@@ -140,6 +141,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A host that got its folder back was never tried again](H-a-host-with-its-folder-back-was-not-tried.md)
 - [Sound folders passed for copies](H-sound-folders-passed-for-copies.md)
 - [Refused steps kept a file from ending](H-refused-steps-keep-a-file-from-ending.md)
+- [A program's own round was held against its propagator's journal](H-an-own-round-was-held-against-a-propagators-journal.md)
 
 ## Broken bounds and promises
 
