@@ -306,3 +306,13 @@ fn a_step_that_was_refused_after_going_back_is_refused_again_when_the_file_is_re
     let [first, again] = [(); 2].map(|()| lines_of(&serve(&scratch, &lines, SERVE).expect(2, &["not the gates of"])));
     assert_eq!(first[1..], again[1..]);
 }
+
+#[test]
+fn lines_that_were_refused_for_want_of_a_place_are_refused_again_when_the_file_is_rerun() {
+    let (scratch, steps) = ring();
+    served(&scratch, &steps[..1], SERVE);
+    let lines = [vec![steps[1].clone(), OTHER_POINT.into()], after(1, &steps[1..2])].concat();
+    let [first, again] = [(); 2].map(|()| lines_of(&serve(&scratch, &lines, SERVE).expect(0, &[])));
+    assert!(first[2]["error"].is_string() && first[4]["steps"] == 2, "{first:?}");
+    assert_eq!(first[1..5], again[1..5]);
+}

@@ -34,9 +34,17 @@ impl World {
     /// The commit's spare work, and whether every rank has room to read it back. All ranks must call it.
     pub(super) fn weigh_spare_work(&mut self) -> Result<Option<(Spare, bool)>> {
         let Some(spare) = self.saved().optional_value::<Spare>(REGION)? else { return Ok(None) };
-        let margin_bytes = spare.used_bytes / MARGIN_PARTS + MARGIN_BYTES;
-        let mut fits = [u8::from(spare.used_bytes + margin_bytes <= self.room_bytes())];
+        Ok(Some((spare, self.all_have_margin_beside(spare.used_bytes)?)))
+    }
+
+    /// Whether every rank has room to go on beside what it holds now. All ranks must call it.
+    pub(crate) fn all_have_margin(&mut self) -> Result<bool> {
+        self.all_have_margin_beside(self.budget.used_bytes().max(self.budget.resident()?.now_bytes))
+    }
+
+    fn all_have_margin_beside(&mut self, bytes: u64) -> Result<bool> {
+        let mut fits = [u8::from(bytes + bytes / MARGIN_PARTS + MARGIN_BYTES <= self.room_bytes())];
         self.all_reduce(&mut fits, u8::min)?;
-        Ok(Some((spare, fits == [1])))
+        Ok(fits == [1])
     }
 }

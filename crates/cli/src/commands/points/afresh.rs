@@ -86,6 +86,11 @@ impl Server {
                     Err(broken) => return self.give_up(&broken),
                 }
             }
+            if let (Some(pauli::Reply::Found(..)), Some((line, pauli::Reply::Found(steps, found)))) =
+                (&recalled, held.first())
+            {
+                found.operator.into_iter().for_each(|name| dialogue.skip_operator(&line.text, *steps, name));
+            }
             if !matches!(recalled, Some(pauli::Reply::TooLarge(_))) {
                 held.drain(..).for_each(|(line, reply)| self.deliver(reply, line.ticket));
             }
@@ -104,6 +109,10 @@ impl Server {
             }
         }
         self.replies().lacks_step = dialogue.lacks_step();
+        if dialogue.lacks_operator() {
+            let why = "the operator that the last answer names could not be made again; give a larger --memory";
+            self.replies().broken.get_or_insert(failed(why));
+        }
         if let Some(doubt) = dialogue.doubt() {
             self.replies().broken.get_or_insert(usage(doubt));
         }
@@ -164,15 +173,15 @@ impl Server {
         }
     }
 
-    fn announce(&self, Standing { steps, found, loss }: Standing, parameters: Vec<f64>) {
-        loss.into_iter().for_each(say);
+    fn announce(&self, Standing { steps, found, warning }: Standing, parameters: Vec<f64>) {
+        warning.into_iter().for_each(say);
         if steps > 0 {
             say(format_args!(
                 "the job has grown by {steps} steps. Before a `grow` line, send {{\"steps\": {steps}}} to add more, or \
                  {{\"steps\": 0}} to repeat them; a file that made them needs neither"
             ));
         }
-        let growth = Growth { grown_steps: steps, operator: found.operator.map(operator_name), warning: loss };
+        let growth = Growth { grown_steps: steps, operator: found.operator.map(operator_name), warning };
         let ready = super::Reply::ready([found.terms, found.pairs], parameters, Some(growth));
         self.replies().steps = steps;
         self.replies().settle(ready, Ticket::default());

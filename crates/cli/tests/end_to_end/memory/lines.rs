@@ -215,6 +215,65 @@ fn a_kept_answer_is_not_given_if_its_operator_no_longer_fits() {
     assert_too_large(&again.stdout.lines().last().unwrap().parse().unwrap(), 2);
 }
 
+/// The name in the operator's files.
+fn written_operator(scratch: &Scratch) -> String {
+    let header = std::fs::read(scratch.path("out/terms-0-of-2.npy")).unwrap();
+    String::from_utf8_lossy(&header[..192]).split("# operator ").nth(1).unwrap().trim().into()
+}
+
+#[test]
+fn an_operator_that_was_skipped_is_written_after_all_if_the_next_line_no_longer_fits() {
+    let lines = [json!([0.11, 0.4]), json!([0.7, 0.6]), json!([0.9, 1.2])].map(|line| format!("{line}\n"));
+    // The commits record both answers, and the launcher keeps them too if the file ends with a line that does not fit.
+    for count in [2, 3] {
+        let scratch = ring(json!({"gradient": false, "operator": {"folder": "out", "above": 1e-3}}));
+        scratch.write("lines", lines[..count].concat());
+        let solve = |budget: &str| scratch.run(&format!("solve job.json -n 2 --points lines --dir state {budget}"));
+        assert!(solve("--memory 30MiB").expect(count as i32 - 2, &[]).stdout.lines().nth(2).unwrap().contains("value"));
+        let again = solve(BUDGET).expect(1, &["need a larger --memory"]);
+        let replies: Vec<Value> = again.stdout.lines().map(|line| line.parse().unwrap()).collect();
+        assert_too_large(&replies[2], 2);
+        assert_eq!(replies[1]["operator"], written_operator(&scratch));
+    }
+}
+
+#[test]
+fn a_grown_job_whose_operator_no_longer_fits_still_serves() {
+    let scratch = ring(json!({"gradient": false, "gates": [], "operator": {"folder": "out", "above": 1e-3}}));
+    let lines = [json!({"steps": 0}), json!(SMALL)];
+    let wanted = serve(&scratch, "--dir state", &[grow(9, 0.65), lines[0].clone(), lines[1].clone()]);
+    let mut run = scratch.start(&format!("solve job.json -n 2 --points - --dir state {BUDGET}"));
+    let ready = run.next_json();
+    assert!(ready["grown_steps"] == 1 && ready["operator"].is_null() && ready["warning"].is_string(), "{ready}");
+    lines.iter().for_each(|line| run.send_line(&line.to_string()));
+    assert_eq!([run.next_json(), run.next_json()], wanted[1..]);
+    run.finish().expect(0, &[]);
+}
+
+/// The steps grow shorter as they are refused, so the last one that fits leaves next to nothing of the budget.
+#[test]
+fn a_job_that_has_grown_to_its_budget_ends_well() {
+    let scratch = ring(json!({"gradient": false}));
+    let gates = steps(20, |_| ("angle", json!(0.5)));
+    let mut run = scratch.start("solve job.json -n 1 --points - --memory 7MiB");
+    let (_, mut done, mut count, mut length) = (run.next_json(), 0, 0, 16);
+    while length > 0 {
+        run.send_line(&json!({"grow": gates[done..done + length]}).to_string());
+        if run.next_json()["value"].is_null() {
+            run.send_line(&json!({"steps": count}).to_string());
+            (_, length) = (run.next_json(), length / 2);
+        } else {
+            (done, count) = (done + length, count + 1);
+        }
+    }
+    run.send_line(&json!({"grow": [{"pauli": "Z0", "angle": 1e-9}]}).to_string());
+    run.next_json();
+    // A rank looks at its resident size every 250 ms at most.
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    run.send_line(&json!({"steps": count}).to_string());
+    run.finish().expect(0, &[]);
+}
+
 /// The replies of two launches of one file. Its first step fits, its second does not, and `rest` follows.
 fn run_twice_past_a_large_step(rest: &[Value]) -> [Vec<Value>; 2] {
     let scratch = ring(json!({"gradient": false}));

@@ -11,6 +11,16 @@ use crate::{Result, World};
 type Rename<'a> = &'a dyn Fn(&[u64], &mut [u64]) -> bool;
 
 impl<A: Algebra> Propagator<A> {
+    /// Drops the terms that requests have left, if they fill a rank's budget. No request is left to refuse for them, so
+    /// they would stop the job in its last commit. All ranks must call it.
+    pub fn end_serving(&mut self, world: &mut World) -> Result<()> {
+        if !world.all_have_margin()? {
+            self.state.afresh.drop_terms(world);
+            world.release_scratch();
+        }
+        Ok(())
+    }
+
     /// The name of the latest part that the terms have entered, and whether they have passed it. Commits keep it.
     pub fn latest_part(&self) -> Option<(u64, bool)> {
         let (position, _) = self.state.afresh.run.as_ref().filter(|(position, _)| position.request == PART)?;

@@ -5,10 +5,14 @@ use super::parts::{Grown, digest};
 use super::place::{Input, Maker, Place, is_object};
 use super::steps::{Notes, Question, Record};
 use crate::job::{JobError, PauliJob, Step};
+use crate::pauli::operator::OperatorName;
 use crate::pauli::requests::Request;
 
 const LOST_STEPS: &str = "an earlier version of hashferry grew this job and did not store the new gates, so it has \
                           only its own. Send {\"steps\": 0}, and then all `grow` lines again if you want them";
+
+const NO_OPERATOR: &str = "the operator of the grown circuit is not in its folder, and making it again does not fit in \
+                           memory. That takes a larger --memory";
 
 const GROWN_PAST: &str = "this folder has grown on without it, so it needs another --dir as well";
 
@@ -36,8 +40,8 @@ pub struct Standing {
     pub steps: usize,
     /// Its answer at `parameters`.
     pub found: Found,
-    /// What to tell the user, if it had grown and its folder lacks the gates. Nothing is found then.
-    pub loss: Option<&'static str>,
+    /// What to tell the user, if it had grown and its folder lacks the gates, so that nothing is found, or the operator.
+    pub warning: Option<&'static str>,
 }
 
 /// The reply to a line.
@@ -93,6 +97,16 @@ pub struct Dialogue<'a> {
     marks: Vec<u64>,
     /// The latest `grow` line.
     maker: Maker,
+    operator: Operator,
+}
+
+/// That of the last answer.
+enum Operator {
+    InPlace,
+    /// It was not written, since the next line was to replace it. It is of so many steps, at this point.
+    Skipped(usize, Vec<f64>, OperatorName),
+    /// Nor could it be afterwards.
+    Lacking,
 }
 
 impl<'a> Dialogue<'a> {
@@ -112,15 +126,22 @@ impl<'a> Dialogue<'a> {
             input,
             marks: Vec::new(),
             maker: Maker::default(),
+            operator: Operator::InPlace,
         };
         let has_lost_steps = dialogue.recall()?;
         if has_lost_steps {
             dialogue.place = Place::Unknown(LOST_STEPS.into());
-            return Ok((dialogue, Standing { loss: Some(LOST_STEPS), ..Standing::default() }));
+            return Ok((dialogue, Standing { warning: Some(LOST_STEPS), ..Standing::default() }));
         }
         let steps = dialogue.grown.count();
+        let known = dialogue.notes.answer(dialogue.question(steps, &point)).cloned();
         match dialogue.answer(steps, &point, None) {
-            Ok(found) => Ok((dialogue, Standing { steps, found, loss: None })),
+            Ok(found) => Ok((dialogue, Standing { steps, found, warning: None })),
+            // Each step has fitted by itself, and the job must stay within reach.
+            Err(Stop::Broken(Broken::TooLarge(cause))) if steps > 0 => {
+                let found = Found { operator: None, ..known.ok_or(Broken::TooLarge(cause))? };
+                Ok((dialogue, Standing { steps, found, warning: Some(NO_OPERATOR) }))
+            }
             Err(Stop::Broken(broken)) => Err(broken),
             Err(Stop::Refused(_)) => Err(Broken::Unreadable),
         }
@@ -150,12 +171,39 @@ impl<'a> Dialogue<'a> {
     /// `next` is the line after this one, if that has come already.
     pub fn reply(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Broken> {
         let reply = if is_object(line) { self.change_place(line, next) } else { self.evaluate(line, next) };
-        match reply {
-            Ok(reply) => Ok(reply),
-            Err(Stop::Refused(error)) => Ok(Reply::Refusal(error)),
-            Err(Stop::Broken(Broken::TooLarge(cause))) => Ok(Reply::TooLarge(cause)),
-            Err(Stop::Broken(broken)) => Err(broken),
+        let reply = match reply {
+            Ok(reply) => reply,
+            Err(Stop::Refused(error)) => Reply::Refusal(error),
+            Err(Stop::Broken(Broken::TooLarge(cause))) => Reply::TooLarge(cause),
+            Err(Stop::Broken(broken)) => return Err(broken),
+        };
+        if !matches!(reply, Reply::Found(..)) {
+            self.write_skipped_operator()?;
         }
+        Ok(reply)
+    }
+
+    /// Notes that a point has been given an earlier launch's answer, whose operator the next answer is to replace.
+    pub fn skip_operator(&mut self, line: &[u8], steps: usize, name: OperatorName) {
+        if let Ok(point) = self.grown.job().parse_point(line) {
+            self.operator = Operator::Skipped(steps, point, name);
+        }
+    }
+
+    /// Whether the last answer names an operator that is not in its folder.
+    pub fn lacks_operator(&self) -> bool {
+        !matches!(self.operator, Operator::InPlace)
+    }
+
+    fn write_skipped_operator(&mut self) -> Result<(), Broken> {
+        let Operator::Skipped(steps, point, name) = &self.operator else { return Ok(()) };
+        let (steps, point, name) = (*steps, point.clone(), *name);
+        self.operator = match self.write_operator(steps, &point, name) {
+            Ok(written) if written == Some(name) => Operator::InPlace,
+            Ok(_) | Err(Stop::Refused(_) | Stop::Broken(Broken::TooLarge(_))) => Operator::Lacking,
+            Err(Stop::Broken(broken)) => return Err(broken),
+        };
+        Ok(())
     }
 
     /// For a line that is a point: the steps that it follows, and what names its answer.
@@ -163,7 +211,7 @@ impl<'a> Dialogue<'a> {
     /// The commits record only a few points after each step, so the launcher may keep their answers itself.
     pub fn name_point(&self, line: &[u8]) -> Option<(usize, blake3::Hash)> {
         let point = self.grown.job().parse_point(line).ok()?;
-        let steps = self.place.of_point(&self.grown).ok()?;
+        let steps = self.place.of_point().ok()?;
         Some((steps, blake3::hash(&Request::encode(&point, &self.grown.digest_after(steps).to_le_bytes()))))
     }
 
@@ -202,7 +250,7 @@ impl<'a> Dialogue<'a> {
             (_, Ok(Some(steps))) => return self.go_to(steps),
             (Err(error), count) => count.err().unwrap_or(error),
         };
-        self.place.note_bad_line(&self.grown);
+        self.place.note_bad_line();
         Err(error.into())
     }
 
@@ -221,7 +269,7 @@ impl<'a> Dialogue<'a> {
 
     fn evaluate(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Stop> {
         let point = self.grown.job().parse_point(line)?;
-        let steps = self.place.of_point(&self.grown)?;
+        let steps = self.place.of_point()?;
         let overflows = |step: &Step| step.gates.iter().any(|gate| !gate.angle.at(&point).is_finite());
         if point != self.grown.job().parameters && self.grown.steps().take(steps).any(overflows) {
             return Err("a parameter times its gate's scale overflows a 64-bit float".to_owned().into());
@@ -286,13 +334,27 @@ impl<'a> Dialogue<'a> {
         let Some(known) = self.notes.answer(self.question(steps, point)).cloned() else {
             return self.find(steps, point);
         };
+        let Some(name) = known.operator else { return Ok(known) };
         // The next answer would replace this one's operator before anyone had read it.
-        match known.operator.filter(|_| !next.is_some_and(|next| self.is_known(steps, next))) {
-            Some(name) if !matches!(self.order(&[], &Order::FindOperator(name))?, Report::Done) => {
-                Ok(Found { operator: self.find(steps, point)?.operator, ..known })
-            }
-            _ => Ok(known),
+        if next.is_some_and(|next| self.is_known(steps, next)) {
+            self.operator = Operator::Skipped(steps, point.to_vec(), name);
+            return Ok(known);
         }
+        Ok(Found { operator: self.write_operator(steps, point, name)?, ..known })
+    }
+
+    /// Makes an answer's operator again, unless it is in place. Its name may then be another, as at another P.
+    fn write_operator(
+        &mut self,
+        steps: usize,
+        point: &[f64],
+        name: OperatorName,
+    ) -> Result<Option<OperatorName>, Stop> {
+        if !matches!(self.order(&[], &Order::FindOperator(name))?, Report::Done) {
+            return Ok(self.find(steps, point)?.operator);
+        }
+        self.operator = Operator::InPlace;
+        Ok(Some(name))
     }
 
     /// Whether `line` has a recorded answer, if it comes after step `steps`.
@@ -319,6 +381,7 @@ impl<'a> Dialogue<'a> {
             let bytes = self.notes.encode(&record);
             if self.keep(notes_bytes as usize, &bytes).map_err(|broken| self.take_back(broken))? {
                 self.notes.extend(&bytes).expect("a record decodes");
+                self.operator = Operator::InPlace;
                 return Ok(record.found);
             }
         }

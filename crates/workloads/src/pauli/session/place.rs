@@ -69,8 +69,8 @@ pub fn is_object(line: &[u8]) -> bool {
 
 #[derive(Clone)]
 pub enum Place {
-    /// The input has not said. A point follows all steps, and a step is refused.
-    Unsaid,
+    /// The input has not said. A point follows all of so many steps, and a step is refused.
+    Unsaid(usize),
     /// After so many steps.
     After(usize),
     /// The same, and the next step did not fit in memory. Later steps may be meant to follow that one.
@@ -93,26 +93,25 @@ fn unsaid(steps: usize) -> String {
 impl Place {
     /// `marks` has, for each step of the folder, that of the input which made it.
     pub fn at_start(input: Input, marks: &[u64]) -> Self {
-        match marks.iter().position(|&mark| input.maker(mark).is_some()) {
-            Some(earlier_steps) => Self::After(earlier_steps),
-            None if marks.is_empty() => Self::After(0),
-            None if input.grows_unannounced => Self::Unknown(unsaid(marks.len())),
-            None => Self::Unsaid,
+        // A file that is run again starts as it did before it had made any.
+        match marks.iter().position(|&mark| input.maker(mark).is_some()).unwrap_or(marks.len()) {
+            0 => Self::After(0),
+            steps if input.grows_unannounced => Self::Unknown(unsaid(steps)),
+            steps => Self::Unsaid(steps),
         }
     }
 
     /// A bad line may have been meant to say where the input goes on from.
-    pub fn note_bad_line(&mut self, grown: &Grown) {
-        if matches!(self, Self::Unsaid) {
-            *self = Self::Unknown(refusal(grown.count(), "a bad line may have said where to go on from"));
+    pub fn note_bad_line(&mut self) {
+        if let Self::Unsaid(steps) = *self {
+            *self = Self::Unknown(refusal(steps, "a bad line may have said where to go on from"));
         }
     }
 
     /// The steps that a point follows.
-    pub fn of_point(&self, grown: &Grown) -> Result<usize, String> {
+    pub fn of_point(&self) -> Result<usize, String> {
         match self {
-            Self::Unsaid => Ok(grown.count()),
-            Self::After(steps) | Self::Before(steps) => Ok(*steps),
+            Self::Unsaid(steps) | Self::After(steps) | Self::Before(steps) => Ok(*steps),
             Self::Unknown(why) => Err(why.clone()),
         }
     }
@@ -121,7 +120,7 @@ impl Place {
     pub fn of_step(&self, grown: &Grown, step: &Step) -> Result<usize, String> {
         let count = grown.count();
         match *self {
-            Self::Unsaid => Err(unsaid(count)),
+            Self::Unsaid(steps) => Err(unsaid(steps)),
             Self::After(steps) if steps < count && grown.step(steps + 1) != step => {
                 Err(refusal(count, &format!("these are not the gates of step {}", steps + 1)))
             }

@@ -29,6 +29,7 @@ pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>
         }
     }
     let mut propagator = servant.propagator;
+    propagator.end_serving(world)?;
     let counts =
         propagator.read_notes(world, propagator.notes_bytes().saturating_sub(COUNTS_BYTES as u64), COUNTS_BYTES)?;
     note_own_points_done(world)?;
