@@ -95,6 +95,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A file that was run again went on from a later line's step](W-a-rerun-file-went-on-from-a-later-lines-step.md)
 - [A kept `build` line put later points on another build](W-a-kept-build-line-put-points-on-another-build.md)
 - [A refused step could stay in the folder](W-a-refused-step-could-stay-in-the-folder.md)
+- [A skipped operator was never replaced](W-a-skipped-operator-was-never-replaced.md)
 - [A result from the top of a program replaced the committed one](W-an-early-result-replaced-the-committed-one.md)
 
 ## Hangs and crashes
@@ -199,6 +200,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A passing leader's status hid the culprit](B-a-passing-leader-hid-the-culprit.md)
 - [A file that was run again called a large step an overflow](B-a-rerun-file-called-a-large-step-an-overflow.md)
 - [A kept refusal outlived its cause](B-a-kept-refusal-outlives-its-cause.md)
+- [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
+- [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
 
 ## Seen once, or only in the code
 
