@@ -11,7 +11,7 @@ from collections.abc import Set
 
 from hashferry._digest import digest
 from hashferry._native import UsageError
-from hashferry._pieces import Pieces, checksum, held_pieces, pieces
+from hashferry._pieces import Pieces, can_reach, checksum, held_pieces, pieces
 
 
 class Holders:
@@ -20,6 +20,8 @@ class Holders:
     def __init__(self) -> None:
         self.live: weakref.WeakSet[Holder] = weakref.WeakSet()
         self.new: list[weakref.ref[Holder]] = []
+        # That of the section which is about to begin.
+        self.function: object = None
         # What a variable found as it was freed, where nothing can be raised.
         self.mistake: str | None = None
 
@@ -113,6 +115,10 @@ class Holder:
             self.before_rewind = self.before_rewind or [self.value]
             self.value = earlier
 
+    def is_named_by_build(self, was_rewound: bool) -> bool:
+        held = held_pieces(self.before_rewind, self.own, self.replaced) if was_rewound else self._held()
+        return bool(held) and can_reach(self.holders.function, held.keys())
+
     def arrive(self) -> None:
         # An object that was assigned on the way may merely be equal to the one that the commit had.
         if self.was_assigned:
@@ -131,7 +137,7 @@ class Holder:
     __del__ = end
 
     def _held(self) -> Pieces:
-        return held_pieces([self.value], vars(self))
+        return held_pieces([self.value], vars(self), self.own, self.replaced)
 
     def _watch(self, held: Pieces, own: Set[int]) -> None:
         # A first value may well be the object of another variable, which is saved.

@@ -7,8 +7,8 @@ import hashlib
 import pickle
 import sys
 from collections import Counter
-from collections.abc import Callable, Iterable
-from types import BuiltinFunctionType, FunctionType, SimpleNamespace
+from collections.abc import Callable, Iterable, Iterator, Set
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType, SimpleNamespace
 
 import numpy as np
 
@@ -63,3 +63,36 @@ def held_pieces(roots: list[object], *owners: object) -> Pieces:
     # Nothing else refers to the first, so it has just the references that counting takes.
     outside = [sys.getrefcount(found[at]) - within[id(found[at])] for at in range(len(found))]
     return {id(one): one for one, count in zip(found, outside, strict=True) if count > outside[0]}
+
+
+def _names(code: CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for constant in code.co_consts:
+        yield from _names(constant) if isinstance(constant, CodeType) else ()
+
+
+def _named(scope: dict[str, object], names: Set[str]) -> Iterator[object]:
+    """What those names give in a module, and in the modules that they lead to."""
+    scopes = [scope]
+    for searched in scopes:
+        for one in (searched[name] for name in names if name in searched):
+            if not isinstance(one, ModuleType):
+                yield one
+            elif all(vars(one) is not other for other in scopes):
+                scopes.append(vars(one))
+
+
+def can_reach(function: object, identities: Set[int]) -> bool:
+    """Whether references lead from a function to any of those objects. Only the globals that code mentions count."""
+    waiting, seen = [function], {}
+    while waiting:
+        if id(one := waiting.pop()) in identities:
+            return True
+        if id(one) not in seen and not isinstance(one, (*_CONSTANTS, ModuleType)):
+            seen[id(one)] = one
+            if isinstance(one, FunctionType):
+                waiting += one.__closure__, one.__defaults__, one.__kwdefaults__, vars(one)
+                waiting += _named(one.__globals__, set(_names(one.__code__)))
+            else:
+                waiting += gc.get_referents(one) + _viewed(one)
+    return False

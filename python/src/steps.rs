@@ -249,7 +249,11 @@ fn cause_in_flight(py: Python<'_>) -> &'static str {
 impl PyWorld {
     fn run_once<'py>(&self, section: Section, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         let (py, mut result) = (step.py(), Vec::new());
-        let (pickle, number) = (py.import("pickle")?, self.session()?.begin_section(py, section)?);
+        let (pickle, mut session) = (py.import("pickle")?, self.session()?);
+        session.announce(py, Some(step))?;
+        let number = session.begin_section(py, section)?;
+        session.announce(py, None)?;
+        drop(session);
         if self.session()?.next_step(py)?.is_some() {
             // No bytes stand for `None`, so that the library sees that the step has no result.
             let save = |value: Bound<'py, PyAny>| match value.is_none() {

@@ -82,6 +82,10 @@ impl Part for Object {
         in_python(|py| self.holder.call_method1(py, "rewind", (PyBytes::new(py, copy),)).map(|_| true))
     }
 
+    fn is_named_by_build(&self, was_rewound: bool) -> bool {
+        in_python(|py| self.holder.call_method1(py, "is_named_by_build", (was_rewound,))?.extract(py))
+    }
+
     fn likeness(&self) -> Option<Likeness> {
         Some(Likeness::Whole(digest_of_pickle(&self.pickle().0)))
     }
@@ -94,6 +98,11 @@ impl Session {
             None => py.import("hashferry._objects")?.call_method0("Holders")?.unbind(),
         };
         Ok(self.holders.insert(holders).bind(py).clone())
+    }
+
+    /// Tells the variables of the function of the section that is about to begin, or of none.
+    pub fn announce(&self, py: Python<'_>, step: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
+        self.holders.iter().try_for_each(|holders| holders.setattr(py, intern!(py, "function"), step))
     }
 
     /// Calls a method of `Holders`. If that finds a mistake, the world is of no further use.

@@ -1,6 +1,7 @@
 """A program that has names for a variable's objects is right, or is refused."""
 
 import contextlib
+import itertools
 import os
 import pickle
 import random
@@ -191,23 +192,39 @@ def test_builds_find_their_settings_after_a_resume_and_a_resize(padding, right, 
 
 
 EARLY_NAME = """
-import numpy as np, hashferry
+import sys, numpy as np, hashferry
 with hashferry.join("name") as world:
-    variable = hashferry.Variable(world, "weights", np.ones(10_000))
-    weights = variable.value
-    found = world.build(lambda: float(weights[0]))
+    table, length = hashferry.Keys(world, "keys"), sys.argv[1]
+    world.once(lambda: table.insert_own(np.arange(100)))
+    if length == "column":
+        part, attribute = table.column("weights", 1.0), "values"
+    else:
+        part, attribute = hashferry.Variable(world, "weights", np.ones(int(length))), "value"
+    weights, other = getattr(part, attribute), np.ones(1)
+
+    class Model:
+        def first(self):
+            return float(weights[0])
+
+    read = {"name": Model().first, "other": lambda: float(other[0])}.get(sys.argv[2], lambda: float(part.value[0]))
+    found = world.build(read)
     world.once(lambda: weights.fill(2))
-    second = world.build(lambda: float(weights[0]))
-    world.once(lambda: weights.fill(3))
     world.checkpoint()
+    assert world.size == 3
+    world.once(lambda: weights.__iadd__(1).size and None)
     if world.rank == 0:
-        world.publish(str([found, second]))
+        world.publish(f"{found} {getattr(part, attribute)[0]}")
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a read through an earlier name is unseen")
-def test_a_build_that_reads_a_large_variable_by_its_own_name_is_right_or_refused_in_a_resize(tmp_path) -> None:
+@pytest.mark.parametrize(
+    ("length", "read"), [*itertools.product(["1", "10000", "column"], ["name", "other"]), ("1", "value")]
+)
+def test_a_resize_is_refused_only_if_a_build_reads_changed_state_by_an_earlier_name(length, read, tmp_path) -> None:
     (tmp_path / "solver.py").write_text(EARLY_NAME)
-    run_ranks(f"-n 2 --dir {tmp_path}/state", tmp_path / "solver.py").check_returncode()
-    resized = run_ranks(f"-n 3 --resize --dir {tmp_path}/state", tmp_path / "solver.py")
-    assert resized.returncode == 2 or resized.stdout == "[1.0, 2.0]" + os.linesep
+    assert "AssertionError" in run_ranks(f"-n 2 --dir {tmp_path}/state", tmp_path / "solver.py", length, read).stderr
+    resized = run_ranks(f"-n 3 --resize --dir {tmp_path}/state", tmp_path / "solver.py", length, read)
+    if read == "name":
+        assert (resized.returncode, 'may have read "weights' in resized.stderr) == (2, True), resized
+    else:
+        assert resized.stdout == "1.0 3.0" + os.linesep, resized.stderr

@@ -15,6 +15,35 @@ fn every_kind_of_state_resumes_from_every_safe_point_and_moves() {
 }
 
 #[test]
+fn what_a_commit_has_left_behind_comes_back_or_may_not_be_read_even_through_a_pointer() {
+    let (program, folder) = (compile_file("c++", "tests/programs/earlier_values.cpp"), tempfile::tempdir().unwrap());
+    for (case, options, refusal) in [
+        ("held", "-n 3 --resize", None),
+        ("grown-table", "-n 3 --resize", None),
+        ("unread-sum", "-n 3 --resize", None),
+        ("sum-within-a-step", "-n 2", None),
+        ("read", "-n 3 --resize", Some("may have read \"weights\"")),
+        ("many-builds", "-n 3 --resize", Some("may have read \"setting\"")),
+        ("other-keys", "-n 3 --resize", Some("may have read \"keys\"")),
+        ("sum", "-n 3 --resize", Some("read after its last step")),
+    ] {
+        let job = |words: &str| {
+            let mut job = launch(&format!("run {words}"), folder.path(), &program);
+            job.arg(case);
+            job
+        };
+        let right = succeed(&mut job("-n 2 --no-commit"));
+        assert!(fail(job(&format!("-n 2 --dir {case}")).env("STOP", "1")).1.contains("stopped as asked"));
+        if let Some(refusal) = refusal {
+            let (status, log) = fail(&mut job(&format!("{options} --dir {case}")));
+            assert!(status == 2 && log.contains(refusal), "{case}: {log}");
+        }
+        let options = refusal.map_or(options, |_| "-n 2");
+        assert_eq!(succeed(&mut job(&format!("{options} --dir {case}"))), right, "{case}");
+    }
+}
+
+#[test]
 fn the_heat_example_matches_a_plain_computation_and_resumes() {
     const NODES: usize = 20_000;
     let mut heat = vec![1.0; NODES];

@@ -2,6 +2,8 @@
 
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::{fmt, io};
 
 use hashferry_control::address_space_bytes;
@@ -9,7 +11,7 @@ use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::pages::Pages;
-use super::{Budget, Reservation, peak};
+use super::{Budget, Reservation, Tripwire, peak};
 use crate::limits::{HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, UNTRIMMED_BYTES};
 use crate::{Error, Result};
 
@@ -63,6 +65,10 @@ impl<T: Plain> Buffer<T> {
             huge: false,
             element: PhantomData,
         }
+    }
+
+    pub(crate) fn tripwire(&self, was_touched: Arc<AtomicBool>) -> Tripwire {
+        self.pages.tripwire(was_touched)
     }
 
     /// Sets the length without writing. New elements hold zero, or whatever the buffer held there before.

@@ -8,6 +8,7 @@ mod peak;
 mod predict;
 mod process;
 mod seal;
+mod tripwire;
 
 pub use budget::{Budget, Reservation};
 pub use buffer::{Buffer, Plain};
@@ -15,3 +16,4 @@ pub use predict::{Prediction, Sizes, Traffic};
 pub(crate) use predict::{address_bytes, process_bytes};
 pub(crate) use process::library_bytes;
 pub(crate) use seal::Seal;
+pub(crate) use tripwire::Tripwire;

@@ -6,9 +6,10 @@ use zerocopy::IntoBytes;
 
 use super::common::common;
 use super::moving::{cannot_move, read_old_ranks, serialised};
-use super::part::{Likeness, Live, borrowed, join_digests};
+use super::part::{Likeness, Live, borrowed, join_digests, watch_pages};
 use super::{COPIED_BYTES, COPIED_VARIABLE_BYTES};
 use crate::limits::MOVED_BYTES;
+use crate::memory::Tripwire;
 use crate::{Result, Save, Saved, Untyped, World};
 
 /// The region that holds what each finished build found.
@@ -31,8 +32,14 @@ pub(super) struct Found {
 pub(super) struct Rerun {
     /// The variables that were given the values that it found.
     rewound: Vec<Live>,
-    /// The parts that are not as it found them, and whether the solver may read each unseen.
-    doubtful: Vec<(Live, bool)>,
+    /// The parts that are not as it found them.
+    doubtful: Vec<Live>,
+}
+
+impl Rerun {
+    pub fn watch_doubtful(&self) -> impl Iterator<Item = Tripwire> {
+        self.doubtful.iter().filter_map(|one| watch_pages(&one.part, &one.uses))
+    }
 }
 
 impl World {
@@ -65,6 +72,7 @@ impl World {
             let shared = common(self, found.iter().cloned(), form)?.flatten();
             let copy = shared.as_ref().and_then(|found| found.copy.as_deref());
             if copy.map_or(Ok(false), |copy| one.rewind(copy))? {
+                self.refuse_if_read(&one, one.is_named_by_build(true)?)?;
                 rerun.rewound.push(one);
                 continue;
             }
@@ -72,26 +80,36 @@ impl World {
             if self.commit_has_as_found(&one, &found)? {
                 has_changed.then(|| self.read_again(&one)).transpose()?;
             } else if self.is_in_doubt(&one, &found, shared, has_changed)? {
-                // A pointer that was merely taken is too common to count.
-                let is_read_unseen = has_changed && one.uses.is_lent();
-                rerun.doubtful.push((one, is_read_unseen));
+                self.refuse_if_read(&one, one.is_named_by_build(false)?)?;
+                rerun.doubtful.push(one);
             }
         }
-        for (one, _) in &rerun.doubtful {
-            one.uses.take_borrowed();
+        for one in &rerun.doubtful {
+            one.uses.take();
         }
         Ok(rerun)
     }
 
     /// Refuses a build that has read something else than the first time. All ranks must call it.
     pub(super) fn end_rerun(&mut self, rerun: Rerun) -> Result<()> {
-        for (one, is_read_unseen) in rerun.doubtful {
-            if self.is_so_on_any_rank(one.uses.take_borrowed() || is_read_unseen)? {
-                let reason = format!("a `build` may have read {:?}, which is not known to be as it was then", one.name);
-                return Err(cannot_move("the layers", &reason));
-            }
-        }
+        rerun.doubtful.iter().try_for_each(|one| self.refuse_if_read(one, one.uses.take()))?;
         rerun.rewound.iter().try_for_each(|one| self.read_again(one))
+    }
+
+    fn refuse_if_read(&mut self, one: &Live, may_be_read: bool) -> Result<()> {
+        let reason = format!("a `build` may have read {:?}, which is not known to be as it was then", one.name);
+        if self.is_so_on_any_rank(may_be_read)? { Err(cannot_move("the layers", &reason)) } else { Ok(()) }
+    }
+
+    /// An earlier release did not say what its builds found, but let nothing change that. So they are held to its commit.
+    pub(super) fn infer_inputs_of_earlier_release(&mut self) -> Result<()> {
+        if self.is_resumed() && self.saved_bytes(FOUND_REGION) == 0 && self.state.place.build_inputs().count() > 0 {
+            // Nothing is put back on the strength of this.
+            let bare = |found| Found { digest: 0, copy: None, ..found };
+            let inputs: Vec<_> = self.find_inputs()?.into_iter().map(bare).collect();
+            self.state.place.set_build_inputs(&inputs);
+        }
+        Ok(())
     }
 
     /// Whether a part of the commit is, on all old ranks, as a build found it.
@@ -121,12 +139,18 @@ impl World {
             // An earlier release did not say.
             return Ok(has_changed);
         }
-        let Likeness::Share(own) = now else {
+        if let Likeness::Whole(_) = now {
             return self.is_so_on_any_rank(shared.is_none_or(|found| found.likeness != Some(now)));
+        }
+        let terms = |likeness| match likeness {
+            Likeness::Whole(digest) | Likeness::Share(digest) => [0, digest],
+            Likeness::Keys { count, digest } => [count, digest],
         };
-        let subtract = |rest: u64, (Likeness::Share(old) | Likeness::Whole(old))| rest.wrapping_sub(old);
-        let mut difference = [before.into_iter().flatten().fold(own, subtract)];
-        self.all_reduce(&mut difference, u64::wrapping_add).map(|()| difference != [0])
+        let subtract = |rest: [u64; 2], old: [u64; 2]| [0, 1].map(|at| rest[at].wrapping_sub(old[at]));
+        let mut change = before.into_iter().flatten().map(terms).fold(terms(now), subtract);
+        self.all_reduce(&mut change, u64::wrapping_add)?;
+        // A build may look up its keys in a table that has grown. One that goes through them all makes more entries.
+        Ok(change[0].cast_signed() <= 0 && change[1] != 0)
     }
 }
 

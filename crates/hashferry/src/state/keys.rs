@@ -4,15 +4,17 @@ use std::ops::Deref;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, RwLock, RwLockReadGuard, Weak};
 
+use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use super::column::Rows;
 use super::moving::{Shape, cannot_move};
 use super::part::borrowed;
-use super::{Cells, Column, Declared, Part};
+use super::uses::Uses;
+use super::{Cells, Column, Declared, Likeness, Part};
 use crate::error::require;
 use crate::limits::BLOCK;
-use crate::memory::{Buffer, Plain};
+use crate::memory::{Buffer, Plain, Tripwire};
 use crate::{Budget, Combine, Home, Layer, Records, Result, RoundKind, Route, Save, Saved, Table, World, mixing_hash};
 
 /// This rank's keys, as declared state. Its [columns](Self::column) grow with it, and move with it when P changes.
@@ -257,5 +259,14 @@ impl Part for KeysPart {
             keys.clear();
             shape.each_share(world, 8 * shape.words, &mut |_, share| keys.extend_from_slice(share.arrived))
         })
+    }
+
+    fn watch(&self, uses: &Uses) -> Option<Tripwire> {
+        Some(uses.watch(self.table.key_buffer()))
+    }
+
+    fn likeness(&self) -> Option<Likeness> {
+        let digests = self.table.keys().chunks(self.shape.words).map(|key| xxh3_64(key.as_bytes()));
+        Some(Likeness::Keys { count: self.table.len() as u64, digest: digests.fold(0, u64::wrapping_add) })
     }
 }

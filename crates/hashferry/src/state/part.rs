@@ -9,7 +9,7 @@ use super::moving::{cannot_move, read_old_ranks};
 use super::uses::Uses;
 use super::{COPIED_VARIABLE_BYTES, PLACE_REGION, State};
 use crate::error::require;
-use crate::memory::{Buffer, Plain};
+use crate::memory::{Buffer, Plain, Tripwire};
 use crate::{Error, Result, Save, Saved, World};
 
 /// Something that can be [declared](Declared::new) as state.
@@ -41,6 +41,19 @@ pub trait Part: Send + Sync + 'static {
         false
     }
 
+    /// For a part to which the solver can hold a pointer.
+    #[doc(hidden)]
+    fn watch(&self, _uses: &Uses) -> Option<Tripwire> {
+        None
+    }
+
+    /// For a part to which the solver can hold a name: whether that could show the build which is about to run again
+    /// what the part holds, or held before it was [rewound](Self::rewind).
+    #[doc(hidden)]
+    fn is_named_by_build(&self, _was_rewound: bool) -> bool {
+        false
+    }
+
     /// For a part that moves to another P.
     #[doc(hidden)]
     fn likeness(&self) -> Option<Likeness> {
@@ -55,6 +68,9 @@ pub enum Likeness {
     Whole(u64),
     /// It is the wrapping sum over the ranks.
     Share(u64),
+    /// Likewise, for a table.
+    #[allow(missing_docs)]
+    Keys { count: u64, digest: u64 },
 }
 
 /// A rank's own array. Nothing says where its elements belong at another P, so only an empty one allows a resize.
@@ -80,7 +96,7 @@ impl<T: Plain + Send + Sync> Part for Buffer<T> {
 /// A part that is saved after every step, for as long as a clone of this lives.
 ///
 /// Its borrows are checked as the program runs, like a `RefCell`'s. None may be held for writing when a step ends.
-pub struct Declared<P>(pub(super) Arc<RwLock<P>>, Arc<Uses>);
+pub struct Declared<P>(pub(super) Arc<RwLock<P>>, Uses);
 
 impl<P> Clone for Declared<P> {
     fn clone(&self) -> Self {
@@ -99,16 +115,10 @@ impl<P: Part> Declared<P> {
 
 impl<P> Declared<P> {
     pub(super) fn unsaved(part: P) -> Self {
-        Self(Arc::new(RwLock::new(part)), Arc::default())
+        Self(Arc::new(RwLock::new(part)), Uses::default())
     }
 
-    /// For a binding: while the result lives, the solver can reach the part without borrowing it.
-    #[doc(hidden)]
-    pub fn lend(&self) -> Arc<()> {
-        self.1.loans.clone()
-    }
-
-    /// For a binding: a borrow that reads none of the values.
+    /// For a binding: a borrow that reads none of the values. A read through a pointer is seen by itself.
     #[doc(hidden)]
     pub fn measure(&self) -> Result<RwLockReadGuard<'_, P>> {
         borrowed("declared state", self.0.try_read())
@@ -134,13 +144,13 @@ impl<P> Declared<P> {
 
     /// Like [`read`](Self::read), with an error in place of the panic.
     pub fn try_read(&self) -> Result<RwLockReadGuard<'_, P>> {
-        self.1.note_borrow();
+        self.1.note();
         self.measure()
     }
 
     /// Like [`write`](Self::write), with an error in place of the panic.
     pub fn try_write(&self) -> Result<RwLockWriteGuard<'_, P>> {
-        self.1.note_borrow();
+        self.1.note();
         borrowed("declared state", self.0.try_write())
     }
 }
@@ -163,10 +173,13 @@ struct Entry {
     /// Where that was.
     place: String,
     reading: Reading,
-    uses: Arc<Uses>,
+    uses: Uses,
     /// What it held when the last section ended, unless it is no small variable.
     last_copy: Option<Vec<u8>>,
-    is_too_large: bool,
+    /// The least depth at which it could not be copied.
+    too_large_from: usize,
+    /// It is [lost](Reading::Lost), and a section that may have changed it has been skipped.
+    is_wrong: bool,
 }
 
 impl Entry {
@@ -179,7 +192,7 @@ impl Entry {
 pub(super) struct Live {
     pub name: String,
     pub part: Shared,
-    pub uses: Arc<Uses>,
+    pub uses: Uses,
     /// Its digest when it was read back.
     pub read_digest: Option<u64>,
 }
@@ -187,6 +200,10 @@ pub(super) struct Live {
 impl Live {
     pub fn digest(&self) -> Result<u64> {
         Ok(digest(&self.name, &*borrowed(&self.name, self.part.try_read())?))
+    }
+
+    pub fn is_named_by_build(&self, was_rewound: bool) -> Result<bool> {
+        Ok(borrowed(&self.name, self.part.try_read())?.is_named_by_build(was_rewound))
     }
 
     pub fn rewind(&self, copy: &[u8]) -> Result<bool> {
@@ -242,21 +259,23 @@ impl Parts {
         self.entries.iter().filter_map(live).collect()
     }
 
-    /// Copies the variables that were declared at `depth`, where a section has ended, in case they are freed
-    /// before the next.
+    /// Copies the variables where a section has ended at `depth`, in case they are freed before the next.
     pub fn copy_variables(&mut self, depth: usize) {
-        for entry in self.entries.iter_mut().filter(|entry| entry.depth == depth && !entry.is_too_large) {
+        for entry in self.entries.iter_mut().filter(|entry| depth < entry.too_large_from) {
             let Some(part) = entry.part.upgrade() else { continue };
             entry.last_copy = part.try_read().ok().and_then(|part| part.copy(COPIED_VARIABLE_BYTES));
-            entry.is_too_large = entry.last_copy.is_none();
+            if entry.last_copy.is_none() {
+                entry.too_large_from = depth;
+            }
         }
     }
 
     /// Does for the variables that the commit no longer has what a section that is skipped did.
-    pub fn rewind_freed(&self) -> Result<()> {
-        for Entry { name, part, last_copy, reading, uses, .. } in &self.entries {
-            if matches!(reading, Reading::Lost) {
-                uses.take_borrowed();
+    pub fn rewind_freed(&mut self) -> Result<()> {
+        for Entry { name, part, last_copy, reading, uses, is_wrong, .. } in &mut self.entries {
+            // Until now it has had its first value, as it should.
+            if matches!(reading, Reading::Lost) && !std::mem::replace(is_wrong, true) {
+                uses.take();
             }
             if let (Reading::Freed, Some(part), Some(copy)) = (reading, part.upgrade(), last_copy) {
                 borrowed(name, part.try_write())?.rewind(copy);
@@ -265,11 +284,17 @@ impl Parts {
         Ok(())
     }
 
+    /// Watches the freed variables whose values a resize has lost.
+    pub fn watch_lost(&self) -> impl Iterator<Item = Tripwire> {
+        let lost = self.entries.iter().filter(|entry| entry.is_wrong);
+        lost.filter_map(|entry| watch_pages(&entry.part.upgrade()?, &entry.uses))
+    }
+
     /// Keeps the last values of variables that have been freed, until the step that declared them ends.
     pub fn sweep(&mut self, depth: usize) -> Result<()> {
         for entry in self.entries.extract_if(.., |entry| entry.is_freed()) {
-            let Entry { name, place, depth, last_copy, reading, uses, .. } = entry;
-            if matches!(reading, Reading::Lost) && uses.take_borrowed() {
+            let Entry { name, place, depth, last_copy, is_wrong, uses, .. } = entry;
+            if is_wrong && uses.take() {
                 let reason = "it is read after its last step, and the old ranks are not known to have held it alike";
                 return Err(cannot_move(&format!("{name:?}"), reason));
             }
@@ -313,7 +338,7 @@ impl World {
         Ok(())
     }
 
-    fn add_part(&mut self, name: &str, part: Shared, uses: Arc<Uses>) -> Result<()> {
+    fn add_part(&mut self, name: &str, part: Shared, uses: Uses) -> Result<()> {
         self.use_state()?;
         let State { parts, place, expected_parts, expected_freed, .. } = &mut self.state;
         parts.sweep(place.depth())?;
@@ -343,7 +368,8 @@ impl World {
             reading,
             uses,
             last_copy,
-            is_too_large: false,
+            too_large_from: usize::MAX,
+            is_wrong: false,
         });
         Ok(())
     }
@@ -407,6 +433,11 @@ impl World {
         entries.for_each(|entry| entry.reading = Reading::Done(digest));
         Ok(())
     }
+}
+
+/// One that is borrowed for writing is in use.
+pub(super) fn watch_pages(part: &Shared, uses: &Uses) -> Option<Tripwire> {
+    part.try_read().inspect_err(|_| uses.note()).ok()?.watch(uses)
 }
 
 fn digest(name: &str, part: &dyn Part) -> u64 {

@@ -134,6 +134,11 @@ impl Place {
         done.map(|done| &done.inputs)
     }
 
+    pub fn set_build_inputs(&mut self, inputs: &[Found]) {
+        let done = self.levels.iter_mut().flat_map(|level| &mut level.done);
+        done.filter(|done| done.section == Section::Build).for_each(|done| done.inputs = inputs.to_vec());
+    }
+
     pub fn will_rebuild(&self) -> bool {
         self.is_resized && self.target.as_deref().is_some_and(|target| builds(target).next().is_some())
     }

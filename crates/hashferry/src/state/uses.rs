@@ -1,30 +1,30 @@
-//! How the solver has reached a part, as far as the library can see.
+//! Whether the solver has used a part: by a borrow, or through a pointer while its pages are watched.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-#[derive(Default)]
-pub(super) struct Uses {
-    was_borrowed: AtomicBool,
-    pub loans: Arc<()>,
-}
+use crate::memory::{Buffer, Plain, Tripwire};
+
+#[doc(hidden)]
+#[derive(Clone, Default)]
+pub struct Uses(Arc<AtomicBool>);
 
 impl Uses {
-    pub fn note_borrow(&self) {
+    pub(super) fn note(&self) {
         // Threads that read together should not fight over the line.
-        if !self.was_borrowed.load(Relaxed) {
-            self.was_borrowed.store(true, Relaxed);
+        if !self.0.load(Relaxed) {
+            self.0.store(true, Relaxed);
         }
     }
 
-    /// Whether it was borrowed since the last call.
-    pub fn take_borrowed(&self) -> bool {
-        self.was_borrowed.swap(false, Relaxed)
+    /// Whether it was used since the last call.
+    pub(super) fn take(&self) -> bool {
+        self.0.swap(false, Relaxed)
     }
 
-    /// Whether another language holds a pointer to it.
-    pub fn is_lent(&self) -> bool {
-        Arc::strong_count(&self.loans) > 1
+    /// While the result lives, a touch of the buffer's elements is a use.
+    pub(crate) fn watch<T: Plain>(&self, buffer: &Buffer<T>) -> Tripwire {
+        buffer.tripwire(self.0.clone())
     }
 }

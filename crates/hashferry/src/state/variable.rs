@@ -8,9 +8,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use super::moving::serialised;
+use super::uses::Uses;
 use super::{Declared, Likeness, Part};
 use crate::error::require;
-use crate::memory::{Buffer, Plain};
+use crate::memory::{Buffer, Plain, Tripwire};
 use crate::{Budget, Error, Result, Save, Saved, World};
 
 struct Serialised<T>(T);
@@ -108,6 +109,10 @@ impl<T: Plain + Send + Sync> Part for Replicated<T> {
 
     fn rewind(&mut self, copy: &[u8]) -> bool {
         copy.write_to(self.as_mut_bytes()).is_ok()
+    }
+
+    fn watch(&self, uses: &Uses) -> Option<Tripwire> {
+        Some(uses.watch(&self.0))
     }
 
     fn likeness(&self) -> Option<Likeness> {
