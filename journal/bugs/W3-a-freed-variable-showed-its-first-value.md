@@ -10,10 +10,11 @@ A function declared a variable, looped, and returned its value. A kill in the se
 The commit no longer had the first variable, and the resumed run skipped its loop.
 
 ## The fix
-Each variable of up to 16 KiB is copied when a section beside its declaration ends. Once it is freed, commits keep its last copy, under its name and the place of its
+Each variable of up to 16 KiB is copied whenever a section ends. Once it is freed, commits keep its last copy, under its name and the place of its
 declaration, until the step that declared it ends. A resumed run gives it that value after each section that it skips.
 
-A resize is refused if the solver is seen to read one that the old ranks did not hold alike. Columns and larger variables are not kept. They fall under
+A resize is refused if the solver touches one that the old ranks did not hold alike, once a section of its life has been skipped. A pointer is seen
+[as in a build](W4-a-build-ran-again-on-other-inputs.md). Columns and larger variables are not kept. They fall under
 [looks between steps](W3-a-look-between-steps-sees-the-commit.md).
 
 ## What it cost
@@ -21,7 +22,13 @@ That copy: beside a number and a short array, an empty Python `once` takes 25 µ
 
 ## What failed
 A model that tested the first fix found that it dropped copies in silence, beyond 256 KiB in all or if ranks differed, and that a copy at every nested section
-cost 0.3 ms for ten Python variables.
+cost 0.3 ms for ten Python variables. So only sections beside the declaration made copies.
+
+Another then got 0 for a sum that was declared outside a step and freed within it. Nested sections copy again, which is now one plain pickle of each small Python variable. It also
+got 0 after a resize, since reads through a pointer were not seen, and a later section wiped out the note of a borrow.
+
+## What is left
+A step that changes a variable, reads it and frees it, all before its first inner section, is [a look between steps](W3-a-look-between-steps-sees-the-commit.md) at what earlier steps of its loop left.
 
 ## The tests
-`a_variable_that_was_freed_shows_what_its_steps_left`, and the case `variables_are_freed` in Python.
+`a_variable_that_was_freed_shows_what_its_steps_left`, the case `variables_are_freed` in Python, and the sums of `earlier_values.cpp`.
