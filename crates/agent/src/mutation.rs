@@ -23,6 +23,8 @@ pub enum Mutation {
     SpareOrphans,
     /// Make no cut only because it costs next to nothing.
     SkipTrifles,
+    /// Take it that the file system keeps no times of birth.
+    HideBirths,
 }
 
 #[cfg(test)]

@@ -49,8 +49,9 @@ pub trait DiskFile: Send + Sync {
     fn is_at(&self, path: &Path) -> io::Result<bool>;
     fn bytes(&self) -> io::Result<u64>;
     fn times(&self) -> io::Result<FileTimes>;
-    /// When it was made, if the file system knows, and no other folder shares it by a hard link.
-    fn birth(&self) -> Option<Duration> {
+    /// What no copy can keep: when it was made, or else a digest of its handle. `None` if the file system has neither, or
+    /// another folder shares it by a hard link.
+    fn birth(&self) -> Option<u64> {
         None
     }
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()>;
@@ -261,7 +262,7 @@ impl NamedFile {
         self.look(|| self.file.times())
     }
 
-    pub fn birth(&self) -> Option<Duration> {
+    pub fn birth(&self) -> Option<u64> {
         self.calls.others.count(|| self.file.birth())
     }
 

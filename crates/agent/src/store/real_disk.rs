@@ -7,6 +7,8 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use super::disk::{Disk, DiskFile, FileTimes};
+use crate::mutation::Mutation;
+use crate::system::file_handle;
 
 /// The operating system's.
 pub struct RealDisk;
@@ -102,10 +104,14 @@ impl DiskFile for File {
         })
     }
 
-    fn birth(&self) -> Option<Duration> {
+    fn birth(&self) -> Option<u64> {
         let file = self.metadata().ok().filter(|file| file.is_dir() || file.nlink() == 1)?;
         // Some file systems give a zero for want of the time.
-        file.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|birth| !birth.is_zero())
+        let time = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        match time.filter(|time| !time.is_zero() && !Mutation::HideBirths.is_active()) {
+            Some(time) => Some(time.as_nanos() as u64),
+            None => blake3::hash(&file_handle(self)?).as_bytes().first_chunk().copied().map(u64::from_le_bytes),
+        }
     }
 
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {

@@ -1,11 +1,10 @@
 //! A file whose name counts the ledger's writes. It sees through changes to the times of a folder that is sound.
 //!
 //! A restore that writes over the folder leaves the newer name beside the older ledger. One that removes that name, or
-//! makes a new folder, makes a new file, and the file holds its own time of birth, its folder's, and the ledger's mark. `chmod`, `chown`
+//! makes a new folder, makes a new file, and the file holds its own birth, its folder's, and the ledger's mark. `chmod`, `chown`
 //! and a power cut do neither.
 
 use std::io;
-use std::time::Duration;
 
 use super::disk::{Folder, LEDGER};
 use super::format::Chain;
@@ -16,7 +15,7 @@ const PREFIX: &str = "ledger-writes-";
 /// Renames are not synced, so a power cut may undo the last few.
 const MOST_LAG: u64 = 8;
 
-/// More than three times take.
+/// More than two births and a time take.
 const MOST_BYTES: u64 = 64;
 
 pub fn count_in(name: &str) -> Option<u64> {
@@ -81,11 +80,11 @@ impl WriteCount {
     }
 }
 
-fn birth(folder: &Folder, name: &str) -> Option<Duration> {
+fn birth(folder: &Folder, name: &str) -> Option<u64> {
     folder.open(name, false).ok()?.birth()
 }
 
-fn births(folder: &Folder, name: &str) -> Option<(Duration, Duration)> {
+fn births(folder: &Folder, name: &str) -> Option<(u64, u64)> {
     birth(folder, name).zip(birth(folder, "."))
 }
 
@@ -96,6 +95,7 @@ mod tests {
 
     use super::super::{Ledger, RealDisk};
     use super::*;
+    use crate::mutation::{ACTIVE, Mutation};
 
     /// Whether a folder passes for a copy, if it is backed up in this way, written again, and then changed so.
     fn is_copy_after(back_up: &str, change: &str) -> Option<bool> {
@@ -107,7 +107,8 @@ mod tests {
             assert!(Command::new("sh").args(["-ec", &line]).current_dir(dir.path()).status().unwrap().success());
         };
         shell("mkdir machine-0");
-        birth(&folder, ".")?;
+        let made = std::fs::File::open(&folder.path).unwrap();
+        crate::system::file_handle(&made).map(drop).or_else(|| birth(&folder, ".").map(drop))?;
         Ledger::default().write(&folder).unwrap();
         shell(back_up);
         let read = || Ledger::read(&folder, &mut Vec::new()).unwrap().unwrap();
@@ -123,6 +124,15 @@ mod tests {
         {
             assert_ne!(is_copy_after("true", change), Some(true), "{change}");
         }
+    }
+
+    /// As on NFS 3.
+    #[test]
+    fn both_are_told_without_times_of_birth() {
+        ACTIVE.set(Some(Mutation::HideBirths));
+        a_folder_whose_times_alone_have_changed_is_no_copy();
+        a_folder_that_was_put_back_is_one_whatever_was_done_to_its_times();
+        ACTIVE.set(None);
     }
 
     #[test]
