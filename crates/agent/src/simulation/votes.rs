@@ -11,7 +11,7 @@ use super::schedules::assert_all_pass;
 use super::world::{Checked, Due, TIMEOUT, World, folder_of, millis};
 use crate::mutation::{ACTIVE, Mutation};
 use crate::protocol::Gossip;
-use crate::store::{Folder, Ledger, Lineage};
+use crate::store::{Epoch, Folder, Ledger, Lineage, Record};
 use crate::{ErrorKind, Event, Pace};
 
 impl World {
@@ -415,6 +415,39 @@ fn nameless_folders_of_two_runs_are_refused_and_one_that_was_only_away_is_not() 
     world.black_out();
     world.all().for_each(|machine| world.change_ledger(machine, |ledger| ledger.tenure = Default::default()));
     assert!(world.succeed(None).resumed_from_round >= 12);
+}
+
+/// Three of four machines have been in an attempt of an earlier release, which has dropped their names.
+fn lose_three_names(world: &mut World) {
+    let epoch = Epoch { counter: 50, id: 1 };
+    for machine in 0..3 {
+        world.change_ledger(machine, |ledger| {
+            (ledger.promised, ledger.tenure) = (epoch, Default::default());
+            ledger.record = ledger.record.map(|record| Record { epoch, ..record });
+        });
+    }
+}
+
+#[test]
+fn folders_that_an_earlier_release_has_rewritten_get_their_name_back_whenever_the_power_fails() {
+    for (moment, has_moved) in (0..120).step_by(3).zip([false, true].into_iter().cycle()) {
+        let mut world = if has_moved { with_a_copied_twin(4, 4).1 } else { stopped(4, few_restarts) };
+        lose_three_names(&mut world);
+        let reported = world.reported_safe_point();
+        world.boot_all();
+        world.wait(millis(moment)).unwrap();
+        world.black_out();
+        assert!(world.succeed(None).resumed_from_round >= reported, "{moment}");
+    }
+}
+
+#[test]
+fn those_of_another_run_are_still_refused_and_so_are_those_of_a_copy() {
+    for (mut world, mut other) in [(stopped(4, few_restarts), other_run(4, 2)), with_a_copied_twin(4, 4)] {
+        lose_three_names(&mut other);
+        (0..3).for_each(|machine| world.put_in(machine, &other.back_up(machine)));
+        world.refuse(&[0, 1, 2, 3], ErrorKind::Usage, &["two "]);
+    }
 }
 
 /// The job's folder holds just what one would that a spare had replaced in the other run.
