@@ -28,6 +28,8 @@ pub enum FromLauncher {
     Stop,
     /// Stop now, on this machine.
     Interrupt,
+    /// The same, and leave no word of it: the job has finished without this agent.
+    Dismiss,
 }
 
 /// Takes what an agent says. It may block.

@@ -327,6 +327,10 @@ impl<'a> Agent<'a> {
         match input {
             Input::Launcher(FromLauncher::Stop) => self.fixtures.is_stopping = true,
             Input::Launcher(FromLauncher::Interrupt) => self.quit(Error::new(ErrorKind::Resumable, "interrupted")),
+            Input::Launcher(FromLauncher::Dismiss) => {
+                self.status_writer.fall_silent();
+                self.take(Input::Launcher(FromLauncher::Interrupt), now);
+            }
             Input::Launcher(FromLauncher::Request(request)) => {
                 // An answer to a question of an earlier attempt can bring a request twice.
                 if let Some((attempt, view, fixtures)) = self.current()

@@ -19,6 +19,8 @@ pub struct StatusWriter {
     machine: u16,
     /// Nobody else's status file can be seen from here.
     is_alone: bool,
+    /// The launch then succeeds on any agent's word, and the leader may be killed before it has written that down.
+    shares_launcher: bool,
     is_new_job: bool,
     /// An attempt of this launch has been let into the folder.
     is_let_in: bool,
@@ -65,6 +67,7 @@ impl StatusWriter {
             content: StatusFile { message: None, status, identity: site.launch.identity, promised: standing.promised },
             machine: site.machine,
             is_alone: !site.shares_launcher() && !site.launch.shared_storage,
+            shares_launcher: site.shares_launcher(),
             is_new_job: standing.record.is_none(),
             is_let_in: false,
             next_due: Duration::ZERO,
@@ -111,6 +114,10 @@ impl StatusWriter {
         }
     }
 
+    pub fn fall_silent(&mut self) {
+        self.writer = None;
+    }
+
     /// Writes how the launch ended, and waits for that for at most `patience`.
     pub fn finish(&mut self, node: &Node, ending: &Ending, patience: Duration) {
         let error = ending.verdict.as_ref().err();
@@ -118,7 +125,7 @@ impl StatusWriter {
         if error.is_some_and(|error| error.kind == ErrorKind::Usage) {
             let writer = self.writer.as_ref().filter(|_| !self.is_let_in && !self.is_new_job);
             writer.into_iter().for_each(|(sender, _)| drop(sender.send(Order::Undo)));
-        } else if self.speaks(node) {
+        } else if self.speaks(node) || (error.is_none() && self.shares_launcher) {
             self.update(node);
             self.content.status.state = if error.is_some() { State::Stopped } else { State::Finished };
             self.content.status.stopped_because = error.map(ToString::to_string);

@@ -233,7 +233,7 @@ impl<'a> Supervisor<'a> {
         if ending.has_quorum && self.deadline.is_none() {
             self.deadline = Some(Instant::now() + 2 * FAREWELL);
             // Only a verdict that the agents did not reach together leaves any of them running.
-            self.order(&FromLauncher::Interrupt);
+            self.order(if ending.verdict.is_ok() { &FromLauncher::Dismiss } else { &FromLauncher::Interrupt });
             self.ending = Some(ending);
         } else {
             self.ending.get_or_insert(ending);

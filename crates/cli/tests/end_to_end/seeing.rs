@@ -1,9 +1,11 @@
 //! Results, logs and `status`.
 
+use std::time::{Duration, Instant};
+
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::support::{Scratch, committed_round, eventually};
+use crate::support::{Process, Scratch, committed_round, eventually};
 
 #[test]
 fn a_run_reports_what_it_used() {
@@ -63,4 +65,26 @@ fn status_follows_a_job_from_running_to_stuck_to_stopped_to_finished() {
 
     scratch.json("solve ising-ring.json -n 4 --dir state");
     in_state("finished");
+}
+
+/// The leader may be killed before it has written that down, and an agent that starts again comes too late.
+#[test]
+fn status_says_finished_whichever_agent_is_killed_as_the_job_ends() {
+    let scratch = Scratch::new();
+    for trial in 0..30 {
+        let dir = format!("state-{trial}");
+        let mut run = scratch.start(&format!("solve ising-ring.json -n 2 --machines 2 --points - --dir {dir}"));
+        run.next_json();
+        let is_victim = |process: &_| Process::machine(*process) == Some(trial % 2) && process.rank.is_none();
+        let victim = run.family().into_iter().find(is_victim).unwrap();
+        let status_file = scratch.path(&format!("{dir}/machine-0/status.json"));
+        std::thread::scope(|scope| {
+            let ending = scope.spawn(move || run.finish().expect(0, &[]));
+            let is_finished = || std::fs::read_to_string(&status_file).is_ok_and(|text| text.contains("finished"));
+            let deadline = Instant::now() + Duration::from_millis(2 * u64::from(trial));
+            while Instant::now() < deadline && !is_finished() && !ending.is_finished() {}
+            victim.signal(Signal::KILL);
+        });
+        assert_eq!(scratch.json(&format!("status --dir {dir}"))["state"], "finished", "{trial}");
+    }
 }
