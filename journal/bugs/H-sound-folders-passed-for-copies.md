@@ -13,6 +13,8 @@ older ledger. One that removes that name makes a new file, with another birth. I
 is followed by `chown`.
 
 **Cost.** One rename for each commit, with no sync. It takes 22 µs on ext4, and is a round trip on NFS. A job of some 1,500 commits took 3.0 to 3.6 s with it, and 3.0 to 3.7 s without, in three runs each on a busy machine.
-Where a file system keeps no times of birth, as NFS 3, the false alarm stays, and so it does until the first launch after an upgrade.
 
-**Tests.** The two in `crates/agent/src/store/write_count.rs`. They set the ledger's times as a power cut under `lazytime` leaves them; no real one was made.
+**With no times of birth**, as on NFS 3, the false alarm at first stayed. The file's handle now stands in: it holds the inode's generation, so no later file has it. That was tried on ext4 with inodes of 128 bytes, and not on NFS.
+FUSE may number its files anew at each mount, so a copy could get its original's handle. With neither, nothing that can be read tells `chmod` from a restore, and the job waits. So it does until the first launch after an upgrade.
+
+**Tests.** The three in `crates/agent/src/store/write_count.rs`. They set the ledger's times as a power cut under `lazytime` leaves them; no real one was made.

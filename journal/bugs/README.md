@@ -140,6 +140,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A host that was restarted beside a cut stopped the job](H-a-restarted-host-beside-a-cut-stopped-the-job.md)
 - [Old outputs that differed between hosts refused a new job](H-old-outputs-refused-a-new-job.md)
 - [A host that got its folder back was never tried again](H-a-host-with-its-folder-back-was-not-tried.md)
+- [A refused launch of an earlier release split the run](H-an-earlier-release-split-the-run.md)
 - [Sound folders passed for copies](H-sound-folders-passed-for-copies.md)
 - [Refused steps kept a file from ending](H-refused-steps-keep-a-file-from-ending.md)
 - [A program's own round was held against its propagator's journal](H-an-own-round-was-held-against-a-propagators-journal.md)
@@ -181,6 +182,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A sparse `zipf` job is predicted too high](B10-a-sparse-zipf-job-is-predicted-too-high.md)
 - [A refusal advised what cannot work](B10-a-refusal-advised-what-cannot-work.md)
 - [`status` told of the wrong commit](B11-status-told-of-the-wrong-commit.md)
+- [`status` called a finished job interrupted](B11-status-called-a-finished-job-interrupted.md)
 - [A reset on the disk was blamed on the solver](B12-a-reset-on-the-disk-is-blamed-on-the-solver.md)
 - [A host that was short of memory was called absent](B12-a-short-host-was-called-absent.md)
 - [Errors named the leader's folder on other hosts](B12-errors-named-the-leaders-folder.md)
