@@ -189,6 +189,7 @@ impl Member {
             Done::Adopted => reach(Stage::Adopted),
             Done::Sealed => reach(Stage::Prepared),
             Done::Enrolled => reach(Stage::Enrolled),
+            Done::Released => {}
             Done::Surveyed(inventory) => {
                 attempt.is_busy = false;
                 attempt.owned = inventory
@@ -315,7 +316,8 @@ impl Attempt {
                 work.stage = stage;
                 // Only the start needs them, and every later report would carry them.
                 work.crew.router_places = Arc::default();
-                return actions.push(Action::Crew(order));
+                actions.push(Action::Crew(order));
+                return actions.extend((stage == Stage::Welcomed).then_some(Action::Disk(work.epoch, Job::Release)));
             }
         };
         self.is_busy = true;

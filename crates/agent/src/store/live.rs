@@ -13,11 +13,12 @@ use serde::{Deserialize, Serialize};
 use super::annex::ANNEX;
 use super::disk::Folder;
 use super::index::{Entry, IndexWriter, places};
+use super::lanes::Lane;
 use super::parcel::Parcel;
 use super::provisional::number_beside;
 use super::record::{Commit, Epoch};
 use super::segment::{self, Block, Extent, Segment, SegmentId, Streams};
-use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES, MAX_IO_THREADS, STRIPE_BYTES};
+use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES};
 use crate::mutation::Mutation;
 
 /// Where the ranks cut.
@@ -29,15 +30,6 @@ pub struct Point {
     pub obeyed: u64,
 }
 
-/// Data is kept apart by how long it is likely to live, so that most segments die whole and need no copying.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Lane {
-    /// With a stripe. A file takes one writer at a time, so large edits are spread over several.
-    Rewritten(u64),
-    Appended(u64),
-    Moved,
-}
-
 #[derive(Default)]
 pub(super) struct Part {
     /// The state at the newest commit.
@@ -45,7 +37,7 @@ pub(super) struct Part {
     /// The cuts since.
     pub pending: VecDeque<Parcel>,
     /// Each stream's length after the last of them.
-    lengths: BTreeMap<String, u64>,
+    pub lengths: BTreeMap<String, u64>,
 }
 
 #[derive(Default)]
@@ -61,10 +53,14 @@ pub(super) struct State {
     pub logged: usize,
     pub segments: BTreeMap<SegmentId, Arc<Segment>>,
     pub lanes: BTreeMap<Lane, Arc<Segment>>,
+    /// The furthest safe point at which a cut has begun to arrive.
+    pub last_begun: u64,
     pub has_unsynced_names: bool,
     pub live_bytes: u64,
     /// Dropped from streams by cuts since the last tidy-up.
     pub dead_bytes: u64,
+    /// Dropped from the origin. Its files cannot be compacted until all of it has gone.
+    released_bytes: u64,
     /// How many segments the last tidy-up left, and whether one is under way.
     pub tidy_segments: usize,
     pub is_compacted: bool,
@@ -154,6 +150,18 @@ impl Store {
             state.live_bytes += lengths.values().sum::<u64>();
             state.parts.insert(rank, Part { base, pending: VecDeque::new(), lengths });
         }
+    }
+
+    /// Forgets the ranks of the starting commit that have no heir here. Returns whether there were any.
+    pub(super) fn release_surplus(&self) -> bool {
+        let State { origin, parts, released_bytes, .. } = &mut *self.state();
+        let count = origin.len();
+        origin.retain(|rank, streams| {
+            let is_kept = parts.contains_key(&(rank % self.processes));
+            *released_bytes += if is_kept { 0 } else { bytes(streams) };
+            is_kept
+        });
+        origin.len() < count
     }
 
     /// Refuses all later writes, from threads of this attempt that have not yet ended.
@@ -249,6 +257,7 @@ impl Store {
     pub(super) fn settle(&self, commit: Commit) {
         self.settle_beside_origin(commit);
         let state = &mut *self.state();
+        state.dead_bytes += std::mem::take(&mut state.released_bytes);
         for (rank, streams) in std::mem::take(&mut state.origin) {
             let is_continued = self.old_processes().is_none() && state.parts.contains_key(&rank);
             state.dead_bytes += if is_continued { 0 } else { bytes(&streams) };
@@ -386,6 +395,8 @@ impl Extent {
 pub struct CutWriter {
     store: Arc<Store>,
     parcel: Parcel,
+    /// By edit.
+    lanes: Vec<Lane>,
     /// The edit under way, and how many of its bytes have room.
     edit: usize,
     reserved_bytes: u64,
@@ -395,7 +406,15 @@ pub struct CutWriter {
 impl CutWriter {
     pub fn new(store: Arc<Store>, rank: u32, cut: Cut) -> Self {
         let missing_bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
-        Self { store, parcel: Parcel { rank, cut, appended: Vec::new() }, edit: 0, reserved_bytes: 0, missing_bytes }
+        let lanes = store.lanes_of(rank, &cut, missing_bytes);
+        Self {
+            store,
+            parcel: Parcel { rank, cut, appended: Vec::new() },
+            lanes,
+            edit: 0,
+            reserved_bytes: 0,
+            missing_bytes,
+        }
     }
 
     pub fn missing_bytes(&self) -> u64 {
@@ -426,11 +445,8 @@ impl CutWriter {
         }
         let edit = &self.parcel.cut.edits[self.edit];
         let bytes = (edit.append_bytes - self.reserved_bytes).min(BLOCK_BYTES as u64);
-        let stripes = (edit.append_bytes / STRIPE_BYTES).clamp(1, MAX_IO_THREADS as u64);
-        let stripe = u64::from(self.parcel.rank) % stripes;
         let alignment = if edit.append_bytes >= ALIGNED_EDIT_BYTES { BLOCK_BYTES as u64 } else { 1 };
-        let lane = if edit.keep.is_empty() { Lane::Rewritten(stripe) } else { Lane::Appended(stripe) };
-        self.parcel.appended.push(self.store.reserve(lane, bytes as u32, alignment)?);
+        self.parcel.appended.push(self.store.reserve(self.lanes[self.edit], bytes as u32, alignment)?);
         self.reserved_bytes += bytes;
         Ok(())
     }

@@ -11,6 +11,7 @@ mod history;
 mod index;
 mod inventory;
 mod job_runner;
+mod lanes;
 mod ledger;
 mod lineage;
 mod live;

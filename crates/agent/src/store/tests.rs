@@ -67,12 +67,21 @@ impl Attempt {
 
     /// Has every rank cut, adding one stream.
     fn write(&mut self, stream: &str, bytes: &[u8]) {
+        self.write_all(&[(stream, bytes)]);
+    }
+
+    fn write_all(&mut self, streams: &[(&str, &[u8])]) {
         self.safe_point += 1;
         for rank in 0..RANKS {
-            let edits = vec![Edit { stream: stream.into(), keep: 0..0, append_bytes: bytes.len() as u64 }];
+            let edit = |(stream, bytes): &(&str, &[u8])| Edit {
+                stream: (*stream).into(),
+                keep: 0..0,
+                append_bytes: bytes.len() as u64,
+            };
+            let edits = streams.iter().map(edit).collect();
             let cut = Cut { safe_point: self.safe_point, round: 0, edits, awaited: false, obeyed: 0 };
             let mut writer = CutWriter::new(self.store.clone(), rank, cut);
-            writer.write(bytes).unwrap();
+            streams.iter().for_each(|(_, bytes)| writer.write(bytes).unwrap());
             self.store.add_cut(self.record.epoch, writer.finish()).unwrap();
         }
     }
@@ -107,6 +116,32 @@ fn streams_read_back_and_garbage_stays_in_proportion() {
                 assert!(bytes < 3 * most_live_bytes + 12 * TIDY_SLACK_BYTES, "{bytes} bytes for {most_live_bytes}");
                 assert!(names.len() < 100);
             }
+        }
+    }
+}
+
+#[test]
+fn a_lasting_stream_is_neither_copied_nor_kept_among_garbage() {
+    let (plan, pass) = (vec![1; 1 << 20], vec![2; 5 << 18]);
+    for is_in_first_cut in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = folder_in(dir.path());
+        let mut attempt = Attempt::begin(&folder);
+        attempt.write_all(&[("plan", &plan[..]), ("pass", &pass[..])][..1 + usize::from(is_in_first_cut)]);
+        attempt.commit_cuts();
+        let plan_file = |attempt: &Attempt| attempt.store.locate(0, false, "plan", 0..1).unwrap()[0].segment.id;
+        let first_file = plan_file(&attempt);
+        for cut in 0..6 {
+            if cut % 2 == 1 {
+                drop(attempt);
+                attempt = Attempt::begin(&folder);
+            }
+            attempt.write("pass", &pass);
+            attempt.commit_cuts();
+            let names = folder.list().unwrap();
+            let bytes: u64 = names.iter().map(|name| folder.open(name, false).unwrap().bytes().unwrap()).sum();
+            assert!(bytes < attempt.store.live_bytes() + TIDY_SLACK_BYTES, "{bytes} bytes after cut {cut}");
+            assert_eq!(plan_file(&attempt), first_file);
         }
     }
 }
@@ -275,7 +310,7 @@ fn the_store_answers_while_a_new_file_hangs() {
     let store = Attempt::begin(&Folder::new(disk.clone(), dir.path(), 0, [7; 32])).store;
     let (answer, answered) = std::sync::mpsc::channel();
     std::thread::scope(|scope| {
-        scope.spawn(|| store.reserve(super::live::Lane::Moved, 1, 1).unwrap());
+        scope.spawn(|| store.reserve(super::lanes::Lane::Moved, 1, 1).unwrap());
         disk.0.wait();
         scope.spawn(|| answer.send(store.live_bytes()));
         let has_answered = answered.recv_timeout(std::time::Duration::from_secs(60)).is_ok();

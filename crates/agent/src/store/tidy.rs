@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use super::garbage;
 use super::index::{Entry, IndexWriter};
-use super::live::{Lane, Store};
+use super::lanes::Lane;
+use super::live::Store;
 use super::segment::{self, Extent, SegmentId};
 use crate::bounds::{BLOCK_BYTES, MIN_MERGE_EXTENTS, SMALL_EXTENT_BYTES, TIDY_SLACK_BYTES, TINY_EXTENT_BYTES};
 

@@ -1,0 +1,59 @@
+//! Which file each block of a cut goes to.
+//!
+//! Data is kept apart by how long it is likely to live, so that most segments die whole. Freeing part of one takes a
+//! copy of the rest, for which a disk of the size that `plan` asks for has no room.
+
+use hashferry_control::{Cut, Edit};
+
+use super::live::{State, Store};
+use crate::bounds::{MAX_IO_THREADS, STRIPE_BYTES, TIDY_SLACK_BYTES};
+
+/// A new stream has files of its own if it is at least one part in so many of its cut.
+const MOST_NEW_STREAMS: u64 = 8;
+/// They share so many stripes. With more, their files would be small enough to be merged.
+const NEW_STREAMS_STRIPES: u64 = 16;
+
+/// Each but the last has a stripe. A file takes one writer at a time, so large edits are spread over several.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lane {
+    /// With its place among the cut's large new streams. Nothing shows yet which of them will last.
+    New(u64, u64),
+    Rewritten(u64),
+    Appended(u64),
+    Moved,
+}
+
+impl Store {
+    /// The lane of each edit of a cut that begins to arrive.
+    pub(super) fn lanes_of(&self, rank: u32, cut: &Cut, cut_bytes: u64) -> Vec<Lane> {
+        let state = &mut *self.state();
+        if cut.safe_point > state.last_begun {
+            state.last_begun = cut.safe_point;
+            leave_large_cut(state);
+        }
+        let least_bytes = (cut_bytes / MOST_NEW_STREAMS).max(STRIPE_BYTES / u64::from(self.processes)).max(1);
+        let mut new_streams = 0;
+        let lane = |Edit { stream, keep, append_bytes }: &Edit| {
+            let stripe = |most: u64| u64::from(rank) % (append_bytes / STRIPE_BYTES).min(most).max(1);
+            let is_new = || state.parts.get(&rank).is_none_or(|part| !part.lengths.contains_key(stream));
+            if *append_bytes >= least_bytes && is_new() {
+                new_streams += 1;
+                Lane::New(new_streams, stripe(append_bytes.saturating_mul(NEW_STREAMS_STRIPES) / cut_bytes))
+            } else if keep.is_empty() {
+                Lane::Rewritten(stripe(MAX_IO_THREADS as u64))
+            } else {
+                Lane::Appended(stripe(MAX_IO_THREADS as u64))
+            }
+        };
+        cut.edits.iter().map(lane).collect()
+    }
+}
+
+/// The cut after a large one goes to new files.
+fn leave_large_cut(state: &mut State) {
+    let is_short_lived = |lane: &Lane| matches!(lane, Lane::New(..) | Lane::Rewritten(_));
+    let lanes = state.lanes.iter().filter(|(lane, _)| is_short_lived(lane));
+    if lanes.map(|(_, segment)| segment.bytes()).sum::<u64>() > TIDY_SLACK_BYTES.max(state.live_bytes / 4) {
+        state.lanes.retain(|lane, _| !is_short_lived(lane));
+    }
+}
