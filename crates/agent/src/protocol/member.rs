@@ -317,7 +317,9 @@ impl Attempt {
                 // Only the start needs them, and every later report would carry them.
                 work.crew.router_places = Arc::default();
                 actions.push(Action::Crew(order));
-                return actions.extend((stage == Stage::Welcomed).then_some(Action::Disk(work.epoch, Job::Release)));
+                // On local disks, an added host may leave again with its folder until it has made a commit.
+                let has_spare_copies = stage == Stage::Welcomed && config.shared_storage;
+                return actions.extend(has_spare_copies.then_some(Action::Disk(work.epoch, Job::Release)));
             }
         };
         self.is_busy = true;

@@ -2,19 +2,26 @@
 //!
 //! A guard compares a machine's files only with their own past. A new job has none, and neither has a spare.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 
 use serde::{Deserialize, Serialize};
 
+use super::content::Content;
 use crate::{Error, ErrorKind};
 
 /// Every report carries a machine's digests. Beyond so many, they travel as one.
 const MOST_DIGESTS: usize = 64;
+/// And the newest so many of those that changes have replaced.
+pub const MOST_SUPERSEDED: usize = 2 * MOST_DIGESTS;
 
 /// What one machine says of its files.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Digests {
     pub files: Vec<Digest>,
+    /// What they were before accepted changes. A host that still has one of these has missed a change.
+    pub superseded: Vec<u64>,
     pub record: RecordState,
     /// This launch was told to carry on with changed files.
     pub accepts_changes: bool,
@@ -56,6 +63,16 @@ pub struct Digest {
 }
 
 impl Digest {
+    /// `title` is what messages call the file, and `name` what the record does.
+    pub fn new(title: String, role: Role, name: &OsStr, now: Content, before: Option<Content>) -> Self {
+        let hash = |number: u64| {
+            let hash = blake3::Hasher::new().update(name.as_bytes()).update(&number.to_le_bytes()).finalize();
+            hash.as_bytes().iter().fold(0, |folded, byte| folded << 8 | u64::from(*byte))
+        };
+        let before = before.map_or(0, |before| hash(before.fingerprint()));
+        Self { name: title, role, members: hash(0), now: hash(now.fingerprint()), before }
+    }
+
     /// Joins those with the same name, and all that are too many.
     pub fn gather(digests: impl Iterator<Item = Self>) -> Vec<Self> {
         let join = |all: Self, one: Self| Self {
@@ -80,6 +97,11 @@ impl Digest {
 }
 
 impl Digests {
+    /// But for those that it has gone back to.
+    fn superseded(&self) -> impl Iterator<Item = &u64> {
+        self.superseded.iter().filter(|old| self.files.iter().all(|file| file.now != **old))
+    }
+
     /// Whether some hosts have different inputs under one name, as they may, and ranks have read one of them.
     pub fn are_sharded<'a>(hosts: impl Iterator<Item = &'a Self>) -> bool {
         differ_in(hosts.filter(|own| own.may_differ), Role::Input)
@@ -136,6 +158,8 @@ pub fn disagreement(hosts: &[(&str, &Digests)], is_everyone: bool, is_takeover: 
     if hosts.windows(2).all(|pair| pair[0].1.files == pair[1].1.files) {
         return None;
     }
+    let superseded: HashSet<_> = hosts.iter().flat_map(|(_, own)| own.superseded()).collect();
+    let is_superseded = |(_, digest): &(&str, u64)| superseded.contains(digest);
     // A host is held against the first few that say different things of a file, which keeps this linear.
     let mut seen = HashMap::<_, Vec<(&str, bool, &Digest)>>::new();
     for (host, own, file) in hosts.iter().flat_map(|(host, own)| own.files.iter().map(move |file| (*host, own, file))) {
@@ -152,6 +176,8 @@ pub fn disagreement(hosts: &[(&str, &Digests)], is_everyone: bool, is_takeover: 
                     "{differs}. Give every host the same, or remove it if it is an old output. If it is meant to differ, \
                      launch once with {flag}"
                 ));
+            } else if let Some((late, _)) = [(*other, theirs.now), (host, file.now)].into_iter().find(is_superseded) {
+                return refuse(format!("{differs}: {late} has it as it was before a change. Give every host the same"));
             } else if is_takeover && file.role != Role::Code {
                 let message = format!("{differs}, so no host can take over another's ranks; launch again with all");
                 return Some(Error::new(ErrorKind::Resumable, message));

@@ -174,7 +174,7 @@ pub struct Code {
     pub loaded: CodeFiles,
     pub recorded: CodeFiles,
     /// The recorded files that they have not loaded, or not yet, as they are now.
-    others: CodeFiles,
+    pub others: CodeFiles,
     /// The names that earlier attempts of this launch have loaded.
     earlier: HashSet<OsString>,
     /// That of this attempt's first rank.

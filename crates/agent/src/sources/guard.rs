@@ -3,12 +3,11 @@
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Instant, SystemTime};
 
-use super::agreement::{Digest, Digests, RecordState, Role};
+use super::agreement::{Digest, Digests, MOST_SUPERSEDED, RecordState, Role};
 use super::candidates::Candidates;
 use super::carried::{Carried, Roster};
 use super::code::{Code, CodeFiles, Loader, Maker};
@@ -58,6 +57,7 @@ pub struct Guard {
     allowance_bytes: u64,
     record: RecordState,
     may_differ: bool,
+    superseded: Vec<u64>,
     /// That of the attempt under way, and of the last that was let in.
     roster: Roster,
     admitted: Roster,
@@ -116,7 +116,7 @@ impl Guard {
         // Ranks that another launcher started may have read their input by now, and so may those of 0.1.0.
         let is_past_unknown =
             settings.is_adopted || (record.is_none() && has_commit(standing) && folder.has_index()?);
-        let (Record { inputs, rank_inputs, code, may_differ, roster }, watch) =
+        let (Record { inputs, rank_inputs, code, may_differ, superseded, roster }, watch) =
             (record.unwrap_or_default(), Watch::new());
         // Only hosts that are compared need to know.
         let is_wanted = settings.has_other_hosts && !settings.is_adopted;
@@ -166,6 +166,7 @@ impl Guard {
             missing,
             allowance_bytes,
             may_differ,
+            superseded,
             folder,
             notices,
         })
@@ -323,10 +324,14 @@ impl Guard {
         let refusal = self.refusal();
         // No later commit of the attempt may pass either.
         self.has_new_code = refusal.is_some();
-        if refusal.is_none() && self.code.record(false) {
+        if refusal.is_some() {
+            return Ok(refusal);
+        }
+        self.note_superseded();
+        if self.code.record(false) {
             self.write()?;
         }
-        Ok(refusal)
+        Ok(None)
     }
 
     /// What the other machines must agree with, if that has changed since the last call.
@@ -334,13 +339,19 @@ impl Guard {
         if std::mem::replace(&mut self.told_version, self.version) == self.version {
             return None;
         }
-        let digest = |title: String, role, name: &OsStr, now: Content, before: Option<Content>| {
-            let hash = |number: u64| {
-                let hash = blake3::Hasher::new().update(name.as_bytes()).update(&number.to_le_bytes()).finalize();
-                hash.as_bytes().iter().fold(0, |folded, byte| folded << 8 | u64::from(*byte))
-            };
-            let before = before.filter(|_| self.is_resuming).map_or(0, |before| hash(before.fingerprint()));
-            Digest { name: title, role, members: hash(0), now: hash(now.fingerprint()), before }
+        Some(Digests {
+            files: if self.has_other_hosts { self.digests(&self.code.loaded) } else { Vec::new() },
+            superseded: if self.has_other_hosts && self.is_resuming { self.superseded.clone() } else { Vec::new() },
+            record: self.record.clone(),
+            accepts_changes: self.accepts_changes,
+            may_differ: self.accepts_changes || (self.may_differ && self.is_resuming),
+        })
+    }
+
+    /// Those of the named files and of this code.
+    fn digests(&self, code: &CodeFiles) -> Vec<Digest> {
+        let digest = |title, role, name: &OsStr, now, before: Option<Content>| {
+            Digest::new(title, role, name, now, before.filter(|_| self.is_resuming))
         };
         let is_named =
             |file: &&Named| file.tracker.usage != Usage::Written && (file.recorded.is_some() || self.takes_all());
@@ -355,23 +366,29 @@ impl Guard {
             Some(digest(name.display().to_string(), role, name, file.current?, file.recorded))
         });
         let (unread, inputs): (Vec<_>, Vec<_>) = named.partition(|digest| digest.role == Role::Unread);
-        let code = self.code.loaded.iter().filter(|(_, file)| file.maker == Maker::User);
+        let code = code.iter().filter(|(_, file)| file.maker == Maker::User);
         let code = code.map(|(name, file)| {
             // An installed package has too many modules to name.
             let is_installed = file.path.to_string_lossy().contains("-packages/");
             let title = Path::new(name).iter().next().filter(|_| is_installed).unwrap_or(name).display().to_string();
             digest(title, Role::Code, name, file.content, self.code.recorded.get(name).map(|file| file.content))
         });
-        Some(Digests {
-            files: if self.has_other_hosts {
-                [Digest::gather(inputs.into_iter().chain(code)), Digest::gather(unread.into_iter())].concat()
-            } else {
-                Vec::new()
-            },
-            record: self.record.clone(),
-            accepts_changes: self.accepts_changes,
-            may_differ: self.accepts_changes || (self.may_differ && self.is_resuming),
-        })
+        [Digest::gather(inputs.into_iter().chain(code)), Digest::gather(unread.into_iter())].concat()
+    }
+
+    /// Remembers what changed files held, since a host that is away may come back with that.
+    fn note_superseded(&mut self) {
+        for digest in [&self.code.others, &self.code.loaded].map(|code| self.digests(code)).concat() {
+            if digest.before != 0 && digest.before != digest.now && !self.superseded.contains(&digest.before) {
+                self.superseded.push(digest.before);
+            }
+        }
+        let forgotten = if self.is_resuming {
+            self.superseded.len().saturating_sub(MOST_SUPERSEDED)
+        } else {
+            self.superseded.len()
+        };
+        self.superseded.drain(..forgotten);
     }
 
     /// Call often while the job runs. A refusal ends it.
@@ -474,6 +491,7 @@ impl Guard {
         // An option that was given for a change says nothing of whether the hosts are meant to differ.
         let may_differ = !self.has_accepted_change && (self.accepts_changes || (self.may_differ && self.is_resuming));
         let takes_all = self.takes_all();
+        self.note_superseded();
         self.code.record(!self.is_resuming);
         // An accepted wrapper may pass on other files.
         let is_taken =
@@ -497,7 +515,8 @@ impl Guard {
             files.filter_map(input).filter(|input| are_of_ranks || input.usage != Usage::Written).collect()
         };
         let (code, may_differ, roster) = (self.code.recorded.clone(), self.may_differ, self.admitted.clone());
-        let record = Record { inputs: inputs(false), rank_inputs: inputs(true), code, may_differ, roster };
+        let (inputs, rank_inputs, superseded) = (inputs(false), inputs(true), self.superseded.clone());
+        let record = Record { inputs, rank_inputs, code, may_differ, superseded, roster };
         record::write(&self.folder, &record)
     }
 }

@@ -33,6 +33,8 @@ pub struct Record {
     pub code: CodeFiles,
     /// A launch was told to accept changes, so the files may be meant to differ between hosts.
     pub may_differ: bool,
+    /// The digests that files had before accepted changes.
+    pub superseded: Vec<u64>,
     /// The ranks that it speaks for.
     pub roster: Roster,
 }
@@ -98,7 +100,7 @@ mod tests {
         let mut first_version = Vec::new();
         Chain::default().push(&mut first_version, &(1u32, &inputs));
         assert_eq!(decode(&first_version.repeat(2)).unwrap().inputs, inputs);
-        let inputs = Record { rank_inputs: inputs.clone(), inputs, code, may_differ: true, roster: Roster::default() };
+        let inputs = Record { rank_inputs: inputs.clone(), inputs, code, may_differ: true, ..Record::default() };
         let whole = encode(&inputs);
         for bit in 0..8 * whole.len() {
             let mut bytes = whole.clone();

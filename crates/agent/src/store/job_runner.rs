@@ -38,7 +38,7 @@ pub enum Job {
     Seal { ranks: Vec<u32> },
     /// Give the folder a vote in a list of so many machines, if it has none.
     Enrol { machines: u16 },
-    /// Every member has sealed its store, so the copies of ranks that this machine does not keep may go.
+    /// On shared storage: every member has sealed its store, so the copies of ranks that this machine does not keep may go.
     Release,
     /// Make durable the cuts that all those ranks have reached.
     Sync,

@@ -99,3 +99,30 @@ fn outputs_stop_no_take_over() {
     cluster.lose_folder(2);
     cluster.start(EVERYONE, "")[0].wait_for_log("committed round");
 }
+
+#[test]
+fn no_option_covers_changes_that_a_host_has_missed() {
+    let (cluster, accepting) = (Cluster::new("read rate < rate; exec SOLVER", "collatz"), "--accept-changes");
+    cluster.expect(EVERYONE, "", 0, "started");
+    for rate in ["2\n", "3\n"] {
+        ["host-0/rate", "host-1/rate"].iter().for_each(|name| cluster.scratch.write(name, rate));
+        cluster.expect(&[0, 1], &format!("{accepting} --take-over"), 0, RESUMED);
+    }
+    let late = "127.0.4.3 has it as it was before a change";
+    cluster.expect(EVERYONE, accepting, 2, late);
+    cluster.lose_folder(2);
+    cluster.expect(EVERYONE, accepting, 2, late);
+    cluster.write("rate", "3\n");
+    cluster.expect(EVERYONE, accepting, 0, RESUMED);
+}
+
+#[test]
+fn hosts_with_shards_may_go_back_to_earlier_ones() {
+    let cluster = Cluster::new("read rate < rate; exec SOLVER", "collatz");
+    for version in ["a", "b", "a"] {
+        EVERYONE
+            .iter()
+            .for_each(|host| cluster.scratch.write(&format!("host-{host}/rate"), format!("{version}{host}")));
+        cluster.expect(EVERYONE, "--accept-changes", 0, "finished");
+    }
+}

@@ -79,8 +79,7 @@ fn a_small_build_is_saved_on_a_small_disk() {
 #[test]
 fn a_job_that_has_moved_keeps_each_rank_in_one_place_before_its_next_commit() {
     let scratch = Scratch::new();
-    let job =
-        json!({"kind": "synthetic", "pattern": "uniform", "terms": 200_000, "layers": 4, "evaluations": 10_000_000});
+    let job = json!({"kind": "synthetic", "pattern": "uniform", "terms": 200_000, "layers": 4, "one_in": 4, "evaluations": 1_000_000});
     scratch.write("job.json", job.to_string());
     let start = |machines: u16| {
         let options = format!("--machines {machines} --shared-storage --commit-every 1000000000 --dir state");
