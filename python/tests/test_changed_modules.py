@@ -1,12 +1,15 @@
 """A folder belongs to the modules that its ranks have loaded."""
 
 import shutil
+import socket
+import subprocess
 import sys
 import zipfile
 from pathlib import Path
 
 import pytest
 
+import hashferry
 from support import command
 
 SOLVER = """
@@ -279,3 +282,40 @@ def test_a_module_of_one_machine_is_checked_though_its_folder_is_lost(tmp_path, 
     assert "late.py has changed" in launch("--machines", 2).stderr
     Path("late.py").write_text("FACTOR = 3")
     launch("--machines", 2).check_returncode()
+
+
+PACKAGE_USER = """
+import os, hashferry
+host = int(os.environ["HASHFERRY_MACHINE"])
+if not {is_late}:
+    import model
+with hashferry.join("package") as world:
+    for step in world.steps(8):
+        if step == 5 * host:
+            import model
+        world.checkpoint()
+"""
+
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["at the join", "several commits apart"])
+@pytest.mark.parametrize(("factor", "status"), [(1, 0), (2, 2)])
+def test_hosts_are_compared_on_a_package_though_one_imports_more_of_it(is_late, factor, status, tmp_path, monkeypatch):
+    monkeypatch.setenv("HASHFERRY_SECRET", "a secret of the tests")
+    monkeypatch.setenv("PYTHONPATH", "site-packages", prepend=":")
+    (tmp_path / "solver.py").write_text(PACKAGE_USER.format(is_late=is_late))
+    start = "import os\nif os.environ['HASHFERRY_MACHINE'] == '1':\n    from . import more\nfrom . import core"
+    for host in range(2):
+        package = tmp_path / f"host-{host}/site-packages/model"
+        package.mkdir(parents=True)
+        for name, text in [("__init__", start), ("more", ""), ("core", f"FACTOR = {factor**host}")]:
+            (package / f"{name}.py").write_text(text)
+    with socket.create_server(("127.0.255.1", 0)) as claim:
+        words = [hashferry.executable(), "run", "-n2", "--hosts=127.0.0.[34-35]", f"--port={claim.getsockname()[1]}"]
+        solver = ["--dir=state", "--", sys.executable, tmp_path / "solver.py"]
+        hosts = [
+            subprocess.Popen([*words, f"--machine={k}", *solver], cwd=tmp_path / f"host-{k}", stderr=subprocess.PIPE)
+            for k in range(2)
+        ]
+        logs = [host.communicate(timeout=60)[1] for host in hosts]
+    assert [host.returncode for host in hosts] == [status] * 2, logs
+    assert (b"model differs between" in logs[0]) == bool(status)

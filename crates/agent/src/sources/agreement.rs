@@ -12,7 +12,7 @@ use super::content::Content;
 use crate::{Error, ErrorKind};
 
 /// Every report carries a machine's digests. Beyond so many, they travel as one.
-const MOST_DIGESTS: usize = 64;
+pub const MOST_DIGESTS: usize = 64;
 /// And the newest so many of those that changes have replaced.
 pub const MOST_SUPERSEDED: usize = 2 * MOST_DIGESTS;
 
@@ -20,6 +20,9 @@ pub const MOST_SUPERSEDED: usize = 2 * MOST_DIGESTS;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Digests {
     pub files: Vec<Digest>,
+    /// Single files that the leader may not have seen yet, and a number that moves with each piece of news.
+    pub details: Vec<Digest>,
+    pub serial: u64,
     /// What they were before accepted changes. A host that still has one of these has missed a change.
     pub superseded: Vec<u64>,
     pub record: RecordState,
@@ -99,7 +102,7 @@ impl Digest {
 impl Digests {
     /// But for those that it has gone back to.
     fn superseded(&self) -> impl Iterator<Item = &u64> {
-        self.superseded.iter().filter(|old| self.files.iter().all(|file| file.now != **old))
+        self.superseded.iter().filter(|old| self.files.iter().chain(&self.details).all(|file| file.now != **old))
     }
 
     /// Whether some hosts have different inputs under one name, as they may, and ranks have read one of them.
@@ -158,36 +161,63 @@ pub fn disagreement(hosts: &[(&str, &Digests)], is_everyone: bool, is_takeover: 
     if hosts.windows(2).all(|pair| pair[0].1.files == pair[1].1.files) {
         return None;
     }
-    let superseded: HashSet<_> = hosts.iter().flat_map(|(_, own)| own.superseded()).collect();
-    let is_superseded = |(_, digest): &(&str, u64)| superseded.contains(digest);
-    // A host is held against the first few that say different things of a file, which keeps this linear.
-    let mut seen = HashMap::<_, Vec<(&str, bool, &Digest)>>::new();
-    for (host, own, file) in hosts.iter().flat_map(|(host, own)| own.files.iter().map(move |file| (*host, own, file))) {
-        let earlier = seen.entry((&file.name, file.members)).or_default();
-        for (other, may_differ, theirs) in earlier.iter().filter(|(.., theirs)| theirs.now != file.now) {
-            if (file.role, theirs.role) == (Role::Unread, Role::Unread) {
-                continue;
-            }
-            let differs = format!("{} differs between {other} and {host}", file.name);
-            if theirs.before == file.now || file.before == theirs.now {
-                return refuse(format!("{differs}: it has changed on only one of them. Give every host the same"));
-            } else if !(*may_differ && own.may_differ) {
-                return refuse(format!(
-                    "{differs}. Give every host the same, or remove it if it is an old output. If it is meant to differ, \
-                     launch once with {flag}"
-                ));
-            } else if let Some((late, _)) = [(*other, theirs.now), (host, file.now)].into_iter().find(is_superseded) {
-                return refuse(format!("{differs}: {late} has it as it was before a change. Give every host the same"));
-            } else if is_takeover && file.role != Role::Code {
-                let message = format!("{differs}, so no host can take over another's ranks; launch again with all");
-                return Some(Error::new(ErrorKind::Resumable, message));
-            }
-        }
-        if earlier.len() < 4 && earlier.iter().all(|(_, may, theirs)| (*may, *theirs) != (own.may_differ, file)) {
-            earlier.push((host, own.may_differ, file));
-        }
+    let (rules, mut sightings) = (Rules::new(hosts, is_takeover, flag), Sightings::default());
+    hosts
+        .iter()
+        .find_map(|(host, own)| own.files.iter().find_map(|file| sightings.add(host, own.may_differ, file, &rules)))
+}
+
+/// What decides whether two hosts may differ in a file.
+pub struct Rules<'a> {
+    superseded: HashSet<u64>,
+    is_takeover: bool,
+    flag: &'a str,
+}
+
+impl<'a> Rules<'a> {
+    pub fn new(hosts: &[(&str, &Digests)], is_takeover: bool, flag: &'a str) -> Self {
+        Self { superseded: hosts.iter().flat_map(|(_, own)| own.superseded()).copied().collect(), is_takeover, flag }
     }
-    None
+
+    fn judge(&self, [(other, theirs), (host, file)]: [(&str, &Digest); 2], may_differ: bool) -> Option<Error> {
+        if theirs.now == file.now || (file.role, theirs.role) == (Role::Unread, Role::Unread) {
+            return None;
+        }
+        let (differs, flag) = (format!("{} differs between {other} and {host}", file.name), self.flag);
+        let late = [(other, theirs), (host, file)].into_iter().find(|(_, file)| self.superseded.contains(&file.now));
+        let message = if theirs.before == file.now || file.before == theirs.now {
+            format!("{differs}: it has changed on only one of them. Give every host the same")
+        } else if !may_differ {
+            format!(
+                "{differs}. Give every host the same, or remove it if it is an old output. If it is meant to differ, \
+                 launch once with {flag}"
+            )
+        } else if let Some((late, _)) = late {
+            format!("{differs}: {late} has it as it was before a change. Give every host the same")
+        } else {
+            let message = format!("{differs}, so no host can take over another's ranks; launch again with all");
+            return (self.is_takeover && file.role != Role::Code).then(|| Error::new(ErrorKind::Resumable, message));
+        };
+        Some(Error::new(ErrorKind::Usage, message))
+    }
+}
+
+/// A host is held against the first few that say different things of a file, which keeps this linear.
+#[derive(Default)]
+pub struct Sightings(HashMap<u64, Vec<(String, bool, Digest)>>);
+
+impl Sightings {
+    pub fn add(&mut self, host: &str, may_differ: bool, file: &Digest, rules: &Rules<'_>) -> Option<Error> {
+        let earlier = self.0.entry(file.members).or_default();
+        let judge = |(other, may, theirs): &(String, bool, Digest)| {
+            rules.judge([(other, theirs), (host, file)], *may && may_differ)
+        };
+        let refusal = earlier.iter().find_map(judge);
+        if earlier.len() < 4 && earlier.iter().all(|(_, may, theirs)| (*may, theirs) != (may_differ, file)) {
+            earlier.push((host.into(), may_differ, file.clone()));
+        }
+        refusal
+    }
 }
 
 #[test]

@@ -7,11 +7,12 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Instant, SystemTime};
 
-use super::agreement::{Digest, Digests, MOST_SUPERSEDED, RecordState, Role};
+use super::agreement::{Digest, Digests, MOST_DIGESTS, MOST_SUPERSEDED, RecordState, Role};
 use super::candidates::Candidates;
 use super::carried::{Carried, Roster};
 use super::code::{Code, CodeFiles, Loader, Maker};
 use super::content::{Content, Stamp};
+use super::details::Details;
 use super::moved::MovedInputs;
 use super::named::Named;
 use super::record::{self, Input, Record};
@@ -63,7 +64,8 @@ pub struct Guard {
     admitted: Roster,
     /// Counts what it has learnt, and how much of that other machines have heard of.
     version: u64,
-    told_version: u64,
+    told_version: Option<u64>,
+    details: Details,
     /// What has been noted at a cut, and is left for the disk's thread to check and to write.
     has_new_code: bool,
     is_record_behind: bool,
@@ -153,7 +155,8 @@ impl Guard {
             roster: Roster::default(),
             admitted: roster,
             version: 0,
-            told_version: 0,
+            told_version: Some(0),
+            details: Details::default(),
             has_new_code: false,
             is_record_behind: false,
             is_resuming: false,
@@ -178,6 +181,15 @@ impl Guard {
     /// that there is a commit, also to a machine that was away for it. A seal comes once the cuts of all its
     /// ranks are here, with their `annexes`, and no rank can commit until then.
     pub fn before(&mut self, job: &Job, standing: &Standing, annexes: &[Annex]) -> io::Result<Option<Error>> {
+        match job {
+            Job::Promise { .. } => self.details = Details::default(),
+            Job::Adopt(_) | Job::Record(_) | Job::RecordProvisional(_) => self.details.begin_step(),
+            Job::Open { .. } | Job::Settle(_) | Job::SettleProvisional(_) => {
+                let is_less = self.details.end_step();
+                self.told_version.take_if(|_| is_less);
+            }
+            _ => {}
+        }
         match job {
             _ if self.files.is_empty() => {}
             Job::Promise { .. } | Job::Survey { .. } => {
@@ -336,11 +348,14 @@ impl Guard {
 
     /// What the other machines must agree with, if that has changed since the last call.
     pub fn news(&mut self) -> Option<Digests> {
-        if std::mem::replace(&mut self.told_version, self.version) == self.version {
+        if self.told_version.replace(self.version) == Some(self.version) {
             return None;
         }
+        let (files, details) = if self.has_other_hosts { self.digests(&self.code.loaded) } else { Default::default() };
         Some(Digests {
-            files: if self.has_other_hosts { self.digests(&self.code.loaded) } else { Vec::new() },
+            files,
+            details: self.details.tell(details),
+            serial: self.version,
             superseded: if self.has_other_hosts && self.is_resuming { self.superseded.clone() } else { Vec::new() },
             record: self.record.clone(),
             accepts_changes: self.accepts_changes,
@@ -348,8 +363,8 @@ impl Guard {
         })
     }
 
-    /// Those of the named files and of this code.
-    fn digests(&self, code: &CodeFiles) -> Vec<Digest> {
+    /// Those of the named files and of this code: joined into few, and singly for all that may have been joined.
+    fn digests(&self, code: &CodeFiles) -> (Vec<Digest>, Vec<Digest>) {
         let digest = |title, role, name: &OsStr, now, before: Option<Content>| {
             Digest::new(title, role, name, now, before.filter(|_| self.is_resuming))
         };
@@ -373,14 +388,23 @@ impl Guard {
             let title = Path::new(name).iter().next().filter(|_| is_installed).unwrap_or(name).display().to_string();
             digest(title, Role::Code, name, file.content, self.code.recorded.get(name).map(|file| file.content))
         });
-        [Digest::gather(inputs.into_iter().chain(code)), Digest::gather(unread.into_iter())].concat()
+        let code: Vec<_> = code.collect();
+        let are_many = inputs.len() + unread.len() > MOST_DIGESTS;
+        let singles =
+            inputs.iter().filter(|input| are_many && input.role != Role::Unwatched).chain(&code).cloned().collect();
+        ([Digest::gather(inputs.into_iter().chain(code)), Digest::gather(unread.into_iter())].concat(), singles)
     }
 
     /// Remembers what changed files held, since a host that is away may come back with that.
     fn note_superseded(&mut self) {
-        for digest in [&self.code.others, &self.code.loaded].map(|code| self.digests(code)).concat() {
-            if digest.before != 0 && digest.before != digest.now && !self.superseded.contains(&digest.before) {
-                self.superseded.push(digest.before);
+        /// Any one of a package's changed modules gives such a host away.
+        const MOST_SINGLES: usize = 16;
+        let is_changed = |digest: &Digest| digest.before != 0 && digest.before != digest.now;
+        for (joined, singles) in [&self.code.others, &self.code.loaded].map(|code| self.digests(code)) {
+            for digest in singles.into_iter().filter(is_changed).take(MOST_SINGLES).chain(joined).filter(is_changed) {
+                if !self.superseded.contains(&digest.before) {
+                    self.superseded.push(digest.before);
+                }
             }
         }
         let forgotten = if self.is_resuming {

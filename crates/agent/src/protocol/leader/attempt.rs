@@ -17,6 +17,7 @@ use crate::protocol::message::{CrewStage, CrewView, Directive, Ident, Phase, Rep
 use crate::protocol::pace::{Pacer, fullest_bytes};
 use crate::protocol::recovery::{self, Ruling};
 use crate::protocol::strangers;
+use crate::sources::Comparison;
 use crate::store::{Commit, Epoch, Point, Record, uneven_safe_points};
 use crate::{Error, ErrorKind, Fault, Pace};
 
@@ -64,6 +65,7 @@ pub struct Attempt {
     restore_time: Duration,
     /// Some of its members' folders have yet to get a vote.
     has_newcomers: bool,
+    comparison: Comparison,
     diagnosis: Diagnosis,
     pacer: Pacer,
     /// The most that a notice has said that a crash may lose.
@@ -79,6 +81,7 @@ impl Attempt {
             layout: Layout::new(&config, members.iter().map(|member| member.machine).collect()),
             pacer: Pacer::new(config.pace, now),
             announced_loss: None,
+            comparison: Comparison::default(),
             diagnosis: Diagnosis::new(now),
             began: now,
             fingerprint: [0; 32],
@@ -143,7 +146,7 @@ impl Attempt {
         {
             return Turn::Stop;
         }
-        if let Err(error) = summary::check_sources(&self.config, &works, members.len()) {
+        if let Err(error) = summary::check_sources(&self.config, &works, members.len(), &mut self.comparison) {
             return Turn::End(Err(error));
         }
         if works.len() < members.len() {

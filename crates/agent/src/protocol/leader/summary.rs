@@ -34,18 +34,20 @@ pub fn fingerprint(config: &Config, works: &[(&Report, &Work)]) -> Result<[u8; 3
 }
 
 /// Refuses hosts whose programs or inputs differ, as far as they have said.
-pub fn check_sources(config: &Config, works: &[(&Report, &Work)], members: usize) -> Result<(), Error> {
+pub fn check_sources(
+    config: &Config,
+    works: &[(&Report, &Work)],
+    members: usize,
+    comparison: &mut sources::Comparison,
+) -> Result<(), Error> {
     let said = works
         .iter()
         .filter_map(|(report, work)| Some((config.host(report.from.machine), work.crew.sources.as_deref()?)));
     let said: Vec<_> = said.collect();
-    sources::disagreement(
-        &said,
-        said.len() == members,
-        members < config.hosts.len(),
-        sources::accepting_flag(config.placed.is_some()),
-    )
-    .map_or(Ok(()), Err)
+    let (is_takeover, flag) = (members < config.hosts.len(), sources::accepting_flag(config.placed.is_some()));
+    sources::disagreement(&said, said.len() == members, is_takeover, flag)
+        .or_else(|| comparison.disagreement(&said, is_takeover, flag))
+        .map_or(Ok(()), Err)
 }
 
 /// The place of every rank's router on its machine, or none if all machines have one router.
