@@ -1,0 +1,16 @@
+# Hosts were not compared on a package
+
+**Found by** a model that wrote none of the code, testing upgrades.
+
+**How it showed.** One host had a later version of an installed package, which imported one module more. A new job ran on both versions, and ended with status 0.
+
+**Cause.** Reports are small, so a package's modules travel as one digest. Two of those were compared only if they covered the same modules. Files beyond the first 64 had the same gap.
+
+**Fix.** A machine also sends the digest of each single file, until the leader has surely seen it: that is, until the leader has moved on from a step that the machine took after sending it.
+The leader keeps them for the attempt, so it also compares modules that hosts import at different times.
+
+**Weighed and dropped.** Hashing a package's whole folder would not depend on what is imported, but takes thousands of calls on a file server from every host. Several digests for each package leave some modules unchecked.
+
+**Cost.** The protocol has two more fields. In each attempt, a few reports of each host carry about 40 bytes for each module. Under `--no-commit`, those of late imports stay in every report.
+
+**Tests.** `test_hosts_are_compared_on_a_package_though_one_imports_more_of_it`, and the test in `crates/agent/src/sources/details.rs`.
