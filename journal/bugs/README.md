@@ -69,6 +69,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Under a transpiled layout, the converter read other qubits than were meant](W7-qubits-under-a-transpiled-layout.md)
 - [After Ctrl-C, the Python driver lost track of its job](W8-after-ctrl-c-the-driver-lost-track-of-its-job.md)
 - [The record of an input stayed with its host](W-the-record-of-an-input-stayed-with-its-host.md)
+- [Hosts were not compared on a package](W-hosts-were-not-compared-on-a-package.md)
+- [An accepted change missed a host that was away](W-an-accepted-change-missed-an-absent-host.md)
 - [Some of a rank's libraries were not checked](W-some-libraries-were-not-checked.md)
 - [Hosts with different inputs ran as one job](W9-hosts-with-different-inputs-ran-as-one-job.md)
 - [The files of a command were guessed](W9-the-files-of-a-command-were-guessed.md)
@@ -110,6 +112,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A point went to a machine that had woken, and was never answered](H4-a-point-goes-to-a-woken-machine.md)
 - [The launcher read far less than 16 MiB of points ahead, or far more](H4-the-launcher-stops-reading-points.md)
 - [A full disk stayed full of the job's own garbage](H5-a-full-disk-stayed-full-of-garbage.md)
+- [A stop filled the disk that `plan` asked for](H5-stops-filled-the-disk.md)
+- [A launch on fewer hosts filled the disk, and so did the way back](H5-fewer-hosts-filled-the-disk.md)
 - [Another build in the folder broke the job's own budget](H5-another-build-broke-the-budget.md)
 - [A job that uses the name of a freed part again can never resume](H5-a-reused-name-cannot-resume.md)
 - [Each resume left a file open for good](H5-each-resume-left-a-file-open.md)
