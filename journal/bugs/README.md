@@ -192,6 +192,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Errors named the leader's folder on other hosts](B12-errors-named-the-leaders-folder.md)
 - [A host that was cut off called the others absent](B12-a-cut-off-host-called-the-others-absent.md)
 - [A take-over came later than the promised 4 s](B-a-take-over-came-late.md)
+- [A sick disk gave status 2, and a new start was not announced](B12-a-sick-disk-and-a-silent-new-start.md)
 - [A resumed rank was named in round 0](B12-a-resumed-rank-is-named-in-round-0.md)
 - [A step whose answer overflowed was kept](B12-a-step-that-overflowed-was-kept.md)
 - [An answer that overflowed under `--points` was not counted as an error](B12-an-overflow-under-points-exits-0.md)

@@ -299,7 +299,8 @@ impl Mesh {
         {
             // A caller's number is one of its own job's list. It may only be looking for a host that it has lost.
             let listed = link.dialled.or_else(|| self.endpoint.directory.machine_at(greeting.address.ip(), machine));
-            self.arrivals.extend(listed.map(Arrival::Mismatch));
+            // A refusal may be of the command before this one, which its host will follow with this one too.
+            self.arrivals.extend(listed.filter(|_| greeting.purpose != Purpose::Refusal).map(Arrival::Mismatch));
         } else if greeting.purpose == Purpose::Refusal {
             link.standing = Standing::Refusing(machine);
             self.links.insert(token, link);

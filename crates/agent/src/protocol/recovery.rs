@@ -26,13 +26,9 @@ pub fn newest_record(reports: &[&Report]) -> Option<Record> {
 pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     let are_all_here = reports.len() == config.hosts.len();
     let Some(census) = Census::take(config, reports) else {
-        let history =
-            reports.iter().find_map(|report| Some((report.from.machine, report.standing.lost_history.as_ref()?)));
-        return match history {
+        return match lost_history(config, reports) {
             _ if !are_all_here => Ruling::Wait,
-            Some((machine, sign)) if !config.accept_loss => {
-                Ruling::Lost(format!("no machine has a commit record, yet on {}, {sign}", config.host(machine)))
-            }
+            Some(what) if !config.accept_loss => Ruling::Lost(what),
             _ => Ruling::Found,
         };
     };
@@ -57,6 +53,14 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     }
     let reasons = [name_lost_folders(config, &census), name_outdated(config, &census), name_copies(config, &census)];
     Ruling::Lost(reasons.into_iter().flatten().collect::<Vec<_>>().join(", and "))
+}
+
+/// The sign that the job has run before, for machines that have no record of it.
+fn lost_history(config: &Config, reports: &[&Report]) -> Option<String> {
+    reports.iter().find_map(|report| {
+        let (host, sign) = (config.host(report.from.machine), report.standing.lost_history.as_ref()?);
+        Some(format!("no machine has a commit record, yet on {host}, {sign}"))
+    })
 }
 
 fn can_take_over(config: &Config, census: &Census<'_>) -> bool {
@@ -97,7 +101,10 @@ pub fn why_wait(config: &Config, reports: &[&Report]) -> Option<String> {
 
 /// What to tell the user if the newest record rests on the word of copies, or on the user's own.
 pub fn doubt(config: &Config, reports: &[&Report]) -> Option<String> {
-    let census = Census::take(config, reports).filter(|census| !census.is_quorum())?;
+    let Some(census) = Census::take(config, reports) else {
+        return lost_history(config, reports).map(|what| format!("{what}; going back to round 0"));
+    };
+    let census = Some(census).filter(|census| !census.is_quorum())?;
     let round = census.record.commit.map_or(0, |commit| commit.round);
     let are_few = 2 * census.those(Worth::Sound).len() < usize::from(census.record.machines);
     if let Some(copies) = name_copies(config, &census).filter(|_| are_few) {

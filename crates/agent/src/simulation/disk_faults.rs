@@ -142,3 +142,12 @@ fn a_loss_after_a_take_over_names_the_folders_that_are_gone() {
     world.boot_all();
     world.fail(ErrorKind::Failed, &["job/machine-1 on host1", "job/machine-4 on host4"]);
 }
+
+#[test]
+fn accepting_the_loss_of_the_only_ledger_says_that_the_job_begins_again() {
+    let mut world = stopped(1, |world| world.config.accept_loss = true);
+    world.files.lock().unwrap().purge("job/machine-0/ledger");
+    world.oracle.forget();
+    assert_eq!(world.succeed(None).resumed_from_round, 0);
+    assert!(world.was_told("ledger is missing or damaged; going back to round 0"));
+}

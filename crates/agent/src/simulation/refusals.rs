@@ -13,7 +13,7 @@ impl World {
 }
 
 #[test]
-fn a_launch_that_needs_that_host_ends_at_once_with_its_refusal() {
+fn a_launch_that_needs_that_host_ends_after_one_timeout_with_its_refusal() {
     for (mut world, short, listener) in [(World::new(1, 20, 20, Pace::Timed), 7, 15), (stopped(3, |_| {}), 0, 2)] {
         let began = world.now;
         world.all().filter(|machine| *machine != short).for_each(|machine| world.boot(machine));
@@ -21,6 +21,17 @@ fn a_launch_that_needs_that_host_ends_at_once_with_its_refusal() {
         world.fail(ErrorKind::Budget, &[&format!("on host{short}, it does not fit\n  by far")]);
         assert!(world.now - began < 2 * TIMEOUT);
     }
+}
+
+#[test]
+fn a_host_that_tries_again_within_that_time_is_let_in() {
+    let mut world = World::new(1, 2, 2, Pace::Timed);
+    world.boot(0);
+    world.wait(3 * TIMEOUT).unwrap();
+    world.refuse_on(1, 0);
+    world.wait(TIMEOUT * 3 / 4).unwrap();
+    world.boot(1);
+    assert!(world.verdict().unwrap().is_ok());
 }
 
 #[test]

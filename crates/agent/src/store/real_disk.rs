@@ -21,7 +21,11 @@ impl RealDisk {
         }
         let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
         Self::make_folder(parent)?;
-        DirBuilder::new().mode(0o700).recursive(true).create(path)?;
+        DirBuilder::new().mode(0o700).recursive(true).create(path).map_err(|error| {
+            // A folder that a sick disk cannot look at seems to be some other file in the way.
+            let is_in_the_way = error.kind() == io::ErrorKind::AlreadyExists;
+            path.symlink_metadata().err().filter(|_| is_in_the_way).unwrap_or(error)
+        })?;
         Self::sync_if_allowed(parent)
     }
 

@@ -143,7 +143,9 @@ fn every_host_hears_that_the_job_does_not_fit_on_one() {
     let (scratch, port) = (Scratch::new(), Port::claim());
     let start = |machine: u16, memory: &str| {
         let place = format!("--hosts 127.0.0.[9-12] --port {port} --machine {machine} --dir disk-{machine}");
-        Running::start(scratch.command(&format!("{SOLVE} {place} {memory}")).env("HASHFERRY_SECRET", SECRET))
+        Running::start(
+            scratch.command(&format!("{SOLVE} {place} --timeout 3s {memory}")).env("HASHFERRY_SECRET", SECRET),
+        )
     };
     let mut others = [1, 2, 3].map(|machine| start(machine, ""));
     others[0].wait_for_log("waiting: ");
@@ -151,6 +153,23 @@ fn every_host_hears_that_the_job_does_not_fit_on_one() {
     for host in others {
         host.finish().expect(3, &["on 127.0.0.9, the job does not fit in memory", "its budget: 100"]);
     }
+}
+
+/// As in `solve ... || solve ...`, when one host is behind.
+#[test]
+fn the_refusal_of_an_earlier_command_does_not_end_the_next() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    let start = |machine: u16, options: &str| {
+        let place = format!("--hosts 127.0.0.[9-10] --port {port} --machine {machine} --dir disk-{machine}");
+        Running::start(scratch.command(&format!("{SOLVE} {place} {options}")).env("HASHFERRY_SECRET", SECRET))
+    };
+    let mut first = start(0, "");
+    first.wait_for_log("waiting: ");
+    for options in ["--memory 100KiB --commit-every 5", "--memory 100KiB"] {
+        start(1, options).finish().expect(3, &["does not fit"]);
+        std::thread::sleep(std::time::Duration::from_millis(1500));
+    }
+    [start(1, ""), first].into_iter().for_each(|host| _ = host.finish().expect(0, &[]));
 }
 
 #[test]

@@ -103,3 +103,16 @@ fn a_limit_on_processes_is_not_blamed_on_memory() {
         assert_blames_only(run_after(&scratch, &format!("set -- {trace} \"$@\""), &arguments), "ulimit -u");
     }
 }
+
+#[test]
+fn a_folder_that_a_sick_disk_cannot_look_at_is_no_mistake() {
+    let scratch = Scratch::new();
+    let dir = scratch.path("state").display().to_string();
+    let trace = format!("strace -f -o /dev/null -P {dir} -e trace=statx -e inject=statx:error=ESTALE");
+    if !scratch.program("sh").args(["-c", &format!("exec {trace} true")]).output().unwrap().status.success() {
+        return hashferry_testing::skip("a sick disk, which needs strace");
+    }
+    let arguments = format!("solve three-qubits.json -n 2 --dir {dir}");
+    scratch.run(&arguments).expect(0, &[]);
+    run_after(&scratch, &format!("set -- {trace} \"$@\""), &arguments).expect(75, &["Stale file handle"]);
+}

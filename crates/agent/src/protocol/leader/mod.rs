@@ -36,6 +36,8 @@ pub struct Leader {
     patience: Patience,
     /// The failures that had been forgiven when this attempt began.
     forgiven_before: u32,
+    /// Since when it has lacked only machines that have refused the job.
+    refused_since: Option<Duration>,
 }
 
 impl Leader {
@@ -52,6 +54,7 @@ impl Leader {
             missed: Vec::new(),
             patience: Patience::default(),
             forgiven_before: 0,
+            refused_since: None,
         }
     }
 
@@ -306,11 +309,14 @@ impl Leader {
         let patience = config.timeout.saturating_mul(self.restarts_left().saturating_add(1));
         let is_overdue = now - self.since.max(self.membership.woke.unwrap_or_default()) >= patience;
         let refusal_of = |machine: &u16| Some((*machine, here.iter().find_map(|report| report.refusals.get(machine))?));
+        let is_new_launch = here.iter().all(|report| report.last_epoch == 0);
+        let is_refused = matches!(ruling, Ruling::Wait) && away.iter().all(|away| refusal_of(away).is_some());
+        self.refused_since = (is_new_launch && is_refused).then(|| self.refused_since.unwrap_or(now));
         if let Some((machine, refusal)) = away.iter().find_map(refusal_of) {
-            let (host, is_new_launch) = (config.host(machine), here.iter().all(|report| report.last_epoch == 0));
-            let is_hopeless = matches!(ruling, Ruling::Wait) && away.iter().all(|away| refusal_of(away).is_some());
-            // A job that has committed does not stop for memory, so it waits for a better spare, or for a new launch.
-            if (is_new_launch && is_hopeless) || (is_overdue && !self.directive.experience.has_committed) {
+            // A script may try again there with more memory. A job that has committed never stops for memory.
+            let (host, is_final) =
+                (config.host(machine), self.refused_since.is_some_and(|since| now - since >= config.timeout));
+            if is_final || (is_overdue && !self.directive.experience.has_committed) {
                 return Turn::End(Err(Error::new(refusal.kind, format!("on {host}, {refusal}"))));
             }
             culprit.detail += &format!("; on {host}, {}", refusal.message.lines().next().unwrap_or_default());
