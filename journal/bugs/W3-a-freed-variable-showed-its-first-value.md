@@ -27,6 +27,10 @@ cost 0.3 ms for ten Python variables. So only sections beside the declaration ma
 Another then got 0 for a sum that was declared outside a step and freed within it. Nested sections copy again, which is now one plain pickle of each small Python variable. It also
 got 0 after a resize, since reads through a pointer were not seen, and a later section wiped out the note of a borrow.
 
+It also found that a variable in whose life no section had ended got the value of a later one of its name, and that one which had once been too large was never copied again. The first now leaves an
+empty record. The second is tried again at each section beside its declaration, and that gives up at 16 KiB. See `variables_of_one_name_each_show_their_own_last_value` and
+`test_a_freed_variable_that_was_once_large_shows_its_last_value`.
+
 ## What is left
 A step that changes a variable, reads it and frees it, all before its first inner section, is [a look between steps](W3-a-look-between-steps-sees-the-commit.md) at what earlier steps of its loop left.
 

@@ -17,6 +17,10 @@ tutorial's solver does with an index that it fills from its declared keys. They 
 After a crash in the second loop the first needs the old value, and the second the commit's. So any value is wrong for one of them, and any refusal
 stops the second, which the manual shows.
 
+The same holds if no later step changes the variable, but code between steps does: `sum = all_reduce(sum)` is applied to the commit's total again, and a look after it is P times too large.
+Starting from the value that the last step left would mend that. But `if (seed == 0) seed = random()` can leave the same commit after the same calls, and needs the commit's value, which
+the manual promises. A refusal would stop `total *= 2`, which nothing reads. `known_issue_a_look_after_a_change_between_steps_sees_it_twice` shows it.
+
 ## What was built
 Both ways are in [experiments/looks-between-steps](../../experiments/looks-between-steps). Each spares a look just after the declaration, for the tutorial's
 sake. `test-resume` gave:

@@ -42,4 +42,4 @@ returns or keeps for itself, and slots and ranks within records would make it di
 
 ## The tests
 `what_a_commit_has_left_behind_comes_back_or_may_not_be_read_even_through_a_pointer`, `test_a_resize_is_refused_only_if_a_build_reads_changed_state_by_an_earlier_name`,
-`a_build_that_runs_again_finds_what_it_found_or_is_refused` and `test_builds_find_their_settings_after_a_resume_and_a_resize`.
+`an_earlier_releases_build_is_held_to_the_state_at_the_upgrade`, `a_build_that_runs_again_finds_what_it_found_or_is_refused` and `test_builds_find_their_settings_after_a_resume_and_a_resize`.

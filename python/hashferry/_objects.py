@@ -45,6 +45,16 @@ class Holders:
             raise UsageError(self.mistake)
 
 
+class _Bounded:
+    def __init__(self, most_bytes: int) -> None:
+        self.most_bytes, self.data = most_bytes, b""
+
+    def write(self, more: bytes) -> None:
+        if len(self.data) + memoryview(more).nbytes > self.most_bytes:
+            raise OverflowError
+        self.data += more
+
+
 class _Watch:
     """Objects that a variable has left, and that the program holds."""
 
@@ -77,7 +87,7 @@ class Holder:
         if self.is_first:
             if held := self._held():
                 try:
-                    self.value = pickle.loads(self.copy())
+                    self.value = pickle.loads(pickle.dumps(self.value))
                 except Exception as error:
                     raise UsageError(f"the variable '{self.name}' cannot be read back from its pickle") from error
                 self._watch(held, own=held.keys())
@@ -89,12 +99,14 @@ class Holder:
         if value is not self.value:
             self.value, self.is_first, self.was_assigned = value, False, True
 
-    def copy(self) -> bytes:
-        return pickle.dumps(self.value)
+    def copy(self, most_bytes: int) -> bytes:
+        """Raises as soon as the pickle is too long. This protocol does not first copy a large array."""
+        pickle.dump(self.value, file := _Bounded(most_bytes), protocol=5)
+        return file.data
 
     def save(self) -> bytes:
         self._check()
-        return self.copy()
+        return pickle.dumps(self.value)
 
     def restore(self, pickled: bytes) -> None:
         if self.is_first:
@@ -122,7 +134,7 @@ class Holder:
     def arrive(self) -> None:
         # An object that was assigned on the way may merely be equal to the one that the commit had.
         if self.was_assigned:
-            self.restore(self.copy())
+            self.restore(pickle.dumps(self.value))
         own, self.own = set(self.own), {}
         replaced, self.replaced = self.replaced, []
         self._watch(held_pieces(replaced), own)

@@ -73,9 +73,9 @@ impl Part for Object {
     }
 
     fn copy(&self, most_bytes: usize) -> Option<Vec<u8>> {
-        let copy = |py: Python<'_>| self.holder.call_method0(py, intern!(py, "copy"))?.extract::<Vec<u8>>(py);
-        // An object may well be unfit to pickle where no safe point falls.
-        Python::attach(copy).ok().filter(|copy| copy.len() <= most_bytes)
+        let copy = |py: Python<'_>| self.holder.call_method1(py, intern!(py, "copy"), (most_bytes,))?.extract(py);
+        // An object may also be unfit to pickle where no safe point falls.
+        Python::attach(copy).ok()
     }
 
     fn rewind(&mut self, copy: &[u8]) -> bool {

@@ -44,6 +44,10 @@ def test_sound_uses_of_names_outlast_restarts() -> None:
     )
 
 
+def test_a_freed_variable_that_was_once_large_shows_its_last_value() -> None:
+    check_resumes(3, "a_variable_shrinks_and_is_freed")
+
+
 @pytest.mark.parametrize(
     ("every", "case"),
     [

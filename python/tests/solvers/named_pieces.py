@@ -115,6 +115,20 @@ def variables_are_freed():
     yield powers
 
 
+def a_variable_shrinks_and_is_freed():
+    def shrink():
+        array = Variable(world, "shrunk", np.zeros(10_000))
+        world.once(lambda: None)
+        world.once(lambda: setattr(array, "value", np.ones(2)))
+        array.value += 1
+        return array.value.sum()
+
+    total = shrink()
+    yield
+    yield lambda: None
+    yield total
+
+
 def a_name_is_read_after_its_last_step():
     def train(name):
         weights = np.ones(2)

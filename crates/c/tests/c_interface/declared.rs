@@ -1,6 +1,12 @@
 //! Declared state and steps, from C.
 
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
 use crate::support::*;
+
+pub static EARLIER_VALUES: LazyLock<PathBuf> =
+    LazyLock::new(|| compile_file("c++", "tests/programs/earlier_values.cpp"));
 
 #[test]
 fn every_kind_of_state_resumes_from_every_safe_point_and_moves() {
@@ -16,7 +22,7 @@ fn every_kind_of_state_resumes_from_every_safe_point_and_moves() {
 
 #[test]
 fn what_a_commit_has_left_behind_comes_back_or_may_not_be_read_even_through_a_pointer() {
-    let (program, folder) = (compile_file("c++", "tests/programs/earlier_values.cpp"), tempfile::tempdir().unwrap());
+    let folder = tempfile::tempdir().unwrap();
     for (case, options, refusal) in [
         ("held", "-n 3 --resize", None),
         ("grown-table", "-n 3 --resize", None),
@@ -28,7 +34,7 @@ fn what_a_commit_has_left_behind_comes_back_or_may_not_be_read_even_through_a_po
         ("sum", "-n 3 --resize", Some("read after its last step")),
     ] {
         let job = |words: &str| {
-            let mut job = launch(&format!("run {words}"), folder.path(), &program);
+            let mut job = launch(&format!("run {words}"), folder.path(), &EARLIER_VALUES);
             job.arg(case);
             job
         };

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use serde_json::Value;
 
+use crate::declared::EARLIER_VALUES;
 use crate::support::*;
 
 #[test]
@@ -77,5 +78,25 @@ fn go_on_from(release: &str, program: &Path) {
         let again = json(&succeed(&mut job(&format!("--dir {name}"))));
         assert_eq!((&again["results"], &again["seconds"]), (&result["results"], &result["seconds"]));
         assert_eq!(again["steps"], 0);
+    }
+}
+
+#[test]
+fn an_earlier_releases_build_is_held_to_the_state_at_the_upgrade() {
+    for is_changed in [false, true] {
+        let scratch = tempfile::tempdir().unwrap();
+        succeed(command("cp").args(["-R", &format!("{CRATE}/../../tests/folders/94b79f1-build")]).arg(scratch.path()));
+        let job = |options: &str| {
+            let mut job = launch(&format!("run --dir 94b79f1-build {options}"), scratch.path(), &EARLIER_VALUES);
+            job.arg("upgraded").envs(is_changed.then_some(("CHANGE", "1")));
+            job
+        };
+        assert_eq!(succeed(&mut job("-n 2 --accept-changes")), "3\n");
+        if is_changed {
+            let (status, log) = fail(&mut job("-n 3 --resize"));
+            assert!(status == 2 && log.contains("may have read \"stride\""), "{log}");
+        } else {
+            assert_eq!(succeed(&mut job("-n 3 --resize")), "3\n");
+        }
     }
 }

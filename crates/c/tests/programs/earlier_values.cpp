@@ -58,9 +58,20 @@ static u64 build_often(hf::World& world) {
     return sum;
 }
 
+// A stored folder of an earlier release has its first checkpoint. With CHANGE, a later step changes what the build has read.
+static u64 build_before_an_upgrade(hf::World& world) {
+    hf::Variable<u64> stride(world, "stride", 0);
+    world.once([&] { *stride = 3; });
+    const u64 read = world.build([&] { return *stride; });
+    stop_if_asked(world);
+    world.once([&] { *stride += std::getenv("CHANGE") ? 1 : 0; });
+    world.checkpoint();
+    return read;
+}
+
 static u64 free_a_partial_sum(hf::World& world) {
     std::optional<hf::Variable<u64>> part(std::in_place, world, "part", 0);
-    const auto solve = [&] {
+    const auto add_up = [&] {
         world.steps(3, [&](u64 step) { **part += step + world.rank(); });
         const auto reduce = [&] { return world.all_reduce(**part); };
         const u64 total = what == "unread-sum" ? world.once(reduce) : reduce();
@@ -69,14 +80,19 @@ static u64 free_a_partial_sum(hf::World& world) {
         stop_if_asked(world);
         return total;
     };
-    return what == "sum-within-a-step" ? world.once(solve) : solve();
+    return what == "sum-within-a-step" ? world.once(add_up) : add_up();
+}
+
+static u64 solve(hf::World& world) {
+    if (what == "many-builds") return build_often(world);
+    if (what == "upgraded") return build_before_an_upgrade(world);
+    return what.find("sum") == std::string::npos ? change_a_table(world) : free_a_partial_sum(world);
 }
 
 int main(int, char** arguments) {
     what = arguments[1];
     return hf::run("earlier values", [](hf::World& world) {
-        const bool is_sum = what.find("sum") != std::string::npos;
-        const u64 result = is_sum ? free_a_partial_sum(world) : what == "many-builds" ? build_often(world) : change_a_table(world);
+        const u64 result = solve(world);
         if (world.rank() == 0) world.publish(std::to_string(result));
     });
 }

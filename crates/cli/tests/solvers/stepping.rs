@@ -232,6 +232,32 @@ fn free_variables(world: &mut World, first: u64) -> Result<()> {
     publish(world, u64::from(world.rank() == 0) * sum)
 }
 
+/// The first variable of its name sees no step, and the second is too large to be copied until its last.
+fn free_namesakes(world: &mut World) -> Result<()> {
+    let mut sum = 0;
+    for lengths in [&[][..], &[20_000, 1], &[], &[2, 3]] {
+        let list = Variable::declare(world, "list", Vec::<u8>::new())?;
+        for &length in lengths {
+            world.once(|_| {
+                list.set(vec![0; length]);
+                Ok(())
+            })?;
+        }
+        sum = 10 * sum + list.get().len() as u64;
+    }
+    stop_if_asked(world)?;
+    publish(world, u64::from(world.rank() == 0) * sum)
+}
+
+/// No step changes the variable once it has been doubled.
+fn look_after_a_change(world: &mut World) -> Result<()> {
+    let scale = Variable::declare(world, "scale", 1)?;
+    scale.set(2 * scale.get());
+    let seen = scale.get();
+    world.checkpoint()?;
+    publish(world, seen)
+}
+
 /// Each rank counts its own items, which come out even.
 fn keep_equal_partial_sums(world: &mut World) -> Result<()> {
     let own_count = Variable::declare(world, "own count", 0)?;
@@ -332,6 +358,8 @@ fn main() -> std::process::ExitCode {
         "settings" => build_with_settings(world),
         "own-radix" => change_radix_in_own_place(world),
         "one-rank-saves" => keep_own_place_on_one_rank(world),
+        "namesakes" => free_namesakes(world),
+        "changing-and-looking" => look_after_a_change(world),
         "partial-sum" => keep_a_partial_sum(world),
         "many-layers" => many_layers(world),
         "forgetful" => forget_a_variable(world),

@@ -176,8 +176,9 @@ struct Entry {
     uses: Uses,
     /// What it held when the last section ended, unless it is no small variable.
     last_copy: Option<Vec<u8>>,
-    /// The least depth at which it could not be copied.
-    too_large_from: usize,
+    /// Until it is copied again, only the sections beside its declaration try that.
+    is_too_large: bool,
+    has_seen_section: bool,
     /// It is [lost](Reading::Lost), and a section that may have changed it has been skipped.
     is_wrong: bool,
 }
@@ -261,18 +262,17 @@ impl Parts {
 
     /// Copies the variables where a section has ended at `depth`, in case they are freed before the next.
     pub fn copy_variables(&mut self, depth: usize) {
-        for entry in self.entries.iter_mut().filter(|entry| depth < entry.too_large_from) {
+        for entry in self.entries.iter_mut().filter(|entry| !entry.is_too_large || entry.depth == depth) {
             let Some(part) = entry.part.upgrade() else { continue };
             entry.last_copy = part.try_read().ok().and_then(|part| part.copy(COPIED_VARIABLE_BYTES));
-            if entry.last_copy.is_none() {
-                entry.too_large_from = depth;
-            }
+            (entry.is_too_large, entry.has_seen_section) = (entry.last_copy.is_none(), true);
         }
     }
 
     /// Does for the variables that the commit no longer has what a section that is skipped did.
     pub fn rewind_freed(&mut self) -> Result<()> {
-        for Entry { name, part, last_copy, reading, uses, is_wrong, .. } in &mut self.entries {
+        for Entry { name, part, last_copy, reading, uses, is_wrong, has_seen_section, .. } in &mut self.entries {
+            *has_seen_section = true;
             // Until now it has had its first value, as it should.
             if matches!(reading, Reading::Lost) && !std::mem::replace(is_wrong, true) {
                 uses.take();
@@ -293,13 +293,15 @@ impl Parts {
     /// Keeps the last values of variables that have been freed, until the step that declared them ends.
     pub fn sweep(&mut self, depth: usize) -> Result<()> {
         for entry in self.entries.extract_if(.., |entry| entry.is_freed()) {
-            let Entry { name, place, depth, last_copy, is_wrong, uses, .. } = entry;
+            let Entry { name, place, depth, last_copy, is_wrong, has_seen_section, uses, .. } = entry;
             if is_wrong && uses.take() {
                 let reason = "it is read after its last step, and the old ranks are not known to have held it alike";
                 return Err(cannot_move(&format!("{name:?}"), reason));
             }
             let at = self.freed.partition_point(|last| last.depth <= depth);
-            self.freed.splice(at..at, last_copy.map(|copy| LastValue { name, place, depth, copy, is_lost: false }));
+            // One that no section has seen must not be taken for a later part of its name.
+            let copy = last_copy.or((!has_seen_section).then(Vec::new));
+            self.freed.splice(at..at, copy.map(|copy| LastValue { name, place, depth, copy, is_lost: false }));
         }
         while self.freed.pop_if(|last| last.depth > depth).is_some() {}
         Ok(())
@@ -348,10 +350,11 @@ impl World {
         );
         let (depth, is_expected) = (place.depth(), expected_parts.iter().any(|expected| expected == name));
         let place = place.to_string();
-        let last = expected_freed.iter().find(|last| last.name == name && last.place == place);
-        let (mut reading, last_copy) = (Reading::None, last.filter(|last| !last.is_lost).map(|last| last.copy.clone()));
-        if let Some(last) = last {
-            reading = if last.is_lost { Reading::Lost } else { Reading::Freed };
+        let last = expected_freed.extract_if(.., |last| last.name == name && last.place == place).next();
+        let (mut reading, mut last_copy) = (Reading::None, None);
+        if let Some(LastValue { copy, is_lost, .. }) = last {
+            reading = if is_lost { Reading::Lost } else { Reading::Freed };
+            last_copy = Some(copy).filter(|copy| !is_lost && !copy.is_empty());
         } else if is_expected && self.is_repeating_code_between_steps() {
             reading = self.all_or_fail("reading the commit", |world| {
                 world.check_no_round_between_steps()?;
@@ -368,7 +371,8 @@ impl World {
             reading,
             uses,
             last_copy,
-            too_large_from: usize::MAX,
+            is_too_large: false,
+            has_seen_section: false,
             is_wrong: false,
         });
         Ok(())

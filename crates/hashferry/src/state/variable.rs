@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 
 use super::moving::serialised;
 use super::uses::Uses;
-use super::{Declared, Likeness, Part};
+use super::{COPIED_VARIABLE_BYTES, Declared, Likeness, Part};
 use crate::error::require;
 use crate::memory::{Buffer, Plain, Tripwire};
 use crate::{Budget, Error, Result, Save, Saved, World};
@@ -59,7 +59,8 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Part for Serialise
     }
 
     fn copy(&self, most_bytes: usize) -> Option<Vec<u8>> {
-        postcard::to_stdvec(&self.0).ok().filter(|copy| copy.len() <= most_bytes)
+        // A large value is given up as soon as the room is full.
+        postcard::to_slice(&self.0, &mut [0; COPIED_VARIABLE_BYTES][..most_bytes]).ok().map(|copy| copy.to_vec())
     }
 
     fn rewind(&mut self, copy: &[u8]) -> bool {

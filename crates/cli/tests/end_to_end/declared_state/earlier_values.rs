@@ -30,6 +30,21 @@ fn a_variable_that_was_freed_shows_what_its_steps_left() {
 }
 
 #[test]
+fn variables_of_one_name_each_show_their_own_last_value() {
+    let (scratch, solver) = (Scratch::new(), format!("{} namesakes", example("stepping")));
+    scratch.run(&format!("test-resume -n 2 -- {solver}")).expect(0, &[]);
+    stop(&scratch, "-n 2 --dir state", &solver);
+    assert_eq!(scratch.run(&format!("run -n 3 --dir state --resize -- {solver}")).expect(0, &[]).stdout.trim(), "103");
+}
+
+#[test]
+#[should_panic = "the look differs"]
+fn known_issue_a_look_after_a_change_between_steps_sees_it_twice() {
+    let finished = Scratch::new().run(&format!("test-resume -n 2 -- {} changing-and-looking", example("stepping")));
+    assert!(finished.status == Some(0), "the look differs: {}", finished.stderr);
+}
+
+#[test]
 #[should_panic = "the sum is 18"]
 fn known_issue_equal_partial_sums_pass_for_a_shared_value() {
     let (scratch, solver) = (Scratch::new(), format!("{} equal-sums", example("stepping")));
