@@ -214,7 +214,7 @@ def annotated_steps(operation: AnnotatedOperation, qubits: list[int], place: str
         return
     try:
         matrix = Operator(operation)
-    except (QiskitError, TypeError):
+    except (QiskitError, TypeError, ValueError):
         raise InputError(f"{place} has the power {power}, which is not linear in its parameters") from None
     yield from matrix_steps(UnitaryGate(matrix), qubits, place)
 

@@ -130,6 +130,13 @@ def test_a_root_of_a_phase_counts_under_a_control() -> None:
     assert value(job(circuit, "Y")) == pytest.approx(np.sin(0.3), abs=1e-12)
 
 
+def test_a_root_of_an_evolution_with_a_parameter_is_refused_as_input() -> None:
+    circuit = QuantumCircuit(1)
+    circuit.append(AnnotatedOperation(PauliEvolutionGate(SparsePauliOp("X"), Parameter("t")), PowerModifier(0.5)), [0])
+    with pytest.raises(InputError, match="not linear in its parameters"):
+        job(circuit, "Z")
+
+
 @pytest.mark.parametrize("quote", "\"'")
 def test_a_gate_that_a_nested_include_defines_is_kept(tmp_path: Path, quote: str) -> None:
     (tmp_path / "inner.inc").write_text("gate rzz(t) a, b { cx a, b; rz(2 * t) b; cx a, b; }")
