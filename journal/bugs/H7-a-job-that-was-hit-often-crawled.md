@@ -29,3 +29,27 @@ Those are debug builds on 4 cores, at a load average near 45. With no cost for r
 
 **Wrong guesses.** At first the waits counted toward the waiver, so two commits of 3.5 s brought one that the bound did not need.
 The pace was taken for the whole cause. A profile then showed the checksums at more than twice the cost of the restore's new pages.
+
+## Where an attempt's time goes
+
+This part is open: the script that allows 20 kills still fails in about three runs of eight. These are shares of the ranks' CPU time in its attempts, by `perf`, on 4 cores at a load average of 55 to 85.
+
+| part | debug build | release build | needed |
+| --- | --: | --: | --- |
+| reading 620 MB from the agent | 20% | 12% | [yes](H7-an-attempt-shorter-than-its-restore.md) |
+| new pages for them | 15% | 21% | yes |
+| checksums of the pass's 170 MB of inputs, at each cut | 16% | 9% | only where they have changed |
+| the stages, their rounds and the cut's copy | the rest | the rest | yes |
+
+**Fix.** A restored pass seals its inputs, and notes the range that its stages could write: forward their own and later stages' slots, and backward only their own. A cut reads only that range. A stage is handed
+no slots past its end. It costs a binary search for each stage.
+
+| debug builds, in turn | kills for one evaluation | median |
+| --- | --- | --: |
+| before | 19, 22, 33, 19, 23, 15, 16, and 70 before it gave up | 20.5 |
+| after | 11, 17, 23, 11, 20, 22, 14, 37 | 18.5 |
+
+**Tests.** `only_the_touched_blocks_are_read`, in `crates/hashferry/src/commit/blocks.rs`. `a_pass_that_is_cut_every_few_stages_keeps_its_bits`, in `short_lives.rs`, gets a wrong gradient if the way back notes no range.
+
+**Weighed and dropped.** A third of the attempts gain nothing, mostly where new pages were slow to get. A model of the attempts, with a restore whose time varies so, gave the measured 23 and 18 kills for the two builds. In it, six other rules for the
+strides saved a tenth at best, and some lost where cuts are dear. With no failed attempt at all it would still take about 11.

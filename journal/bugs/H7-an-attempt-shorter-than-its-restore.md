@@ -20,6 +20,6 @@ while it is committed. The trial passed unchanged at a load average of 45 to 65,
 The values of the cut pass must still be read, so it only moves the limit. It would also put answers at risk: a cut of the solver's own that does not name the plan
 drops the bytes that are yet to be read, and a resumed job would be admitted without knowing what its passes take. It was not taken.
 
-**Why some limit must remain.** A step needs its state in memory. An attempt that ends before it has read that cannot take one.
+**Why some limit must remain.** A step needs its state in memory. An attempt that ends before it has read that cannot take one. So the release's promise, which asked only for a step and its commit, was never true.
 
 **Tests.** `tests/known_bugs/history/a_job_that_is_hit_often_gives_up.py` is expected to fail. The script beside it, which allows 20 kills, still does at times.

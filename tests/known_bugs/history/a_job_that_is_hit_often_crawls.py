@@ -1,6 +1,6 @@
 """A rank is killed after each 0.2 of an evaluation's CPU time, so one evaluation should take about five attempts.
 
-It gains about a round in each, and takes dozens. The control kills nothing. $SHARE sets the 0.2.
+Most of each goes to the restore, so it takes 11 to 37. The control kills nothing. $SHARE sets the 0.2.
 """
 
 import os

@@ -18,7 +18,20 @@ pub(super) type Piece<'a> = (Range<u64>, &'a [u8]);
 ///
 /// A block without an old checksum counts as changed.
 pub(super) fn compare<'a>(old_checksums: &[u64], old_len: usize, bytes: &'a [u8]) -> (Vec<u64>, Vec<Piece<'a>>) {
-    let checksums: Vec<u64> = bytes.chunks(BLOCK_BYTES).map(xxh3_64).collect();
+    compare_within(old_checksums, old_len, bytes, 0..bytes.len())
+}
+
+/// The same, where no byte outside `touched` has changed. Blocks that have none of those are not read.
+pub(super) fn compare_within<'a>(
+    old_checksums: &[u64],
+    old_len: usize,
+    bytes: &'a [u8],
+    touched: Range<usize>,
+) -> (Vec<u64>, Vec<Piece<'a>>) {
+    let touched = touched.start / BLOCK_BYTES..touched.end.div_ceil(BLOCK_BYTES);
+    let known = |block: usize| old_checksums.get(block).filter(|_| old_len == bytes.len() && !touched.contains(&block));
+    let checksum = |(block, bytes)| known(block).copied().unwrap_or_else(|| xxh3_64(bytes));
+    let checksums: Vec<u64> = bytes.chunks(BLOCK_BYTES).enumerate().map(checksum).collect();
     let mut unchanged: Vec<Range<usize>> = Vec::new();
     for (block, (&old, &new)) in old_checksums.iter().zip(&checksums).enumerate() {
         let start = block * BLOCK_BYTES;
@@ -98,6 +111,20 @@ mod tests {
             let written: usize = pieces.iter().map(|(_, bytes)| bytes.len()).sum();
             let blocks = flips.len() + usize::from(len < old_len);
             prop_assert!(written <= blocks * BLOCK_BYTES + len.saturating_sub(old_len));
+        }
+
+        #[test]
+        fn only_the_touched_blocks_are_read(len in lengths(), ends in any::<[prop::sample::Index; 2]>()) {
+            let (old, [one, other]) = (vec![1; len], ends.map(|end| end.index(len + 1)));
+            let (touched, old_checksums, mut new) = (one.min(other)..one.max(other), compare(&[], 0, &old).0, old);
+            new[touched.clone()].fill(2);
+            let whole = compare(&old_checksums, len, &new);
+            prop_assert!(compare_within(&old_checksums, len, &new, touched.clone()) == whole);
+
+            let mut unread = new.clone();
+            unread[..touched.start / BLOCK_BYTES * BLOCK_BYTES].fill(3);
+            unread[touched.end.next_multiple_of(BLOCK_BYTES).min(len)..].fill(3);
+            prop_assert_eq!(compare_within(&old_checksums, len, &unread, touched).0, whole.0);
         }
     }
 }

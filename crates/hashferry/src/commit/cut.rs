@@ -280,9 +280,9 @@ impl Commits {
                 Region::Kept => (before.cloned(), vec![(0..old_len, &[][..])]),
                 Region::Given(contents, bytes) => {
                     let old_checksums = before.map_or(&[][..], |stored| &stored.checksums);
-                    let seal = save.seal_of(stream);
+                    let (seal, touched) = save.seal_of(stream);
                     let (checksums, pieces) = match before.is_some_and(|stored| stored.holds(seal)) {
-                        true => (old_checksums.to_vec(), vec![(0..old_len, &[][..])]),
+                        true => blocks::compare_within(old_checksums, old_len as usize, bytes, touched),
                         false => blocks::compare(old_checksums, old_len as usize, bytes),
                     };
                     let is_settled = occasion == Occasion::Awaited;
@@ -330,7 +330,7 @@ fn a_sealed_array_is_not_read_again() {
     // Each cut has other bytes, so it writes them if it reads them.
     let mut cut = |value: u8, seal| {
         let bytes = [value; 100];
-        let save = Save::of(|save| _ = save.sealed("plan", &bytes, seal));
+        let save = Save::of(|save| _ = save.sealed("plan", &bytes, seal, 0..0));
         let (regions, changes) = commits.compare(&save, Occasion::Ordinary);
         commits.streams.set(changes[0].0, Some(100));
         commits.regions = regions;

@@ -41,7 +41,8 @@ impl World {
     pub(super) fn forecast(&mut self, save: &Save<'_>, occasion: Occasion, began: Instant) {
         let cut_bytes = |(stream, region): &(String, Region<'_>)| {
             let (Region::Given(_, bytes), stored) = (region, self.commits.regions.get(stream)) else { return 0 };
-            if stored.is_some_and(|stored| stored.holds(save.seal_of(stream))) {
+            let (seal, touched) = save.seal_of(stream);
+            if touched.is_empty() && stored.is_some_and(|stored| stored.holds(seal)) {
                 return 0;
             }
             let old_checksums = stored.map_or(&[][..], |stored| &stored.checksums);

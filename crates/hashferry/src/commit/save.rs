@@ -1,6 +1,7 @@
 //! What a solver hands over at a cut.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,8 +15,8 @@ use crate::memory::{Plain, Seal};
 #[derive(Default)]
 pub struct Save<'a> {
     pub(super) regions: Vec<(String, Region<'a>)>,
-    /// By stream.
-    pub(super) seals: Vec<(String, Seal)>,
+    /// By stream, each with the bytes that may have changed under it.
+    pub(super) seals: Vec<(String, Seal, Range<usize>)>,
     pub(super) omits_layers: bool,
     pub(super) error: Option<postcard::Error>,
 }
@@ -58,14 +59,23 @@ impl<'a> Save<'a> {
         self
     }
 
-    /// Like [`rewrite`](Self::rewrite). A cut does not read the array if the last one stored it under the same seal.
-    pub(crate) fn sealed<T: Plain>(&mut self, name: &str, values: &'a [T], seal: Option<Seal>) -> &mut Self {
-        self.seals.extend(seal.map(|seal| (super::region_stream(name), seal)));
+    /// Like [`rewrite`](Self::rewrite). If the last cut stored the array under the same seal, only `touched` is read again.
+    /// That must cover all elements that have changed since the seal was made.
+    pub(crate) fn sealed<T: Plain>(
+        &mut self,
+        name: &str,
+        values: &'a [T],
+        seal: Option<Seal>,
+        touched: Range<usize>,
+    ) -> &mut Self {
+        let touched = touched.start * size_of::<T>()..touched.end * size_of::<T>();
+        self.seals.extend(seal.map(|seal| (super::region_stream(name), seal, touched)));
         self.rewrite(name, values)
     }
 
-    pub(super) fn seal_of(&self, stream: &str) -> Option<Seal> {
-        self.seals.iter().find(|(sealed, _)| sealed == stream).map(|(_, seal)| *seal)
+    pub(super) fn seal_of(&self, stream: &str) -> (Option<Seal>, Range<usize>) {
+        let found = self.seals.iter().find(|(sealed, ..)| sealed == stream);
+        found.map_or((None, 0..0), |(_, seal, touched)| (Some(*seal), touched.clone()))
     }
 
     pub(crate) fn of(save: impl FnOnce(&mut Self)) -> Self {

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// Stands for the contents of one array that will not change again. No two are equal.
+/// Stands for the contents of one array that will not change again, but for a range that its owner names. No two are equal.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Seal(u64);
 

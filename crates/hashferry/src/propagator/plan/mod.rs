@@ -111,7 +111,7 @@ impl Plan {
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         self.stages.save(save);
-        save.sealed(BLOCKS, &self.bytes, self.seal)
+        save.sealed(BLOCKS, &self.bytes, self.seal, 0..0)
             .append("planned worths", &self.worths)
             .append("planned seeds", &self.seeds);
     }
@@ -124,6 +124,11 @@ impl Plan {
     /// The slots of a finished plan.
     pub fn inputs(&self) -> usize {
         self.stage(0).first_input as usize + self.seeds.len()
+    }
+
+    /// The end of the slots of a stage and of all later ones.
+    pub fn inputs_through(&self, stage: PlannedStage) -> usize {
+        self.stages.row_before(stage).map_or_else(|| self.inputs(), |earlier| earlier.first_input as usize)
     }
 
     /// Starts a stage's bytes.

@@ -97,6 +97,11 @@ impl Stages {
         self.rows.binary_search_by(|row| outlined.end_gate.cmp(&row.end_gate)).map_or(outlined, |row| self.rows[row])
     }
 
+    /// The nearest earlier stage that has a row.
+    pub fn row_before(&self, stage: PlannedStage) -> Option<&PlannedStage> {
+        self.rows.get(self.rows.partition_point(|row| row.end_gate >= stage.end_gate))
+    }
+
     /// A stage as it is if it has no row.
     fn outlined(&self, place: usize) -> PlannedStage {
         let entry = self.outline.get(place);

@@ -28,6 +28,7 @@ use super::plan::turns::Course;
 use super::plan::{LOCAL_EXIT, Plan, PlannedStage, outputs_past};
 use super::results::SECONDS;
 use super::{Circuit, Evaluations, Point};
+use crate::memory::Seal;
 use crate::{Buffer, Direction, Result, World};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -54,6 +55,10 @@ pub struct Replay {
     /// Whether the gradient is dealt out.
     is_long: bool,
     inputs: Buffer<f64>,
+    /// In a pass that was restored: the seal of its inputs, and those that a stage could write since. A job that is hit often
+    /// cuts after a few stages, and would spend much of each attempt on reading them all.
+    seal: Option<Seal>,
+    touched: Range<usize>,
     /// The value and then the [`slopes`], each with a number for each point.
     sums: Buffer<f64>,
     /// What each of those has rounded away.
@@ -127,6 +132,8 @@ impl Replay {
             results,
             is_long,
             inputs: Buffer::zeroed(budget, plan.inputs())?,
+            seal: None,
+            touched: 0..0,
             sums: Buffer::zeroed(budget, 1 + slopes)?,
             lost: Buffer::zeroed(budget, 1 + slopes)?,
             worth_unit: plan.worth_unit,
@@ -185,6 +192,7 @@ impl Replay {
     /// Nothing is summed yet.
     fn begin(&mut self, position: Position) -> Result<()> {
         (self.position, self.unswept, self.widest) = (Some(position), 0..0, self.widest.max(position.lanes));
+        (self.seal, self.touched) = (None, 0..0);
         for numbers in [&mut self.sums, &mut self.lost] {
             numbers.clear();
             numbers.resize((1 + self.slopes) * position.lanes, 0.0)?;
@@ -251,13 +259,20 @@ impl Replay {
         (number, is_forward): (usize, bool),
         band: &Range<usize>,
     ) -> Result<()> {
-        let Self { inputs, sums, lost, outputs, scratch, scaling, is_long, .. } = self;
+        let Self { inputs, touched, sums, lost, outputs, scratch, scaling, is_long, .. } = self;
         let planned = plan.stage(number);
         let contents = plan.open(planned);
         let segments = contents.as_ref().map_or(&[][..], |contents| &contents.segments);
         let valued = outputs_past(segments, course.last - 1);
         outputs.set_len(outputs_past(segments, 0) * L)?;
-        let (inputs, outputs) = (inputs.as_chunks_mut::<L>().0, outputs.as_chunks_mut::<L>().0);
+        // On the way back, a stage writes only its own slots.
+        let (first, end) =
+            (if is_forward { 0 } else { planned.first_input as usize * L }, plan.inputs_through(planned) * L);
+        if is_forward || contents.is_some() {
+            *touched =
+                if Range::is_empty(touched) { first..end } else { touched.start.min(first)..touched.end.max(end) };
+        }
+        let (inputs, outputs) = (inputs[..end].as_chunks_mut::<L>().0, outputs.as_chunks_mut::<L>().0);
         let per_unit = plan.worth_unit.recip();
         let worths = plan.worths[planned.first_worth as usize..][..valued].iter().map(|worth| worth * per_unit);
         let [(value, sums), (value_lost, lost)] =

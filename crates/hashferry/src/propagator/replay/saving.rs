@@ -1,7 +1,10 @@
 //! What a commit holds of an evaluation that it cuts.
 
 use super::{Position, Replay, Scaling};
+use crate::memory::Seal;
 use crate::{Buffer, Result, Save, World};
+
+const INPUTS: &str = "replay inputs";
 
 /// The points of the evaluation that the last commit cut, and whether this release can go on with it.
 pub fn saved_lanes(world: &mut World) -> Result<Option<(usize, bool)>> {
@@ -22,7 +25,7 @@ impl Replay {
         let Some(position) = &self.position else { return };
         save.value("stage replay", position)
             .rewrite("replay digests", &self.digests)
-            .rewrite("replay inputs", &self.inputs)
+            .sealed(INPUTS, &self.inputs, self.seal, self.touched.clone())
             .rewrite("stage sums", &self.sums)
             .rewrite("rounding of stage sums", &self.lost);
         if let (Scaling::Keyed(keyed), true) = (&self.scaling, self.is_long) {
@@ -38,7 +41,8 @@ impl Replay {
         let used_bytes = world.budget().used_bytes();
         self.begin(position)?;
         self.digests = world.restore("replay digests")?.to_vec();
-        refill(world, "replay inputs", &mut self.inputs)?;
+        refill(world, INPUTS, &mut self.inputs)?;
+        world.seal_restored(INPUTS, *self.seal.insert(Seal::new()));
         refill(world, "stage sums", &mut self.sums)?;
         refill(world, "rounding of stage sums", &mut self.lost)?;
         if let (Scaling::Keyed(keyed), true) = (&mut self.scaling, self.is_long) {
