@@ -13,3 +13,4 @@
 **Cost.** A turn takes milliseconds. No host waits over 2 s for one.
 
 **Test.** `hosts_that_see_one_folder_do_not_rename_it_from_under_each_other`, in `crates/cli/tests/end_to_end/platform/leftovers.rs`. It is a race, so it can pass without the fix. The finder's 60 launches passed too.
+The two tests of `turns`, in `crates/agent/src/renumber.rs`, hold that no turn is spent on a lock, and that a host gets a second to take the folder that bears its name before another does.

@@ -274,3 +274,58 @@ fn a_name_without_a_commit_makes_no_folder_a_stranger() {
     let is_stranger = |own| Neighbourhood { own, newer: Vec::new() }.is_of_another_run(&ledger(epoch(3, 7), 3));
     assert_eq!([1, 2].map(|committed| is_stranger(ledger(epoch(2, 5), committed))), [false, true]);
 }
+
+#[cfg(test)]
+mod turns {
+    use super::*;
+    use crate::Launch;
+    use crate::bounds::LOCK_PATIENCE;
+
+    /// The second of two hosts, on a disk with only the first one's folder, which bears this name.
+    fn second_host(dir: &Path, name: Option<&str>) -> Site {
+        let (hosts, launch) = (vec!["first".into(), "second".into()], Launch::new(Vec::new(), 2, [1; 32]));
+        let site = Site { machine: 1, hosts, dir: Some(dir.into()), ..Site::alone(launch) };
+        let folder = folder_of(&site, dir, 0);
+        RealDisk::make_folder(&folder.path).unwrap();
+        Ledger::default().write(&folder).unwrap();
+        name.inspect(|name| fs::write(folder.path.join(HOST), name).unwrap());
+        site
+    }
+
+    fn takes_the_folder(site: &Site) -> bool {
+        let turn = take_turn(site);
+        reclaim_folder(site, turn.is_some()).unwrap().is_some()
+    }
+
+    #[test]
+    fn a_folder_with_a_listed_hosts_name_is_taken_only_once_that_host_has_had_time() {
+        for does_owner_come in [true, false] {
+            let dir = tempfile::tempdir().unwrap();
+            let (site, began) = (second_host(dir.path(), Some("first")), Instant::now());
+            let owner = || {
+                std::thread::sleep(OWNERS_GRACE / 10);
+                does_owner_come.then(|| lock::parts(dir.path(), 0, 2))
+            };
+            let is_taken = std::thread::scope(|scope| {
+                let owner = scope.spawn(owner);
+                (takes_the_folder(&site), owner.join()).0
+            });
+            assert!(!is_taken || began.elapsed() >= OWNERS_GRACE, "{does_owner_come}");
+            assert!(is_taken || does_owner_come || !lock::is_local_disk(dir.path()));
+        }
+    }
+
+    /// Each host would spend that time of its turn, and the last would get none.
+    #[test]
+    fn no_host_waits_for_the_lock_of_a_folder_that_another_has_just_taken() {
+        let dir = tempfile::tempdir().unwrap();
+        let (site, _held) = (second_host(dir.path(), None), lock::parts(dir.path(), 0, 2).unwrap());
+        let time = |_| {
+            let began = Instant::now();
+            assert!(!takes_the_folder(&site));
+            began.elapsed()
+        };
+        // A busy machine can delay any one of them.
+        assert!((0..5).map(time).min() < Some(LOCK_PATIENCE));
+    }
+}
