@@ -134,7 +134,7 @@ def test_a_root_of_an_evolution_with_a_parameter_is_refused_as_input() -> None:
     circuit = QuantumCircuit(1)
     circuit.append(AnnotatedOperation(PauliEvolutionGate(SparsePauliOp("X"), Parameter("t")), PowerModifier(0.5)), [0])
     with pytest.raises(InputError, match="not linear in its parameters"):
-        job(circuit, "Z")
+        hashferry.qiskit.gates(circuit)
 
 
 @pytest.mark.parametrize("quote", "\"'")
