@@ -61,6 +61,15 @@ fn predictions_beyond_64_processes() {
     }
 }
 
+/// The records of hot keys are most of the fullest rank's layers.
+#[test]
+fn predictions_for_hot_keys_in_sparse_layers() {
+    for (terms, layers, one_in, processes) in [(100_000, 100_000, 1000, 32), (560_000, 40_000, 2000, 50)] {
+        let job = json!({"kind": "synthetic", "pattern": "zipf", "terms": terms, "layers": layers, "one_in": one_in});
+        assert_planned_well(&job, &format!("-n {processes}"));
+    }
+}
+
 /// A rank's share of each job is that of `xor-90m` among 4,096, where its layers are a third of its peak.
 #[test]
 fn predictions_for_waves_of_shifts() {
