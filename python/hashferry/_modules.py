@@ -1,8 +1,8 @@
 """Lists the modules that a rank loads, so that its agent can refuse to resume with changed ones.
 
 The list is a file with no path, which the agent finds among the rank's descriptors. Each entry is a name that does not
-depend on the host, a path, and a stamp, each ended by a zero byte. The stamp has the file's size, times and digest as
-it is loaded, and a digest of the search path. A digest that is not known is a dash.
+depend on the host, a path, and a stamp, each ended by a zero byte. The stamp has the file's size, times and perhaps
+digest as it is loaded.
 """
 
 import contextlib
@@ -46,12 +46,12 @@ def _entry(file: str, standard_library: str, paths: dict[str, str], is_loaded: b
     # The name stays when a module becomes a package or an extension.
     name = re.sub(r"(/__init__)?\.[^/]*$", "", path[start:])
     name = name if paths.setdefault(name, path) == path else path
-    return _stamped(name, path, digest([os.fsencode(folder) for folder in folders]), is_loaded)
+    return _stamped(name, path, is_loaded)
 
 
-def _stamped(name: str, path: str, search: int | None = None, is_loaded: bool = False) -> bytes:
+def _stamped(name: str, path: str, is_loaded: bool = False) -> bytes:
     stamp, is_as_loaded = (is_loaded and _EARLY and _EARLY.as_imported(path)) or (os.stat(path), True)
-    content = None
+    numbers = [stamp.st_size, stamp.st_mtime_ns, stamp.st_ctime_ns]
     if (
         is_as_loaded
         and stamp.st_size <= _MOST_HASHED_BYTES
@@ -59,10 +59,8 @@ def _stamped(name: str, path: str, search: int | None = None, is_loaded: bool = 
         and os.path.isfile(path)
     ):
         with open(path, "rb") as file:
-            content = digest([file.read()])
-    numbers = [stamp.st_size, stamp.st_mtime_ns, stamp.st_ctime_ns, content, search]
-    text = " ".join("-" if number is None else str(number) for number in numbers)
-    return os.fsencode(f"{name}\0{path}\0{text}\0")
+            numbers.append(digest([file.read()]))
+    return os.fsencode(f"{name}\0{path}\0{' '.join(map(str, numbers))}\0")
 
 
 @functools.cache

@@ -7,11 +7,11 @@ from __future__ import annotations
 
 import os
 import sys
+from importlib.machinery import PathFinder
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Sequence
-    from importlib.machinery import ModuleSpec
     from types import ModuleType
 
 _MOST_HASHED_BYTES = 1 << 20
@@ -27,27 +27,27 @@ def _look(path: str) -> tuple[os.stat_result, int | None]:
         return stamp, hash(file.read())
 
 
-class _Finder:
-    """Finds whatever the finders behind it do."""
+class _Watcher:
+    """A finder that finds nothing, so every import goes as it would without it."""
 
-    def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> ModuleSpec | None:
-        for finder in sys.meta_path[sys.meta_path.index(self) + 1 :] if self in sys.meta_path else []:
-            if not hasattr(finder, "find_spec"):
-                break
-            if spec := finder.find_spec(name, path, target):
+    def find_spec(self, name: str, path: Sequence[str] | None = None, target: ModuleType | None = None) -> None:
+        # Other finders may do anything when they are asked, but not those that `pip install -e` writes.
+        editables = [
+            finder for finder in sys.meta_path if str(getattr(finder, "__module__", "")).startswith("__editable__")
+        ]
+        try:
+            specs = (finder.find_spec(name, path) for finder in editables)
+            spec = PathFinder.find_spec(name, path) or next(filter(None, specs), None)
+            if spec and spec.has_location:
                 # A module in a zip file is known by that.
-                file = getattr(spec.loader, "archive", spec.origin)
-                try:
-                    if spec.has_location and isinstance(file, str):
-                        _seen[os.path.abspath(file)] = _look(os.path.abspath(file))
-                except (OSError, ValueError):
-                    pass
-                return spec
-        return None
+                file = os.path.abspath(getattr(spec.loader, "archive", None) or str(spec.origin))
+                _seen[file] = _look(file)
+        except Exception:
+            pass
 
 
 def stop() -> None:
-    sys.meta_path[:] = [finder for finder in sys.meta_path if not isinstance(finder, _Finder)]
+    sys.meta_path[:] = [finder for finder in sys.meta_path if not isinstance(finder, _Watcher)]
 
 
 def as_imported(path: str) -> tuple[os.stat_result, bool] | None:
@@ -58,4 +58,5 @@ def as_imported(path: str) -> tuple[os.stat_result, bool] | None:
     return stamp, content is not None and content == _look(path)[1]
 
 
-sys.meta_path.insert(0, _Finder())
+if PathFinder in sys.meta_path:
+    sys.meta_path.insert(sys.meta_path.index(PathFinder), _Watcher())

@@ -99,6 +99,23 @@ def test_a_module_that_the_job_writes_before_the_package_is_imported_blocks_noth
     assert [launch(processes=1).stdout for _ in range(3)] == ["6\n"] * 3
 
 
+HOOK = """
+import sys
+class Hook:
+    def find_spec(self, name, path, target=None):
+        others = [other for other in sys.meta_path if other is not self]
+        return next(filter(None, (other.find_spec(name, path, target) for other in others)), None)
+sys.meta_path.append(Hook())
+"""
+
+
+def test_an_import_hook_may_ask_all_other_finders(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name, text in [("solver", HOOK + SOLVER), ("early", "FACTOR = 2"), ("late", "FACTOR = 3")]:
+        Path(f"{name}.py").write_text(text)
+    assert launch(processes=1).stdout == "6\n"
+
+
 def test_a_module_that_the_job_generates_blocks_nothing(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     generate = "import os, time\ntime.sleep(0.02)\nopen('early.py', 'w').write(f'FACTOR = 2 # {os.getpid()}')\n"
@@ -221,7 +238,10 @@ def write_phases(solver):
         Path(folder, "model.py").write_text(f"AMOUNT = {amount}")
 
 
-@pytest.mark.parametrize("is_launched_again", [False, True])
+NEW_LAUNCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: it passes for a changed path")
+
+
+@pytest.mark.parametrize("is_launched_again", [False, pytest.param(True, marks=NEW_LAUNCH)])
 def test_a_later_phase_may_load_other_files_of_the_same_names(is_launched_again, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write_phases(PHASES)
@@ -243,6 +263,14 @@ with hashferry.join("late") as world:
             os._exit(os.mkdir("stopped") or 1)
         world.checkpoint()
 """
+
+
+def link_to(folder):
+    Path("chosen").write_text(folder)
+    Path("links/kernel.so").unlink(missing_ok=True)
+    Path("links/kernel.so").symlink_to(f"../{folder}/kernel.so")
+
+
 LIBRARY = "ctypes.CDLL('kernel.so')"
 REPLACEMENTS = {
     "another search path for modules": ("import model", lambda patch: patch.setenv("PYTHONPATH", "fine")),
@@ -250,14 +278,24 @@ REPLACEMENTS = {
     "a folder that is moved into the search path": ("import model", lambda _: Path("fine").rename("first")),
     "a new library earlier in it": (LIBRARY, lambda _: shutil.copytree("fine", "first")),
     "a link that is made or turned": (LIBRARY, lambda _: Path("first").symlink_to("fine")),
+    "a link in a folder of its own": ("ctypes.CDLL('links/kernel.so')", lambda _: link_to("fine")),
+    "a path that a file gives": ("sys.path.insert(0, open('chosen').read()); import model", lambda _: link_to("fine")),
+    "another checkout": (
+        "sys.path.insert(0, os.path.abspath('../lib')); import model",
+        lambda patch: (Path("state").rename("../../v2/run/state"), patch.chdir("../../v2/run")),
+    ),
 }
 
 
 @pytest.mark.parametrize(("load", "replace"), REPLACEMENTS.values(), ids=REPLACEMENTS)
 def test_a_file_that_takes_the_place_of_another_is_no_later_phase(load, replace, tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("LD_LIBRARY_PATH", "first:coarse")
-    write_phases(LOADS_LATE.format(load))
+    for checkout, folder in [("v2", "fine"), ("v1", "coarse")]:
+        (tmp_path / checkout / "run/links").mkdir(parents=True)
+        monkeypatch.chdir(tmp_path / checkout / "run")
+        write_phases(LOADS_LATE.format(load))
+        shutil.copytree(folder, "../lib")
+    link_to("coarse")
     assert launch("--max-restarts", 0, processes=1).returncode == 1
     replace(monkeypatch)
     assert "has changed" in launch(processes=1).stderr

@@ -14,7 +14,7 @@ import time
 from common import IS_CONTROL, Process, cannot_set_up, end_all, example, path, start_hosts, verdict, write_job
 
 JOB = write_job({**example("ising-200k"), "evaluate_at": [[0.7 + step / 1000, 1.4] for step in range(3000)]})
-plan = Process(["plan", JOB, "-n", 8, "--json", "--machines", 8, "--shared-storage"])
+plan = Process(["plan", JOB, "-n", 8, "--json", "--machines", 8, "--shared-storage", "--dir", "unused"])
 plan.end(200)
 os.mkdir(path("state"))
 size = json.loads(plan.output[-1])["disk_bytes"]

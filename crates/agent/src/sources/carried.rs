@@ -1,6 +1,7 @@
 //! What a rank's cuts say of the files that it has used, so that this outlasts its host and follows it to another.
 
 use std::ffi::OsString;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,8 @@ pub struct Carried {
     pub inputs: Vec<CarriedInput>,
     /// Only with the first rank of a machine, whose code is watched.
     pub code: CodeFiles,
+    /// When the launch that wrote it first started ranks. A file that is older has not been edited since.
+    pub since: Option<SystemTime>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

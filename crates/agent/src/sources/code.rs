@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 
 use super::content::{Content, Stamp};
 use super::libraries::{LibraryNames, from_here, is_users};
-use super::search::Search;
 use crate::system;
 
 /// Part of the name of that file.
@@ -29,8 +28,6 @@ pub struct CodeFile {
     pub path: OsString,
     pub content: Content,
     pub maker: Maker,
-    /// As of the first time that it was loaded from that path.
-    pub search: Search,
 }
 
 /// Who writes a file of code, as far as its times have shown.
@@ -50,7 +47,7 @@ pub type CodeFiles = BTreeMap<OsString, CodeFile>;
 #[derive(Clone, Debug, PartialEq)]
 pub struct LoadedPath {
     path: PathBuf,
-    /// For a module, its size, its times, its fingerprint and that of the search path when it was imported.
+    /// For a module, its size, its times and perhaps its fingerprint when it was imported.
     stamp: Vec<u8>,
 }
 
@@ -63,19 +60,13 @@ impl LoadedPath {
     fn bygone_content(&self, since: SystemTime) -> Option<Content> {
         let now = Stamp::of(&self.path)?;
         let then = now.as_listed(&self.stamp).filter(|then| !then.is_same_data(now) && !then.is_after(since))?;
-        let has_same_bytes = |now: &Content| Some(now.fingerprint()) == self.listed(3);
-        let rewritten = self.listed(3).and_then(|_| Content::read(&self.path, &mut { then.bytes }));
+        let has_same_bytes = |now: &Content| Some(now.fingerprint()) == self.listed_digest();
+        let rewritten = self.listed_digest().and_then(|_| Content::read(&self.path, &mut { then.bytes }));
         Some(rewritten.filter(has_same_bytes).map_or(Content::bygone(then), |content| content.as_of(then)))
     }
 
-    /// One of the stamp's digests.
-    fn listed(&self, place: usize) -> Option<u64> {
-        std::str::from_utf8(&self.stamp).ok()?.split(' ').nth(place)?.parse().ok()
-    }
-
-    fn search(&self, mut of_rank: Search) -> Search {
-        of_rank.folders = self.listed(4);
-        of_rank
+    fn listed_digest(&self) -> Option<u64> {
+        std::str::from_utf8(&self.stamp).ok()?.split(' ').nth(3)?.parse().ok()
     }
 }
 
@@ -177,8 +168,6 @@ pub struct Code {
     pub others: CodeFiles,
     /// The names that earlier attempts of this launch have loaded.
     earlier: HashSet<OsString>,
-    /// That of this attempt's first rank.
-    pub search: Search,
 }
 
 impl Code {
@@ -197,22 +186,18 @@ impl Code {
     }
 
     /// Phases of a solver may load different files of one name, and a resumed one skips the first phase. So a file keeps
-    /// the name that it is recorded under. One that comes `late` does not take the name of a file that is still
-    /// there, if this launch has loaded that, or if only the program can have chosen otherwise.
+    /// the name that it is recorded under. One that comes `late` does not take a name that this launch has given to
+    /// another file, if that is still there.
     pub fn tell_namesakes_apart(&self, files: &mut [(OsString, LoadedPath)], is_late: bool) {
         for (name, loaded) in files {
             let path = from_here(loaded);
             if self.recorded.get(name).is_none_or(|file| file.path == path) {
                 continue;
             }
-            let is_earlier_phases = |other: &CodeFile| {
-                let (other_path, search) = (Path::new(&other.path), loaded.search(self.search));
-                other_path.parent() != path.parent()
-                    && (self.earlier.contains(name) || search.is_programs_choice(path, &other.search, other_path))
-            };
+            let is_elsewhere = |other: &CodeFile| Path::new(&other.path).parent() != path.parent();
             if let Some((own, _)) = self.recorded.iter().find(|(_, file)| file.path == path) {
                 name.clone_from(own);
-            } else if is_late && self.others.get(name).is_some_and(is_earlier_phases) {
+            } else if is_late && self.earlier.contains(name) && self.others.get(name).is_some_and(is_elsewhere) {
                 *name = path.into();
             }
         }
@@ -224,16 +209,14 @@ impl Code {
             let (bygone, path) = (loaded.bygone_content(since), from_here(&loaded).to_owned());
             let known = self.others.remove(&name).or_else(|| self.loaded.remove(&name));
             let maker = known.as_ref().map_or(Maker::User, |known| known.maker);
-            let known = known.filter(|known| known.path == path);
-            let search = known.as_ref().map_or(loaded.search(self.search), |known| known.search);
-            let content = match known.filter(|known| known.content.is_hashed()) {
+            let content = match known.filter(|known| known.path == path && known.content.is_hashed()) {
                 _ if bygone.is_some() && maker == Maker::User => bygone,
                 Some(known) => known.content.refreshed(&path),
                 None => Content::read(&path, allowance_bytes),
             };
             let Some(content) = content else { continue };
             let maker = maker.max(if content.stamp.is_after(since) { Maker::Job } else { Maker::User });
-            self.loaded.insert(name, CodeFile { path: path.into(), content, maker, search });
+            self.loaded.insert(name, CodeFile { path: path.into(), content, maker });
         }
     }
 
@@ -245,8 +228,9 @@ impl Code {
         files
     }
 
-    /// Records the files that only another machine's rank has loaded so far.
-    pub fn inherit(&mut self, files: CodeFiles) {
+    /// Records the files that only another machine's rank has loaded so far. If hosts may differ, a file that has been
+    /// here since `own_before` is this one's own build.
+    pub fn inherit(&mut self, files: CodeFiles, own_before: Option<SystemTime>) {
         for (name, file) in files {
             let btree_map::Entry::Vacant(entry) = self.recorded.entry(name.clone()) else { continue };
             if !self.loaded.contains_key(&name) {
@@ -254,7 +238,13 @@ impl Code {
                 self.others.extend(content.map(|content| (name.clone(), CodeFile { content, ..file.clone() })));
             }
             let own = self.loaded.get(&name).or(self.others.get(&name));
-            entry.insert(own.filter(|own| !own.content.differs_across_hosts(&file.content)).cloned().unwrap_or(file));
+            let is_own_build =
+                |own: &CodeFile| own_before.is_some_and(|time| own.content.stamp.is_untouched_since(time));
+            entry.insert(
+                own.filter(|own| is_own_build(own) || !own.content.differs_across_hosts(&file.content))
+                    .cloned()
+                    .unwrap_or(file),
+            );
         }
     }
 

@@ -16,7 +16,6 @@ use super::details::Details;
 use super::moved::MovedInputs;
 use super::named::Named;
 use super::record::{self, Input, Record};
-use super::search::Search;
 use super::usage::Usage;
 use super::watch::Touches;
 use super::{Source, Sources, Watch, accepting_flag, names};
@@ -38,6 +37,8 @@ pub struct Guard {
     pub watch: Arc<Watch>,
     /// For the user, who has yet to be told.
     pub notices: Vec<String>,
+    /// The job must not be done, and the attempt must make way for one whose ranks are watched from their start.
+    pub wants_restart: bool,
     folder: Folder,
     host: String,
     accepts_changes: bool,
@@ -159,6 +160,7 @@ impl Guard {
             details: Details::default(),
             has_new_code: false,
             is_record_behind: false,
+            wants_restart: false,
             is_resuming: false,
             is_admitted: false,
             has_written: false,
@@ -217,6 +219,9 @@ impl Guard {
             Job::Seal { .. } => {
                 let is_own_change = self.changes().is_some();
                 self.inherit(annexes)?;
+                if self.wants_restart {
+                    return Ok(None);
+                }
                 if let Some(refusal) = self.refusal() {
                     return Ok(Some(refusal));
                 }
@@ -237,7 +242,6 @@ impl Guard {
         let (spawned, pids, roster) = self.watch.ranks();
         let started = pids.first().filter(|_| self.is_adopted).and_then(|pid| names::start_of(*pid));
         (self.started, self.loader) = (started.unwrap_or(spawned), pids.first().map(|pid| Loader::of(*pid)));
-        let search = pids.first().map(|pid| Search::of(*pid, self.started)).unwrap_or_default();
         let first_started = *self.first_started.get_or_insert(self.started);
         let known: Vec<_> = self.files.iter().filter_map(|file| Stamp::of(file.tracker.source.path.as_ref())).collect();
         let is_new = |path: &Path| Stamp::of(path).is_some_and(|new| known.iter().all(|old| old.inode != new.inode));
@@ -255,7 +259,6 @@ impl Guard {
             file.ranks = ranks_by_path.remove(&file.tracker.source.path).unwrap_or_default();
         }
         self.roster = roster;
-        self.code.search = search;
         self.code.look_again();
         if let Some(loader) = &mut self.loader {
             let mut files = loader.new_code(true, &self.code.recorded);
@@ -270,7 +273,7 @@ impl Guard {
     /// Takes in what the ranks that come from another machine have used there.
     fn inherit(&mut self, annexes: &[Annex]) -> io::Result<()> {
         for annex in annexes.iter().filter(|annex| self.roster.includes(annex) && !self.admitted.has_seen(annex)) {
-            let Carried { inputs, code } = Carried::decode(&annex.read()?).unwrap_or_default();
+            let Carried { inputs, code, since } = Carried::decode(&annex.read()?).unwrap_or_default();
             // After a resize, an heir has arguments of its own.
             for input in inputs.iter().filter(|input| !input.is_of_ranks || annex.rank < self.roster.processes) {
                 let name = Some(input.name.clone());
@@ -282,10 +285,10 @@ impl Guard {
                     self.files.extend(named.map(|file| Named { is_of_ranks: true, ranks: vec![annex.rank], ..file }));
                 }
                 if let Some(file) = self.files.iter_mut().find(|file| file.tracker.source.name == name) {
-                    file.inherit(input, &self.watch);
+                    self.wants_restart |= file.inherit(input, since.filter(|_| !self.is_adopted), &self.watch);
                 }
             }
-            self.code.inherit(code);
+            self.code.inherit(code, since.filter(|_| self.may_differ));
         }
         Ok(())
     }
@@ -307,7 +310,7 @@ impl Guard {
         (version.replace(self.version) != Some(self.version)).then(|| {
             let inputs = self.files.iter().filter_map(|file| file.carried_by(rank)).collect();
             let code = if is_first { self.code.users() } else { CodeFiles::new() };
-            Carried { inputs, code }.encode()
+            Carried { inputs, code, since: self.first_started }.encode()
         })
     }
 

@@ -17,7 +17,6 @@ mod moved;
 mod named;
 mod names;
 mod record;
-mod search;
 mod usage;
 mod watch;
 

@@ -89,12 +89,7 @@ mod tests {
         let inputs = [None, Some("input".into())].map(|name| Input { name, content, usage: Usage::Read }).to_vec();
         let code = [(
             "a.py".into(),
-            super::super::code::CodeFile {
-                path: "/a.py".into(),
-                content,
-                maker: super::super::code::Maker::Job,
-                search: Default::default(),
-            },
+            super::super::code::CodeFile { path: "/a.py".into(), content, maker: super::super::code::Maker::Job },
         )]
         .into();
         let mut first_version = Vec::new();

@@ -1,6 +1,7 @@
 //! What a rank has read is checked wherever it goes, though its old host's folder is lost or out of sight.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use rustix::process::Signal;
 
@@ -125,4 +126,36 @@ fn hosts_with_shards_may_go_back_to_earlier_ones() {
             .for_each(|host| cluster.scratch.write(&format!("host-{host}/rate"), format!("{version}{host}")));
         cluster.expect(EVERYONE, "--accept-changes", 0, "finished");
     }
+}
+
+#[test]
+fn an_heirs_own_old_copy_is_refused_only_if_the_rank_reads_it() {
+    for (first_line, status, text) in [("", 0, RESUMED), ("read part < part-$HASHFERRY_RANK", 2, "part-2 has changed")]
+    {
+        let cluster = Cluster::new(&format!("{first_line}\n{PARTS}"), "collatz");
+        for host in EVERYONE {
+            let name = format!("host-{host}/part-2");
+            cluster.scratch.write(&name, format!("{host}\n"));
+            // As if a user had looked at it.
+            let later = fs::FileTimes::new().set_accessed(SystemTime::now() + Duration::from_secs(1));
+            fs::File::open(cluster.scratch.path(&name)).unwrap().set_times(later).unwrap();
+        }
+        cluster.expect(EVERYONE, "", 0, "started");
+        cluster.expect(&[0, 1], "--take-over", status, text);
+    }
+}
+
+#[test]
+fn an_heir_may_have_its_own_build_of_a_library_if_hosts_may_differ() {
+    let cluster = Cluster::new("[ $HASHFERRY_RANK = 0 ] && export LD_PRELOAD=$PWD/own.so; exec SOLVER", "collatz");
+    let maps = fs::read_to_string("/proc/self/maps").unwrap();
+    let Some(library) = maps.split_whitespace().find(|word| word.contains("/libgcc_s.so")) else {
+        return hashferry_testing::skip("a host's own library, which needs dynamic linking");
+    };
+    let build = |host: &u8, mark: u8| {
+        cluster.scratch.write(&format!("host-{host}/own.so"), [fs::read(library).unwrap(), vec![mark]].concat());
+    };
+    EVERYONE.iter().for_each(|host| build(host, *host));
+    cluster.expect(EVERYONE, "--accept-changes", 0, "started");
+    cluster.expect(&[1, 2], "--take-over", 0, RESUMED);
 }
