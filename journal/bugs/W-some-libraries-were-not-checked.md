@@ -18,12 +18,12 @@ if the size of the rank's code has changed. Python lists a library that `ctypes`
 A model that attacked the fix found that a solver with `coarse/kernel.so` and then `fine/kernel.so` was refused at a restart between them, as it had been since libraries were first checked.
 Now a file that is loaded after the join takes no name that this launch has given to another.
 
-A new launch at just that point was still refused, though `94b79f1` resumed it. To take every such file for a later phase's would miss a changed `PYTHONPATH`. So the record now says how each file was found, and the second file passes only if nothing
-but the program can have chosen it: the search variables are the same, it is older than the first one's rank, no link nearby leads to it, and for a module `sys.path` has changed. In any other case it is refused as before.
-A choice that follows some other variable now passes unseen, as variables always do.
+After a new launch at just that point it is still refused, though `94b79f1` resumed it. That stays **open**, and a fix was built and taken out again (`bf8da55`). It recorded how each file was found, and let the second pass if the
+search variables were the same, it was older than the first one's rank, no link nearby led to it, and for a module `sys.path` had changed. A model that tested it got mixed answers within the hour: from another checkout, from a turned link
+in a folder of its own, and from an editable install that was pointed elsewhere. There are more ways to choose a file than can be listed, and a refusal with a remedy is the smaller harm.
 
 **Cost.** A launch hashes its packages' libraries, within the 1 GiB that it allows for all code. A checkpoint took 3.3 to 3.6 ms for 2.6 to 4.6, in three runs each on a loaded machine.
 
 **Left.** C code that opens and closes a library between two looks is not seen, and the manual says so. Only the loader's audit interface would show it, which must be set before the program starts.
 
-**Test.** The five cases of `test_a_changed_library_is_refused` fail without the fix. `test_a_later_phase_may_load_other_files_of_the_same_names` covers the two phases, and `test_a_file_that_takes_the_place_of_another_is_no_later_phase` what must still be refused.
+**Test.** The five cases of `test_a_changed_library_is_refused` fail without the fix. `test_a_later_phase_may_load_other_files_of_the_same_names` covers the two phases, with an expected failure for the new launch, and `test_a_file_that_takes_the_place_of_another_is_no_later_phase` what must still be refused.
