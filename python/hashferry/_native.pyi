@@ -285,9 +285,8 @@ class Column:
 class Variable(Generic[_T]):
     """Any object that can be pickled, as declared state. Declaring is collective.
 
-    It takes a copy of a first value that the program keeps, and a resume replaces its object. So reach that through
-    `value` in each step. The job can change its P only while it is the same on all ranks, and every new rank then
-    gets it.
+    A resume replaces its object, so reach that through `value` in each step. The job can change its P only while it
+    is the same on all ranks, and every new rank then gets it.
     """
 
     value: _T

@@ -1,25 +1,33 @@
-"""The objects of variables, and the rule that a program reaches them through `.value`.
+"""The objects of variables, and the names that a resume leaves stale.
 
-A resume gives a variable a new object, and never writes into one that the program has. A name for the old object then
-leads to something that is not saved. So a variable copies a first value that the program keeps, in every run alike.
-What the program holds of an object that a variable has left is watched, and a change to it fails the job.
+A resume gives a variable a new object, and never writes into one that the program has. A change through a name for the
+old object would then be lost, so such objects are watched. They are what a resumed run has read back and replaced,
+and the pieces of the first value that the commit says were still the variable's.
 """
 
+import dataclasses
+import io
+import logging
 import pickle
+import sys
 import weakref
-from collections.abc import Set
 
 from hashferry._digest import digest
 from hashferry._native import UsageError
-from hashferry._pieces import Pieces, can_reach, checksum, held_pieces, pieces
+from hashferry._pieces import ROOT, Pieces, can_reach, checksum, held, pieces, within
+
+# For each piece of the first value that the program held and the variable still has: its path then, and now.
+Paths = list[tuple[int, int]]
 
 
 class Holders:
     """The variables of one world."""
 
-    def __init__(self) -> None:
+    def __init__(self, rank: int) -> None:
+        self.rank = rank
         self.live: weakref.WeakSet[Holder] = weakref.WeakSet()
         self.new: list[weakref.ref[Holder]] = []
+        self.has_watches = False
         # That of the section which is about to begin.
         self.function: object = None
         # What a variable found as it was freed, where nothing can be raised.
@@ -34,9 +42,19 @@ class Holders:
     def before_step(self) -> None:
         while self.new:
             if (holder := self.new.pop(0)()) is not None:
-                holder.get()
+                holder.begin()
         if self.mistake is not None:
             raise UsageError(self.mistake)
+
+    def before_outermost_section(self) -> None:
+        for holder in self.live if self.has_watches else ():
+            for watch in holder.watches:
+                watch.checksum = checksum(watch.old) if watch.may_be_input else watch.checksum
+        self.before_step()
+
+    def after_outermost_section(self) -> None:
+        for holder in self.live if self.has_watches else ():
+            holder.check([watch for watch in holder.watches if watch.may_be_input])
 
     def end(self) -> None:
         for holder in list(self.live):
@@ -55,13 +73,14 @@ class _Bounded:
         self.data += more
 
 
+@dataclasses.dataclass(eq=False)
 class _Watch:
-    """Objects that a variable has left, and that the program holds."""
-
-    def __init__(self, strays: list[object], put_in: set[int]) -> None:
-        self.strays, self.checksum = strays, checksum(strays)
-        # Those that the program had assigned to the variable, or put into its object.
-        self.put_in = put_in
+    # What the program holds, and what stands for that in the variable. They are one until a resume.
+    old: object
+    new: object
+    checksum: bytes
+    # It is a mere piece of the first value, such as settings, and so may change outside all steps.
+    may_be_input: bool
 
 
 class Holder:
@@ -70,102 +89,142 @@ class Holder:
     def __init__(self, holders: Holders, name: str, initial: object) -> None:
         self.holders, self.name, self.value = holders, name, initial
         self.watches: list[_Watch] = []
-        # The first value has not been asked for, so the program may still set it up under its own name.
-        self.is_first = True
-        # The rest is for a resumed run that catches up: the objects that it has replaced,
-        self.replaced: list[object] = []
-        # the pieces of the first value and of what it has read back,
-        self.own: Pieces = {}
-        # the object that has made way for a build which runs again,
+        # The pieces of the first value that the program has under names of its own, once that is known.
+        self.given: Pieces | None = None
+        self.is_named = False
+        # What stands in the variable for the pieces that the program held at the first step, by their paths then.
+        self.followed: Pieces = {}
+        # The rest is for a resumed run that catches up: the commit's paths, what has been read back, and the object
+        # that has made way for a build which runs again.
+        self.paths: Paths | None = None
+        self.read_back: list[Pieces] = []
         self.before_rewind: list[object] = []
-        # and whether the program has assigned another.
-        self.was_assigned = False
         # What cannot be saved should fail at once, and also in a job that stores nothing.
         pickle.dumps(initial)
 
     def get(self) -> object:
-        if self.is_first:
-            if held := self._held():
-                try:
-                    self.value = pickle.loads(pickle.dumps(self.value))
-                except Exception as error:
-                    raise UsageError(f"the variable '{self.name}' cannot be read back from its pickle") from error
-                self._watch(held, own=held.keys())
-            self.is_first = False
+        if self.given is None:
+            # One reference is this holder's, and one the argument.
+            self.is_named = sys.getrefcount(self.value) > 2
+            self.given = self._held(pieces(self.value))
         return self.value
 
-    def set(self, value: object) -> None:
-        # `value += more` assigns the object that is there.
-        if value is not self.value:
-            self.value, self.is_first, self.was_assigned = value, False, True
+    def begin(self) -> None:
+        """The first value is what the variable has at its first step."""
+        given = {*map(id, self._given().values())}
+        now = self._held(pieces(self.value))
+        if self.paths is None:
+            self.followed, self.given = now, {}
+            named = {path: one for path, one in now.items() if id(one) in given}
+            # A warning does no harm, so it is given for an instance too.
+            if self.is_named and not pieces(self.value) and within([self.value]):
+                named[ROOT] = self.value
+            self._watch([(one, one, path) for path, one in named.items()])
+        else:
+            read = {id(one) for some in self.read_back for one in some.values()}
+            self._given().update((path, one) for path, one in now.items() if id(one) not in read)
+
+    def save(self) -> tuple[bytes, Paths]:
+        self.check(self.watches)
+        return pickle.dumps(self.value), self._paths()
 
     def copy(self, most_bytes: int) -> bytes:
         """Raises as soon as the pickle is too long. This protocol does not first copy a large array."""
         pickle.dump(self.value, file := _Bounded(most_bytes), protocol=5)
+        pickle.dump(self._paths(), file)
         return file.data
 
-    def save(self) -> bytes:
-        self._check()
-        return pickle.dumps(self.value)
-
-    def restore(self, pickled: bytes) -> None:
-        if self.is_first:
-            self.own = self._held()
-        self.replaced += self.own.values() if self.is_first else [self.value]
-        self.value, self.is_first = None, False
+    def restore(self, pickled: bytes, paths: Paths) -> None:
+        self.get()
+        self.value, self.paths, self.watches = None, paths, []
         self.value = pickle.loads(pickled)
         if self.before_rewind and digest(self.before_rewind[0]) == digest(self.value):
-            self.value = self.before_rewind.pop()
-        else:
-            self.replaced += self.before_rewind
-            self.own |= pieces([self.value])
-            self.before_rewind, self.was_assigned = [], False
+            self.value = self.before_rewind[0]
+        self.before_rewind = []
+        self.read_back.append(pieces(self.value))
 
     def rewind(self, copy: bytes) -> None:
-        earlier = pickle.loads(copy)
-        if digest(earlier) != digest(self.get()):
+        if self.paths is None:
+            self.given, self.followed = self.followed, {}
+        earlier, self.paths = pickle.load(file := io.BytesIO(copy)), pickle.load(file)
+        if digest(earlier) != digest(self.value):
             self.before_rewind = self.before_rewind or [self.value]
             self.value = earlier
-
-    def is_named_by_build(self, was_rewound: bool) -> bool:
-        held = held_pieces(self.before_rewind, self.own, self.replaced) if was_rewound else self._held()
-        return bool(held) and can_reach(self.holders.function, held.keys())
+        # A variable that the commit no longer has never arrives.
+        self._watch_stale_names()
+        self.read_back.append(pieces(self.value))
 
     def arrive(self) -> None:
-        # An object that was assigned on the way may merely be equal to the one that the commit had.
-        if self.was_assigned:
-            self.restore(pickle.dumps(self.value))
-        own, self.own = set(self.own), {}
-        replaced, self.replaced = self.replaced, []
-        self._watch(held_pieces(replaced), own)
+        self._watch_stale_names()
+        self.given, self.paths, self.read_back = {}, None, []
+
+    def is_named_by_build(self, was_rewound: bool) -> bool:
+        named = within(self.before_rewind if was_rewound else [self.value])
+        return bool(named) and can_reach(self.holders.function, named.keys())
+
+    def check(self, watches: list[_Watch]) -> None:
+        saved = {id(self.value), *map(id, pieces(self.value).values())} if watches else set()
+        for watch in list(watches):
+            # Once the variable has moved on to another object, the program may do as it likes with the old one.
+            is_its_own = id(watch.new) in saved or id(watch.old) in saved
+            if is_its_own and checksum(watch.old) == watch.checksum:
+                continue
+            if is_its_own and watch.old is not watch.new:
+                raise UsageError(
+                    f"the program has changed an object that the variable '{self.name}' no longer has, since resuming "
+                    "has replaced it, so the change would be lost. Reach the object through `.value` in each step or, "
+                    "if yours is no state, give the variable a deep copy; then resume with --accept-changes"
+                )
+            if is_its_own:
+                self._warn()
+                return
+            self.watches.remove(watch)
 
     def end(self) -> None:
         try:
-            self._check()
+            self.check([watch for watch in self.watches if not watch.may_be_input])
         except UsageError as error:
             self.holders.mistake = self.holders.mistake or str(error)
         self.watches = []
 
     __del__ = end
 
-    def _held(self) -> Pieces:
-        return held_pieces([self.value], vars(self), self.own, self.replaced)
+    def _warn(self) -> None:
+        self.watches = []
+        if self.holders.rank == 0:
+            logging.getLogger("hashferry").warning(
+                "the variable '%s' has changed, and the program still has the object that it gave as the first value. "
+                "After a resume that is no longer the variable's: use only `.value`, and give the variable a copy",
+                self.name,
+            )
 
-    def _watch(self, held: Pieces, own: Set[int]) -> None:
-        # A first value may well be the object of another variable, which is saved.
-        saved = pieces(holder.value for holder in self.holders.live) if held else {}
-        if strays := [one for identity, one in held.items() if identity not in saved]:
-            self.watches.append(_Watch(strays, held.keys() - own - saved.keys()))
+    def _given(self) -> Pieces:
+        self.get()
+        assert self.given is not None
+        return self.given
 
-    def _check(self) -> None:
-        for watch in self.watches.copy():
-            has_changed = checksum(watch.strays) != watch.checksum
-            # A program may fill a buffer of its own in each step, and give that to the variable again.
-            if has_changed and watch.put_in.isdisjoint(pieces([self.value])):
-                raise UsageError(
-                    f"the program has changed an object that the variable '{self.name}' no longer has, and that is "
-                    "not saved. A variable copies its first value, and a resume replaces its object. Reach the "
-                    "object through `.value` in each step; or, if yours is no state, give the variable a deep copy"
-                )
-            if has_changed or not held_pieces(watch.strays):
-                self.watches.remove(watch)
+    def _held(self, some: Pieces) -> Pieces:
+        others = [self.given or {}, self.followed, *self.read_back]
+        identities = held([some, *others], vars(self), self.before_rewind)
+        return {path: one for path, one in some.items() if id(one) in identities}
+
+    def _paths(self) -> Paths:
+        if self.paths is not None or not self.followed:
+            return self.paths or []
+        now = {id(one): path for path, one in pieces(self.value).items()}
+        self.followed = {first: one for first, one in self.followed.items() if id(one) in now}
+        return [(first, now[id(one)]) for first, one in self.followed.items()]
+
+    def _watch_stale_names(self) -> None:
+        self.watches = []
+        self.given = self._held(self._given())
+        self.read_back = [some for some in map(self._held, self.read_back) if some]
+        now = pieces(self.value)
+        self.followed = {first: now[path] for first, path in self.paths or [] if path in now}
+        stale = [(one, self.followed.get(path), path) for path, one in self.given.items()]
+        stale += [(one, now.get(path), ROOT) for some in self.read_back for path, one in some.items()]
+        self._watch([(old, new, path) for old, new, path in stale if new is not None and new is not old])
+
+    def _watch(self, pairs: list[tuple[object, object, int]]) -> None:
+        self.watches = [_Watch(old, new, checksum(old), path != ROOT) for old, new, path in pairs]
+        self.holders.has_watches |= bool(pairs)

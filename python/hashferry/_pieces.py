@@ -1,68 +1,104 @@
-"""The objects within an object, as pickling finds them, and which of those the program still refers to."""
+"""The arrays, containers and generators within an object, and which of those the program still refers to.
+
+Instances of other classes are not watched, since a mere read may fill a cache of theirs.
+"""
 
 import contextlib
 import enum
 import gc
 import hashlib
 import pickle
+import random
 import sys
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Set
+from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Iterable, Iterator, Set
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType, SimpleNamespace
+from typing import Any
 
 import numpy as np
 
 _CONSTANTS = (str, bytes, int, float, complex, type(None), np.generic, np.dtype)
-_PICKLED_BY_NAME = (type, FunctionType, BuiltinFunctionType, np.ufunc, enum.Enum)
+_MAPPINGS = {dict, Counter, OrderedDict, defaultdict}
+_SEQUENCES = {list, deque, tuple}
+_GENERATORS = {random.Random, np.random.Generator, np.random.RandomState}
+_PIECES = {np.ndarray, bytearray, set, SimpleNamespace, *_MAPPINGS, *_SEQUENCES, *_GENERATORS}
 
-# Objects by their identities.
+# Objects by a hash of the path that leads to each.
 Pieces = dict[int, object]
+ROOT = 0
 
 
-def _pickle(value: object, write: Callable[[bytes], object]) -> pickle.Pickler:
-    # Later protocols refer to arrays from buffers, which would pass for the program's references.
-    pickler = pickle.Pickler(SimpleNamespace(write=write), protocol=4)
-    # An object may well be unfit to pickle where no safe point falls.
-    with contextlib.suppress(Exception):
-        pickler.dump(value)
-    return pickler
-
-
-def checksum(value: object) -> bytes:
-    """It tells whether an object has changed, within one process."""
-    hasher = hashlib.sha256()
-    _pickle(value, hasher.update)
-    return hasher.digest()
-
-
-def _can_change(one: object) -> bool:
-    if type(one) is tuple or type(one) is frozenset:
-        return any(map(_can_change, one))
-    return not isinstance(one, _CONSTANTS + _PICKLED_BY_NAME)
+def _children(piece: Any) -> Iterable[tuple[object, object]]:
+    if type(piece) is SimpleNamespace:
+        return [("", vars(piece))]
+    if type(piece) in _MAPPINGS:
+        return ((key if type(key) in (str, int) else (at,), one) for at, (key, one) in enumerate(piece.items()))
+    return enumerate(piece) if type(piece) in _SEQUENCES else ()
 
 
 def _viewed(one: object) -> list[object]:
     return [one.base] if isinstance(one, np.ndarray) and isinstance(one.base, np.ndarray) else []
 
 
-def _attributes(one: object) -> list[object]:
-    """Pickling may meet only a copy of them."""
-    return [vars(one)] if type(one).__dictoffset__ else []
+def pieces(root: object) -> Pieces:
+    """An object and its unpickled copy give the same paths."""
+    found, seen = [(ROOT, root)] if type(root) in _PIECES else [], {id(root)}
+    for path, piece in found:
+        for key, child in _children(piece):
+            if type(child) in _PIECES and id(child) not in seen:
+                seen.add(id(child))
+                found.append(
+                    (int.from_bytes(hashlib.sha256(ascii((path, key)).encode()).digest()[:8], "little"), child)
+                )
+    return dict(found)
 
 
-def pieces(roots: Iterable[object]) -> Pieces:
-    """The roots and the objects within them, as far as they can change."""
-    met = (one for _, one in _pickle(tuple(roots), len).memo.copy().values() if _can_change(one))
-    return {id(piece): piece for one in met for piece in (one, *_viewed(one), *_attributes(one))}
-
-
-def held_pieces(roots: list[object], *owners: object) -> Pieces:
-    """Those to which something else refers than other pieces, the list and the owners."""
-    found = [[], *pieces(roots).values()]
-    within = Counter(id(one) for piece in (roots, *owners, *found) for one in gc.get_referents(piece) + _viewed(piece))
+def held(among: list[Pieces], *owners: object) -> set[int]:
+    """The identities of those to which something else refers than these and the owners, or that view such an array."""
+    found = [
+        [],
+        *{id(one): one for some in among for piece in some.values() for one in (piece, *_viewed(piece))}.values(),
+    ]
+    referrers = {id(one): one for one in (*among, *owners, *found)}
+    within = Counter(
+        id(one) for referrer in referrers.values() for one in gc.get_referents(referrer) + _viewed(referrer)
+    )
+    del referrers
     # Nothing else refers to the first, so it has just the references that counting takes.
     outside = [sys.getrefcount(found[at]) - within[id(found[at])] for at in range(len(found))]
-    return {id(one): one for one, count in zip(found, outside, strict=True) if count > outside[0]}
+    # Code shares its constant tuples.
+    direct = {id(one) for one, count in zip(found, outside, strict=True) if count > outside[0] and _can_change(one)}
+    return direct | {id(one) for one in found if not direct.isdisjoint(map(id, _viewed(one)))}
+
+
+def _can_change(one: object) -> bool:
+    return any(map(_can_change, one)) if type(one) is tuple else type(one) in _PIECES
+
+
+class _Shallow(pickle.Pickler):
+    def persistent_id(self, one: Any) -> object:
+        if type(one) in _GENERATORS:
+            return pickle.dumps(one)
+        return None if type(one) in _PIECES or isinstance(one, _CONSTANTS) else type(one).__name__
+
+
+def checksum(piece: object) -> bytes:
+    """It tells whether a piece has changed, within one process."""
+    hasher = hashlib.sha256()
+    pickler = _Shallow if type(piece) in _PIECES else pickle.Pickler
+    # An object may well be unfit to pickle where no safe point falls.
+    with contextlib.suppress(Exception):
+        pickler(SimpleNamespace(write=hasher.update), protocol=4).dump(piece)
+    return hasher.digest()
+
+
+def within(roots: list[object]) -> dict[int, object]:
+    """By identity, all that could change within some objects, instances too, but for what pickling finds by name."""
+    pickler = pickle.Pickler(SimpleNamespace(write=len), protocol=4)
+    with contextlib.suppress(Exception):
+        pickler.dump(tuple(roots))
+    shared = (*_CONSTANTS, tuple, frozenset, type, FunctionType, BuiltinFunctionType, np.ufunc, enum.Enum)
+    return {identity: one for identity, (_, one) in pickler.memo.copy().items() if not isinstance(one, shared)}
 
 
 def _names(code: CodeType) -> Iterator[str]:

@@ -60,7 +60,12 @@ impl Session {
         {
             self.broken_step.get_or_insert(ABANDONED);
         }
-        self.tell_variables(intern!(py, "before_step"))
+        let is_outermost = self.open_sections.is_empty();
+        self.tell_variables(if is_outermost {
+            intern!(py, "before_outermost_section")
+        } else {
+            intern!(py, "before_step")
+        })
     }
 
     /// A loop that has a name outlives its `break`, and another `for` may go on with it until this is called.
@@ -121,6 +126,9 @@ impl Session {
 
     fn end_section(&mut self, py: Python<'_>, result: Vec<u8>) -> PyResult<Vec<u8>> {
         self.open_sections.pop();
+        if self.open_sections.is_empty() {
+            self.tell_variables(intern!(py, "after_outermost_section"))?;
+        }
         self.call(py, |world| Section::end(world, result))
     }
 }

@@ -31,8 +31,18 @@ pub fn digest_of_pickle(pickle: &[u8]) -> u64 {
     })
 }
 
-fn read(name: &str, saved: &mut Saved<'_>) -> Result<Pickled> {
-    saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))
+/// Where the pieces of the first value now lie, as `_objects.py` has it.
+type Paths = Vec<(u64, u64)>;
+
+fn paths_region(name: &str) -> String {
+    format!("paths of {name}")
+}
+
+/// Earlier releases saved no paths.
+fn read(name: &str, saved: &mut Saved<'_>) -> Result<(Pickled, Paths)> {
+    let pickled = saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))?;
+    let paths = if saved.has(&paths_region(name))? { saved.value(&paths_region(name))? } else { None };
+    Ok((pickled, paths.unwrap_or_default()))
 }
 
 fn in_python<T>(work: impl FnOnce(Python<'_>) -> PyResult<T>) -> T {
@@ -44,28 +54,29 @@ struct Object {
 }
 
 impl Object {
-    fn pickle(&self) -> Pickled {
-        Pickled(in_python(|py| self.holder.call_method0(py, "save")?.extract(py)))
+    fn image(&self) -> (Pickled, Paths) {
+        let (pickle, paths) = in_python(|py| self.holder.call_method0(py, "save")?.extract(py));
+        (Pickled(pickle), paths)
     }
 
-    fn put_back(&self, pickled: Pickled) {
-        in_python(|py| self.holder.call_method1(py, "restore", (PyBytes::new(py, &pickled.0),)).map(drop));
+    fn put_back(&self, (pickled, paths): (Pickled, Paths)) {
+        in_python(|py| self.holder.call_method1(py, "restore", (PyBytes::new(py, &pickled.0), paths)).map(drop));
     }
 }
 
 impl Part for Object {
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
-        save.value(name, &self.pickle());
+        let (pickled, paths) = self.image();
+        save.value(name, &pickled).value(&paths_region(name), &paths);
     }
 
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
-        read(name, saved).map(|pickled| self.put_back(pickled))
+        read(name, saved).map(|image| self.put_back(image))
     }
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        let form = |pickled: &Pickled| digest_of_pickle(&pickled.0).to_le_bytes().to_vec();
-        let shared = world.inherit_shared(name, &form(&self.pickle()), |old| read(name, old), form);
-        shared.map(|pickled| self.put_back(pickled))
+        let form = |(pickled, _): &(Pickled, Paths)| digest_of_pickle(&pickled.0).to_le_bytes().to_vec();
+        world.inherit_shared(name, &form(&self.image()), |old| read(name, old), form).map(|image| self.put_back(image))
     }
 
     fn arrive(&mut self) {
@@ -87,7 +98,7 @@ impl Part for Object {
     }
 
     fn likeness(&self) -> Option<Likeness> {
-        Some(Likeness::Whole(digest_of_pickle(&self.pickle().0)))
+        Some(Likeness::Whole(digest_of_pickle(&self.image().0.0)))
     }
 }
 
@@ -95,7 +106,7 @@ impl Session {
     fn holders<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let holders = match self.holders.take() {
             Some(holders) => holders,
-            None => py.import("hashferry._objects")?.call_method0("Holders")?.unbind(),
+            None => py.import("hashferry._objects")?.call_method1("Holders", (self.world()?.rank(),))?.unbind(),
         };
         Ok(self.holders.insert(holders).bind(py).clone())
     }
@@ -141,6 +152,6 @@ impl PyVariable {
 
     #[setter]
     fn set_value(&self, value: Bound<'_, PyAny>) -> PyResult<()> {
-        self.holder(value.py()).call_method1(intern!(value.py(), "set"), (value,)).map(drop)
+        self.holder(value.py()).setattr(intern!(value.py(), "value"), value)
     }
 }

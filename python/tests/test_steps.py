@@ -28,7 +28,7 @@ def test_changes_to_a_variables_object_between_steps_count_once() -> None:
 def test_a_held_object_that_resuming_must_replace_is_named(tmp_path: Path, monkeypatch) -> None:
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     tested = command("test-resume", "-n", 2, "--", sys.executable, ALIASES, "held")
-    assert "an object that the variable 'opaque' no longer has" in tested.stderr
+    assert "an object that the variable 'variable 1' no longer has" in tested.stderr
 
 
 def test_equal_sets_move_to_another_size(tmp_path: Path) -> None:

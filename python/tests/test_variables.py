@@ -1,4 +1,4 @@
-"""A program that has names for a variable's objects is right, or is refused."""
+"""What becomes of a program that has names for a variable's objects."""
 
 import contextlib
 import itertools
@@ -27,95 +27,117 @@ def resume(every: int, *cases: str) -> subprocess.CompletedProcess[str]:
     return command("test-resume", "-n", 1, "--every", every, "--", sys.executable, NAMED, *cases)
 
 
+@pytest.fixture(autouse=True)
+def keep_failed_folders_apart(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+
+
 def check_resumes(every: int, *cases: str) -> None:
     tested = resume(every, *cases)
     assert tested.stdout.startswith("the result is the same"), tested.stderr
 
 
+# 94b79f1 publishes the same in a straight run.
+SOUND = {
+    "a_first_guess_is_read_before_any_step": "array([1.87867966, 1.87867966])",
+    "steps_change_what_is_shared": "{'x': array([3., 3.]), 'start': array([0., 0.]), 'phases': [{'n': 3}], 'current'",
+    "variables_are_freed": "18.0",
+    "inputs_are_left_alone": "{'number': 8}], 10, [], [1, 1, 1])",
+    "names_from_value_last_while_nothing_changes_between_steps": "3, {'history': [0, 1, 2]})",
+    "a_first_guess_is_changed_once_its_variable_is_freed": "array([16., 16.])",
+}
+ALONE = [
+    (1, "a_first_guess_is_read_after_a_look", "array([8., 8.])"),
+    (1, "settings_in_a_first_object_change_between_steps", "(14, [4, 2, 1])"),
+    (1, "stale_names_are_merely_kept", "(array([8., 8.]), [[0, 1], [0, 1, 2, 3, 4]], [0, 1, 2, 3, 4])"),
+    (3, "a_variable_shrinks_and_is_freed", "4.0"),
+    (3, "first_values_are_put_to_other_uses", "(9, array([9., 9.]), array([3., 3.]), array([1., 1.]))"),
+    # The fourth safe point is a checkpoint within a step, and a whole step follows it.
+    (4, "stale_names_are_merely_kept", ""),
+    (4, "a_buffer_is_given_again_in_each_step", "{'x': array([2., 2.])}"),
+]
+
+
 def test_sound_uses_of_names_outlast_restarts() -> None:
-    check_resumes(
-        1,
-        "a_first_guess_is_read_before_any_step",
-        "steps_change_what_is_shared",
-        "variables_are_freed",
-        "inputs_are_left_alone",
-        "names_from_value_last_while_nothing_changes_between_steps",
-        "a_first_guess_is_changed_once_its_variable_is_freed",
-    )
+    published = run_ranks("-n 1 --no-commit", NAMED, *SOUND).stdout
+    assert [case for case, right in SOUND.items() if right not in published] == []
+    check_resumes(1, *SOUND)
 
 
-def test_a_freed_variable_that_was_once_large_shows_its_last_value() -> None:
-    check_resumes(3, "a_variable_shrinks_and_is_freed")
-
-
-@pytest.mark.parametrize(
-    ("every", "case"),
-    [
-        (1, "a_first_guess_is_read_after_a_look"),
-        (1, "stale_names_are_merely_kept"),
-        # The fourth safe point is a checkpoint within a step, and a whole step follows it.
-        (4, "stale_names_are_merely_kept"),
-        (4, "a_buffer_is_given_again_in_each_step"),
-    ],
-)
-def test_an_object_that_a_variable_has_left_may_be_kept(every: int, case: str) -> None:
+@pytest.mark.parametrize(("every", "case", "right"), ALONE)
+def test_an_object_that_a_variable_has_left_may_be_kept_and_used(every: int, case: str, right: str) -> None:
+    assert right in run_ranks("-n 1 --no-commit", NAMED, case).stdout
     check_resumes(every, case)
 
 
 @pytest.mark.parametrize(
-    ("case", "name"),
+    ("every", "case", "name"),
     [
-        ("first_objects_of_any_plain_class", "first ."),
-        ("pieces_of_a_first_object", "state"),
-        ("a_name_is_read_after_its_last_step", "freed"),
-        ("mappings_have_more_than_items", "mappings"),
-        ("settings_in_a_first_object_change_between_steps", "state"),
-        ("a_view_of_the_first_value_is_changed", "part"),
+        (1, "first_objects_of_any_plain_class", "first 0"),
+        (1, "pieces_of_a_first_object", "state"),
+        (1, "a_name_is_read_after_its_last_step", "freed"),
+        (1, "mappings_have_more_than_items", "mappings"),
+        (1, "a_view_of_the_first_value_is_changed", "part"),
+        (1, "an_object_is_assigned", "history"),
+        (2, "an_array_is_written_back", "total"),
+        (1, "a_name_is_changed_between_steps", "point"),
+        (4, "a_stale_name_is_assigned_again", "state"),
+        (3, "a_freed_variable_is_changed_through_a_name", "freed"),
     ],
 )
-def test_a_change_to_a_first_value_fails_in_the_first_run_even_with_no_commits(case, name, monkeypatch) -> None:
-    monkeypatch.setattr(sys, "argv", ["solver", case])
-    with pytest.raises(hashferry.UsageError, match=NO_LONGER_HAS.format(name)):
-        runpy.run_path(str(NAMED))
-
-
-@pytest.mark.parametrize(
-    ("case", "name"),
-    [
-        ("an_object_is_assigned", "history"),
-        ("an_object_is_put_into_another", "container"),
-        ("a_name_is_changed_between_steps", "point"),
-        ("a_stale_name_is_assigned_again", "state"),
-    ],
-)
-def test_a_change_through_a_name_that_a_resume_has_left_stale_is_refused(case, name, tmp_path, monkeypatch) -> None:
-    monkeypatch.setenv("TMPDIR", str(tmp_path))
-    tested = resume(4 if case.endswith("again") else 1, case)
+def test_a_change_through_a_name_that_a_resume_has_left_stale_is_refused(every: int, case: str, name: str) -> None:
+    tested = resume(every, case)
     assert "failed once restarted" in tested.stderr
     assert NO_LONGER_HAS.format(name) in tested.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a read through a stale name is unseen")
-@pytest.mark.parametrize("case", ["a_stale_name_is_read", "a_name_is_read_after_the_last_step_of_a_freed_variable"])
-def test_a_read_through_a_stale_name_is_right_or_refused(case, tmp_path, monkeypatch) -> None:
-    monkeypatch.setenv("TMPDIR", str(tmp_path))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: not every use of a stale name is seen")
+@pytest.mark.parametrize(
+    "case",
+    [
+        "a_stale_name_is_read",
+        "a_first_guess_is_read_after_the_steps",
+        "a_name_is_read_after_the_last_step_of_a_freed_variable",
+        "an_instance_is_changed_under_its_own_name",
+        "an_object_is_put_into_another",
+        "two_variables_share_an_object",
+    ],
+)
+def test_any_other_use_of_a_stale_name_is_right_or_refused(case: str) -> None:
     assert "the solver goes on from" not in resume(1, case).stderr
 
 
-def test_a_first_value_is_copied_only_if_the_program_keeps_any_of_it() -> None:
-    class OneWay(list[int]):
-        def __reduce__(self) -> tuple[Any, ...]:
-            return int, ("no number",)
+@pytest.mark.xfail(
+    strict=True, reason="a known issue: an earlier release did not say that it still had the first value"
+)
+def test_a_change_to_the_first_value_is_refused_in_a_folder_of_an_earlier_release() -> None:
+    holder = Holders(0).declare("history", history := [])
+    holder.restore(pickle.dumps([0]), paths=[])
+    holder.begin()
+    holder.arrive()
+    history.append(1)
+    with pytest.raises(hashferry.UsageError):
+        holder.save()
 
-    with hashferry.join("copies") as world:
-        kept = np.ones(2)
-        variable = hashferry.Variable(world, "kept", {"x": kept})
-        variable.value["x"] += 1
-        assert (kept.tolist(), variable.value["x"].tolist()) == ([1, 1], [2, 2])
-        assert type(hashferry.Variable(world, "only one", [OneWay(), np.ones(4).reshape(2, 2)]).value[0]) is OneWay
-        unfit = OneWay()
-        with pytest.raises(hashferry.UsageError, match="'unfit' cannot be read back"):
-            _ = hashferry.Variable(world, "unfit", unfit).value
+
+@pytest.mark.parametrize(
+    ("case", "count"),
+    [
+        ("a_first_guess_is_read_after_the_steps", 1),
+        ("an_instance_is_changed_under_its_own_name", 1),
+        ("an_array_is_written_back", 1),
+        ("settings_in_a_first_object_change_between_steps", 0),
+        ("first_values_are_put_to_other_uses", 0),
+        ("variables_are_freed", 0),
+        ("a_name_is_changed_between_steps", 0),
+    ],
+)
+def test_the_first_run_warns_if_a_first_value_that_the_program_keeps_has_changed(
+    case, count, monkeypatch, caplog
+) -> None:
+    monkeypatch.setattr(sys, "argv", ["solver", case])
+    runpy.run_path(str(NAMED))
+    assert caplog.text.count("the program still has the object") == count
 
 
 def containers(root: list[Any]) -> list[list[Any]]:
@@ -127,7 +149,7 @@ def containers(root: list[Any]) -> list[list[Any]]:
     return found
 
 
-def test_a_resume_leaves_drawn_graphs_alone_and_sees_a_change_to_any_piece_that_is_held() -> None:
+def test_a_resume_leaves_drawn_graphs_alone_and_sees_a_change_to_any_piece_that_the_variable_had() -> None:
     def draw(seed: int, times: int) -> list[Any]:
         dice, root = random.Random(seed), []
         for _ in range(times):
@@ -136,15 +158,18 @@ def test_a_resume_leaves_drawn_graphs_alone_and_sees_a_change_to_any_piece_that_
         return root
 
     for seed in range(300):
-        holder, saved = Holders().declare("drawn", draw(seed, 8)), pickle.dumps(draw(seed, 12))
-        name = random.Random(seed).choice(containers(holder.value)) if seed % 3 else []
-        before = pickle.dumps(name)
-        holder.restore(saved)
-        holder.arrive()
-        assert (holder.save(), pickle.dumps(name), len(holder.watches)) == (saved, before, min(seed % 3, 1))
-        random.Random(seed).choice(containers(name)).append(0)
-        with pytest.raises(hashferry.UsageError) if seed % 3 else contextlib.nullcontext():
-            holder.save()
+        first, resumed = (Holders(1).declare("drawn", draw(seed, 8)) for _ in range(2))
+        kept, name = (random.Random(seed).choice(containers(holder.value)) for holder in (first, resumed))
+        first.begin()
+        random.Random(-seed).choice(containers(first.value)).clear()
+        is_its_own, before = any(one is kept for one in containers(first.value)), pickle.dumps(name)
+        resumed.restore(*first.save())
+        resumed.begin()
+        resumed.arrive()
+        assert (resumed.save(), pickle.dumps(name)) == (first.save(), before)
+        name.append(0)
+        with pytest.raises(hashferry.UsageError) if is_its_own else contextlib.nullcontext():
+            resumed.save()
 
 
 class Node:
@@ -162,7 +187,7 @@ def test_a_digest_ignores_only_what_differs_between_processes() -> None:
         node.near = {ring[at - 1], ring[(at + 1) % 30]}
     assert digest(ring) != digest(ring[1:])
     with hashferry.join("ring") as world:
-        assert len(hashferry.Variable(world, "ring", ring).value) == len(ring)
+        assert hashferry.Variable(world, "ring", ring).value is ring
 
 
 BUILDS = """

@@ -35,12 +35,13 @@ with hashferry.join("aliases") as world:
     looped.value.itself = looped.value
     opaque = hashferry.Variable(world, "opaque", array.array("i"))
     world.once(lambda: opaque.value.append(1))
-    held = opaque.value if sys.argv[1:] == ["held"] else None
+    held = variables[1].value if sys.argv[1:] == ["held"] else None
     opaque.value.append(2)
 
     def advance() -> None:
         point, history, seen, generator, dice, tally, recent, words, tripled = (one.value for one in variables)
-        (opaque.value if held is None else held).append(3)
+        history = history if held is None else held
+        opaque.value.append(3)
         point[:] = point / 2 + generator.random() + dice.random() + generator.spawn(1)[0].random()
         tripled *= 3
         tally.count += 1
@@ -58,7 +59,7 @@ with hashferry.join("aliases") as world:
     world.checkpoint()
     if world.rank == 0:
         point, history, seen, _, _, tally, recent, words, _ = (one.value for one in variables)
-        named = [point, history, seen, tally, recent, sorted(words), given, constant, looped.value.count, opaque.value]
+        named = [point, history, seen, tally, recent, sorted(words), constant, looped.value.count, opaque.value]
         world.publish(
             f"{named} {[one.value for one in (*variables[:3], variables[-1], start, doubled, phase, replaced, nested)]}"
         )

@@ -3,6 +3,7 @@
 import collections
 import dataclasses
 import enum
+import functools
 import os
 import random
 import sys
@@ -46,7 +47,83 @@ def a_first_guess_is_read_before_any_step():
     scale += guess.sum()
     yield
     yield lambda: point.value.__iadd__(1 / scale)
-    yield point.value, guess
+    yield point.value
+
+
+def a_first_guess_is_read_after_the_steps():
+    guess = np.ones(2)
+    point = Variable(world, "point", guess)
+    yield
+    yield lambda: point.value.__iadd__(1)
+    yield guess
+
+
+def an_instance_is_changed_under_its_own_name():
+    model = Model()
+    variable = Variable(world, "model", model)
+    yield
+    yield model.add
+    yield variable.value.count
+
+
+def two_variables_share_an_object():
+    first, second = Variable(world, "first", np.ones(2)), Variable(world, "second", None)
+    world.once(lambda: setattr(second, "value", first.value))
+    yield
+    yield lambda: first.value.__iadd__(1)
+    yield second.value
+
+
+class Problem:
+    @functools.cached_property
+    def norm(self):
+        return 3
+
+
+def first_values_are_put_to_other_uses():
+    problem, trial, seed = Problem(), np.zeros(2), np.zeros(2)
+    state, best = Variable(world, "cached", {"x": 0, "problem": problem}), Variable(world, "greatest", trial)
+    reused, started = Variable(world, "reused", seed), Variable(world, "started", None)
+    yield
+
+    def advance():
+        state.value["x"] += problem.norm
+        trial[:] = state.value["x"]
+        best.value = np.maximum(best.value, trial)
+        reused.value = reused.value + 1
+        seed[:] = 7
+
+    def start_again():
+        trial[:] = 2
+        started.value = trial
+        for _ in world.steps(1):
+            started.value = started.value / 2
+
+    yield lambda: (world.once(advance), start_again())
+    yield state.value["x"], best.value, reused.value, started.value
+
+
+def a_freed_variable_is_changed_through_a_name():
+    def train():
+        weights = Variable(world, "freed", np.ones(2))
+        named = weights.value
+        for _ in world.steps(2):
+            weights.value *= 2
+        named /= 4
+        return weights.value.sum()
+
+    size = train()
+    yield
+    yield lambda: None
+    yield size
+
+
+def an_array_is_written_back():
+    total, x = Variable(world, "total", None), np.zeros(2)
+    total.value = x
+    yield
+    yield lambda: setattr(total, "value", x.__iadd__(1))
+    yield total.value
 
 
 def first_objects_of_any_plain_class():
@@ -266,7 +343,7 @@ def names_from_value_last_while_nothing_changes_between_steps():
     x, rule, generator, history = point.value, model.value.rule, dice.value, state.value.setdefault("history", [])
     yield
     yield lambda: (x.__iadd__(generator.random()), rule(), history.append(len(history)))
-    yield point.value, x, given, model.value.count, state.value
+    yield point.value, x, model.value.count, state.value
 
 
 def stale_names_are_merely_kept():
@@ -281,6 +358,7 @@ def stale_names_are_merely_kept():
         x = point.value
         x *= 2
         rows.value[1].append(len(rows.value[1]))
+        best.value = rows.value[1].copy()
         world.checkpoint()
 
     yield advance
