@@ -11,35 +11,30 @@ the variable's, with status 0. The object that is given to `Variable` as its fir
 Reading a variable back made a new object.
 
 ## The fix
-A resume still rebinds, as 94b79f1 did, and never writes into an object of the program's. Two rules cover the names that this leaves stale.
+A resume still rebinds, as 94b79f1 did, and never writes into an object of the program's. It watches the objects that it leaves stale, if the program holds them: those that it has read
+back and replaced, and those of the first value. A checksum of each is compared before every commit, when the variable is freed, and at the end. A change is an error that names the variable.
 
-- **A variable copies a first value that the program keeps, in every run.** A kept first guess then reads the same with and without a resume. The copy is made at the
-  first `.value` or section, so `x[0] = 1` just after the declaration still counts.
-- **What the program holds of an object that a variable has left is watched.** Its checksum is compared before each commit, when the variable is freed, and at the end,
-  and a change is an error that names the variable. For a first value that happens in the first run too. Counts of references tell what is held. They decide only what
-  is copied and watched, so one that is too high refuses nothing.
+Only a change that a straight run would have saved is refused. So the commit says where the held pieces of the first value now lie, and a piece is free once the variable has moved on from it. A mere
+piece may also change outside all steps, as settings do. Only arrays, built-in containers and generators are compared. Counts of references tell what is held; one that is too high refuses nothing.
 
-Two changes are sound, and pass: one to a first value that is another variable's object, and one to a buffer that is given to the variable again.
-The commit has only the pickle, as in earlier releases, so their folders get the same checks.
+The first run warns once if a first value changes while the program still has it. It cannot refuse, since a kept first guess under `point.value -= step` looks the same.
 
 ## What is left, and why
-A *read* through a name that a resume has left stale gives old values. Take `x = point.value; x[:] = guess`, and then steps that change `point.value` in place. One program
-prints `x` at the end, and another never uses it again. Both make the same calls and hold the same objects, and Python reports no reads. A refusal stops the second, which follows
-the manual. A new object is wrong for the first. The old object, filled, is wrong for a third whose steps assign to `point.value` and which prints `x` as its guess; telling that one
-apart took the labels below, which failed. The same holds for a name that outlives the steps of a freed variable. `test_a_read_through_a_stale_name_is_right_or_refused` is expected to fail.
+Each is as in 94b79f1, and has an expected failure in `python/tests/test_variables.py`.
 
-A change through such a name fails only after a resume. The first run cannot tell `history = state.value.setdefault("history", [])`, which changes nothing in a commit and so
-keeps its name, from a change that does.
+- **A read.** Take `x = point.value; x[:] = guess`, and then steps that change `point.value` in place. One program prints `x` at the end, and another never uses it again. Both make the same calls
+  and hold the same objects, and Python reports no reads. A refusal stops the second, which follows the manual. Filling and copying were both built, and failed as told below.
+- **An instance of a class, and an object that is put in later.** Watching these was built, and refused sound programs.
+- **Two variables that share an object.** Each has a pickle of its own, and one of both would make a variable depend on another's life.
+- **The first value in an earlier release's folder.** Its commit does not say whether the variable still has that, and a refusal would stop a program that has put the buffer to another use.
+
+A program that refills its first value and assigns it again in each step is refused after a resume, though it is sound. It makes the same calls as one that adds to the stale array and writes that back.
 
 ## What it cost
-A program that changes `.value` in place and reads the result under its own first name now sees the first value, with no error. 94b79f1 did that only after a resume. Its manual
-and examples keep no such name. A program that changes its first value as an input of its own, such as a dict of settings, is refused, where 94b79f1 was right if the variable's
-share was never read; nothing shows which name is read. It must give the variable a deep copy.
-
-A first value is pickled once more. One that is kept takes its memory twice, as it did after any resume, and is pickled twice at each commit.
+A region of paths for each variable, and two walks of its containers at the start. While the program holds a piece of the first value, each commit walks them again, and hashes that piece.
 
 ## The tests
-`python/tests/test_variables.py` runs each case of `named_pieces.py`: it is right, refused in the first run, or refused after a resume. It also draws 300 graphs.
+`python/tests/test_variables.py` runs each case of `named_pieces.py`, and holds the sound ones to the answers of 94b79f1. It also draws 300 graphs.
 
 ## What failed
 Five versions filled the old objects in place. The last is in 825172f, as `_objects.py` and `_pieces.py`. A refusal by the count of an object's holders was built too, and stopped sound
@@ -62,3 +57,7 @@ and the attributes of an `OrderedDict`, both of which 94b79f1 kept.
 The fifth mended that, and showed the commit too early to a program that still used the first object as its input: a first guess read 1.0 for 8.0, and halved rates 4, 0, 0 for 4, 2, 1.
 94b79f1 was right in both. Filling later gave other wrong answers, since `.value` must show the commit and was the first object. Labels for assigned objects overwrote the wrong one
 in `current.value = bins[stage.value]`. Each version had to guess which of a resumed run's objects stood for which of the first run's, so filling was taken out.
+
+The sixth gave the variable a copy of a first value that the program kept, in every run, and refused any change to the pickle of what was left. Resumed runs then agreed with straight ones. But a model that
+read it found that a program which read its result under its own name was now wrong with no fault at all. Another found that a SciPy matrix's lazy cache counted as a change, and that a guess which
+was filled again for each start could never resume. That is commit 837be79.
