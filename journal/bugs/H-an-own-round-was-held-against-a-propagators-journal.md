@@ -12,4 +12,12 @@
 
 **Test.** `rounds_of_the_programs_own_are_not_held_against_a_propagators_journal`, in `crates/cli/tests/end_to_end/faults/resumed_builds.rs`.
 
-**Seen beside it.** A layer that the program retains after a build has begun is freed with that build, and its replay is refused. The manual now says so.
+## Its own layers
+
+**How it showed.** Another such model retained a layer before it made its propagator. After a resume the next build freed it, so every launch failed with "never retained".
+
+**Cause.** A new build freed all layers from the old one's first on. A resumed program retains its own again, and so after those. A restore that discarded a build freed every layer.
+
+**Fix.** A build frees the layers that its plan names, and a restore only those of the commit.
+
+**Test.** `a_new_build_frees_the_old_ones_layers_and_none_of_the_programs`, beside the other.

@@ -51,6 +51,8 @@ pub(crate) struct Commits {
     resumed_round: Option<u64>,
     is_resume_of_this_launch: bool,
     may_drop_journal: bool,
+    /// The handle after those of that commit's layers.
+    end_of_restored_layers: u64,
     /// The journal goes on from within a propagator's work, which the program has yet to take up.
     pub journal_awaits_propagator: bool,
     /// That commit's spare work, and whether there is room to read it back.
@@ -104,6 +106,7 @@ impl Commits {
             resumed_round: resume.map(|resume| resume.round),
             may_drop_journal: welcome.is_some_and(|welcome| welcome.may_drop_journal),
             is_resume_of_this_launch: welcome.is_some_and(|welcome| welcome.is_resume_of_this_launch),
+            end_of_restored_layers: u64::MAX,
             journal_awaits_propagator: false,
             spare: None,
             earlier_peak: Peak::default(),

@@ -64,7 +64,7 @@ impl World {
     /// Drops the commit's layers, and the rounds that its journal would repeat. It is for a solver that cannot use what
     /// an earlier version of itself has built. All ranks must call it, before any round.
     pub fn discard_saved_work(&mut self) {
-        self.arena.drop_ranges(std::iter::once(1..u64::MAX));
+        self.arena.drop_ranges(std::iter::once(1..self.commits.end_of_restored_layers));
         self.discard_journal();
     }
 
@@ -119,6 +119,7 @@ impl World {
             _ => self.saved().whole_stream(LAYERS_STREAM, LAYERS)?,
         };
         self.arena = Arena::restore(counters.handles, layers)?;
+        self.commits.end_of_restored_layers = self.arena.handles().next().0;
         self.restore_peak()?;
         self.mark_between_steps();
         if self.must_run_journal_afresh()? {

@@ -59,7 +59,7 @@ pub use self::size::Size;
 pub(crate) use self::state::CIRCUIT_REGION;
 use self::state::{Origin, Phase, Progress, State};
 use crate::error::require;
-use crate::{Error, Layer, Reservation, Result, World};
+use crate::{Error, Reservation, Result, World};
 
 /// The sizes of a build, over all ranks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -307,11 +307,15 @@ impl<A: Algebra> Propagator<A> {
         summary.map_or(Ok(()), |summary| world.all_or_fail("a build", |_| self.state.summaries.push(build, summary)))
     }
 
+    /// The program's own layers stay, which after a resume may lie among the build's.
     fn drop_phase(&mut self, world: &mut World) {
-        if !matches!(std::mem::replace(&mut self.state.phase, Phase::Unbuilt), Phase::Unbuilt) {
-            world.drop_layers_from(Layer(self.state.progress.first_layer));
-            world.discard_journal();
+        match std::mem::replace(&mut self.state.phase, Phase::Unbuilt) {
+            Phase::Unbuilt => return,
+            Phase::Building(_) => {}
+            Phase::Pruning(prune) => world.drop_layers(prune.into_plan().0.stages.layers()),
+            Phase::Ready(plan, _) | Phase::Unclaimed(plan) => world.drop_layers(plan.stages.layers()),
         }
+        world.discard_journal();
     }
 
     /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
@@ -333,7 +337,7 @@ impl<A: Algebra> Propagator<A> {
         self.state.phase = match phase {
             Phase::Unbuilt => {
                 (self.state.origin, self.state.is_build_spare) = (Origin::of(circuit), self.state.is_serving);
-                (progress.first_layer, progress.seconds) = (world.arena.handles().next().0, 0.0);
+                progress.seconds = 0.0;
                 Phase::Building(Box::new(Build::start(world, setting, algebra)?))
             }
             Phase::Building(mut build) if build.gates_done() < gates => {

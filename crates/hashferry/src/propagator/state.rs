@@ -41,7 +41,8 @@ pub struct Progress {
     pub round_bytes: u64,
     /// The visits and pairs of its largest block.
     pub largest_block: u64,
-    pub first_layer: u64,
+    /// Earlier releases stored the build's first layer here.
+    pub unused: u64,
 }
 
 /// What it takes to decode the rest of a commit.

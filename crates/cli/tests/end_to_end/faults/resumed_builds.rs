@@ -1,6 +1,6 @@
 //! A resumed propagator makes no committed build again. Each test is also the program of its own ranks.
 
-use hashferry::{Algebra, Angle, Circuit, CircuitWriter, Combine, Gate, Propagator, Records, Result, World};
+use hashferry::{Algebra, Angle, Circuit, CircuitWriter, Combine, Ends, Gate, Propagator, Records, Result, World};
 
 use super::solvers::solver;
 use crate::support::Scratch;
@@ -179,4 +179,35 @@ fn rounds_of_the_programs_own_are_not_held_against_a_propagators_journal() {
         finished.stdout.lines().last().unwrap().to_owned()
     });
     assert!(results[0].starts_with("found") && results.iter().all(|result| *result == results[0]), "{results:?}");
+}
+
+#[test]
+fn a_new_build_frees_the_old_ones_layers_and_none_of_the_programs() {
+    let program = solver("resumed_builds::a_new_build_frees_the_old_ones_layers_and_none_of_the_programs", |world| {
+        let retain = |world: &mut World| {
+            let route = world.open_round(Records::fixed::<u8>(&[], &[], 1), Combine::No, |_| Ok(()))?;
+            world.retain(&route, Ends::new(&[]), Ends::new(&[]))
+        };
+        let first = retain(world)?;
+        let mut propagator = Propagator::new(world, wide_circuit()?, Chain, &[0.9], Some(1e-9))?;
+        propagator.build(world)?;
+        let (second, layers) = (retain(world)?, world.layers().count());
+        propagator.move_to(&[if world.is_resumed() { 0.8 } else { 0.7 }])?;
+        propagator.build(world)?;
+        assert!(layers > 4 && world.layers().count() == layers, "{layers} layers became {}", world.layers().count());
+        [first, second].into_iter().try_for_each(|layer| world.open_layer(layer).map(drop))?;
+        propagator.commit(world)
+    });
+    let scratch = Scratch::new();
+    (0..2).for_each(|_| drop(scratch.run(&format!("run -n 2 --dir state {program}")).expect(0, &[])));
+}
+
+/// Its stages are too large for one rank to take them all.
+fn wide_circuit() -> Result<Circuit> {
+    let mut circuit = CircuitWriter::new(1, 1);
+    circuit.term(&[0, 2, 4, 6, 8, 10, 12], 1.0)?;
+    for modes in (0..400).map(|gate| vec![gate % 15, gate % 15 + 1]) {
+        circuit.gate(&Gate { shift: modes.clone(), test: modes, angle: Angle::Parameter { index: 0, scale: 1.0 } })?;
+    }
+    Ok(circuit.finish())
 }

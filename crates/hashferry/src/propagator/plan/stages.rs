@@ -97,6 +97,18 @@ impl Stages {
         self.rows.binary_search_by(|row| outlined.end_gate.cmp(&row.end_gate)).map_or(outlined, |row| self.rows[row])
     }
 
+    /// The handles of their layers, in ascending runs.
+    pub fn layers(&self) -> Vec<Range<u64>> {
+        let mut runs: Vec<Range<u64>> = Vec::new();
+        for Layer(handle) in (0..self.len()).filter_map(|place| self.get(place).layer()) {
+            match runs.last_mut() {
+                Some(run) if run.end == handle => run.end += 1,
+                _ => runs.push(handle..handle + 1),
+            }
+        }
+        runs
+    }
+
     /// The nearest earlier stage that has a row.
     pub fn row_before(&self, stage: PlannedStage) -> Option<&PlannedStage> {
         self.rows.get(self.rows.partition_point(|row| row.end_gate >= stage.end_gate))
@@ -132,5 +144,6 @@ mod tests {
         pushed.iter().for_each(|&stage| stages.push(stage).unwrap());
         assert_eq!(Vec::from_iter((0..stages.len()).map(|place| stages.get(place))), pushed);
         assert_eq!(Vec::from_iter(stages.rows.iter().map(|row| row.end_gate)), [70, 5, 2, 0]);
+        assert_eq!(stages.layers(), [7..10, 12..13]);
     }
 }
