@@ -32,6 +32,7 @@ A program that refills its first value and assigns it again in each step is refu
 
 ## What it cost
 A region of paths for each variable, and two walks of its containers at the start. While the program holds a piece of the first value, each commit walks them again, and hashes that piece.
+Only the first 10,000 containers are followed.
 
 ## The tests
 `python/tests/test_variables.py` runs each case of `named_pieces.py`, and holds the sound ones to the answers of 94b79f1. It also draws 300 graphs.
@@ -61,3 +62,6 @@ in `current.value = bins[stage.value]`. Each version had to guess which of a res
 The sixth gave the variable a copy of a first value that the program kept, in every run, and refused any change to the pickle of what was left. Resumed runs then agreed with straight ones. But a model that
 read it found that a program which read its result under its own name was now wrong with no fault at all. Another found that a SciPy matrix's lazy cache counted as a change, and that a guess which
 was filled again for each start could never resume. That is commit 837be79.
+
+The second of those also found that counting references took a job with a dict of 500,000 entries beyond its budget, and that a resize replaced an unchanged object after a build.
+`test_looking_for_names_takes_little_memory` and the case `unchanged` of the test of resizes show those.

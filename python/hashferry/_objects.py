@@ -117,7 +117,7 @@ class Holder:
             self.followed, self.given = now, {}
             named = {path: one for path, one in now.items() if id(one) in given}
             # A warning does no harm, so it is given for an instance too.
-            if self.is_named and not pieces(self.value) and within([self.value]):
+            if self.is_named and not pieces(self.value) and within(self.value):
                 named[ROOT] = self.value
             self._watch([(one, one, path) for path, one in named.items()])
         else:
@@ -147,8 +147,8 @@ class Holder:
         if self.paths is None:
             self.given, self.followed = self.followed, {}
         earlier, self.paths = pickle.load(file := io.BytesIO(copy)), pickle.load(file)
+        self.before_rewind = self.before_rewind or [self.value]
         if digest(earlier) != digest(self.value):
-            self.before_rewind = self.before_rewind or [self.value]
             self.value = earlier
         # A variable that the commit no longer has never arrives.
         self._watch_stale_names()
@@ -159,8 +159,9 @@ class Holder:
         self.given, self.paths, self.read_back = {}, None, []
 
     def is_named_by_build(self, was_rewound: bool) -> bool:
-        named = within(self.before_rewind if was_rewound else [self.value])
-        return bool(named) and can_reach(self.holders.function, named.keys())
+        wrong = self.before_rewind[0] if was_rewound else self.value
+        named = set() if was_rewound and wrong is self.value else within(wrong)
+        return bool(named) and can_reach(self.holders.function, named)
 
     def check(self, watches: list[_Watch]) -> None:
         saved = {id(self.value), *map(id, pieces(self.value).values())} if watches else set()

@@ -18,10 +18,14 @@ from typing import Any
 import numpy as np
 
 _CONSTANTS = (str, bytes, int, float, complex, type(None), np.generic, np.dtype)
+_SHARED = (type, ModuleType, FunctionType, BuiltinFunctionType, np.ufunc, enum.Enum)
 _MAPPINGS = {dict, Counter, OrderedDict, defaultdict}
 _SEQUENCES = {list, deque, tuple}
 _GENERATORS = {random.Random, np.random.Generator, np.random.RandomState}
 _PIECES = {np.ndarray, bytearray, set, SimpleNamespace, *_MAPPINGS, *_SEQUENCES, *_GENERATORS}
+
+# How far an object is searched, from its top. Each takes a few hundred bytes meanwhile, outside the budget.
+_MOST_PIECES = 10_000
 
 # Objects by a hash of the path that leads to each.
 Pieces = dict[int, object]
@@ -45,7 +49,7 @@ def pieces(root: object) -> Pieces:
     found, seen = [(ROOT, root)] if type(root) in _PIECES else [], {id(root)}
     for path, piece in found:
         for key, child in _children(piece):
-            if type(child) in _PIECES and id(child) not in seen:
+            if type(child) in _PIECES and id(child) not in seen and len(found) < _MOST_PIECES:
                 seen.add(id(child))
                 found.append(
                     (int.from_bytes(hashlib.sha256(ascii((path, key)).encode()).digest()[:8], "little"), child)
@@ -60,12 +64,11 @@ def held(among: list[Pieces], *owners: object) -> set[int]:
         *{id(one): one for some in among for piece in some.values() for one in (piece, *_viewed(piece))}.values(),
     ]
     referrers = {id(one): one for one in (*among, *owners, *found)}
-    within = Counter(
-        id(one) for referrer in referrers.values() for one in gc.get_referents(referrer) + _viewed(referrer)
-    )
-    del referrers
+    referred = (id(one) for referrer in referrers.values() for one in gc.get_referents(referrer) + _viewed(referrer))
+    inside = Counter(filter(referrers.__contains__, referred))
+    referrers.clear()
     # Nothing else refers to the first, so it has just the references that counting takes.
-    outside = [sys.getrefcount(found[at]) - within[id(found[at])] for at in range(len(found))]
+    outside = [sys.getrefcount(found[at]) - inside[id(found[at])] for at in range(len(found))]
     # Code shares its constant tuples.
     direct = {id(one) for one, count in zip(found, outside, strict=True) if count > outside[0] and _can_change(one)}
     return direct | {id(one) for one in found if not direct.isdisjoint(map(id, _viewed(one)))}
@@ -92,13 +95,16 @@ def checksum(piece: object) -> bytes:
     return hasher.digest()
 
 
-def within(roots: list[object]) -> dict[int, object]:
-    """By identity, all that could change within some objects, instances too, but for what pickling finds by name."""
-    pickler = pickle.Pickler(SimpleNamespace(write=len), protocol=4)
-    with contextlib.suppress(Exception):
-        pickler.dump(tuple(roots))
-    shared = (*_CONSTANTS, tuple, frozenset, type, FunctionType, BuiltinFunctionType, np.ufunc, enum.Enum)
-    return {identity: one for identity, (_, one) in pickler.memo.copy().items() if not isinstance(one, shared)}
+def within(root: object) -> set[int]:
+    """The identities of what could change within an object, instances too."""
+    found: list[object] = [[root]]
+    seen: dict[int, bool] = {}
+    for owner in found:
+        for one in gc.get_referents(owner):
+            if len(found) < _MOST_PIECES and id(one) not in seen and not isinstance(one, _CONSTANTS + _SHARED):
+                seen[id(one)] = type(one) not in (tuple, frozenset)
+                found.append(one)
+    return {identity for identity, can_change in seen.items() if can_change}
 
 
 def _names(code: CodeType) -> Iterator[str]:

@@ -8,6 +8,7 @@ import random
 import runpy
 import subprocess
 import sys
+import tracemalloc
 from pathlib import Path
 from typing import Any
 
@@ -172,6 +173,17 @@ def test_a_resume_leaves_drawn_graphs_alone_and_sees_a_change_to_any_piece_that_
             resumed.save()
 
 
+@pytest.mark.parametrize("make", [float, lambda at: [at]])
+def test_looking_for_names_takes_little_memory(make) -> None:
+    holder = Holders(0).declare("large", {(at, 1): make(at) for at in range(200_000)})
+    tracemalloc.start()
+    holder.begin()
+    assert not holder.is_named_by_build(was_rewound=False)
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak < 10 << 20
+
+
 class Node:
     near: object
 
@@ -235,9 +247,9 @@ with hashferry.join("name") as world:
         def first(self):
             return float(weights[0])
 
-    read = {"name": Model().first, "other": lambda: float(other[0])}.get(sys.argv[2], lambda: float(part.value[0]))
+    read = {"value": lambda: float(part.value[0]), "other": lambda: float(other[0])}.get(sys.argv[2], Model().first)
     found = world.build(read)
-    world.once(lambda: weights.fill(2))
+    world.once(lambda: weights.fill(1 if sys.argv[2] == "unchanged" else 2))
     world.checkpoint()
     assert world.size == 3
     world.once(lambda: weights.__iadd__(1).size and None)
@@ -247,7 +259,8 @@ with hashferry.join("name") as world:
 
 
 @pytest.mark.parametrize(
-    ("length", "read"), [*itertools.product(["1", "10000", "column"], ["name", "other"]), ("1", "value")]
+    ("length", "read"),
+    [*itertools.product(["1", "10000", "column"], ["name", "other"]), ("1", "value"), ("1", "unchanged")],
 )
 def test_a_resize_is_refused_only_if_a_build_reads_changed_state_by_an_earlier_name(length, read, tmp_path) -> None:
     (tmp_path / "solver.py").write_text(EARLY_NAME)
@@ -256,4 +269,4 @@ def test_a_resize_is_refused_only_if_a_build_reads_changed_state_by_an_earlier_n
     if read == "name":
         assert (resized.returncode, 'may have read "weights' in resized.stderr) == (2, True), resized
     else:
-        assert resized.stdout == "1.0 3.0" + os.linesep, resized.stderr
+        assert resized.stdout.split() == ["1.0", "2.0" if read == "unchanged" else "3.0"], resized.stderr
