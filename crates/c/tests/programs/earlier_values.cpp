@@ -1,4 +1,5 @@
-// Solvers that need values which their commit no longer has. The argument says which. With STOP, each fails after a commit.
+// Solvers that need values which their commit no longer has. The argument says which. With STOP, each fails after a
+// commit.
 #include <array>
 #include <cstdlib>
 #include <hashferry.hpp>
@@ -58,7 +59,8 @@ static u64 build_often(hf::World& world) {
     return sum;
 }
 
-// A stored folder of an earlier release has its first checkpoint. With CHANGE, a later step changes what the build has read.
+// A stored folder of an earlier release has its first checkpoint. With CHANGE, a later step changes what the build has
+// read.
 static u64 build_before_an_upgrade(hf::World& world) {
     hf::Variable<u64> stride(world, "stride", 0);
     world.once([&] { *stride = 3; });
