@@ -7,7 +7,7 @@ use hashferry_control::MAX_EXPOSURE;
 use rustix::process::Signal;
 
 use crate::own_solvers::example;
-use crate::support::{Scratch, eventually};
+use crate::support::{Running, Scratch, eventually};
 
 #[test]
 fn ranks_stop_by_themselves_when_their_agent_gets_no_time() {
@@ -43,4 +43,24 @@ fn a_wait_for_a_commit_that_can_never_come_is_named() {
     let scratch = Scratch::new();
     let run = scratch.run(&format!("run -n 2 --timeout 2s --max-restarts 0 -- {} lopsided", example("plodding")));
     run.expect(1, &["is deadlocked", "rank 0 has made a cut that rank 1 has not reached"]);
+}
+
+/// The job is small, so an answer that did not wait for a sync of its own would come at once.
+#[test]
+fn no_answer_of_a_replay_comes_before_a_sync_that_began_after_its_point() {
+    let (scratch, sync_time) = (Scratch::new(), Duration::from_millis(200));
+    let trace = "strace -D -f --seccomp-bpf -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=200ms";
+    if !scratch.program("sh").args(["-c", &format!("{trace} true")]).output().unwrap().status.success() {
+        return hashferry_testing::skip("slow syncs, which need strace");
+    }
+    let shell = format!("set -- {trace} \"$@\"");
+    let mut run =
+        Running::start(&mut scratch.command_after(&shell, "solve ising-ring.json -n 2 --points - --dir state"));
+    run.next_json();
+    for point in 1..=4 {
+        let sent = Instant::now();
+        run.send_line(&format!("[0.{point}, 0.2]"));
+        assert!(run.next_json()["value"].is_number() && sent.elapsed() >= sync_time, "{point}");
+    }
+    run.finish().expect(0, &[]);
 }
