@@ -273,7 +273,9 @@ impl Attempt {
             Phase::Promise { .. } if have(Stage::Promised) => {
                 let commit = self.newest_record(works)?.and_then(|record| record.commit);
                 directive.authority = self.epoch.counter;
-                directive.notices.extend(recovery::doubt(&self.config, &reports(works)));
+                directive
+                    .notices
+                    .extend(recovery::doubt(&self.config, &reports(works)).map(|doubt| format!("warning: {doubt}")));
                 if self.is_takeover() {
                     let away = self.config.name_hosts(&self.away());
                     directive.notices.push(format!("the other machines take over the ranks of {away}"));
@@ -396,7 +398,7 @@ impl Attempt {
 
     fn tell_loss(&self, kept: Option<Commit>, directive: &mut Directive) {
         let round = kept.map_or(0, |commit| commit.round);
-        directive.notices.extend(self.loss.iter().map(|what| format!("{what}; going back to round {round}")));
+        directive.notices.extend(self.loss.iter().map(|what| format!("warning: {what}; going back to round {round}")));
     }
 
     fn run(
