@@ -217,5 +217,6 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Pages disagreed with each other, and with the brief](N4-pages-disagreed.md)
 - [The stated limits, held against the brief](N6-stated-limits.md)
 - [A test's kill came after the phase that it was meant for](N5-a-kill-came-after-its-phase.md)
+- [A stop with a hung disk barely kept its limit](N5-a-stop-barely-kept-its-limit.md)
 - [Three tests had become looser](N5-three-tests-had-become-looser.md)
 - [A test compared the kernel's rough peaks](N5-a-test-compared-the-kernels-rough-peaks.md)

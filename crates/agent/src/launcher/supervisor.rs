@@ -181,6 +181,10 @@ impl<'a> Supervisor<'a> {
             Message::Agent(place, ToLauncher::End(ending)) => {
                 self.agents[place].has_spoken_last = true;
                 self.conclude(ending);
+                // All that is left is for them to exit, which one that is stuck on its disk never does.
+                if self.agents.iter().all(|handle| handle.has_spoken_last || handle.orders.is_none()) {
+                    self.deadline = Some(Instant::now() + FAREWELL / 4);
+                }
             }
             Message::Request(request) => self.requests.push(request),
             Message::Signal(FromLauncher::Interrupt) => {
