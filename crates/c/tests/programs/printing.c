@@ -1,4 +1,5 @@
-// Prints a line, commits, and is killed, as a stop or a restart would kill it. With an argument, it prints before it joins too.
+// Prints a line, commits, and is killed, as a stop or a restart would kill it. With an argument, it prints before it
+// joins too.
 
 #include <signal.h>
 
