@@ -12,13 +12,23 @@ IMAGE_BYTES = 64 << 30
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 
 
-def file_bytes(folder: Path) -> int:
-    total = 0
+def file_sizes(folder: Path) -> dict[Path, int]:
+    sizes = {}
     for path in folder.glob("*/*"):
         # A file may be deleted while it is looked at.
         with suppress(FileNotFoundError):
-            total += path.stat().st_size
-    return total
+            sizes[path] = path.stat().st_size
+    return sizes
+
+
+def file_bytes(folder: Path) -> int:
+    return sum(file_sizes(folder).values())
+
+
+def dropped_bytes(before: dict[Path, int], folder: Path) -> int:
+    """File by file, since a power cut also brings back those that were deleted just before it."""
+    after = file_sizes(folder)
+    return sum(max(0, size - after.get(path, 0)) for path, size in before.items())
 
 
 class VolatileDisk:

@@ -12,7 +12,7 @@ from contenders import RunError
 from recovery import STARTED, children
 
 from .agents import Agents
-from .disk import VolatileDisk, file_bytes
+from .disk import VolatileDisk, dropped_bytes, file_bytes, file_sizes
 from .network import Machine, Network
 from .plan import Record
 
@@ -91,7 +91,7 @@ class Saboteur:
             return
 
         send(processes, signal.SIGSTOP)
-        written_bytes = file_bytes(state)
+        written = file_sizes(state)
         if fault == "power" and self.disk:
             self.disk.lose_power()
         send(processes, signal.SIGKILL)
@@ -105,10 +105,10 @@ class Saboteur:
         yield {}
         assert self.disk
         self.disk.regain_power()
-        dropped_bytes = written_bytes - file_bytes(state)
+        dropped = dropped_bytes(written, state)
         self.network.set_plugged(machine, True)
         self.agents.start(machine)
-        yield {"dropped_bytes": dropped_bytes}
+        yield {"dropped_bytes": dropped}
 
     def measure(self, fault: str, machine: Machine, findings: list[Record]) -> None:
         """Fills in its finding as it goes, so that a run that fails keeps what it has seen."""

@@ -5,6 +5,8 @@
 pub enum Mutation {
     /// Vote for a cut without syncing its data.
     SkipSync,
+    /// Have the disk ignore the syncs of the files of this name. With none, those of folders.
+    IgnoreSyncs(Option<&'static str>),
     /// Vote for a cut before its second copies have arrived.
     VoteEarly,
     /// Take promises, records and cuts from any epoch.

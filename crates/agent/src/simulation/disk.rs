@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use crate::mutation::{ACTIVE, Mutation};
 use crate::store::{Disk, DiskFile, FileTimes};
 
 #[derive(Clone, Default, PartialEq)]
@@ -232,7 +233,9 @@ impl Disk for MemoryDisk {
 
     fn sync_folder(&self, folder: &Path) -> io::Result<()> {
         let mut files = self.change()?;
-        files.names_in(folder).into_iter().for_each(|path| files.make_name_durable(path));
+        if !Mutation::IgnoreSyncs(None).is_active() {
+            files.names_in(folder).into_iter().for_each(|path| files.make_name_durable(path));
+        }
         Ok(())
     }
 
@@ -284,7 +287,13 @@ impl DiskFile for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let inode = &mut self.0.change()?.inodes[self.1];
+        let mut files = self.0.change()?;
+        if let Some(Mutation::IgnoreSyncs(Some(name))) = ACTIVE.get()
+            && files.names.iter().any(|(path, inode)| *inode == self.1 && path.ends_with(name))
+        {
+            return Ok(());
+        }
+        let inode = &mut files.inodes[self.1];
         for (offset, bytes) in inode.unsynced.drain(..) {
             put(&mut inode.durable, offset, &bytes);
         }

@@ -195,6 +195,13 @@ fn removing_the_sync_is_caught() {
 }
 
 #[test]
+fn removing_any_other_sync_of_a_commit_is_caught() {
+    for name in [Some("index"), Some("index.new"), Some("ledger"), None] {
+        assert_is_caught(Mutation::IgnoreSyncs(name), QUICK_SEEDS);
+    }
+}
+
+#[test]
 fn voting_early_is_caught() {
     assert_is_caught(Mutation::VoteEarly, QUICK_SEEDS);
 }
