@@ -70,7 +70,8 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     files.retain(|(_, file)| [0, epoch].contains(&file.status.epoch));
     let newest = files.into_iter().max_by_key(|(modified, _)| *modified);
     // A power cut may empty the status file, and a launch that was killed never brought it up to date.
-    let record = folders.iter().filter_map(record_of).max();
+    let ledgers = || folders.iter().filter_map(ledger_of).map(|ledger| (ledger.record, ledger.reported));
+    let (record, reported) = ledgers().fold((None, None), |all, one| (one.0.max(all.0), one.1.max(all.1)));
     let status = newest.map(|(_, file)| file.status).or(record.map(|record| Status::stopped(0, record.machines)));
     let mut status = status.ok_or_else(|| unknown(format!("{} holds no job", dir.display())))?;
 
@@ -81,6 +82,12 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
         (_, state) => state,
     };
     record.into_iter().for_each(|record| show_record(&mut status, record));
+    // The file is written once a second at best.
+    if let Some(commit) = reported.filter(|commit| commit.epoch.counter == status.epoch) {
+        let progress = &mut status.progress;
+        progress.committed_round = progress.committed_round.max(commit.round);
+        progress.round = progress.round.max(commit.round);
+    }
     let bytes: u64 = paths.iter().map(|path| bytes_in(path)).sum();
     status.disk_bytes = (u128::from(bytes) * u128::from(parts) / paths.len() as u128) as u64;
     Ok(status)
@@ -90,14 +97,14 @@ pub fn bytes_in(folder: &Path) -> u64 {
     fs::read_dir(folder).into_iter().flatten().flatten().filter_map(|file| Some(file.metadata().ok()?.len())).sum()
 }
 
-/// The record in a folder of any job.
-fn record_of(folder: &Folder) -> Option<Record> {
+/// The ledger in a folder of any job.
+fn ledger_of(folder: &Folder) -> Option<Ledger> {
     let ledger = fs::read(folder.path.join(LEDGER)).ok()?;
     // Each copy begins with a label of version and job, whose layout never changes.
     let identity = |mut copy| Chain::default().pop::<(u32, [u8; 32])>(&mut copy).map(|(_, identity)| identity);
     let mut folder = folder.clone();
     folder.identity = ledger.chunks(ledger.len().div_ceil(4).max(1)).find_map(identity)?;
-    Ledger::read(&folder, &mut Vec::new()).ok()??.record
+    Ledger::read(&folder, &mut Vec::new()).ok()?
 }
 
 /// Unless an attempt runs, it is the ledgers that know what would survive.

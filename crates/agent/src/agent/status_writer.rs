@@ -89,8 +89,9 @@ impl StatusWriter {
 
     fn update(&mut self, node: &Node) -> bool {
         let (directive, status) = (node.directive(), &mut self.content.status);
-        let state = if directive.waiting.is_some() { State::Waiting } else { State::Running };
-        let culprit = directive.waiting.as_ref().or(directive.setback.as_ref().map(|setback| &setback.culprit));
+        let awaited = node.awaited_leader().or(directive.waiting.as_ref());
+        let state = if awaited.is_some() { State::Waiting } else { State::Running };
+        let culprit = awaited.or(directive.setback.as_ref().map(|setback| &setback.culprit));
         let is_news = (state, culprit) != (status.state, status.culprit.as_ref());
         (status.state, status.culprit, status.progress) = (state, culprit.cloned(), directive.progress);
         status.restarts = directive.setback.as_ref().map_or(0, |setback| setback.count);
@@ -108,7 +109,8 @@ impl StatusWriter {
         self.follow(node);
         // Until an attempt has been let into the folder, the launch may yet be refused, and must leave no trace.
         let may_write = self.is_new_job || self.is_let_in || node.directive().waiting.is_some();
-        if may_write && self.speaks(node) && (self.update(node) || now >= self.next_due) {
+        let speaks = self.speaks(node) || node.awaited_leader().is_some();
+        if may_write && speaks && (self.update(node) || now >= self.next_due) {
             self.next_due = now + STATUS_INTERVAL;
             self.write(node);
         }

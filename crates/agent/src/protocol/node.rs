@@ -12,7 +12,7 @@ use super::message::{CrewView, Directive, Gossip, Ident, Phase, Report, Setback}
 use super::news::News;
 use super::{Action, Config};
 use crate::store::{Done, Epoch, Standing};
-use crate::{Error, Event, Fault};
+use crate::{Culprit, Error, Event, Fault};
 
 /// The whole protocol of one agent. Tell it what has happened, then call [`Node::step`]. Times count from any start.
 pub struct Node {
@@ -39,6 +39,8 @@ pub struct Node {
     /// When each linked machine was last heard.
     heard: BTreeMap<u16, Duration>,
     is_leader_late: bool,
+    /// The leader, for as long as it is late, if this machine has named it for that.
+    awaited_leader: Option<Culprit>,
     /// When it last missed the leader, and half of its other neighbours too.
     last_isolated: Duration,
     last_step: Duration,
@@ -66,6 +68,7 @@ impl Node {
             links_from_before_sleep: None,
             heard: BTreeMap::new(),
             is_leader_late: false,
+            awaited_leader: None,
             last_isolated: now,
             last_step: now,
             next_beat: now,
@@ -87,6 +90,10 @@ impl Node {
     /// Whether the leader has fallen silent, which it cannot tell the user itself.
     pub fn is_leader_late(&self) -> bool {
         self.is_leader_late
+    }
+
+    pub fn awaited_leader(&self) -> Option<&Culprit> {
+        self.awaited_leader.as_ref()
     }
 
     /// When `step` is due, if nothing happens before.
@@ -343,8 +350,9 @@ impl Node {
         if is_late && !self.is_leader_late && hears_half() {
             let (machine, round) = (self.directive.leader.machine, self.directive.progress.round);
             let culprit = config.lost_machine(&Layout::home(config), machine, round, Fault::CutOff);
-            self.actions.push(Action::Tell(Event::Waiting(culprit)));
+            self.actions.push(Action::Tell(Event::Waiting(self.awaited_leader.insert(culprit).clone())));
         }
+        self.awaited_leader.take_if(|_| !is_late);
         self.is_leader_late = is_late;
     }
 

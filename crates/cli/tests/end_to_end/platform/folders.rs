@@ -136,6 +136,23 @@ fn status_tells_of_a_lost_majority_on_shared_storage() {
 }
 
 #[test]
+fn status_tells_of_a_frozen_leader_and_its_last_commit_on_shared_storage() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    scratch.vary("shifts.json", "long.json", serde_json::json!({"evaluations": 1_000_000}));
+    let [leader, mut second, _third] = [0, 1, 2].map(|machine| {
+        let place = format!("--hosts 127.0.0.[53-55] --port {port} --machine {machine} --shared-storage --dir state");
+        // With no restart to spend, nobody takes over.
+        let command = format!("solve long.json -n 3 --commit-every 50 --timeout 12s --max-restarts 0 {place}");
+        Running::start(&mut scratch.command_after("export HASHFERRY_SECRET='a secret of the tests'", &command))
+    });
+    second.wait_for("commits", |run| (run.committed_round() >= 500).then_some(()));
+    leader.family().into_iter().for_each(|process| process.signal(rustix::process::Signal::STOP));
+    second.wait_for("the wait", |_| (status(&scratch, &["state"])[0] == "waiting").then_some(()));
+    let shown = status(&scratch, &["culprit", "committed_round"]);
+    assert!(shown[0]["machine"] == 0 && shown[1].as_u64() >= Some(second.committed_round()), "{shown:?}");
+}
+
+#[test]
 fn status_tells_a_saved_count_from_a_commit() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-1m").stdout);
