@@ -131,7 +131,12 @@ impl World {
     ///
     /// Commits come more often as it nears its budget. If it runs out, the job stops with status 3 and can be resumed.
     pub fn admit_for_now(&mut self, need_bytes: u64) -> Result<()> {
-        self.admit(need_bytes).inspect(|()| self.admission.is_known_to_fit = false.into())
+        // Work that was admitted earlier may have to be done again, so a journal must still leave room for it.
+        let earlier_bytes = *self.admission.need_bytes.get_mut();
+        self.admit(need_bytes)?;
+        self.admission.need_bytes.fetch_max(earlier_bytes, Relaxed);
+        self.admission.is_known_to_fit = false.into();
+        Ok(())
     }
 
     pub(crate) fn is_known_to_fit(&self) -> bool {

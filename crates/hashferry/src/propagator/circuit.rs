@@ -134,7 +134,13 @@ impl CircuitWriter {
         let first = 8 * (self.starts.len() as u64 + 2);
         let starts = self.starts.into_iter().chain([self.records.len() as u64]);
         let offsets = [first].into_iter().chain(starts.map(|start| first + header.len() as u64 + start));
-        [offsets.flat_map(u64::to_le_bytes).collect(), header, self.records].concat()
+        let mut front: Vec<u8> = offsets.flat_map(u64::to_le_bytes).collect();
+        front.extend(header);
+        // A copy of the records would double what every rank holds of a long circuit.
+        let mut bytes = self.records;
+        bytes.reserve_exact(front.len());
+        bytes.splice(..0, front);
+        bytes
     }
 
     fn header(&self) -> Header {

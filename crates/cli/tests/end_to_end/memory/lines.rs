@@ -68,6 +68,16 @@ fn a_build_that_does_not_fit_leaves_the_job_with_the_one_that_it_had() {
 }
 
 #[test]
+fn a_journal_leaves_room_for_the_job_s_own_build_after_another() {
+    let own = [0.4717, 0.5];
+    let scratch = ring(json!({"parameters": own}));
+    let need_bytes = &scratch.json("plan job.json -n 2 --commit-every 2")["peak_rss_bytes"];
+    let lines = [json!({"build": [0.38, 0.5]}), json!({"build": own}), json!(own)];
+    let replies = serve(&scratch, &format!("--commit-every 2 --memory {need_bytes}"), &lines);
+    assert!(replies.iter().all(|reply| reply["error"].is_null()), "{replies:?}");
+}
+
+#[test]
 fn a_point_that_does_not_fit_afresh_costs_only_its_own_answer() {
     for fields in [json!({"check": true}), json!({"gradient": false})] {
         let (scratch, point) = (ring(fields), json!([0.11, 0.4]));
