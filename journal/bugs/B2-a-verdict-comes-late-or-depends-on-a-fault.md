@@ -15,4 +15,9 @@ killed at seven places in all. Five gave the undisturbed count to the byte, and 
 earlier stage had enlarged start small again. So the verdict would still depend on the fault, and the change would only refuse more jobs that fit. It was dropped. An exact verdict needs the build
 again from its start, and then a job that is hit often would never end.
 
+**Why no other rule will do.** A rank keeps scratch from one stage to the next, since taking it anew costs a fifth of a build's time, and a resumed rank starts without it. So there are budgets that the undisturbed
+build passes and a resumed one keeps. One verdict for both must refuse them, and so a resumed job must know the undisturbed peak to the byte: with a figure above it, a job is refused at the budget that `plan` gave,
+and with one below it, this bug remains. That peak comes only from building again, or from a commit that holds the size of every scratch buffer, or from keeping no scratch. The first never ends if faults are frequent,
+the second ties commits to every array of the engine, and the third slows every build. Each would serve only to refuse a job that has kept its budget, which the brief does not ask.
+
 **Tests.** `tests/known_bugs/memory/refusal_comes_late_and_names_no_budget.py` and `a_fault_turns_a_refusal_into_acceptance.py` are expected to fail.

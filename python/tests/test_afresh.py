@@ -88,6 +88,7 @@ def test_a_check_follows_the_true_error_through_a_kill() -> None:
         fresh_errors.extend(np.abs([result.fresh_value for result in results] - exact))
     assert spearmanr(drifts, errors).statistic > 0.9
     # The dropped norm knows nothing of the state, so it ranks cut-offs better than points, and errs on the safe side.
+    assert spearmanr(dropped, fresh_errors).statistic > 0.69
     assert (np.array(fresh_errors) < dropped).all()
     assert (np.diff(np.median(np.reshape([dropped, fresh_errors], (2, 3, -1)), axis=2)) < 0).all()
 

@@ -102,6 +102,35 @@ def test_an_optimiser_drives_it_and_a_bad_point_does_no_harm() -> None:
             propagator([1.0])
 
 
+MOVING = """
+import hashferry
+
+with hashferry.join("moving") as world:
+    circuit = hashferry.Circuit(1, 1)
+    circuit.term(1 << 40, 1.0)
+    for bit in range(22):
+        circuit.gate(1 << bit, 1 << 40, parameter=0)
+    rules = {"is_negative": lambda shift, keys: keys[:, 0] & shift[0] != 0, "worth": lambda keys: keys[:, 0] == 1 << 40}
+    propagator = hashferry.Propagator(world, circuit, [0.0], min_coefficient=1e-12, slope_floor=0, **rules)
+    first = propagator([0.0])[0]
+    propagator.commit()
+    propagator.move_to([0.7])
+    values = [first, propagator([0.7])[0]]
+    if world.rank == 0:
+        print(*values)
+"""
+
+
+def test_a_move_that_does_not_fit_stops_the_job_and_more_memory_resumes_it(tmp_path: Path) -> None:
+    """Each gate doubles the terms, unless its angle is 0."""
+    program = tmp_path / "moving.py"
+    program.write_text(MOVING)
+    short, ample = (run_ranks(f"-n 2 --dir {tmp_path}/state --memory {size}", program) for size in ("80MiB", "1GiB"))
+    assert short.returncode == 3 and "a larger --memory" in short.stderr and not short.stdout
+    assert "resumed from round" in ample.stderr
+    assert [float(word) for word in ample.stdout.split()[-2:]] == pytest.approx([1, np.cos(0.7) ** 22])
+
+
 @pytest.mark.parametrize(("floor", "pairs"), [(None, 1), (0, 0), (1e-5, 0), (0.5, 1)])
 def test_a_small_angle_gets_its_pair_from_the_slope_floor(floor: float | None, pairs: int) -> None:
     with hashferry.join("floor") as world:

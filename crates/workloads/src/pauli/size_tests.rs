@@ -35,8 +35,8 @@ fn assert_counts_hold(job: &PauliJob, process_counts: &[u32]) {
             // A count from more ranks has the scratch of each in its mean, which fewer do not add up.
             let ratios = match counted_at.cmp(&processes) {
                 Ordering::Equal => 1.0..=1.5,
-                Ordering::Less => 0.5..=2.0,
-                Ordering::Greater => 0.5..=f64::from(*counted_at) / f64::from(processes) + 0.5,
+                Ordering::Less => 1.0..=2.0,
+                Ordering::Greater => 1.0..=f64::from(*counted_at) / f64::from(processes) + 0.5,
             };
             assert_eq!(count.is_exact_at(processes), *counted_at == processes);
             let ratio = need.peak_bytes() as f64 / real_bytes as f64;
