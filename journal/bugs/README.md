@@ -160,7 +160,10 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [An agent outweighs a lone rank](B3-an-agent-outweighs-a-lone-rank.md)
 - [Quiet ranks paid for every spread, and the figures hid it](B3-quiet-ranks-paid-for-spreads.md)
 - [The worst rank of a `pauli` job stopped falling with P](B3-the-worst-rank-stopped-falling.md)
+- [What is whole on every rank, and a relay under skew](B3-what-is-whole-on-every-rank.md)
 - [A trial's verdict comes late, and can depend on a fault](B2-a-verdict-comes-late-or-depends-on-a-fault.md)
+- [A propagator's move can outgrow the budget](B2-a-move-can-outgrow-the-budget.md)
+- [A journal took the room of the job's own build](B2-a-journal-took-the-room-of-the-jobs-own-build.md)
 - [An accepted job filled the disk that `plan` asked for](B4-an-accepted-job-filled-its-disk.md)
 - [A take-over filled the disk](B4-a-take-over-filled-the-disk.md)
 - [`plan` asked each host for the mean of their disks](B4-plan-asked-for-the-mean-disk.md)
@@ -219,4 +222,5 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A test's kill came after the phase that it was meant for](N5-a-kill-came-after-its-phase.md)
 - [A stop with a hung disk barely kept its limit](N5-a-stop-barely-kept-its-limit.md)
 - [Three tests had become looser](N5-three-tests-had-become-looser.md)
+- [Loosened tests of memory](N5-loosened-tests-of-memory.md)
 - [A test compared the kernel's rough peaks](N5-a-test-compared-the-kernels-rough-peaks.md)
