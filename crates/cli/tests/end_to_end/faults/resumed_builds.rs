@@ -199,7 +199,7 @@ fn a_new_build_frees_the_old_ones_layers_and_none_of_the_programs() {
         propagator.commit(world)
     });
     let scratch = Scratch::new();
-    (0..2).for_each(|_| drop(scratch.run(&format!("run -n 2 --dir state {program}")).expect(0, &[])));
+    (0..2).for_each(|_| drop(scratch.run(&format!("run -n 2 --max-restarts 0 --dir state {program}")).expect(0, &[])));
 }
 
 /// Its stages are too large for one rank to take them all.

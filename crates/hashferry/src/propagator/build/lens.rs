@@ -173,3 +173,65 @@ fn look_at_planes(lens: &Lens, planes: &mut Planes, key_at: usize, bin: &Bin, se
     planes.look(bin, key_at, &lens.cosines, seen);
     lens.classes.hash(seen);
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::propagator::limits::BATCH;
+    use crate::propagator::window::Window;
+    use crate::{Algebra, Angle, Circuit, CircuitWriter, Propagator, first_hash, local};
+
+    /// One gate turns about X on the qubit whose X is bit 0, and whose Z is bit 1. Only Z has a worth.
+    struct Qubit;
+
+    impl Algebra for Qubit {
+        fn signs(&mut self, _: &[u64], keys: &[u64], is_negative: &mut [bool]) -> Result<()> {
+            is_negative.iter_mut().zip(keys).for_each(|(is_negative, key)| *is_negative = key & 1 == 1);
+            Ok(())
+        }
+
+        fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {
+            worths.iter_mut().zip(keys).for_each(|(worth, key)| *worth = f64::from(key & 1 == 0));
+            Ok(())
+        }
+    }
+
+    fn circuit(terms: &[(u64, f64)]) -> Result<Circuit> {
+        let mut circuit = CircuitWriter::new(1, 0);
+        terms.iter().try_for_each(|&(key, coefficient)| circuit.term_of_words(&[key], coefficient))?;
+        circuit.gate_of_words(&[1], &[2], Angle::Fixed(0.5))?;
+        Ok(circuit.finish())
+    }
+
+    /// A key with Z, and a P at which its class in the first stage is the last hash of a rank.
+    fn key_at_an_edge() -> Result<(u64, u32)> {
+        let edges = (3..34).flat_map(|ranks| (1..ranks).map(move |rank| (first_hash(rank, ranks) as u32 - 1, ranks)));
+        let (edges, mut lens) = (BTreeMap::from_iter(edges), Lens::new(&Budget::unlimited(), 1)?);
+        let (threshold, mut seen) = (Threshold::new(Some(0.01)), Seen { len: BATCH, ..Seen::EMPTY });
+        let next = Rotations::new(Window::load(&circuit(&[(2, 1.0)])?, 0..1)?, &Vec::new().into(), threshold);
+        lens.move_to(&Rotations::default(), next, Reach::FULL, 1, threshold)?;
+        let find = |first: u64| {
+            let key = |entry: usize| (first + entry as u64) << 2 | 2;
+            (0..BATCH).for_each(|entry| seen.hashed[0][entry] = lens.maps.of_words(&[(0, key(entry))])[COSET] as u32);
+            lens.classes.hash(&mut seen);
+            (0..BATCH).find_map(|entry| Some((key(entry), *edges.get(&seen.classes[entry])?)))
+        };
+        Ok((0..).step_by(BATCH).find_map(find).expect("keys have no end"))
+    }
+
+    /// Only one of the two terms asks, so their tags differ in the bit that would give them different ranks.
+    #[test]
+    fn a_build_pairs_the_terms_of_a_class_at_the_edge_of_a_rank() {
+        let (key, ranks) = key_at_an_edge().unwrap();
+        let found = local::run(ranks, |world| {
+            let mut propagator =
+                Propagator::new(world, circuit(&[(key, 1.0), (key ^ 1, 0.001)])?, Qubit, &[], Some(0.01))?;
+            Ok((propagator.summary(world)?, propagator.evaluate(world, &[])?.value))
+        });
+        let (summary, value) = found.unwrap()[0];
+        assert!((value - (0.5f64.cos() - 0.001 * 0.5f64.sin())).abs() < 1e-15, "{value} at P = {ranks}");
+        assert_eq!((summary.terms, summary.pairs), (2, 1));
+    }
+}
