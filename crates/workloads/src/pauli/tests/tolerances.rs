@@ -80,6 +80,13 @@ fn a_value_holds_through_thousands_of_small_gates_that_round_at_their_worst() {
     assert!(spread(&worst_waits(40_000, 0))[0] < 40_000.0 * ROUNDING);
 }
 
+#[test]
+#[should_panic(expected = "the values lie apart")]
+fn known_issue_a_value_holds_through_any_number_of_small_gates() {
+    let [value, _] = spread(&worst_waits(40_000, 0));
+    assert!(value < 1e-12, "the values lie apart by {value:e}");
+}
+
 /// The proof that the tolerances can be no tighter. It uses neither the solver nor the reference.
 #[test]
 fn floats_that_are_turned_gate_by_gate_come_near_the_tolerances() {
