@@ -47,6 +47,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 ## Wrong answers
 
 - [`minimize` converged on a nearly flat saddle](W1-a-flat-saddle-passes-for-a-minimum.md)
+- [Confirming a minimum costs memory, and some verdicts](W1-confirming-a-minimum-costs-memory-and-verdicts.md)
 - [`minimize` converged at saddles and on slopes](W1-minimize-converged-at-saddles-and-on-slopes.md)
 - [A call that failed halfway is committed as done](W2-a-failed-call-is-committed.md)
 - [An exception in a Python step is committed as a finished loop](W2-an-exception-passes-for-a-break.md)
@@ -212,6 +213,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A kept refusal outlived its cause](B-a-kept-refusal-outlives-its-cause.md)
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
+- [A folder of 752b25e is refused at the budget that `plan` gives](B-an-old-plan-is-refused-at-the-budget-of-plan.md)
 
 ## Seen once, or only in the code
 
@@ -221,6 +223,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The stated limits, held against the brief](N6-stated-limits.md)
 - [A test's kill came after the phase that it was meant for](N5-a-kill-came-after-its-phase.md)
 - [A stop with a hung disk barely kept its limit](N5-a-stop-barely-kept-its-limit.md)
+- [Two defaults were tuned to single jobs, and a trial no longer showed its fault](N5-tuned-defaults-and-a-stale-trial.md)
 - [Three tests had become looser](N5-three-tests-had-become-looser.md)
 - [Loosened tests of memory](N5-loosened-tests-of-memory.md)
 - [A test compared the kernel's rough peaks](N5-a-test-compared-the-kernels-rough-peaks.md)

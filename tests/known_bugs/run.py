@@ -22,7 +22,7 @@ SLOW = {
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",
-    "minimize_no_longer_converges_in_the_memory_that_it_needed",
+    "minimize_doubts_a_true_minimum",
 }
 
 
