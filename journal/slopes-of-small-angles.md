@@ -53,7 +53,7 @@ The root was first held under 0.1. At a cut-off of 1e-3 that made sines of 0.024
 `random-25k`, a job with nothing unusual about it. It is now held under 0.02, which is what the root gives at 1e-4. That also spares the small `chemistry`
 shape its 15 times more terms. But with 0.02 alone, `minimize` on a ring with a cut-off of 3e-3 ended 0.0217 from the true value, where its test allows 0.02.
 So a very coarse cut-off takes ten times itself, which keeps a missing path under a tenth of `c`. No test's limit was changed. H6 at 1e-4 was measured with
-the earlier default of 0.046.
+the earlier default of 0.046. Both choices were [checked later](bugs/N5-tuned-defaults-and-a-stale-trial.md) on other jobs.
 
 "Only first-order pairs" was expected to bring LiH back to about 14,000 terms. It cannot. At a minimum the other angles are not 0, and a
 parameter that is 0 has its slope from their products too. What the floor adds there buys nothing, since slopes are off by 2.4e-3 either way: the error is that

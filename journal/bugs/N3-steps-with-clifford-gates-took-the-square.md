@@ -16,7 +16,8 @@ upgrade. The last bits of later answers change.
 which now draws every Clifford gate.
 
 **Still open under `max_weight` and `max_length`, where no fix exists.** Weights are counted in the frame of the initial state, which the step changes. A string that was too
-heavy at the very first gate may now be light, and none of its terms was ever made. So the new answer needs all gates again. `known_issue_so_does_such_a_step_under_max_weight` is
+heavy at the very first gate may now be light, and none of its terms was ever made. So the new answer needs all gates again. That holds even for a Hadamard gate, which changes no weight: a heavy string
+is kept if it has only Z factors, and the gate changes which those are. `known_issue_so_does_such_a_step_under_max_weight` is
 expected to fail.
 
 ## Deep circuits whose terms wait

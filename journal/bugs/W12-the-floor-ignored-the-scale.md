@@ -22,3 +22,5 @@ which is another job, and one that the user can ask for. Two attempts were built
 | divide the whole cut-off | held in every case that was tried | it makes all the pairs of the first, and more |
 
 Both would refuse jobs that ran on the release, such as any with times in seconds and a small angle, to give a slope of 1e9 to eleven digits. Neither was kept.
+
+**Still open.** The release stated the old bound for every scale, and never kept it. `known_issue_a_small_gate_of_a_huge_scale_has_the_paths_of_any_other`, in `known_issues.rs`, is expected to fail: its slope is 0 for 0.9.

@@ -51,3 +51,6 @@ promised too much, since 5,000 tiny gates with no pair and 5,000 of one paramete
 left out the solver's own rounding: a model that wrote none of the code chose 8,000 angles that came to 1.07e-12. Coefficients of two floats would
 lift both limits, for twice the memory of a replay and several times its arithmetic. A job's gate counts cannot tell which jobs need that, short of
 taking in the named `ising` jobs. The finder's script for scales of 1e9 asks for less than the distance between two floats, and so still fails.
+
+**Still open.** The release stated both tolerances for every job. The table's first row proves that no 64-bit answer can keep that of slopes. For values, wider numbers could, so
+`known_issue_a_value_holds_through_any_number_of_small_gates` is expected to fail: after 40,000 such gates, two values are 4.4e-12 apart.
