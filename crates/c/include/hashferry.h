@@ -571,6 +571,10 @@ hf_status hf_fail(struct hf_world *world, hf_status status, const char *message)
 // or in whether they give one, get an error.
 hf_status hf_name_type(struct hf_world *world, const char *name);
 
+// Makes the next commit hold the state, and no journal. Call it before sending bytes that may differ when the round
+// is run again, such as the padding of a struct. It matters only under `--commit-every`.
+hf_status hf_skip_journal(struct hf_world *world);
+
 // This process's number, from 0. `UINT32_MAX` if `world` is NULL.
 uint32_t hf_rank(const struct hf_world *world);
 

@@ -112,6 +112,13 @@ pub unsafe extern "C" fn hf_name_type(world: *mut hf_world, name: *const c_char)
     enter(world, |state| text(name, "name").map(|name| state.type_name = Some(name.to_owned())))
 }
 
+/// Makes the next commit hold the state, and no journal. Call it before sending bytes that may differ when the round
+/// is run again, such as the padding of a struct. It matters only under `--commit-every`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_skip_journal(world: *mut hf_world) -> hf_status {
+    enter(world, |state| state.idle().map(World::skip_journal))
+}
+
 /// This process's number, from 0. `UINT32_MAX` if `world` is NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_rank(world: *const hf_world) -> u32 {

@@ -135,6 +135,14 @@ impl World {
         self.links.note_choice(xxh3_64(description));
     }
 
+    /// Makes the next cut an image. A binding calls it before it sends bytes that need not repeat, such as padding.
+    #[doc(hidden)]
+    pub fn skip_journal(&mut self) {
+        if !self.links.journal.is_replaying() {
+            self.links.journal.abandon();
+        }
+    }
+
     /// Sizes alone cannot tell an integer from a float.
     pub(crate) fn expect_same_type<T>(&mut self) {
         self.expect_alike(type_name::<T>().as_bytes());

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <complex>
+#include <cstring>
 #include <exception>
 #include <memory>
 #include <ranges>
@@ -83,6 +84,25 @@ const char* type_name() {
     if constexpr (Layout<T>::is_number)
         return std::array{"", "f64", "f32", "u64", "i64", "u32", "i32", "u8"}[Layout<T>::type];
     else return typeid(T).name();
+}
+
+// The built-in only tells. It is not used to zero records, since g++ 12 can clear the wrong bytes. Hence the spare
+// room.
+template <class T>
+bool may_have_padding() {
+    if constexpr (Layout<T>::is_number || std::has_unique_object_representations_v<T>) return false;
+#if __has_builtin(__builtin_clear_padding)
+    else {
+        static const bool has_padding = [] {
+            alignas(T) static unsigned char bytes[2 * sizeof(T)];
+            std::memset(bytes, 1, sizeof(T));
+            __builtin_clear_padding(reinterpret_cast<T*>(bytes));
+            return std::memchr(bytes, 0, sizeof(T)) != nullptr;
+        }();
+        return has_padding;
+    }
+#endif
+    return true;
 }
 
 template <auto Free>

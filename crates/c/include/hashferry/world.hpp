@@ -237,8 +237,14 @@ private:
     }
 
     template <class T>
-    Route round(const Records<T>& records, auto& receive, auto&& call) {
+    void describe_sent() {
+        if (detail::may_have_padding<std::remove_cv_t<T>>()) check(hf_skip_journal(get()));
         check(hf_name_type(get(), detail::type_name<T>()));
+    }
+
+    template <class T>
+    Route round(const Records<T>& records, auto& receive, auto&& call) {
+        describe_sent<T>();
         hf_route* route = nullptr;
         detail::with_callback<size_t, const void*, const uint32_t*>(
             [&](size_t count, const void* data, const uint32_t* raw_marks) {
@@ -258,7 +264,7 @@ private:
     std::vector<detail::Element<R>> follow(auto call, const Route& route, const R& values, size_t count) {
         using L = detail::Layout<detail::Element<R>>;
         std::vector<detail::Element<R>> moved(count);
-        if constexpr (!L::is_number) check(hf_name_type(get(), detail::type_name<detail::Element<R>>()));
+        if constexpr (!L::is_number) describe_sent<detail::Element<R>>();
         check(call(get(), route.get(), L::type, L::width, std::data(values), std::size(values), moved.data(), count));
         return moved;
     }

@@ -71,6 +71,12 @@ fn ranks_that_differ_in_the_type_of_records_or_of_a_broadcast_are_refused() {
 }
 
 #[test]
+fn the_padding_of_a_struct_stops_no_resume() {
+    let (turn, program) = (turn(), compile_file("c++", "tests/programs/padded.cpp"));
+    assert_eq!(succeed(&mut launch("run -n 2 --commit-every 1", turn.folder.path(), &program)), "[rank 0] 190\n");
+}
+
+#[test]
 #[should_panic = "2 records"]
 fn known_issue_the_padding_of_a_struct_is_sent() {
     assert_eq!(succeed(command(&*WRAPPED).arg("padding")), "1 records\n");
