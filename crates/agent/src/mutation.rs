@@ -6,6 +6,7 @@ pub enum Mutation {
     /// Vote for a cut without syncing its data.
     SkipSync,
     /// Have the disk ignore the syncs of the files of this name. With none, those of folders.
+    #[cfg(test)]
     IgnoreSyncs(Option<&'static str>),
     /// Vote for a cut before its second copies have arrived.
     VoteEarly,
@@ -27,6 +28,8 @@ pub enum Mutation {
     SkipTrifles,
     /// Take it that the file system keeps no times of birth.
     HideBirths,
+    /// Take it that it has no lasting handles either.
+    HideHandles,
 }
 
 #[cfg(test)]

@@ -110,6 +110,9 @@ impl DiskFile for File {
 
     fn birth(&self) -> Option<u64> {
         let file = self.metadata().ok().filter(|file| file.is_dir() || file.nlink() == 1)?;
+        if Mutation::HideHandles.is_active() {
+            return None;
+        }
         // Some file systems give a zero for want of the time.
         let time = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         match time.filter(|time| !time.is_zero() && !Mutation::HideBirths.is_active()) {

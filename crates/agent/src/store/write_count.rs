@@ -135,6 +135,16 @@ mod tests {
         ACTIVE.set(None);
     }
 
+    /// As under FUSE.
+    #[test]
+    #[should_panic = "chmod"]
+    fn known_issue_without_handles_either_chmod_makes_a_copy() {
+        ACTIVE.set(Some(Mutation::HideHandles));
+        let is_copy = is_copy_after("true", "chmod -R g+r machine-0");
+        ACTIVE.set(None);
+        assert_eq!(is_copy, Some(false), "chmod");
+    }
+
     #[test]
     fn a_folder_that_was_put_back_is_one_whatever_was_done_to_its_times() {
         let ways = [
