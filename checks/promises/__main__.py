@@ -17,10 +17,12 @@ from pathlib import Path
 import builds
 import doctor
 import faults
+import hosts
 import judge
 import loss
 import pauses
 import relaunch
+import resizing
 import saving
 import scripts
 import sizes
@@ -32,15 +34,17 @@ ROOT = Path(__file__).resolve().parents[2]
 # Long enough for several faults to build on each other, and short enough to try many shapes of job.
 TRIAL_S = 20.0
 RUNNERS = {
+    **dict.fromkeys(hosts.DECKS, hosts.run),
     **dict.fromkeys(scripts.SCRIPTS, scripts.run),
     **dict.fromkeys(builds.SCRIPTS, builds.run),
     **dict.fromkeys(relaunch.SCENARIOS, relaunch.run),
+    "cut_steps": resizing.declared,
     "pauses": pauses.run,
     "steps": steps.run,
     "crowds": steps.run,
 }
 # These judge how soon a fault is named, so they run with no other trial beside them.
-ALONE = ("frames", "timed", "takeover")
+ALONE = ("frames", "timed", "takeover", "named_hosts")
 # With these short trials, `--quick` takes a minute or two on two cores. None judges how soon a fault is named.
 QUICK = ("edited", "points", "replays", "stages", "tight", "backups", "circuits", "steps", "grown", "short_memory")
 QUICK_S = 6.0
@@ -58,6 +62,7 @@ def perform(name: str, folder: Path, binaries: Path, seconds: float) -> None:
         RUNNERS[kind](binaries, folder, name, seconds)
         return
     trial = {"points": PointsTrial, "replays": ReplaysTrial}.get(kind, Trial)(binaries, folder, name, seconds)
+    trial.is_quick = seconds < TRIAL_S
     if kind == "timed":
         trial.pace, trial.machines, trial.processes = 7, 4, 7
     if kind == "edited":

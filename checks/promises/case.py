@@ -17,6 +17,14 @@ from shapes import Shape
 from trial import PATIENCE_S, Stuck
 
 
+def wait(what: str, condition: Callable[[], object]) -> None:
+    deadline = time.time() + 2 * PATIENCE_S
+    while not condition():
+        if time.time() > deadline:
+            raise Stuck(f"{2 * PATIENCE_S:.0f} s passed without {what}")
+        time.sleep(0.005)
+
+
 class Case:
     """One job, from its undisturbed runs to the result that it gives after the faults."""
 
@@ -68,12 +76,7 @@ class Case:
     def any_hosts(self) -> list[str]:
         return [f"127.0.0.{number}" for number in self.random.sample(range(1, 20), self.random.randint(2, 4))]
 
-    def wait(self, what: str, condition: Callable[[], object]) -> None:
-        deadline = time.time() + 2 * PATIENCE_S
-        while not condition():
-            if time.time() > deadline:
-                raise Stuck(f"{2 * PATIENCE_S:.0f} s passed without {what}")
-            time.sleep(0.005)
+    wait = staticmethod(wait)
 
     def wait_for_commit(self, launch: Launch) -> None:
         seen = len(self.recorder.events)

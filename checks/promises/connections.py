@@ -75,12 +75,19 @@ def fault_new_ones(trial: Trial, is_fetching: bool) -> None:
     moved = [replace(process, machine=end) for process in third for end in (a, b)] * is_fetching
     announce(trial, name, on_machines(trial, a, b, c) + moved, ["cut off", "dead", "stopped"])
     ends = re.compile(rf"(on machine-[{a}{b}] is cut off)")
-    with filtering(spared + rules), contextlib.ExitStack() as stack:
+    killed = [process for process in third if process.rank is not None][:1]
+    blame = rf"\d+ on machine-{c} is (cut off|stopped)" if is_fetching else rf"{killed[0].rank} on machine-{c} is dead"
+    wrong = rf"\] restart \d+: rank (?!{blame}|\d+ on machine-[{a}{b}] is cut off)"
+    with (
+        trial.recorder.expecting(10, name, never=[wrong]),
+        filtering(spared + rules),
+        contextlib.ExitStack() as stack,
+    ):
         with until_named(trial):
             if is_fetching:
                 stack.enter_context(suspended([process.pid for process in third]))
             else:
-                send([process.pid for process in third if process.rank is not None][:1], SIGKILL)
+                send([killed[0].pid], SIGKILL)
         seen, start = len(trial.recorder.events), time.time()
         trial.wait("the name of either end", lambda: logged(trial.recorder.events[seen:], ends))
         trial.recorder.add("deadline", statement=31, name=name, took=time.time() - start, limit=2 * TIMEOUT_S + 2)

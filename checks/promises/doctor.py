@@ -1,5 +1,6 @@
 """Shows that the check can fail: each forgery spoils a real record, and must be caught under the right statement."""
 
+import itertools
 import json
 import math
 import pickle
@@ -9,6 +10,8 @@ from collections.abc import Callable
 
 import judge
 import loss
+import saving
+import vectors
 from judge import Record
 from record import (
     BEGUN,
@@ -20,6 +23,7 @@ from record import (
     WAITED,
     WAIVER,
     Event,
+    address,
     logged,
     of_kind,
     of_launch,
@@ -28,8 +32,9 @@ from record import (
 from witness_log import Applied, RankLog
 
 Forgery = Callable[[Record], object]
+HOSTS = ("shared_cuts", "named_hosts")
 MOVED = ("moved", "moved_resized", "durable_builds")
-STREAMS = ("reader", "queue", "peaks", "grown", "carried", "one_folder", "own_folders", "synced", *MOVED)
+STREAMS = ("reader", "queue", "peaks", "grown", "carried", "one_folder", "own_folders", "synced", "adapt", *MOVED)
 FORGERIES: dict[str, list[tuple[int, Forgery]]] = {}
 
 
@@ -229,7 +234,7 @@ forges(22, "syncs")(silence)
 forges(30, "absent")(silence)
 
 
-def reword(record: Record, pattern: str, replacement: str) -> None:
+def reword(record: Record, pattern: str, replacement: str | Callable[[re.Match[str]], str]) -> None:
     for event in of_kind(record.events, "stderr"):
         event["line"] = re.sub(pattern, replacement, event["line"])
 
@@ -551,6 +556,131 @@ for number, forgery in FORGERIES["points"]:
 @forges(47, "peaks")
 def peak_forgotten(record: Record) -> None:
     of_kind(record.events, "peak")[0]["bytes"] *= 2
+
+
+@forges(43, "tenth")
+def three_seconds_more_in_each_phase(record: Record) -> None:
+    record.events = [event for event in record.events if event["kind"] != "asleep"]
+    start = logged(record.events, BEGUN)[0][0]
+    for _, seconds, _ in list(saving.phase_costs(record.events))[:2]:
+        record.events.append({"kind": "asleep", "since": start, "time": start + loss.allowance(seconds) - 0.1})
+        start += seconds
+
+
+@forges(10, "replays")
+def unnamed_cut_held_the_answers_up(record: Record) -> None:
+    fault = {"kind": "fault", "name": "a cut", "victims": [], "words": ["cut off"], "limit": 5, "time": 0}
+    record.events += [fault, an_answer(record.events) | {"time": 6}, {"kind": "idle", "is_timed": True, "time": 7}]
+
+
+@forges(10, "openings")
+def end_of_a_cut_called_dead(record: Record) -> None:
+    reword(record, "is cut off", "is dead")
+
+
+@forges(2, "hosts", "shared", "shared_cuts", "named_hosts")
+def commit_reported_beyond_a_cut(record: Record) -> None:
+    """Host 1 is cut off, and reports a commit that the others go back behind."""
+    lines = [(1, "committed round 1000000000"), (2, "resumed from round 1000000000"), (1, "committed round 1000000001")]
+    first, *rest = (line(text, math.inf) | {"launch": launch} for launch, text in lines)
+    record.events += [first, {"kind": "fault", "name": "a cut", "victims": [], "words": [], "limit": None}, *rest]
+
+
+def error_of_a_bystander(record: Record, name: str) -> Event:
+    fault, *rest = next(period for period in periods(record.events, "fault") if period[0]["name"].startswith(name))
+    hosts = [host for host in of_kind(record.events, "host") if host["machine"] != fault["victims"][0][1]]
+    return next(event for host in hosts for event in of_launch(rest, host) if logged([event], RESTART))
+
+
+@forges(10, *HOSTS)
+def one_host_blames_another(record: Record) -> None:
+    event = error_of_a_bystander(record, "freeze")
+    event["line"] = re.sub(r"on 127\.0\.0\.(\d)", lambda found: f"on {address(int(found[1]))}", event["line"])
+
+
+@forges(10, *HOSTS)
+def host_named_by_its_number(record: Record) -> None:
+    reword(record, r"on 127\.0\.0\.(\d)", lambda found: f"on machine-{int(found[1]) - 1}")
+
+
+@forges(10, *HOSTS)
+def one_host_hears_of_no_error(record: Record) -> None:
+    record.events.remove(error_of_a_bystander(record, "freeze"))
+
+
+@forges(11, "named_hosts")
+def dead_host_named_late(record: Record) -> None:
+    error_of_a_bystander(record, "kill host")["time"] += 2
+
+
+def shown_when(record: Record, state: str) -> Event:
+    shown: Event = [event for event in of_kind(record.events, "status") if event["due"] == state][-1]["shown"]
+    return shown
+
+
+@forges(53, *HOSTS)
+def status_ahead_of_what_survived(record: Record) -> None:
+    shown_when(record, "stopped")["committed_round"] += 1_000_000
+
+
+@forges(53, *HOSTS)
+def status_behind_the_last_commit(record: Record) -> None:
+    shown_when(record, "finished")["committed_round"] -= 1
+
+
+@forges(53, *HOSTS)
+def killed_job_shown_as_running(record: Record) -> None:
+    shown_when(record, "stopped")["state"] = "running"
+
+
+@forges(53, *HOSTS)
+def status_blames_a_bystander(record: Record) -> None:
+    for event in of_kind(record.events, "status"):
+        if event["due"] == "running" and event["shown"]["culprit"]:
+            event["shown"]["culprit"]["rank"] += 1
+
+
+@forges(53, *HOSTS)
+def status_shows_no_wait(record: Record) -> None:
+    for event in of_kind(record.events, "status"):
+        if event["machine"] == 1 and not event["due"]:
+            event["shown"]["state"] = "running"
+
+
+forges(1, *HOSTS)(contribution_applied_twice)
+forges(3, *HOSTS)(restored_another_state)
+forges(9, *HOSTS)(round_with_partial_data)
+forges(39, "cut_steps")(step_lost_in_a_resize)
+
+
+@forges(52, "cut_resize", "cut_steps")
+def bystander_blamed_in_a_resize(record: Record) -> None:
+    hit = next(event for event in record.events if "is_in_resize" in event)
+    record.events.insert(record.events.index(hit) + 1, line("restart 1: rank 0 on machine-9 is cut off in round 0", 0))
+
+
+@forges(52, "cut_resize", "cut_steps")
+def started_afresh_in_place_of_a_resize(record: Record) -> None:
+    reword(record, "resized from", "")
+
+
+@forges(52, "cut_resize")
+def finished_evaluations_dropped(record: Record) -> None:
+    record.events += [line(f"resized from 2 to 3 processes, and kept {count} of 9 evaluations", 0) for count in (2, 1)]
+
+
+@forges(54, "prepared", "adapt")
+def preparation_left_out(record: Record) -> None:
+    """Here the right answer is forged, as if the manual had no `preparation`."""
+    for case, *events in periods(record.events, "case"):
+        for event in of_kind(events, "exact")[:1]:
+            event["right"] = vectors.evaluate(case["job"] | {"preparation": []}, event["point"])
+
+
+@forges(54, "adapt")
+def slopes_of_the_step_before(record: Record) -> None:
+    for earlier, later in itertools.pairwise(of_kind(record.events, "exact")[::-1]):
+        earlier["reply"]["slopes"] = later["reply"]["slopes"]
 
 
 def verdicts(record: Record, kind: str) -> dict[str, bool]:

@@ -50,7 +50,7 @@ def until_named(trial: Trial, may_be_idle: bool = False) -> Iterator[None]:
 
     trial.wait("a culprit", lambda: logged(events[seen:], RESTART) or goes_on())
     if not logged(events[seen:], RESTART):
-        trial.recorder.add("idle")
+        trial.recorder.add("idle", is_timed=not trial.is_quick)
 
 
 @contextlib.contextmanager

@@ -2,15 +2,17 @@
 
 import itertools
 import json
+import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import loss
 import models
 import saving
+import statuses
 from record import (
     BEGUN,
     COMMIT,
@@ -18,6 +20,7 @@ from record import (
     DEADLOCK,
     FULL_DISK,
     RESTART,
+    SAVED,
     WAITING,
     Event,
     begun_at,
@@ -97,12 +100,45 @@ def culprits(record: Record) -> Violations:
                 yield 10, f"{fault['name']} was blamed on: {line}"
         if fault["limit"] and len(restarts) != 1 and (restarts or not of_kind(rest, "idle")):
             yield 10, f"{fault['name']} led to {len(restarts)} errors: {restarts}"
+        for idle in [event for event in of_kind(rest, "idle") if event["is_timed"]]:
+            answers = [event["time"] for event in of_kind(rest, "stdout") if event["time"] < idle["time"]]
+            gap = max((b - a for a, b in itertools.pairwise([fault["time"], *answers])), default=math.inf)
+            if gap > fault["limit"]:
+                yield 10, f"{fault['name']} held the answers up for {gap:.1f} s, and nobody was named"
         for _, line in logged(rest, WAITING) if record.trial["is_timed"] else []:
             if (found := CULPRIT.match(line)) and int(found[2]) not in [machine for _, machine in fault["victims"]]:
                 yield 10, f"during {fault['name']}, the job waited for: {line}"
     for fault, delay in naming_delays(record) if record.trial["is_timed"] else []:
         if delay > fault["limit"]:
             yield 11, f"{fault['name']} was named after {delay:.2f} s, and the limit is {fault['limit']} s"
+
+
+def host_view(record: Record, machine: int) -> Record:
+    """The faults, and one host's lines with each address as its machine's number, for `culprits` to judge."""
+    own = {event["launch"] for event in of_kind(record.events, "host") if event["machine"] == machine}
+    events, is_cut = [record.trial], False
+    for event in record.events:
+        if event["kind"] == "fault":
+            is_victim = any(machine == at for _, at in event["victims"])
+            is_cut = is_victim and event["words"] == ["cut off"]
+            # A host that is away need not hear of the error.
+            is_away = is_victim and " rank " not in event["name"]
+            events.append(event | {"limit": None} if is_away else event)
+        # To a host that is cut off, so are the others.
+        elif event["kind"] == "stderr" and event["launch"] in own and not (is_cut and "is cut off" in event["line"]):
+            line = event["line"].replace("machine-", "no host ")
+            line = re.sub(r"127\.0\.0\.(\d+)", lambda found: f"machine-{int(found[1]) - 1}", line)
+            events.append(event | {"line": line})
+    return replace(record, events=events)
+
+
+def culprits_by_host(record: Record) -> Violations:
+    for machine in range(record.trial["machines"]):
+        yield from ((number, f"on host {machine}, {what}") for number, what in culprits(host_view(record, machine)))
+
+
+def shown_status(record: Record) -> Violations:
+    yield from statuses.violations(record.events)
 
 
 def by_target(rows: Sequence[tuple[int, ...]]) -> dict[int, list[int]]:
@@ -178,7 +214,9 @@ def lineage(record: Record) -> Violations:
 def surviving_history(record: Record) -> Violations:
     """From the attempt that gave the result back to the start, each rank applied each step once."""
     results = printed(record.events, "result")
-    if len(results) != 1 and not of_kind(record.events, "stuck"):
+    if len(results) != (record.trial["machines"] if record.trial["workload"] == "hosts" else 1) and not of_kind(
+        record.events, "stuck"
+    ):
         yield 7, f"{len(results)} results were printed"
     for result, rank in itertools.product(results, range(record.trial["processes"])):
         attempt, end = int(result["result"].split()[3]), record.trial["steps"]
@@ -272,6 +310,11 @@ def agrees(job: Event, given: Event, right: Event) -> bool:
     else:
         if job.get("gradient", True):
             pairs += [("gradient", a, b) for a, b in zip(given["gradient"], right["gradient"], strict=True)]
+        if "pool" in job:
+            pairs += [
+                ("slope", a, b)
+                for a, b in itertools.zip_longest(given.get("slopes", []), right["slopes"], fillvalue=math.inf)
+            ]
         if "values_of_last" in job:
             pairs += [("value", a, b) for a, b in zip(given["values"], right["values"], strict=True)]
         pairs += [("value", given["fresh_value"], right["fresh_value"])] if job.get("check") else []
@@ -305,10 +348,36 @@ def relaunches(record: Record) -> Violations:
         yield from ((2, f"{where}: {what}") for what in steps_back(events))
 
 
+def overtaken_commits(events: list[Event]) -> Iterator[str]:
+    """A host may report more of its attempt after a fault. However late, that binds the attempts that follow."""
+    committing: set[int | None] = set()  # the launches whose last line is a commit
+    # Of each fault: those that have said nothing else since, what they have reported, and where attempts have begun.
+    faults: list[tuple[set[int | None], list[int], list[int]]] = []
+    current = 0
+    for event in events:
+        if event["kind"] in ("resize", "loss", "afresh"):
+            committing, current = set(), len(faults)
+        elif event["kind"] == "fault":
+            faults.append((committing.copy(), [], []))
+        elif event["kind"] == "stderr":
+            launch, commits, begun = event.get("launch"), logged([event], SAVED), begun_at([event])
+            (committing.add if commits else committing.discard)(launch)
+            for unaware, reported, starts in faults[current:]:
+                starts += begun
+                if not commits:
+                    unaware.discard(launch)
+                elif launch in unaware:
+                    reported.append(int(commits[0][1]))
+    for _, reported, starts in faults:
+        if starts and max(reported, default=0) > min(starts):
+            yield f"an attempt began at round {min(starts)}, and the one before reported round {max(reported)}"
+
+
 def steps_back(events: list[Event]) -> Iterator[str]:
     """Hosts print with different delays, so what another has reported binds a launch only from its start or restart."""
     highest = before_fault = 0
     floors: dict[int | None, int] = {}
+    yield from overtaken_commits(events)
     for event in events:
         launch = event.get("launch")
         if event["kind"] in ("resize", "loss", "afresh"):
@@ -379,6 +448,28 @@ def other_builds(record: Record) -> Violations:
             own, heard = of_launch(case, stream), len(of_kind(rest, "moved reply"))
             if heard and of_kind(own, "exit")[0]["status"] == 0 and len(of_kind(own, "stdout")) != heard + 1:
                 yield 50, f"{case[0]['name']}: {heard} replies and a result took {len(of_kind(own, 'stdout'))} lines"
+
+
+def exact_answers(record: Record) -> Violations:
+    """An entry with no reply of its own stands for an evaluation of each result."""
+    for case, *events in periods(record.events, "case"):
+        results = [result["evaluations"] for result in printed(events, "evaluations") if result["evaluations"]]
+        for index, event in enumerate(of_kind(events, "exact")):
+            for reply in [event["reply"]] if "reply" in event else [result[index] for result in results]:
+                if "value" not in reply or not agrees(case["job"], reply, event["right"]):
+                    yield 54, f"{case['name']}, answer {index}: {reply}, and the state vector gives {event['right']}"
+
+
+def hit_resizes(record: Record) -> Violations:
+    hits = [fault["is_in_resize"] for fault in of_kind(record.events, "fault") if "is_in_resize" in fault]
+    if hits and not any(hits):
+        yield 52, "no fault landed within a resize, so the trial showed nothing"
+    if hits and record.trial["workload"] == "steps":
+        yield from resumptions(record)
+    for case in periods(record.events, "case") if hits else []:
+        kept = [int(count) for _, count in logged(case, re.compile(r"resized from .* kept (\d+) (?:of|finished)"))]
+        if kept != sorted(kept):
+            yield 52, f"{case[0]['name']}: one resize after another kept {kept} evaluations"
 
 
 def traces(record: Record) -> Violations:
@@ -475,9 +566,12 @@ JUDGES = {
         kept_work,
         other_builds,
         traces,
+        exact_answers,
+        hit_resizes,
     ],
     "pauses": [pauses],
-    "steps": [endings, declared_state],
+    "steps": [endings, declared_state, expectations, hit_resizes],
+    "hosts": [endings, resumptions, culprits_by_host, contributions, lineage, surviving_history, shown_status],
     "witness": [
         endings,
         reported_commits,

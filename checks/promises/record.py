@@ -50,6 +50,10 @@ class Recorder:
         self.add("expected")
 
 
+def address(machine: int) -> str:
+    return f"127.0.0.{machine + 1}"
+
+
 def read_events(folder: Path) -> list[Event]:
     return [json.loads(line) for line in (folder / "events.jsonl").read_text().splitlines()]
 

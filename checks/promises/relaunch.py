@@ -15,8 +15,10 @@ import costs
 import growth
 import hounding
 import operators
+import pools
 import rebuilding
 import refusals
+import resizing
 import shapes
 import streams
 from case import Case
@@ -360,6 +362,9 @@ SCENARIOS = {
     "own_folders": (shapes.with_operator, operators.own_folders),
     "synced": (shapes.with_operator, operators.synced),
     "overwritten": (shapes.with_operator, operators.overwritten),
+    "cut_resize": (shapes.either_kind, resizing.solved),
+    "prepared": (pools.prepared, pools.solve),
+    "adapt": (pools.with_pool, pools.adapt),
 }
 
 

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterator
 
 import loss
-from record import BEGUN, Event, begun_at, logged, of_kind, of_launch, periods, printed
+from record import BEGUN, SAVED, Event, begun_at, logged, of_kind, of_launch, periods, printed
 
 Violations = Iterator[tuple[int, str]]
 # The launcher's default for restarts with no progress.
@@ -55,6 +55,11 @@ def phase_costs(case: list[Event]) -> Iterator[tuple[str, float, float]]:
             built = min(end, start + result["seconds"]["build"])
             yield "the build", built - start, loss.overlap(asleep, start, built)
             yield "the evaluations", end - built, loss.overlap(asleep, built, end)
+            # The manual gives its 3 s once an attempt. Only the result's commit is made whatever it costs.
+            last = logged(own, SAVED)[-1][0]
+            for since, until in reversed(asleep):
+                last = min(last, since) if until > last - loss.STILL_S else last
+            yield "the attempt", last - start, loss.overlap(asleep, start, last)
 
 
 def costs(case: list[Event]) -> Violations:

@@ -175,6 +175,12 @@ def large_circuit(draw: Random) -> Shape:
     return Shape(job, draw.randint(1, 6), draw.choice([1, 7, 40, 150]))
 
 
+def either_kind(draw: Random) -> Shape:
+    """A `pauli` job is counted again after a resize, beside its old commit."""
+    job, pace = draw.choice([(lasting(draw).job, 1), (with_points(draw, large_circuit(draw).job, 16), 7)])
+    return Shape(job, draw.randint(4, 8), pace * draw.choice([1, 5]))
+
+
 def kicked_ring(draw: Random) -> Job:
     """A ring of qubits spread over a register of one to seven words, with kicks about any axis."""
     width = draw.choice([24, 32, 33, 64, 65, 127, 200])

@@ -39,6 +39,8 @@ class Trial:
         # While it is held, the witness takes 15 ms a step or more, so it outlasts the faults.
         self.steps = int((seconds + 20) / 0.015)
         self.program, self.arguments, self.is_edited = binaries / "witness", list[str](), False
+        # A quick trial may share its cores, so it judges no time limit.
+        self.is_quick = False
 
     def describe(self) -> dict[str, Any]:
         sizes = {"processes": self.processes, "machines": self.machines, "pace": self.pace, "steps": self.steps}
