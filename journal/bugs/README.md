@@ -157,6 +157,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The journal took the memory of a declared job](B1-the-journal-took-a-declared-jobs-memory.md)
 - [Two tapes that record in one loop never free their layers](B1-two-tapes-never-free-their-layers.md)
 - [Wide records flooded their owner](B1-wide-records-flooded-their-owner.md)
+- [The allowance for code was outgrown](B1-the-allowance-for-code-was-outgrown.md)
 - [A later line, or a later point of its own, stopped a committed job for memory](B2-a-later-line-stopped-a-committed-job.md)
 - [An agent outweighs a lone rank](B3-an-agent-outweighs-a-lone-rank.md)
 - [Quiet ranks paid for every spread, and the figures hid it](B3-quiet-ranks-paid-for-spreads.md)
