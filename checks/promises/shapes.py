@@ -295,7 +295,7 @@ def ten_million(draw: Random) -> Shape:
 
 
 def parted_class(draw: Random) -> Shape:
-    """At this P, a class that matters lies where a hash's lowest bit parts two ranks. Few jobs and few P have one."""
+    """Named for a fault that it showed at this P under an earlier hash. A unit test now looks for that."""
     job = example("ising-10m") | {"parameters": [math.pi / 4, 1.3], "min_coefficient": 1.45e-4}
     return Shape(job, 391, None, LONG_TIMEOUT_S, json.loads(KNOWN_ANSWERS.read_text())["parted_class"])
 
