@@ -141,7 +141,7 @@ pub fn adoption(
     // With a sound folder among them, machines that take over are the job itself, and those away may return.
     let leaves_originals =
         copies > 0 && 2 * sound < census.record.machines.into() && (sound == 0 || reports.len() == config.hosts.len());
-    let named = census.folders.iter().map(|(folder, _)| folder.seat).find(|seat| has_lost_name(newest, seat));
+    let named = census::folders(reports).map(|folder| folder.seat).find(|seat| has_lost_name(newest, seat));
     let tenure = named.unwrap_or(newest).tenure;
     Adoption {
         // Machines that were just added hold nothing yet, and would pass for lost. They count from the next commit.

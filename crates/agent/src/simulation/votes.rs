@@ -442,6 +442,20 @@ fn folders_that_an_earlier_release_has_rewritten_get_their_name_back_whenever_th
 }
 
 #[test]
+fn so_do_those_of_a_shorter_list_from_the_folders_that_they_inherit() {
+    let mut world = stopped(4, |world| (world.config.max_restarts, world.config.shared_storage) = (5, true));
+    lose_three_names(&mut world);
+    for machine in 0..3 {
+        world.change_ledger(machine, |ledger| ledger.record.iter_mut().for_each(|record| record.machines = 3));
+    }
+    world.set_machines(3);
+    world.config.pace = Pace::EveryRounds(1000);
+    world.start(&[0, 1, 2]);
+    world.black_out();
+    assert!(world.succeed(None).resumed_from_round >= 8);
+}
+
+#[test]
 fn those_of_another_run_are_still_refused_and_so_are_those_of_a_copy() {
     for (mut world, mut other) in [(stopped(4, few_restarts), other_run(4, 2)), with_a_copied_twin(4, 4)] {
         lose_three_names(&mut other);
