@@ -80,8 +80,9 @@ impl Server {
             let is_kept = self.replies().kept.is_some();
             let point = line.as_ref().filter(|_| is_kept).and_then(|line| dialogue.name_point(&line.text));
             let recalled = point.and_then(|point| self.recall(point));
+            let next = line.as_ref().map(|line| &line.text[..]);
             if let Some((line, reply)) = held.first_mut().filter(|_| recalled.is_none()) {
-                match dialogue.reply(&line.text, None) {
+                match dialogue.reply(&line.text, next) {
                     Ok(new) => *reply = new,
                     Err(broken) => return self.give_up(&broken),
                 }

@@ -247,6 +247,30 @@ fn an_operator_that_was_skipped_is_written_after_all_if_the_next_line_no_longer_
     }
 }
 
+/// Each point follows such a line. The last does not fit, which leaves the answers in the folder.
+fn assert_a_rerun_makes_few_operators(line: &Value) {
+    let scratch = ring(json!({"gradient": false, "operator": {"folder": "out", "above": 1e-3}}));
+    let pairs: String = (0..8).map(|number| format!("{line}\n[0.11, 0.4{number}]\n")).collect();
+    scratch.write("lines", format!("{pairs}{}\n", json!(LARGE)));
+    let solve = format!("solve job.json -n 2 --points lines --dir state {BUDGET}");
+    let [first, again] = [(); 2].map(|()| scratch.run(&solve).expect(1, &["1 of 17 lines"]));
+    assert!(first.stdout.lines().skip(1).eq(again.stdout.lines().skip(1)), "{first:?} {again:?}");
+    assert!(again.stdout.lines().nth(16).unwrap().contains(&written_operator(&scratch)));
+    assert!(again.stderr.matches("committed round").count() <= 4, "operators were made again: {}", again.stderr);
+}
+
+#[test]
+fn a_kept_point_s_operator_is_not_made_again_before_a_repeated_step() {
+    assert_a_rerun_makes_few_operators(&grow(1, 0.01));
+}
+
+/// See `journal/bugs/H-refused-steps-keep-a-file-from-ending.md`.
+#[test]
+#[should_panic = "operators were made again"]
+fn known_issue_nor_before_a_line_that_says_where_to_go_on_from() {
+    assert_a_rerun_makes_few_operators(&json!({"steps": 0}));
+}
+
 #[test]
 fn a_grown_job_whose_operator_no_longer_fits_still_serves() {
     let scratch = ring(json!({"gradient": false, "gates": [], "operator": {"folder": "out", "above": 1e-3}}));
