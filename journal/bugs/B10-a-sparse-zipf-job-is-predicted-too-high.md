@@ -1,29 +1,26 @@
-# A sparse `zipf` job was predicted too high
+# A sparse `zipf` job is predicted too high
 
-**Found by** a model that wrote none of the code, testing memory.
+**Found by** a model that wrote none of the code, testing memory. It is still open.
 
-**How it showed.** A `zipf` job with 100 sends in each of 100,000 layers, at P = 32, was refused with one and a half times its real peak.
+**How it shows.** A `zipf` job with 100 sends in each of 100,000 layers, at P = 32, is refused with one and a half times its real peak.
 
-**Cause.** The formula let one rank own two of the hottest keys, and let all of their sends arrive there unmerged. It also scaled those records by the fullest rank's share of the keys, on which they do not depend.
+**Cause.** The formula lets one rank own two of the hottest keys, and charges each record that arrives for them like one that the rank has sent. Its layers come to 5.0 MiB, where the fullest rank has 2.7.
 
-**Fix.** The hottest keys are the numbers from 0 on, so their owners are known at any P. The formula follows 16 of them through each hop, and takes the rank that gets the most.
+**What was tried.** Such records were charged no notes of waves, and two hot keys became one and a half. Fourteen sparse jobs, at P from 2 to 70, were planned and run:
 
-Random `zipf` jobs of 40 to 3 million terms were run at P from 2 to 140:
-
-| predicted over real, in 104 jobs | before | after |
+| predicted over real | before | after |
 | --- | --- | --- |
-| the peak of the first job | 1.57 | 1.36 |
-| the peak, over all | 1.07 to 1.96 | 1.07 to 1.57 |
-| jobs over 1.5 | 13 | 6 |
-| the least for the layers alone | 1.06 | 1.09 |
+| the peak of that job | 1.58 | 1.44 |
+| the peak, over all jobs | 1.18 to 1.84 | 1.13 to 1.69 |
+| the layers, over all jobs | 1.15 to 3.06 | 1.08 to 2.89 |
 
-Of the 72 whose prediction fell, the 53 with the least margin ran again with exactly that as their budget, and all finished. The six that stay over 1.5 peak at 4 MiB or less, and pass
-that mark by at most a quarter of a megabyte. The predictions for `zipf-90m` move by 1% at most.
+That job would then be accepted, but two others stay over 1.5, and the least margin is halved. Nothing keeps a hash from giving one rank both keys, and a prediction that is too low stops an accepted
+job in mid-run. It was dropped. A real fix needs a model of how the records of hot keys pack into a wave's blocks, where most of the error lies.
 
-**What failed.**
+**A second attempt, which was undone.** The hottest keys are the numbers from 0 on, so their owners are known at any P. [This formula](../../experiments/owners-of-hot-keys) followed 16 of them through each hop.
+In 104 random jobs, the first job went from 1.57 to 1.36, and the range from 1.07 to 1.96 to 1.07 to 1.57. The 53 with the least margin finished at exactly their prediction.
 
-- Letting a rank own one and a half hot keys halved the least margin. Nothing keeps a hash from giving one rank both.
-- Taking an even share of those records off, since any rank's entries include it, left one job's layers no margin at all. A prediction that is too low stops an accepted job.
-- Without a ceiling on those records, `zipf-90m` was predicted 11% higher at P = 4,096, where it has no more of a peak.
+A model that tested it then found a job that was accepted and ran out: 795,449 terms, with 19 sends in each layer, at P = 32. Its layers were still predicted well. But the same count of hot records sizes a wave's
+scratch, where the old excess had covered something that the formula lacks. What that is was not traced. A job that stops is worse than one that is refused.
 
-**Test.** `predictions_for_hot_keys_in_sparse_layers` in `crates/cli/tests/end_to_end/memory/accepted.rs`.
+**Tests.** `tests/known_bugs/memory/prediction_refuses_a_job_that_would_fit.py` is expected to fail. `the_prediction_covers_long_waves_to_hot_keys` in `crates/cli/tests/end_to_end/memory/accepted.rs` has the job that ran out.

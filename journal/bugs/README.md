@@ -188,7 +188,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A build is not saved on a small disk](B6-a-build-is-not-saved-on-a-small-disk.md)
 - [An upgraded folder was admitted on a new job's count](B-an-upgraded-folder-was-admitted-on-a-new-jobs-count.md)
 - [A resize needed more memory than a new job](B10-a-resize-needed-more-memory-than-a-new-job.md)
-- [A sparse `zipf` job was predicted too high](B10-a-sparse-zipf-job-is-predicted-too-high.md)
+- [A sparse `zipf` job is predicted too high](B10-a-sparse-zipf-job-is-predicted-too-high.md)
 - [A refusal advised what cannot work](B10-a-refusal-advised-what-cannot-work.md)
 - [`status` told of the wrong commit](B11-status-told-of-the-wrong-commit.md)
 - [`status` called a finished job interrupted](B11-status-called-a-finished-job-interrupted.md)

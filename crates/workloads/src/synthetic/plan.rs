@@ -27,11 +27,12 @@ const GAP_BITS: f64 = 9.0;
 const RUN_END_BITS: f64 = 9.0;
 const RUNS_BITS: f64 = 64.0;
 
-/// The keys of `zipf` that are followed to their owners. The others are many enough to fall evenly.
-const HOT_KEYS: u64 = 16;
+/// The hottest keys of `zipf` that one rank may own, and their share of all sends.
+const HOT_KEYS: f64 = 2.0;
+const HOT_SHARE: f64 = 0.12;
 
-/// Layers with more such records are so heavy that the margin on their other entries covers the rest.
-const MOST_HOT_RECORDS: f64 = 30.0;
+/// Early hops have merged too little for a hot key to come in on all of their lanes.
+const MOST_HOT_LANES: f64 = 15.0;
 
 /// The need of the worst process at any P, from the job's fields alone.
 pub fn plan(job: &SyntheticJob) -> impl Fn(u32) -> Prediction + use<> {
@@ -119,13 +120,12 @@ fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) ->
     let (usually_blocked, most_blocked) = (blocked(together * sends.mean + sends.deviation), blocked(heaviest));
     let slot_bits = share(job.terms as f64).log2().ceil();
     // The library allows for hot keys once in a layer, but a wave has them in each of its steps.
-    let is_hot = job.pattern == Pattern::Zipf && is_waved;
-    let hot = if is_hot { f64::from(processes) * hot_arrivals(job, processes) } else { 0.0 };
+    let hops = Sizes { traffic: Traffic::Combined, ..Sizes::default() }.lanes(processes);
+    let lanes: f64 = hops.iter().map(|lanes| lanes - 1.0).sum::<f64>().min(MOST_HOT_LANES);
+    let is_hot = job.pattern == Pattern::Zipf && is_waved && lanes > 0.0;
+    let hot = if is_hot { f64::from(processes) * hot_arrivals(job, lanes) } else { 0.0 };
     // Those records only arrive, so they have no source, and take nothing at the sending end.
     let hot_per_send = hot / sends.mean.max(f64::MIN_POSITIVE);
-    // Nor does a rank get more of them for having more keys, which the library assumes of all entries.
-    let kept_hot = hot * job.terms as f64 / (share(job.terms as f64) * f64::from(processes));
-    let kept_hot_per_send = kept_hot / sends.mean.max(f64::MIN_POSITIVE);
     let note_bits = usually_blocked * (slot_bits + together.log2() + share(heaviest).log2() + 6.0);
     let note_bits = note_bits + if defers { DEFERRAL_BITS } else { 0.0 };
 
@@ -133,8 +133,8 @@ fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) ->
         keys: job.terms,
         bytes_per_key: 16,
         layers: job.layers.div_ceil(steps) + if is_waved { 4 } else { 0 },
-        entries: ((sends.mean + kept_hot) * job.layers as f64 * (1.0 + usually_blocked)) as u64,
-        tag_bits: (source_bits(job, sends, processes, slot_bits) / (1.0 + kept_hot_per_send) + note_bits).ceil() as u32,
+        entries: ((sends.mean + hot) * job.layers as f64 * (1.0 + usually_blocked)) as u64,
+        tag_bits: (source_bits(job, sends, processes, slot_bits) / (1.0 + hot_per_send) + note_bits).ceil() as u32,
         has_consecutive_sources: true,
         largest_round: (heaviest * (1.0 + hot_per_send) * (1.0 + most_blocked)) as u64,
         record_bytes: 0,
@@ -172,28 +172,12 @@ fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) ->
     phases
 }
 
-/// The most records for hot keys that a rank gets in the mean layer, as their owner or their relay.
-///
-/// A lane of a hop brings the sends of all ranks that earlier hops have joined, merged into one record for each key.
-fn hot_arrivals(job: &SyntheticJob, processes: u32) -> f64 {
-    let (size, keys) = (u64::from(processes), Vec::from_iter(Rules::new(job).hottest(HOT_KEYS, processes)));
-    let (heaviest, mut joined) = (job.terms as f64 / job.one_in as f64 / size as f64, 1);
-    let mut most_in_hop = |&ways: &f64| {
-        let sends = heaviest * joined as f64;
-        joined *= ways as u64;
-        let filled = |share: f64| {
-            (0..=job.spread).map(move |halvings| -(-share * sends * 0.5f64.powi(halvings as i32)).exp_m1())
-        };
-        let records = Vec::from_iter(keys.iter().map(|&(owner, share)| (owner, filled(share).sum::<f64>())));
-        // No rank relays more of them than one that owns some.
-        let relayed_by = |rank: u32| -> f64 {
-            let is_relayed = |owner: u32| ((u64::from(owner) + size - u64::from(rank)) % size).is_multiple_of(joined);
-            records.iter().filter(|(owner, _)| is_relayed(*owner)).map(|(_, records)| records).sum()
-        };
-        (ways - 1.0) * records.iter().map(|&(owner, _)| relayed_by(owner)).fold(0.0, f64::max)
-    };
-    let hops = Sizes { traffic: Traffic::Combined, ..Sizes::default() }.lanes(processes);
-    (hops.iter().map(&mut most_in_hop).sum::<f64>() / (job.spread + 1) as f64).min(MOST_HOT_RECORDS)
+/// The records for hot keys that a rank gets in the mean layer. Each key's sends fall on the lanes at random, and those on
+/// one lane are merged.
+fn hot_arrivals(job: &SyntheticJob, lanes: f64) -> f64 {
+    let (places, heaviest) = (HOT_KEYS * lanes, job.terms as f64 / job.one_in as f64);
+    let filled = |halvings| places * -(-HOT_SHARE * heaviest * 0.5f64.powi(halvings as i32) / places).exp_m1();
+    (0..=job.spread).map(filled).sum::<f64>() / (job.spread + 1) as f64
 }
 
 /// The mean bits of a source and its tag, which are none within a run of one layer's senders.

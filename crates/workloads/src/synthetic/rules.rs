@@ -121,15 +121,6 @@ impl Rules {
         self.byte_hashes.iter().zip(key.to_le_bytes()).fold(0, |hash, (table, byte)| hash ^ table[usize::from(byte)])
     }
 
-    /// The owner of each of the hottest keys of `zipf`, and the most that it gets of all sends.
-    pub fn hottest(&self, count: u64, processes: u32) -> impl Iterator<Item = (u32, f64)> + use<> {
-        let reaches = f64::from(self.key_bits + 1);
-        (0..count.min(self.job.terms)).map(move |key| {
-            let bits = u64::BITS - key.leading_zeros();
-            (hashferry::owner(mixing_hash(key), processes), 2.0 * 0.5f64.powi(bits as i32) / reaches)
-        })
-    }
-
     /// What `xor` moves every key by in a layer.
     pub fn shift(&self, layer: u64) -> u64 {
         self.draw(Tag::Shift).at(layer % self.job.shifts, 0) & low_bits(self.key_bits.into())
@@ -199,12 +190,7 @@ impl Divisor {
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn mixing_hashes(keys: &[u64], hashes: &mut [u32]) {
-    hashes.iter_mut().zip(keys).for_each(|(hash, &key)| *hash = mixing_hash(key));
-}
-
-#[inline(always)]
-fn mixing_hash(key: u64) -> u32 {
-    (mix(key) >> 32) as u32
+    hashes.iter_mut().zip(keys).for_each(|(hash, &key)| *hash = (mix(key) >> 32) as u32);
 }
 
 /// Sets each number to a key's draw modulo `divisor`.

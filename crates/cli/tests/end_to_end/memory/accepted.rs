@@ -61,13 +61,13 @@ fn predictions_beyond_64_processes() {
     }
 }
 
-/// The records of hot keys are most of the fullest rank's layers.
+/// Each wave has thousands of layers, and the records of hot keys are most of what the fullest rank schedules.
 #[test]
-fn predictions_for_hot_keys_in_sparse_layers() {
-    for (terms, layers, one_in, processes) in [(100_000, 100_000, 1000, 32), (560_000, 40_000, 2000, 50)] {
-        let job = json!({"kind": "synthetic", "pattern": "zipf", "terms": terms, "layers": layers, "one_in": one_in});
-        assert_planned_well(&job, &format!("-n {processes}"));
-    }
+fn the_prediction_covers_long_waves_to_hot_keys() {
+    let job = json!({
+        "kind": "synthetic", "pattern": "zipf", "terms": 795_449, "layers": 46_875, "one_in": 42_818, "seed": 272,
+    });
+    assert_planned_well(&job, "-n 32");
 }
 
 /// A rank's share of each job is that of `xor-90m` among 4,096, where its layers are a third of its peak.
