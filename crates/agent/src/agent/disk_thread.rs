@@ -19,7 +19,7 @@ use crate::mailbox::Mailbox;
 use crate::renumber::NewerFolders;
 use crate::site::Site;
 use crate::sources::{Guard, GuardSettings, SharedGuard, Watch};
-use crate::store::{Disk, Done, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, sweep};
+use crate::store::{Disk, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, sweep};
 use crate::{DiskWatch, Error, Event, renumber};
 
 pub struct DiskThread {
@@ -178,10 +178,6 @@ impl Worker {
         let refusal = self.folder.counted(|| self.guard.lock().before(&job, &standing, &annexes))?;
         let refusal = refusal.or_else(|| self.newer_folders.as_ref()?.refuse(&job));
         if self.pass_on(refusal) {
-            return Ok(());
-        }
-        if std::mem::take(&mut self.guard.lock().wants_restart) {
-            self.inbox.send(Input::Disk { life: self.life, result: Ok((epoch, Done::Refused, standing)) });
             return Ok(());
         }
         let refusal = self.shards.before(epoch, &job, &self.shard_news, &self.tell)?;

@@ -60,6 +60,9 @@ pub struct Digest {
     pub role: Role,
     /// Tells which files it covers. Hosts are compared only on the same ones.
     pub members: u64,
+    /// The same for those that were hashed, and a digest of the sizes of all.
+    pub hashed: u64,
+    pub sizes: u64,
     pub now: u64,
     /// As the folder's record has it.
     pub before: u64,
@@ -68,18 +71,29 @@ pub struct Digest {
 impl Digest {
     /// `title` is what messages call the file, and `name` what the record does.
     pub fn new(title: String, role: Role, name: &OsStr, now: Content, before: Option<Content>) -> Self {
-        let hash = |number: u64| {
-            let hash = blake3::Hasher::new().update(name.as_bytes()).update(&number.to_le_bytes()).finalize();
-            hash.as_bytes().iter().fold(0, |folded, byte| folded << 8 | u64::from(*byte))
-        };
-        let before = before.map_or(0, |before| hash(before.fingerprint()));
-        Self { name: title, role, members: hash(0), now: hash(now.fingerprint()), before }
+        // A file may be hashed in one launch and not in the next.
+        let before = before.map(|before| if now.change_from(&before).is_some() { before } else { now });
+        let (members, hash) = (Self::of(name, 0), |content: Content| Self::of(name, content.fingerprint()));
+        let (hashed, sizes) = (if now.is_hashed() { members } else { 0 }, Self::of(name, now.stamp.bytes));
+        Self { name: title, role, members, hashed, sizes, now: hash(now), before: before.map_or(0, hash) }
+    }
+
+    pub fn of(name: &OsStr, number: u64) -> u64 {
+        let hash = blake3::Hasher::new().update(name.as_bytes()).update(&number.to_le_bytes()).finalize();
+        hash.as_bytes().iter().fold(0, |folded, byte| folded << 8 | u64::from(*byte))
+    }
+
+    /// Which files are too large to hash depends on what else a host has loaded.
+    fn differs_from(&self, other: &Self) -> bool {
+        if self.hashed == other.hashed { self.now != other.now } else { self.sizes != other.sizes }
     }
 
     /// Joins those with the same name, and all that are too many.
     pub fn gather(digests: impl Iterator<Item = Self>) -> Vec<Self> {
         let join = |all: Self, one: Self| Self {
             members: all.members.wrapping_add(one.members),
+            hashed: all.hashed.wrapping_add(one.hashed),
+            sizes: all.sizes.wrapping_add(one.sizes),
             now: all.now.wrapping_add(one.now),
             before: all.before.wrapping_add(one.before),
             name: all.name,
@@ -100,11 +114,6 @@ impl Digest {
 }
 
 impl Digests {
-    /// But for those that it has gone back to.
-    fn superseded(&self) -> impl Iterator<Item = &u64> {
-        self.superseded.iter().filter(|old| self.files.iter().chain(&self.details).all(|file| file.now != **old))
-    }
-
     /// Whether some hosts have different inputs under one name, as they may, and ranks have read one of them.
     pub fn are_sharded<'a>(hosts: impl Iterator<Item = &'a Self>) -> bool {
         differ_in(hosts.filter(|own| own.may_differ), Role::Input)
@@ -120,8 +129,8 @@ impl Digests {
 fn differ_in<'a>(hosts: impl Iterator<Item = &'a Digests>, role: Role) -> bool {
     let mut seen = HashMap::new();
     hosts.flat_map(|own| &own.files).any(|file| {
-        let (first, differs, has_role) = seen.entry((&file.name, file.members)).or_insert((file.now, false, false));
-        (*differs, *has_role) = (*differs || *first != file.now, *has_role || file.role == role);
+        let (first, differs, has_role) = seen.entry((&file.name, file.members)).or_insert((file, false, false));
+        (*differs, *has_role) = (*differs || first.differs_from(file), *has_role || file.role == role);
         *differs && *has_role
     })
 }
@@ -176,15 +185,22 @@ pub struct Rules<'a> {
 
 impl<'a> Rules<'a> {
     pub fn new(hosts: &[(&str, &Digests)], is_takeover: bool, flag: &'a str) -> Self {
-        Self { superseded: hosts.iter().flat_map(|(_, own)| own.superseded()).copied().collect(), is_takeover, flag }
+        Self { superseded: hosts.iter().flat_map(|(_, own)| &own.superseded).copied().collect(), is_takeover, flag }
+    }
+
+    /// It holds though no other host has that file in use.
+    fn judge_alone(&self, host: &str, file: &Digest) -> Option<Error> {
+        let message =
+            || format!("{} differs: {host} has it as it was before a change. Give every host the same", file.name);
+        (file.role != Role::Unread && self.superseded.contains(&file.now))
+            .then(|| Error::new(ErrorKind::Usage, message()))
     }
 
     fn judge(&self, [(other, theirs), (host, file)]: [(&str, &Digest); 2], may_differ: bool) -> Option<Error> {
-        if theirs.now == file.now || (file.role, theirs.role) == (Role::Unread, Role::Unread) {
+        if !theirs.differs_from(file) || (file.role, theirs.role) == (Role::Unread, Role::Unread) {
             return None;
         }
         let (differs, flag) = (format!("{} differs between {other} and {host}", file.name), self.flag);
-        let late = [(other, theirs), (host, file)].into_iter().find(|(_, file)| self.superseded.contains(&file.now));
         let message = if theirs.before == file.now || file.before == theirs.now {
             format!("{differs}: it has changed on only one of them. Give every host the same")
         } else if !may_differ {
@@ -192,8 +208,6 @@ impl<'a> Rules<'a> {
                 "{differs}. Give every host the same, or remove it if it is an old output. If it is meant to differ, \
                  launch once with {flag}"
             )
-        } else if let Some((late, _)) = late {
-            format!("{differs}: {late} has it as it was before a change. Give every host the same")
         } else {
             let message = format!("{differs}, so no host can take over another's ranks; launch again with all");
             return (self.is_takeover && file.role != Role::Code).then(|| Error::new(ErrorKind::Resumable, message));
@@ -212,7 +226,7 @@ impl Sightings {
         let judge = |(other, may, theirs): &(String, bool, Digest)| {
             rules.judge([(other, theirs), (host, file)], *may && may_differ)
         };
-        let refusal = earlier.iter().find_map(judge);
+        let refusal = earlier.iter().find_map(judge).or_else(|| rules.judge_alone(host, file));
         if earlier.len() < 4 && earlier.iter().all(|(_, may, theirs)| (*may, theirs) != (may_differ, file)) {
             earlier.push((host.into(), may_differ, file.clone()));
         }
@@ -223,7 +237,7 @@ impl Sightings {
 #[test]
 fn hosts_with_shards_of_their_own_take_over_no_ranks() {
     let host = |role, now| {
-        let files = vec![Digest { name: "shard".into(), role, members: 0, now, before: now }];
+        let files = vec![Digest { name: "shard".into(), role, members: 0, hashed: 0, sizes: 0, now, before: now }];
         Digests { files, may_differ: true, ..Digests::default() }
     };
     let judge = |role, is_takeover| {
@@ -231,4 +245,16 @@ fn hosts_with_shards_of_their_own_take_over_no_ranks() {
     };
     assert_eq!([judge(Role::Input, false), judge(Role::Code, true), judge(Role::Unread, true)], [None; 3]);
     assert_eq!(judge(Role::Input, true), Some(ErrorKind::Resumable));
+}
+
+#[test]
+fn a_file_that_only_one_host_has_hashed_goes_by_its_size() {
+    let (file, name) = (tempfile::NamedTempFile::new().unwrap(), OsStr::new("library"));
+    let host = |text: &str, mut allowance_bytes| {
+        std::fs::write(&file, text).unwrap();
+        let content = Content::read(file.path(), &mut allowance_bytes).unwrap();
+        Digests { files: vec![Digest::new(String::new(), Role::Code, name, content, None)], ..Digests::default() }
+    };
+    let differs = |other| disagreement(&[("a", &host("one", 9)), ("b", &other)], true, false, "").is_some();
+    assert_eq!([host("one", 0), host("three", 0), host("two", 9)].map(differs), [false, true, true]);
 }

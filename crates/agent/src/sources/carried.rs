@@ -1,7 +1,6 @@
 //! What a rank's cuts say of the files that it has used, so that this outlasts its host and follows it to another.
 
 use std::ffi::OsString;
-use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +15,9 @@ pub struct Carried {
     pub inputs: Vec<CarriedInput>,
     /// Only with the first rank of a machine, whose code is watched.
     pub code: CodeFiles,
-    /// When the launch that wrote it first started ranks. A file that is older has not been edited since.
-    pub since: Option<SystemTime>,
+    /// As in the [`Digests`](super::Digests) of the machine that wrote it.
+    pub may_differ: bool,
+    pub superseded: Vec<u64>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

@@ -228,9 +228,8 @@ impl Code {
         files
     }
 
-    /// Records the files that only another machine's rank has loaded so far. If hosts may differ, a file that has been
-    /// here since `own_before` is this one's own build.
-    pub fn inherit(&mut self, files: CodeFiles, own_before: Option<SystemTime>) {
+    /// Records the files that only another machine's rank has loaded so far.
+    pub fn inherit(&mut self, files: CodeFiles, is_own_build: impl Fn(&OsStr, Content) -> bool) {
         for (name, file) in files {
             let btree_map::Entry::Vacant(entry) = self.recorded.entry(name.clone()) else { continue };
             if !self.loaded.contains_key(&name) {
@@ -238,13 +237,9 @@ impl Code {
                 self.others.extend(content.map(|content| (name.clone(), CodeFile { content, ..file.clone() })));
             }
             let own = self.loaded.get(&name).or(self.others.get(&name));
-            let is_own_build =
-                |own: &CodeFile| own_before.is_some_and(|time| own.content.stamp.is_untouched_since(time));
-            entry.insert(
-                own.filter(|own| is_own_build(own) || !own.content.differs_across_hosts(&file.content))
-                    .cloned()
-                    .unwrap_or(file),
-            );
+            let is_alike =
+                |own: &&CodeFile| is_own_build(&name, own.content) || !own.content.differs_across_hosts(&file.content);
+            entry.insert(own.filter(is_alike).cloned().unwrap_or(file));
         }
     }
 

@@ -42,11 +42,6 @@ impl Stamp {
         Self { changed: other.changed, ..self } == other
     }
 
-    /// Whether it has not been written, renamed or linked since.
-    pub fn is_untouched_since(self, time: SystemTime) -> bool {
-        !Self { modified: self.changed, ..self }.is_after(time)
-    }
-
     pub fn is_after(self, time: SystemTime) -> bool {
         let nanos = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or(Duration::ZERO).as_nanos();
         self.modified.min(self.changed) >= nanos as i128

@@ -60,7 +60,15 @@ impl Comparison {
 
 #[test]
 fn a_module_is_compared_with_one_that_another_host_has_long_stopped_telling_of() {
-    let module = |now| Digest { name: "model".into(), role: super::agreement::Role::Code, members: 1, now, before: 0 };
+    let module = |now| Digest {
+        name: "model".into(),
+        role: super::agreement::Role::Code,
+        members: 1,
+        hashed: 1,
+        sizes: 0,
+        now,
+        before: 0,
+    };
     let (mut details, mut comparison) = (Details::default(), Comparison::default());
     let first = Digests { details: details.tell(vec![module(5)]), ..Digests::default() };
     assert_eq!(comparison.disagreement(&[("a", &first)], false, ""), None);

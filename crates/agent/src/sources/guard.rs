@@ -37,8 +37,6 @@ pub struct Guard {
     pub watch: Arc<Watch>,
     /// For the user, who has yet to be told.
     pub notices: Vec<String>,
-    /// The job must not be done, and the attempt must make way for one whose ranks are watched from their start.
-    pub wants_restart: bool,
     folder: Folder,
     host: String,
     accepts_changes: bool,
@@ -160,7 +158,6 @@ impl Guard {
             details: Details::default(),
             has_new_code: false,
             is_record_behind: false,
-            wants_restart: false,
             is_resuming: false,
             is_admitted: false,
             has_written: false,
@@ -219,9 +216,6 @@ impl Guard {
             Job::Seal { .. } => {
                 let is_own_change = self.changes().is_some();
                 self.inherit(annexes)?;
-                if self.wants_restart {
-                    return Ok(None);
-                }
                 if let Some(refusal) = self.refusal() {
                     return Ok(Some(refusal));
                 }
@@ -273,7 +267,7 @@ impl Guard {
     /// Takes in what the ranks that come from another machine have used there.
     fn inherit(&mut self, annexes: &[Annex]) -> io::Result<()> {
         for annex in annexes.iter().filter(|annex| self.roster.includes(annex) && !self.admitted.has_seen(annex)) {
-            let Carried { inputs, code, since } = Carried::decode(&annex.read()?).unwrap_or_default();
+            let Carried { inputs, code, may_differ, superseded } = Carried::decode(&annex.read()?).unwrap_or_default();
             // After a resize, an heir has arguments of its own.
             for input in inputs.iter().filter(|input| !input.is_of_ranks || annex.rank < self.roster.processes) {
                 let name = Some(input.name.clone());
@@ -285,10 +279,13 @@ impl Guard {
                     self.files.extend(named.map(|file| Named { is_of_ranks: true, ranks: vec![annex.rank], ..file }));
                 }
                 if let Some(file) = self.files.iter_mut().find(|file| file.tracker.source.name == name) {
-                    self.wants_restart |= file.inherit(input, since.filter(|_| !self.is_adopted), &self.watch);
+                    file.inherit(input, &self.watch);
                 }
             }
-            self.code.inherit(code, since.filter(|_| self.may_differ));
+            // The rule by which the two hosts would be compared, if both had loaded the file.
+            let may_differ = may_differ && (self.may_differ || self.accepts_changes);
+            self.code
+                .inherit(code, |name, own| may_differ && !superseded.contains(&Digest::of(name, own.fingerprint())));
         }
         Ok(())
     }
@@ -309,8 +306,9 @@ impl Guard {
         });
         (version.replace(self.version) != Some(self.version)).then(|| {
             let inputs = self.files.iter().filter_map(|file| file.carried_by(rank)).collect();
-            let code = if is_first { self.code.users() } else { CodeFiles::new() };
-            Carried { inputs, code, since: self.first_started }.encode()
+            let (code, superseded) =
+                if is_first { (self.code.users(), self.superseded.clone()) } else { Default::default() };
+            Carried { inputs, code, may_differ: self.may_differ, superseded }.encode()
         })
     }
 
@@ -359,7 +357,7 @@ impl Guard {
             files,
             details: self.details.tell(details),
             serial: self.version,
-            superseded: if self.has_other_hosts && self.is_resuming { self.superseded.clone() } else { Vec::new() },
+            superseded: if self.has_other_hosts && self.is_resuming { self.still_superseded() } else { Vec::new() },
             record: self.record.clone(),
             accepts_changes: self.accepts_changes,
             may_differ: self.accepts_changes || (self.may_differ && self.is_resuming),
@@ -398,13 +396,27 @@ impl Guard {
         ([Digest::gather(inputs.into_iter().chain(code)), Digest::gather(unread.into_iter())].concat(), singles)
     }
 
+    /// But for the files that have been put back since.
+    fn still_superseded(&self) -> Vec<u64> {
+        let mut superseded = self.superseded.clone();
+        for code in [&self.code.others, &self.code.loaded].into_iter().filter(|_| !self.superseded.is_empty()) {
+            let (joined, singles) = self.digests(code);
+            superseded.retain(|old| joined.iter().chain(&singles).all(|digest| digest.now != *old));
+        }
+        superseded
+    }
+
     /// Remembers what changed files held, since a host that is away may come back with that.
     fn note_superseded(&mut self) {
         /// Any one of a package's changed modules gives such a host away.
         const MOST_SINGLES: usize = 16;
         let is_changed = |digest: &Digest| digest.before != 0 && digest.before != digest.now;
-        for (joined, singles) in [&self.code.others, &self.code.loaded].map(|code| self.digests(code)) {
-            for digest in singles.into_iter().filter(is_changed).take(MOST_SINGLES).chain(joined).filter(is_changed) {
+        // A digest of many modules could not be told from one of files that have been put back.
+        let (named, _) = self.digests(&CodeFiles::new());
+        for (_, singles) in [&self.code.others, &self.code.loaded].map(|code| self.digests(code)) {
+            for digest in
+                singles.into_iter().filter(is_changed).take(MOST_SINGLES).chain(named.clone()).filter(is_changed)
+            {
                 if !self.superseded.contains(&digest.before) {
                     self.superseded.push(digest.before);
                 }

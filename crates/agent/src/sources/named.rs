@@ -1,7 +1,5 @@
 //! A file that a command or a rank's arguments name: what it holds, what it held, and how the job has used it.
 
-use std::time::SystemTime;
-
 use super::carried::CarriedInput;
 use super::content::Content;
 use super::record::Input;
@@ -20,8 +18,6 @@ pub struct Named {
     pub ranks: Vec<u32>,
     /// The job may have read it before it was watched.
     pub is_past_unknown: bool,
-    /// The ranks have been started again, to see whether they read it.
-    pub is_on_trial: bool,
 }
 
 impl Named {
@@ -36,7 +32,7 @@ impl Named {
         let (current, tracker) = (Some(source.content), Tracker::start(source, usage, watch));
         let is_past_unknown = is_past_unknown || tracker.watched_as.is_none();
         let recorded = input.map(|input| input.content);
-        Self { tracker, current, recorded, is_of_ranks: false, ranks: Vec::new(), is_past_unknown, is_on_trial: false }
+        Self { tracker, current, recorded, is_of_ranks: false, ranks: Vec::new(), is_past_unknown }
     }
 
     pub fn may_be_read(&self) -> bool {
@@ -59,28 +55,21 @@ impl Named {
     }
 
     /// Takes over what another machine knew of it, unless this one knows better.
-    ///
-    /// A copy that differs and has been here since `old_before` may be an old output, if no rank was seen to read the file.
-    /// Returns whether the ranks must be started again to find out.
-    pub fn inherit(&mut self, carried: &CarriedInput, old_before: Option<SystemTime>, watch: &Watch) -> bool {
+    pub fn inherit(&mut self, carried: &CarriedInput, watch: &Watch) {
         let (is_recorded, is_written) = (self.recorded.is_some(), self.tracker.usage == Usage::Written);
         let is_news = match carried.usage {
             // Here, an edit while the job ran has passed for its output.
             Usage::Read => !(is_recorded && self.may_be_read()),
-            Usage::Opened => !(is_written || self.is_on_trial || (is_recorded && self.may_be_read())),
+            Usage::Opened => !(is_written || (is_recorded && self.may_be_read())),
             Usage::Untouched | Usage::Written => !(is_written || is_recorded),
         };
         let source = &self.tracker.source;
         let refreshed = || self.current.unwrap_or(source.content).refreshed(source.path.as_ref());
-        let Some(content) = is_news.then(refreshed).flatten() else { return false };
+        let Some(content) = is_news.then(refreshed).flatten() else { return };
         let is_changed = carried.usage != Usage::Untouched && content.differs_across_hosts(&carried.content);
-        let is_old = old_before.is_some_and(|time| content.stamp.is_untouched_since(time));
         let usage = if self.tracker.is_read() { Usage::Read } else { carried.usage };
-        self.is_on_trial = is_changed && is_old && usage == Usage::Opened;
-        let usage = if self.is_on_trial { Usage::Untouched } else { usage };
         self.tracker = Tracker::start(Source { content, ..source.clone() }, usage, watch);
-        self.is_past_unknown = self.tracker.usage == Usage::Opened || (self.is_past_unknown && !self.is_on_trial);
+        self.is_past_unknown |= usage == Usage::Opened;
         (self.current, self.recorded) = (Some(content), Some(if is_changed { carried.content } else { content }));
-        self.is_on_trial
     }
 }
