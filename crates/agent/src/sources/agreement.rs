@@ -218,11 +218,16 @@ impl<'a> Rules<'a> {
 
 /// A host is held against the first few that say different things of a file, which keeps this linear.
 #[derive(Default)]
-pub struct Sightings(HashMap<u64, Vec<(String, bool, Digest)>>);
+pub struct Sightings {
+    by_members: HashMap<u64, Vec<(String, bool, Digest)>>,
+    /// Hosts have read different inputs under one name.
+    pub has_shards: bool,
+}
 
 impl Sightings {
     pub fn add(&mut self, host: &str, may_differ: bool, file: &Digest, rules: &Rules<'_>) -> Option<Error> {
-        let earlier = self.0.entry(file.members).or_default();
+        let earlier = self.by_members.entry(file.members).or_default();
+        self.has_shards |= file.role == Role::Input && earlier.iter().any(|(.., theirs)| theirs.differs_from(file));
         let judge = |(other, may, theirs): &(String, bool, Digest)| {
             rules.judge([(other, theirs), (host, file)], *may && may_differ)
         };

@@ -47,6 +47,10 @@ pub struct Comparison {
 }
 
 impl Comparison {
+    pub fn has_shards(&self) -> bool {
+        self.sightings.has_shards
+    }
+
     pub fn disagreement(&mut self, hosts: &[(&str, &Digests)], is_takeover: bool, flag: &str) -> Option<Error> {
         let is_new = |(host, own): &&(&str, &Digests)| self.serials.get(*host) != Some(&own.serial);
         let news: Vec<_> = hosts.iter().filter(|(_, own)| !own.details.is_empty()).filter(is_new).collect();

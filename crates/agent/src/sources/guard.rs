@@ -352,7 +352,12 @@ impl Guard {
         if self.told_version.replace(self.version) == Some(self.version) {
             return None;
         }
-        let (files, details) = if self.has_other_hosts { self.digests(&self.code.loaded) } else { Default::default() };
+        let (files, mut details) =
+            if self.has_other_hosts { self.digests(&self.code.loaded) } else { Default::default() };
+        // What an earlier attempt has loaded here, another host may load only now.
+        if self.has_other_hosts && self.is_resuming {
+            details.extend(self.digests(&self.code.others).1.into_iter().filter(|digest| digest.role == Role::Code));
+        }
         Some(Digests {
             files,
             details: self.details.tell(details),

@@ -199,6 +199,17 @@ fn an_heirs_library_from_before_an_accepted_change_is_refused() {
 }
 
 #[test]
+fn hosts_are_compared_on_libraries_that_they_load_in_different_launches() {
+    let Some(cluster) = cluster_with_library([0, 1, 0]) else { return };
+    let wrapper = fs::read_to_string(cluster.scratch.path("solver.sh")).unwrap();
+    cluster.scratch.write("solver.sh", wrapper.replace("= 0 ]", "= $(wc -c < ../turn) ]"));
+    for (turn, status, text) in [("", 0, "started"), ("1", 2, "own.so differs between")] {
+        cluster.scratch.write("turn", turn);
+        cluster.expect(EVERYONE, "", status, text);
+    }
+}
+
+#[test]
 fn a_host_that_returns_with_an_old_library_is_refused_though_no_other_loads_it() {
     let Some(cluster) = cluster_with_library([0; 3]) else { return };
     cluster.expect(EVERYONE, "", 0, "started");

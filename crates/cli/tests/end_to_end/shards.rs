@@ -42,6 +42,17 @@ fn no_rank_moves_to_another_hosts_shard() {
 }
 
 #[test]
+fn nor_to_one_that_comes_after_many_files_of_its_own() {
+    let own = "$(seq -f ../block-$HASHFERRY_RANK-%g 70)";
+    let scratch = hosts_with(&["1", "2"], &format!("cat shard {own} > /dev/null; exec SOLVER {own} shard"));
+    for name in (0..4).flat_map(|rank| (1..=70).map(move |block| format!("block-{rank}-{block}"))) {
+        scratch.write(&name, "0");
+    }
+    expect(&scratch, (&[0, 1], 2), &format!("{STORED} --accept-changes"), 0, "started");
+    expect(&scratch, (&[1, 0], 2), STORED, 2, "other ranks than before would read");
+}
+
+#[test]
 fn ranks_move_freely_between_equal_inputs_though_a_change_was_once_accepted() {
     let scratch = hosts_with(&["1", "1", "1"], "read rate < shard; exec SOLVER shard");
     expect(&scratch, (&[0, 1, 2], 3), &format!("{STORED} --accept-changes"), 0, "started");

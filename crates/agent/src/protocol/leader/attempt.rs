@@ -149,6 +149,7 @@ impl Attempt {
         if let Err(error) = summary::check_sources(&self.config, &works, members.len(), &mut self.comparison) {
             return Turn::End(Err(error));
         }
+        directive.has_shards |= self.comparison.has_shards();
         if works.len() < members.len() {
             return Turn::Stay;
         }
