@@ -73,8 +73,8 @@ blamed on the right machine. What we had not expected:
   The first commit was late in every run, by 0.4 to 5.4 s in `growth`: the pacer guesses its cost from a fast disk of the
   machine's own. Ranks now [wait for a late commit](bounding-the-loss.md).
 - **The power cuts dropped almost nothing**, 94 kB and 0. They strike when the files start to grow, which on a starved
-  machine may be well before the bulk of a cut is written, or, with a starved watcher, after its sync. We did not find out
-  which.
+  machine may be well before the bulk of a cut is written, or, with a starved watcher, after its sync. [A later trial](bugs/N5-four-notes-on-weak-tests.md#the-power-cuts)
+  found that the moment is short, and that the figure left out part of the loss.
 
 ## The host's own speed
 

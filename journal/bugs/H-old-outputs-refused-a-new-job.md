@@ -14,7 +14,7 @@ still in doubt, a new job's ranks are started once more, this time with the file
 **Cost.** In that case the solver's work before the join is done twice. It is not counted as a restart.
 
 **What stays.** Ranks of `mpirun` cannot be started again. If such an output has been read, or its disk keeps no times of access, nothing tells it from an input that was read before the join, and the job is refused. Judging at
-the job's end was weighed: a solver may write its output only after `finish`, so that would refuse the same jobs after all their work.
+the job's end was weighed: a solver may write its output only after `finish`, so that would refuse the same jobs after all their work. To watch the files from the library's constructor would take an inotify queue in every rank, and miss what a wrapper or Python reads before that. No fix was built.
 
 **Tests.** `old_outputs_that_differ_refuse_no_new_job_though_a_wrapper_computes_their_name`, in `crates/cli/tests/end_to_end/shards.rs`, and `only_the_first_reading_after_a_write_passes_for_that`, in `crates/agent/src/sources/content.rs`.
 Inside MPI: `old_outputs_that_nobody_has_read_refuse_no_new_job` and the expected failure after it, in `crates/c/tests/c_interface/inside_mpi.rs`.

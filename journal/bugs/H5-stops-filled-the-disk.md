@@ -7,7 +7,7 @@
 **Cause.** The plan and the first cuts within an evaluation went into the same files. Those cuts could be freed only by copying the plan, beside two more cuts.
 
 **Fix.** Each large stream that is new in a cut has files of its own, since nothing shows yet which will last. And the cut after a large one begins new files. So files die whole, and the plan is never copied.
-Over twelve stops the folder of that job now stays under 24 MiB, of 39 that `plan` asks for.
+Over twelve stops the folder of that job now stays under 24 MiB, of 39 that `plan` asks for. Another model had filled the disk by killing ranks late in a build, and its script now passes 30 trials of 30.
 
 **Wrong guess.** New files for each large cut alone did not help, as the plan and a cut within an evaluation often come in one cut. Leaving the old files as a cut ends, and not as the next begins,
 would have had the rule against many small files copy every large cut.

@@ -71,6 +71,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [After Ctrl-C, the Python driver lost track of its job](W8-after-ctrl-c-the-driver-lost-track-of-its-job.md)
 - [The record of an input stayed with its host](W-the-record-of-an-input-stayed-with-its-host.md)
 - [Hosts were not compared on a package](W-hosts-were-not-compared-on-a-package.md)
+- [Large libraries differed from themselves](H-large-libraries-differed-from-themselves.md)
 - [An accepted change missed a host that was away](W-an-accepted-change-missed-an-absent-host.md)
 - [Some of a rank's libraries were not checked](W-some-libraries-were-not-checked.md)
 - [Hosts with different inputs ran as one job](W9-hosts-with-different-inputs-ran-as-one-job.md)
@@ -223,6 +224,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Pages disagreed with each other, and with the brief](N4-pages-disagreed.md)
 - [The stated limits, held against the brief](N6-stated-limits.md)
 - [A test's kill came after the phase that it was meant for](N5-a-kill-came-after-its-phase.md)
+- [Four notes on weak tests, and what stands today](N5-four-notes-on-weak-tests.md)
 - [A stop with a hung disk barely kept its limit](N5-a-stop-barely-kept-its-limit.md)
 - [Two defaults were tuned to single jobs, and a trial no longer showed its fault](N5-tuned-defaults-and-a-stale-trial.md)
 - [Three tests had become looser](N5-three-tests-had-become-looser.md)

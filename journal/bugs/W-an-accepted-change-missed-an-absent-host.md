@@ -6,8 +6,10 @@
 
 **Cause.** The option also says that hosts may differ. A change on only some hosts was known by their records, and the three had replaced theirs by then.
 
-**Fix.** A record keeps the last 128 digests that changes have replaced. A host that differs from another and has one of those is refused under any option, and so is a spare.
+**Fix.** A record keeps the last 128 digests that changes have replaced. A host that has one of those is refused under any option, and so is a spare.
 A host that has gone back to an earlier file does not count that digest, or hosts with shards could not undo a change.
+
+**What failed.** At first it took two hosts that differed. A model that tested the fix brought back the only host whose rank imports a module. Such a digest is now refused by itself.
 
 **Cost.** Up to 1 KiB in `sources` and in each report, after changes.
 

@@ -9,8 +9,11 @@
 **Fix.** A machine also sends the digest of each single file, until the leader has surely seen it: that is, until the leader has moved on from a step that the machine took after sending it.
 The leader keeps them for the attempt, so it also compares modules that hosts import at different times.
 
+**What failed.** A model that tested the fix found two gaps left. Modules that hosts imported in different attempts were not compared, so a machine now also sends those of its record. And a shard beyond the first 64 files
+was seen to differ, but did not tie the ranks to their hosts.
+
 **Weighed and dropped.** Hashing a package's whole folder would not depend on what is imported, but takes thousands of calls on a file server from every host. Several digests for each package leave some modules unchecked.
 
 **Cost.** The protocol has two more fields. In each attempt, a few reports of each host carry about 40 bytes for each module. Under `--no-commit`, those of late imports stay in every report.
 
-**Tests.** `test_hosts_are_compared_on_a_package_though_one_imports_more_of_it`, and the test in `crates/agent/src/sources/details.rs`.
+**Tests.** `test_hosts_are_compared_on_a_package_though_one_imports_more_of_it`, `hosts_are_compared_on_libraries_that_they_load_in_different_launches`, `nor_to_one_that_comes_after_many_files_of_its_own`, and the test in `crates/agent/src/sources/details.rs`.

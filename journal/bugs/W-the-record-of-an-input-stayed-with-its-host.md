@@ -35,8 +35,10 @@ Three things decided the design:
 Sending every host's list to all, through the leader, was weighed and dropped: with a file for each rank it grows with P on every machine.
 
 **What failed.** A model that tested this found two take-overs that it refused. One heir had its own build of a library that only rank 0 loaded, and hosts were allowed to differ. Another had its own old copy of a rank's output, which the rank
-might have read before it was watched. An annex now says when its launch began, so a file that is older than that has not been edited. Such a library passes if hosts may differ. For such an output the ranks are started once more, with the file watched.
-Inside MPI they cannot be, and it is refused.
+might have read before it was watched. The first repair excused both if they were older than the launch, and started the ranks again to see whether they read the output.
+Another model got wrong answers from each excuse: a module from before an accepted change passed for the heir's own build, and a stale shard was read in the first start, into a cache, and so not in the second.
+
+A library now passes only by the rule between hosts: both may differ, and no change has replaced the heir's copy. The second start is gone, so that take-over is refused again. It stays **open**, as `known_issue_an_heirs_old_output_stops_no_take_over`.
 
 **Cost.** The formats of a cut and of `sources` grow. An annex is written in a rank's first cut of an attempt, and again when the machine has learnt something. Each cut takes a lock and one read of that queue, and each attempt writes `sources`.
 If a change was accepted and the rank moves to a host that has not read the file before the next commit, the option is needed once more. A commit of an earlier release has no annex.
