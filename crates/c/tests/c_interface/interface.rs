@@ -1,5 +1,8 @@
 //! The calls themselves, from C.
 
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
 use crate::support::*;
 
 #[test]
@@ -14,6 +17,24 @@ fn every_kind_of_round_and_replay_works_from_c() {
 fn bad_arguments_and_callbacks_get_a_code_and_a_message_and_nothing_is_printed() {
     let output = command(compile("cc", "refusals")).output().unwrap();
     assert_eq!((String::from_utf8_lossy(&output.stderr), &output.stdout[..]), ("".into(), &b"passed\n"[..]));
+}
+
+fn check_mixed_records_are_refused(arguments: &[&str]) {
+    static PROGRAM: LazyLock<PathBuf> = LazyLock::new(|| compile("cc", "mixed_records"));
+    let mut job = command("hashferry");
+    let (status, log) = fail(job.args(["run", "-n", "2", "--no-commit", "--"]).arg(&*PROGRAM).args(arguments));
+    assert!(status == 1 && log.contains("different types"), "{log}");
+}
+
+#[test]
+fn records_of_different_named_types_are_refused() {
+    check_mixed_records_are_refused(&["named"]);
+}
+
+#[test]
+#[should_panic = "ended with exit status: 0"]
+fn known_issue_records_of_different_unnamed_types_are_mixed() {
+    check_mixed_records_are_refused(&[]);
 }
 
 #[test]
