@@ -3,6 +3,7 @@
 Instances of other classes are not watched, since a mere read may fill a cache of theirs.
 """
 
+import array
 import contextlib
 import enum
 import gc
@@ -22,7 +23,7 @@ _SHARED = (type, ModuleType, FunctionType, BuiltinFunctionType, np.ufunc, enum.E
 _MAPPINGS = {dict, Counter, OrderedDict, defaultdict}
 _SEQUENCES = {list, deque, tuple}
 _GENERATORS = {random.Random, np.random.Generator, np.random.RandomState}
-_PIECES = {np.ndarray, bytearray, set, SimpleNamespace, *_MAPPINGS, *_SEQUENCES, *_GENERATORS}
+_PIECES = {np.ndarray, array.array, bytearray, set, SimpleNamespace, *_MAPPINGS, *_SEQUENCES, *_GENERATORS}
 
 # How far an object is searched, from its top. Each takes a few hundred bytes meanwhile, outside the budget.
 _MOST_PIECES = 10_000

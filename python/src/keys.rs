@@ -135,7 +135,12 @@ impl PyColumn {
         let shape = [&[cells.len() / cells.width()], &self.row_shape[..]].concat();
         let (pin, bytes) = (cells.pin(), std::ptr::from_mut(cells.as_mut_bytes()));
         drop(cells);
-        array::lend(bytes, Box::new((self.column.clone(), pin)), self.dtype.bind(py).clone(), &shape)
+        array::lend(
+            bytes,
+            Box::new((self.column.clone(), pin, self.column.lend())),
+            self.dtype.bind(py).clone(),
+            &shape,
+        )
     }
 
     #[setter]

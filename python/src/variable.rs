@@ -6,7 +6,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyString};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::error::abandon;
+use crate::error::{abandon, raise};
 use crate::world::{PyWorld, Session};
 
 /// A pickle, as it is stored.
@@ -152,6 +152,7 @@ impl PyVariable {
 
     #[setter]
     fn set_value(&self, value: Bound<'_, PyAny>) -> PyResult<()> {
-        self.holder(value.py()).setattr(intern!(value.py(), "value"), value)
+        let holder = self.part.measure().map_err(raise)?.holder.bind(value.py()).clone();
+        holder.setattr(intern!(value.py(), "value"), value)
     }
 }

@@ -25,10 +25,11 @@ def test_changes_to_a_variables_object_between_steps_count_once() -> None:
     assert tested.stdout == "the result is the same after 5 restarts\n", tested.stderr
 
 
-def test_a_held_object_that_resuming_must_replace_is_named(tmp_path: Path, monkeypatch) -> None:
+@pytest.mark.parametrize(("held", "name"), [("held", "variable 1"), ("held-array", "opaque")])
+def test_a_held_object_that_resuming_must_replace_is_named(held: str, name: str, tmp_path: Path, monkeypatch) -> None:
     monkeypatch.setenv("TMPDIR", str(tmp_path))
-    tested = command("test-resume", "-n", 2, "--", sys.executable, ALIASES, "held")
-    assert "an object that the variable 'variable 1' no longer has" in tested.stderr
+    tested = command("test-resume", "-n", 2, "--", sys.executable, ALIASES, held)
+    assert f"an object that the variable '{name}' no longer has" in tested.stderr
 
 
 def test_equal_sets_move_to_another_size(tmp_path: Path) -> None:

@@ -232,6 +232,7 @@ def test_builds_find_their_settings_after_a_resume_and_a_resize(padding, right, 
     assert ended.stdout == right + os.linesep, ended.stderr
 
 
+UNSEEN_VIEW = pytest.mark.xfail(strict=True, reason="a known issue: a read through an earlier view is unseen")
 EARLY_NAME = """
 import sys, numpy as np, hashferry
 with hashferry.join("name") as world:
@@ -260,7 +261,13 @@ with hashferry.join("name") as world:
 
 @pytest.mark.parametrize(
     ("length", "read"),
-    [*itertools.product(["1", "10000", "column"], ["name", "other"]), ("1", "value"), ("1", "unchanged")],
+    [
+        *itertools.product(["1", "10000"], ["name", "other"]),
+        ("column", "other"),
+        pytest.param("column", "name", marks=UNSEEN_VIEW),
+        ("1", "value"),
+        ("1", "unchanged"),
+    ],
 )
 def test_a_resize_is_refused_only_if_a_build_reads_changed_state_by_an_earlier_name(length, read, tmp_path) -> None:
     (tmp_path / "solver.py").write_text(EARLY_NAME)

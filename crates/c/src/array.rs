@@ -3,6 +3,7 @@
 use std::ffi::{c_char, c_void};
 use std::ops::Deref;
 use std::ptr;
+use std::sync::{Arc, OnceLock};
 
 use hashferry::{Buffer, Cells, Declared, Error, Plain, Replicated, Result, World};
 
@@ -13,11 +14,14 @@ use crate::value::{elements, hf_type, with_type};
 use crate::world::{enter, hf_world};
 
 /// A column, a variable or a rank's own array. It is charged to the budget, and saved until it is freed.
-pub struct hf_array(Box<dyn AnyArray>);
+pub struct hf_array(Box<dyn AnyArray>, Loan);
+
+/// It is taken when the solver first asks where the elements lie.
+type Loan = OnceLock<Arc<()>>;
 
 trait AnyArray {
-    /// Where the elements lie, and how many there are.
-    fn span(&self) -> (*mut c_void, usize);
+    /// Where the elements lie, and how many there are. With a `loan`, the caller may go on to read them.
+    fn span(&self, loan: Option<&Loan>) -> (*mut c_void, usize);
 
     fn resize(&self, _count: usize) -> Result<()> {
         Err(Error::Usage("only an array from hf_array_declare can be resized".to_owned()))
@@ -25,25 +29,27 @@ trait AnyArray {
 }
 
 /// A shared borrow serves any number of threads. The elements lie in pages of their own, which the caller may write.
-fn span<V, P: Deref<Target = [V]>>(part: &Declared<P>) -> (*mut c_void, usize) {
-    part.measure().map_or((ptr::null_mut(), 0), |values| (values.as_ptr().cast_mut().cast(), values.len()))
+fn span<V, P: Deref<Target = [V]>>(part: &Declared<P>, loan: Option<&Loan>) -> (*mut c_void, usize) {
+    let is_lent = loan.map(|loan| loan.get_or_init(|| part.lend())).is_some();
+    let values = if is_lent { part.point() } else { part.measure() };
+    values.map_or((ptr::null_mut(), 0), |values| (values.as_ptr().cast_mut().cast(), values.len()))
 }
 
 impl<V: Plain> AnyArray for Declared<Cells<V>> {
-    fn span(&self) -> (*mut c_void, usize) {
-        span(self)
+    fn span(&self, loan: Option<&Loan>) -> (*mut c_void, usize) {
+        span(self, loan)
     }
 }
 
 impl<V: Plain> AnyArray for Declared<Replicated<V>> {
-    fn span(&self) -> (*mut c_void, usize) {
-        span(self)
+    fn span(&self, loan: Option<&Loan>) -> (*mut c_void, usize) {
+        span(self, loan)
     }
 }
 
 impl<V: Plain> AnyArray for Declared<Buffer<V>> {
-    fn span(&self) -> (*mut c_void, usize) {
-        span(self)
+    fn span(&self, loan: Option<&Loan>) -> (*mut c_void, usize) {
+        span(self, loan)
     }
 
     fn resize(&self, count: usize) -> Result<()> {
@@ -61,7 +67,7 @@ unsafe fn declare<'a>(
 ) -> hf_status {
     enter(world, |state| {
         let handle = out_handle(array, "array")?;
-        *handle = Box::into_raw(Box::new(hf_array(state.exchange(check()?)?)));
+        *handle = Box::into_raw(Box::new(hf_array(state.exchange(check()?)?, Loan::new())));
         Ok(())
     })
 }
@@ -134,13 +140,13 @@ pub unsafe extern "C" fn hf_array_declare(
 /// The elements, which may be written. They lie there until the array grows. NULL if `array` is.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_array_data(array: *mut hf_array) -> *mut c_void {
-    array.as_ref().map_or(ptr::null_mut(), |array| array.0.span().0)
+    array.as_ref().map_or(ptr::null_mut(), |array| array.0.span(Some(&array.1)).0)
 }
 
 /// The number of elements. 0 if `array` is NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_array_count(array: *const hf_array) -> usize {
-    array.as_ref().map_or(0, |array| array.0.span().1)
+    array.as_ref().map_or(0, |array| array.0.span(None).1)
 }
 
 /// Sets the number of elements of a rank's own array. New ones are zero.

@@ -87,10 +87,6 @@ impl Table {
         &self.keys
     }
 
-    pub(crate) fn key_buffer(&self) -> &Buffer<u64> {
-        &self.keys
-    }
-
     /// The key in a slot.
     #[inline]
     pub fn key(&self, slot: u32) -> &[u64] {

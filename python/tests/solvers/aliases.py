@@ -1,4 +1,4 @@
-"""Changes its variables' objects between steps and within them. With `held`, it keeps a name for one."""
+"""Changes its variables' objects between steps and within them. With an argument, it keeps a name for one."""
 
 import array
 import collections
@@ -36,12 +36,13 @@ with hashferry.join("aliases") as world:
     opaque = hashferry.Variable(world, "opaque", array.array("i"))
     world.once(lambda: opaque.value.append(1))
     held = variables[1].value if sys.argv[1:] == ["held"] else None
+    held_array = opaque.value if sys.argv[1:] == ["held-array"] else None
     opaque.value.append(2)
 
     def advance() -> None:
         point, history, seen, generator, dice, tally, recent, words, tripled = (one.value for one in variables)
         history = history if held is None else held
-        opaque.value.append(3)
+        (opaque.value if held_array is None else held_array).append(3)
         point[:] = point / 2 + generator.random() + dice.random() + generator.spawn(1)[0].random()
         tripled *= 3
         tally.count += 1

@@ -249,6 +249,22 @@ fn free_namesakes(world: &mut World) -> Result<()> {
     publish(world, u64::from(world.rank() == 0) * sum)
 }
 
+/// A partial sum is zeroed between steps, read only within them, and freed.
+fn zero_a_partial_sum(world: &mut World) -> Result<()> {
+    let (part, mut total) = (Variable::declare(world, "part", 0)?, 0);
+    for _ in 0..2 {
+        part.set(0);
+        total += world.once(|world| {
+            part.update(|part| *part += u64::from(world.rank()));
+            let mut sum = [part.get()];
+            world.all_reduce(&mut sum, u64::wrapping_add).map(|()| sum[0])
+        })?;
+    }
+    drop(part);
+    stop_if_asked(world)?;
+    publish(world, u64::from(world.rank() == 0) * total)
+}
+
 /// No step changes the variable once it has been doubled.
 fn look_after_a_change(world: &mut World) -> Result<()> {
     let scale = Variable::declare(world, "scale", 1)?;
@@ -360,6 +376,7 @@ fn main() -> std::process::ExitCode {
         "one-rank-saves" => keep_own_place_on_one_rank(world),
         "namesakes" => free_namesakes(world),
         "changing-and-looking" => look_after_a_change(world),
+        "zeroed-sum" => zero_a_partial_sum(world),
         "partial-sum" => keep_a_partial_sum(world),
         "many-layers" => many_layers(world),
         "forgetful" => forget_a_variable(world),

@@ -2,8 +2,6 @@
 
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::{fmt, io};
 
 use hashferry_control::address_space_bytes;
@@ -11,7 +9,7 @@ use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::pages::Pages;
-use super::{Budget, Reservation, Tripwire, peak};
+use super::{Budget, Reservation, peak};
 use crate::limits::{HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, UNTRIMMED_BYTES};
 use crate::{Error, Result};
 
@@ -65,10 +63,6 @@ impl<T: Plain> Buffer<T> {
             huge: false,
             element: PhantomData,
         }
-    }
-
-    pub(crate) fn tripwire(&self, was_touched: Arc<AtomicBool>) -> Tripwire {
-        self.pages.tripwire(was_touched)
     }
 
     /// Sets the length without writing. New elements hold zero, or whatever the buffer held there before.

@@ -8,7 +8,6 @@ mod peak;
 mod predict;
 mod process;
 mod seal;
-mod tripwire;
 
 pub use budget::{Budget, Reservation};
 pub use buffer::{Buffer, Plain};
@@ -16,4 +15,3 @@ pub use predict::{Prediction, Sizes, Traffic};
 pub(crate) use predict::{address_bytes, process_bytes};
 pub(crate) use process::library_bytes;
 pub(crate) use seal::Seal;
-pub(crate) use tripwire::Tripwire;

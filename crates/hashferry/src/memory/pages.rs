@@ -5,13 +5,9 @@
 use std::io;
 use std::ptr::{self, NonNull};
 use std::slice;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap, munmap};
 
-use super::tripwire::{self, Tripwire};
 use super::{Plain, peak};
 
 /// No page is smaller, so every mapping is aligned to this.
@@ -38,9 +34,6 @@ impl Pages {
 
     /// Keeps the contents, up to the new size. New pages read as zero.
     pub fn resize(&mut self, bytes: usize) -> io::Result<()> {
-        if let Some(was_touched) = tripwire::lift(self.start.addr().get()) {
-            was_touched.store(true, Relaxed);
-        }
         if bytes == 0 {
             *self = Self::none();
             return Ok(());
@@ -66,13 +59,6 @@ impl Pages {
         peak::before_unmapping();
         // SAFETY: the range lies in the mapping, and `&mut self` rules out borrows of it.
         Ok(unsafe { madvise(self.start.as_ptr().add(offset).cast(), self.bytes - offset, Advice::LinuxDontNeed) }?)
-    }
-
-    /// While the result lives, a touch sets the flag, and so does a change of size.
-    pub fn tripwire(&self, was_touched: Arc<AtomicBool>) -> Tripwire {
-        let start = self.start.addr().get();
-        // SAFETY: `resize` and `drop` lift it.
-        unsafe { Tripwire::set(start..start + self.bytes, was_touched) }
     }
 
     /// Asks for huge pages, or for none. A kernel without them refuses, which changes nothing.
@@ -106,7 +92,6 @@ impl Pages {
 impl Drop for Pages {
     fn drop(&mut self) {
         if self.bytes > 0 {
-            tripwire::lift(self.start.addr().get());
             peak::before_unmapping();
             // SAFETY: this is the whole mapping, and no borrow of it outlives `self`.
             let _ = unsafe { munmap(self.start.as_ptr().cast(), self.bytes) };

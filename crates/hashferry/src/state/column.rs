@@ -8,11 +8,10 @@ use zerocopy::IntoBytes;
 
 use super::keys::KeysPart;
 use super::moving::{Shape, Share, read_old_ranks};
-use super::uses::Uses;
 use super::{Declared, Likeness, Part};
 use crate::error::require;
 use crate::limits::MOVED_ONE_IN;
-use crate::memory::{Buffer, Plain, Tripwire};
+use crate::memory::{Buffer, Plain};
 use crate::{Budget, Combine, Records, Result, Route, Save, Saved, World};
 
 /// The rows that a resize may move in one round, if that is more than their share of the column.
@@ -157,10 +156,6 @@ impl<T: Plain + Send + Sync> Part for Cells<T> {
             Ok(())
         })?;
         self.set_rows(rows)
-    }
-
-    fn watch(&self, uses: &Uses) -> Option<Tripwire> {
-        Some(uses.watch(&self.values))
     }
 
     fn likeness(&self) -> Option<Likeness> {

@@ -6,10 +6,9 @@ use zerocopy::IntoBytes;
 
 use super::common::common;
 use super::moving::{cannot_move, read_old_ranks, serialised};
-use super::part::{Likeness, Live, borrowed, join_digests, watch_pages};
+use super::part::{Likeness, Live, borrowed, join_digests};
 use super::{COPIED_BYTES, COPIED_VARIABLE_BYTES};
 use crate::limits::MOVED_BYTES;
-use crate::memory::Tripwire;
 use crate::{Result, Save, Saved, Untyped, World};
 
 /// The region that holds what each finished build found.
@@ -17,6 +16,9 @@ pub(super) const FOUND_REGION: &str = "what the solver's builds found";
 
 /// An earlier format had only names and digests.
 const DIGESTS_REGION: &str = "the inputs of the solver's builds";
+
+/// Stands for the digest of a part that a build of an earlier release is only taken to have found.
+const INFERRED: u64 = 0;
 
 /// One part, as a build found it on this rank.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,12 +36,6 @@ pub(super) struct Rerun {
     rewound: Vec<Live>,
     /// The parts that are not as it found them.
     doubtful: Vec<Live>,
-}
-
-impl Rerun {
-    pub fn watch_doubtful(&self) -> impl Iterator<Item = Tripwire> {
-        self.doubtful.iter().filter_map(|one| watch_pages(&one.part, &one.uses))
-    }
 }
 
 impl World {
@@ -77,10 +73,14 @@ impl World {
                 continue;
             }
             let has_changed = self.has_changed(&one)?;
+            let is_recorded = shared.as_ref().is_some_and(|found| found.digest != INFERRED);
             if self.commit_has_as_found(&one, &found)? {
                 has_changed.then(|| self.read_again(&one)).transpose()?;
             } else if self.is_in_doubt(&one, &found, shared, has_changed)? {
-                self.refuse_if_read(&one, one.is_named_by_build(false)?)?;
+                // A pointer that was merely taken is too common to count, unless there was no room for the promised copy.
+                let is_small = borrowed(&one.name, one.part.try_read())?.copy(COPIED_VARIABLE_BYTES).is_some();
+                let may_read_unseen = (has_changed || (is_small && is_recorded)) && one.uses.is_lent();
+                self.refuse_if_read(&one, may_read_unseen || one.is_named_by_build(false)?)?;
                 rerun.doubtful.push(one);
             }
         }
@@ -105,7 +105,7 @@ impl World {
     pub(super) fn infer_inputs_of_earlier_release(&mut self) -> Result<()> {
         if self.is_resumed() && self.saved_bytes(FOUND_REGION) == 0 && self.state.place.build_inputs().count() > 0 {
             // Nothing is put back on the strength of this.
-            let bare = |found| Found { digest: 0, copy: None, ..found };
+            let bare = |found| Found { digest: INFERRED, copy: None, ..found };
             let inputs: Vec<_> = self.find_inputs()?.into_iter().map(bare).collect();
             self.state.place.set_build_inputs(&inputs);
         }

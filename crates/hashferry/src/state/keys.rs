@@ -10,11 +10,10 @@ use zerocopy::IntoBytes;
 use super::column::Rows;
 use super::moving::{Shape, cannot_move};
 use super::part::borrowed;
-use super::uses::Uses;
 use super::{Cells, Column, Declared, Likeness, Part};
 use crate::error::require;
 use crate::limits::BLOCK;
-use crate::memory::{Buffer, Plain, Tripwire};
+use crate::memory::{Buffer, Plain};
 use crate::{Budget, Combine, Home, Layer, Records, Result, RoundKind, Route, Save, Saved, Table, World, mixing_hash};
 
 /// This rank's keys, as declared state. Its [columns](Self::column) grow with it, and move with it when P changes.
@@ -259,10 +258,6 @@ impl Part for KeysPart {
             keys.clear();
             shape.each_share(world, 8 * shape.words, &mut |_, share| keys.extend_from_slice(share.arrived))
         })
-    }
-
-    fn watch(&self, uses: &Uses) -> Option<Tripwire> {
-        Some(uses.watch(self.table.key_buffer()))
     }
 
     fn likeness(&self) -> Option<Likeness> {

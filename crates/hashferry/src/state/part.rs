@@ -9,7 +9,7 @@ use super::moving::{cannot_move, read_old_ranks};
 use super::uses::Uses;
 use super::{COPIED_VARIABLE_BYTES, PLACE_REGION, State};
 use crate::error::require;
-use crate::memory::{Buffer, Plain, Tripwire};
+use crate::memory::{Buffer, Plain};
 use crate::{Error, Result, Save, Saved, World};
 
 /// Something that can be [declared](Declared::new) as state.
@@ -39,12 +39,6 @@ pub trait Part: Send + Sync + 'static {
     #[doc(hidden)]
     fn rewind(&mut self, _copy: &[u8]) -> bool {
         false
-    }
-
-    /// For a part to which the solver can hold a pointer.
-    #[doc(hidden)]
-    fn watch(&self, _uses: &Uses) -> Option<Tripwire> {
-        None
     }
 
     /// For a part to which the solver can hold a name: whether that could show the build which is about to run again
@@ -96,7 +90,7 @@ impl<T: Plain + Send + Sync> Part for Buffer<T> {
 /// A part that is saved after every step, for as long as a clone of this lives.
 ///
 /// Its borrows are checked as the program runs, like a `RefCell`'s. None may be held for writing when a step ends.
-pub struct Declared<P>(pub(super) Arc<RwLock<P>>, Uses);
+pub struct Declared<P>(pub(super) Arc<RwLock<P>>, Arc<Uses>);
 
 impl<P> Clone for Declared<P> {
     fn clone(&self) -> Self {
@@ -115,10 +109,23 @@ impl<P: Part> Declared<P> {
 
 impl<P> Declared<P> {
     pub(super) fn unsaved(part: P) -> Self {
-        Self(Arc::new(RwLock::new(part)), Uses::default())
+        Self(Arc::new(RwLock::new(part)), Arc::default())
     }
 
-    /// For a binding: a borrow that reads none of the values. A read through a pointer is seen by itself.
+    /// For a binding: while the result lives, the solver can reach the part without borrowing it.
+    #[doc(hidden)]
+    pub fn lend(&self) -> Arc<()> {
+        self.1.loans.clone()
+    }
+
+    /// For a binding: a borrow from which the solver gets a pointer.
+    #[doc(hidden)]
+    pub fn point(&self) -> Result<RwLockReadGuard<'_, P>> {
+        self.1.note_pointer();
+        self.measure()
+    }
+
+    /// For a binding: a borrow that reads none of the values.
     #[doc(hidden)]
     pub fn measure(&self) -> Result<RwLockReadGuard<'_, P>> {
         borrowed("declared state", self.0.try_read())
@@ -173,7 +180,7 @@ struct Entry {
     /// Where that was.
     place: String,
     reading: Reading,
-    uses: Uses,
+    uses: Arc<Uses>,
     /// What it held when the last section ended, unless it is no small variable.
     last_copy: Option<Vec<u8>>,
     /// Until it is copied again, only the sections beside its declaration try that.
@@ -193,7 +200,7 @@ impl Entry {
 pub(super) struct Live {
     pub name: String,
     pub part: Shared,
-    pub uses: Uses,
+    pub uses: Arc<Uses>,
     /// Its digest when it was read back.
     pub read_digest: Option<u64>,
 }
@@ -276,18 +283,15 @@ impl Parts {
             // Until now it has had its first value, as it should.
             if matches!(reading, Reading::Lost) && !std::mem::replace(is_wrong, true) {
                 uses.take();
+            } else if *is_wrong {
+                // A pointer that a section follows is mostly for that section.
+                uses.take_pointer();
             }
             if let (Reading::Freed, Some(part), Some(copy)) = (reading, part.upgrade(), last_copy) {
                 borrowed(name, part.try_write())?.rewind(copy);
             }
         }
         Ok(())
-    }
-
-    /// Watches the freed variables whose values a resize has lost.
-    pub fn watch_lost(&self) -> impl Iterator<Item = Tripwire> {
-        let lost = self.entries.iter().filter(|entry| entry.is_wrong);
-        lost.filter_map(|entry| watch_pages(&entry.part.upgrade()?, &entry.uses))
     }
 
     /// Keeps the last values of variables that have been freed, until the step that declared them ends.
@@ -340,7 +344,7 @@ impl World {
         Ok(())
     }
 
-    fn add_part(&mut self, name: &str, part: Shared, uses: Uses) -> Result<()> {
+    fn add_part(&mut self, name: &str, part: Shared, uses: Arc<Uses>) -> Result<()> {
         self.use_state()?;
         let State { parts, place, expected_parts, expected_freed, .. } = &mut self.state;
         parts.sweep(place.depth())?;
@@ -437,11 +441,6 @@ impl World {
         entries.for_each(|entry| entry.reading = Reading::Done(digest));
         Ok(())
     }
-}
-
-/// One that is borrowed for writing is in use.
-pub(super) fn watch_pages(part: &Shared, uses: &Uses) -> Option<Tripwire> {
-    part.try_read().inspect_err(|_| uses.note()).ok()?.watch(uses)
 }
 
 fn digest(name: &str, part: &dyn Part) -> u64 {

@@ -6,7 +6,6 @@ use super::found::Rerun;
 use super::moving::cannot_move;
 use super::part::Watched;
 use crate::layer::Handles;
-use crate::memory::Tripwire;
 use crate::{Layer, Result, World};
 
 /// What a solver that catches up after a resize must arrive with.
@@ -17,15 +16,13 @@ pub(super) struct Rebuilds {
     inputs: Vec<Watched>,
     /// While one does.
     rerun: Rerun,
-    /// On the parts that the solver must not read, from the edge of one section to the next.
-    tripwires: Vec<Tripwire>,
 }
 
 impl Rebuilds {
     /// All ranks must call it.
     pub fn new(world: &mut World) -> Result<Self> {
         let (handles, radix) = world.inherited_handles_and_radix()?;
-        Ok(Self { handles, radix, inputs: Vec::new(), rerun: Rerun::default(), tripwires: Vec::new() })
+        Ok(Self { handles, radix, inputs: Vec::new(), rerun: Rerun::default() })
     }
 }
 
@@ -41,16 +38,6 @@ impl World {
         rebuilds.rerun = rerun;
         self.arena.skip_to(first);
         Ok(())
-    }
-
-    /// Runs the library's work at the edge of a section, whose own reads of the parts must not count.
-    pub(super) fn unwatched<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.state.rebuilds.iter_mut().for_each(|rebuilds| rebuilds.tripwires.clear());
-        let outcome = work(self)?;
-        if let Some(Rebuilds { rerun, tripwires, .. }) = &mut self.state.rebuilds {
-            tripwires.extend(rerun.watch_doubtful().chain(self.state.parts.watch_lost()));
-        }
-        Ok(outcome)
     }
 
     pub(super) fn end_rebuild(&mut self) -> Result<()> {

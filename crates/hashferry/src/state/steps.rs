@@ -304,7 +304,7 @@ impl Section {
     /// Begins it. Call [`next_step`](Self::next_step) before each step, and then [`end`](Self::end).
     pub fn begin(self, world: &mut World) -> Result<()> {
         world.use_state()?;
-        world.all_or_fail("a step", |world| world.unwatched(|world| world.begin_section(self)))
+        world.all_or_fail("a step", |world| world.begin_section(self))
     }
 
     /// Ends the step under way in the innermost section, and returns the number of the next, if it has one to run.
@@ -316,6 +316,6 @@ impl Section {
     /// Ends the innermost section, even within a step. Returns `result`, or the saved one if the section was skipped.
     pub fn end(world: &mut World, result: Vec<u8>) -> Result<Vec<u8>> {
         world.use_state()?;
-        world.all_or_fail("a step", |world| world.unwatched(|world| world.end_section(result)))
+        world.all_or_fail("a step", |world| world.end_section(result))
     }
 }

@@ -1,30 +1,44 @@
-//! Whether the solver has used a part: by a borrow, or through a pointer while its pages are watched.
+//! How the solver has reached a part, as far as the library can see.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::memory::{Buffer, Plain, Tripwire};
+#[derive(Default)]
+pub(super) struct Uses {
+    was_borrowed: AtomicBool,
+    /// The solver has asked for a pointer, perhaps only to write.
+    was_pointed_to: AtomicBool,
+    pub loans: Arc<()>,
+}
 
-#[doc(hidden)]
-#[derive(Clone, Default)]
-pub struct Uses(Arc<AtomicBool>);
+fn raise(flag: &AtomicBool) {
+    // Threads that read together should not fight over the line.
+    if !flag.load(Relaxed) {
+        flag.store(true, Relaxed);
+    }
+}
 
 impl Uses {
-    pub(super) fn note(&self) {
-        // Threads that read together should not fight over the line.
-        if !self.0.load(Relaxed) {
-            self.0.store(true, Relaxed);
-        }
+    pub fn note(&self) {
+        raise(&self.was_borrowed);
     }
 
-    /// Whether it was used since the last call.
-    pub(super) fn take(&self) -> bool {
-        self.0.swap(false, Relaxed)
+    pub fn note_pointer(&self) {
+        raise(&self.was_pointed_to);
     }
 
-    /// While the result lives, a touch of the buffer's elements is a use.
-    pub(crate) fn watch<T: Plain>(&self, buffer: &Buffer<T>) -> Tripwire {
-        buffer.tripwire(self.0.clone())
+    /// Whether it was borrowed, or a pointer was asked for, since the last call.
+    pub fn take(&self) -> bool {
+        self.was_borrowed.swap(false, Relaxed) | self.take_pointer()
+    }
+
+    pub fn take_pointer(&self) -> bool {
+        self.was_pointed_to.swap(false, Relaxed)
+    }
+
+    /// Whether another language holds a pointer to it.
+    pub fn is_lent(&self) -> bool {
+        Arc::strong_count(&self.loans) > 1
     }
 }

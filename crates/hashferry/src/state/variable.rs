@@ -8,10 +8,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use super::moving::serialised;
-use super::uses::Uses;
+use super::part::borrowed;
 use super::{COPIED_VARIABLE_BYTES, Declared, Likeness, Part};
 use crate::error::require;
-use crate::memory::{Buffer, Plain, Tripwire};
+use crate::memory::{Buffer, Plain};
 use crate::{Budget, Error, Result, Save, Saved, World};
 
 struct Serialised<T>(T);
@@ -36,7 +36,9 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Variable<T> {
 
     /// Replaces its value.
     pub fn set(&self, value: T) {
-        self.0.write().0 = value;
+        // It reads nothing, so it is no use of a value that a resize has lost.
+        let part = borrowed("declared state", self.0.0.try_write());
+        part.expect("declared state cannot be written while it is borrowed").0 = value;
     }
 
     /// Lends it to `change`.
@@ -110,10 +112,6 @@ impl<T: Plain + Send + Sync> Part for Replicated<T> {
 
     fn rewind(&mut self, copy: &[u8]) -> bool {
         copy.write_to(self.as_mut_bytes()).is_ok()
-    }
-
-    fn watch(&self, uses: &Uses) -> Option<Tripwire> {
-        Some(uses.watch(&self.0))
     }
 
     fn likeness(&self) -> Option<Likeness> {

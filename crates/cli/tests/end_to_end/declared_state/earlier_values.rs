@@ -30,6 +30,13 @@ fn a_variable_that_was_freed_shows_what_its_steps_left() {
 }
 
 #[test]
+fn a_freed_partial_sum_may_be_set_between_steps() {
+    let (scratch, solver) = (Scratch::new(), format!("{} zeroed-sum", example("stepping")));
+    stop(&scratch, "-n 2 --dir state", &solver);
+    assert_eq!(scratch.run(&format!("run -n 3 --dir state --resize -- {solver}")).expect(0, &[]).stdout.trim(), "2");
+}
+
+#[test]
 fn variables_of_one_name_each_show_their_own_last_value() {
     let (scratch, solver) = (Scratch::new(), format!("{} namesakes", example("stepping")));
     scratch.run(&format!("test-resume -n 2 -- {solver}")).expect(0, &[]);
