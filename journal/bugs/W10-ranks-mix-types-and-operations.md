@@ -22,8 +22,21 @@ broadcasts are bytes, and have a type only if the solver gives one to `hf_name_t
   functions agree cannot be computed, and trying them on made-up values can overflow, or index a table that only real values fit.
 - **Hashes that the solver computes itself.** Equal records with different hashes are also how a rank sends one message to several owners. The
   library sees the same calls in both programs.
+- **C records with no name.** The library gets a `void*` and a width. A rank that sends the integer 4607182418800017408 among floats makes the same call, byte for byte, as one that sends 1.0.
+  Asking every caller for a name would refuse the C programs of earlier releases.
 
-Each has a `known_issue_*` test in `crates/hashferry/tests/library/mismatches.rs`.
+Each has a `known_issue_*` test, in `crates/hashferry/tests/library/mismatches.rs` or `crates/c/tests/c_interface/interface.rs`.
+
+[Trying closures on real values](../../experiments/trying-closures) was built. Only the first rank of each 16 combines anything, so it sent its last pair with the result, and each rank tried its own closure on that:
+
+| a sum on some ranks, and a maximum on others | outcome |
+| --- | --- |
+| every rank gives 1 | refused |
+| the last rank gives 0, or the first element is 0 on all | missed |
+| whole groups of 16 differ, or the values take over 4 KiB | missed |
+| no mistake: two ways to write a maximum, given 0.0 and -0.0 | **refused** |
+
+A verdict that depends on the data can stop a sound job after hours, and it leaves the hole open. A whole check would have every rank combine all ranks' values. It was not kept.
 
 ## What it cost
 Up to three short hashes for each call. Frames and journals are as they were.

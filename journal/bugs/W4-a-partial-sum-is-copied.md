@@ -16,7 +16,8 @@ names `HASHFERRY_SHARED_VALUES=1`, with which the user vouches for them.
 ## What no fix can tell
 Partial sums that happen to be equal on several old ranks still pass for a shared value. On two ranks, a solver that counts its own 6 of 12 items and
 one that counts 6 steps make the same calls and the same commit. On three the first needs 4, and the second 6. Any value is wrong for one, and a refusal
-would stop every solver with a counter, which the manual shows moving. `known_issue_equal_partial_sums_pass_for_a_shared_value` shows it.
+would stop every solver with a counter, which the manual shows moving. `known_issue_equal_partial_sums_pass_for_a_shared_value` shows it. Asking for `HASHFERRY_SHARED_VALUES=1` at every
+old size was tried. It refuses that case, and also the sound resizes of `state_moves_to_any_number_of_processes_and_builds_run_again`.
 
 ## What it cost
 Most resizes from one process need that variable. The test that moves state from 1 to 2 now sees the refusal first, and then sets it.
