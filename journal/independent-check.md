@@ -299,7 +299,7 @@ asks, and those were matched against the odd first hashes of every odd P. The fa
 
 The wrong guess was that a parted class is enough, so that a larger P would do. Mostly its terms would not have been paired, or do
 not matter. `parted_class` is the second job at P = 391, with monoprop's answer. That P depends on today's hash of a class: if the hash or
-the stages change, the trial still checks the answer, but needs a new search to show this fault.
+the stages change, the trial still checks the answer, but needs a new search to show this fault. That has happened, and [a small test](bugs/N5-tuned-defaults-and-a-stale-trial.md) now finds its own class.
 
 ### Runs
 
