@@ -34,7 +34,8 @@ fn line_of(seat: &Seat) -> Lineage {
 /// Whether a folder is of the other's run and branch, though it lacks their names. An earlier release drops those from
 /// a ledger, even if it then refuses the commit. But the attempt that made that commit has a random id.
 pub fn has_lost_name(seat: &Seat, named: &Seat) -> bool {
-    let named_since = named.settled_run().map(|run| named.tenure.branch.unwrap_or(run).counter);
+    let branch = named.tenure.branch.filter(|branch| named.has_commit_since(*branch));
+    let named_since = named.settled_run().map(|run| branch.unwrap_or(run).counter);
     let is_known =
         |(commit, since): (Commit, u64)| commit.epoch.counter >= since && line_of(named).has_attempt(commit.epoch);
     seat.tenure.run.is_none() && seat.commit().zip(named_since).is_some_and(is_known)

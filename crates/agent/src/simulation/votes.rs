@@ -456,6 +456,17 @@ fn so_do_those_of_a_shorter_list_from_the_folders_that_they_inherit() {
 }
 
 #[test]
+fn so_do_those_of_a_branch_that_has_no_commit_yet() {
+    let mut world = stopped(4, few_restarts);
+    world.all().for_each(|machine| world.put_back(machine, &world.back_up(machine), Restore::CopyAll));
+    world.config.pace = Pace::EveryRounds(1000);
+    world.start(&[0, 1, 2, 3]);
+    world.black_out();
+    lose_three_names(&mut world);
+    assert!(world.succeed(None).resumed_from_round >= 8);
+}
+
+#[test]
 fn those_of_another_run_are_still_refused_and_so_are_those_of_a_copy() {
     for (mut world, mut other) in [(stopped(4, few_restarts), other_run(4, 2)), with_a_copied_twin(4, 4)] {
         lose_three_names(&mut other);
