@@ -159,8 +159,11 @@ pub fn check(config: &Config, reports: &[&Report]) -> Result<(), Error> {
     if strangers.is_empty() {
         // Folders that have only gone back look the same, so this is left for when neither name nor line can tell.
         let line = line_of(newest.seat);
-        let is_untold =
-            |seat: &Seat| newest.seat.tenure.run.is_none() || seat.commit().is_some_and(|commit| !line.reaches(commit));
+        let maker = |seat: &Seat| seat.commit().map(|commit| commit.epoch);
+        let is_untold = |seat: &Seat| {
+            let is_nameless = newest.seat.tenure.run.is_none() && maker(seat) != maker(newest.seat);
+            is_nameless || seat.commit().is_some_and(|commit| !line.reaches(commit))
+        };
         strangers =
             unaware_of(newest.seat, reports, is_untold).into_iter().map(|folder| (folder, Clash::Attempts)).collect();
     }

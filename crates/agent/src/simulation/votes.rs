@@ -467,6 +467,13 @@ fn so_do_those_of_a_branch_that_has_no_commit_yet() {
 }
 
 #[test]
+fn so_do_those_of_an_attempt_that_half_of_the_folders_never_heard_of() {
+    let mut world = stopped(6, |world| (world.config.max_restarts, world.config.shared_storage) = (5, true));
+    lose_three_names(&mut world);
+    assert!(world.succeed(None).resumed_from_round >= 8);
+}
+
+#[test]
 fn those_of_another_run_are_still_refused_and_so_are_those_of_a_copy() {
     for (mut world, mut other) in [(stopped(4, few_restarts), other_run(4, 2)), with_a_copied_twin(4, 4)] {
         lose_three_names(&mut other);
