@@ -482,6 +482,18 @@ fn those_of_another_run_are_still_refused_and_so_are_those_of_a_copy() {
     }
 }
 
+/// The folders hold just what those of the copy and its original do in the last test.
+#[test]
+#[should_panic = "two runs"]
+fn known_issue_a_folder_that_was_away_is_refused_once_the_others_have_lost_their_name() {
+    let mut world = stopped(4, few_restarts);
+    world.boot_these(&[0, 1, 2]);
+    world.commit_more(1);
+    world.black_out();
+    lose_three_names(&mut world);
+    world.succeed(None);
+}
+
 /// The job's folder holds just what one would that a spare had replaced in the other run.
 #[test]
 #[should_panic = "was reported"]
