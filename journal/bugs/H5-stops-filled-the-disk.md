@@ -14,6 +14,6 @@ would have had the rule against many small files copy every large cut.
 
 **Weighed and dropped.** Punching holes frees any garbage with no copy, but not on every file system, and a mistake there destroys data.
 
-**Cost.** A cut with large new streams has up to 16 more files to sync, and writes each stream to fewer files at once.
+**Cost.** A cut with large new streams has up to 16 more files to sync, and writes each stream to fewer files at once. A synthetic job of 8 million terms under `--commit-every 20` took 18.0 to 20.2 s of CPU, for 18.6 to 19.0 before, on a loaded machine, and wrote 8% less.
 
 **Test.** `a_lasting_stream_is_neither_copied_nor_kept_among_garbage`, in `crates/agent/src/store/tests.rs`.

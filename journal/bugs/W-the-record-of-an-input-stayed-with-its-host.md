@@ -41,6 +41,7 @@ Another model got wrong answers from each excuse: a module from before an accept
 A library now passes only by the rule between hosts: both may differ, and no change has replaced the heir's copy. The second start is gone, so that take-over is refused again. It stays **open**, as `known_issue_an_heirs_old_output_stops_no_take_over`.
 
 **Cost.** The formats of a cut and of `sources` grow. An annex is written in a rank's first cut of an attempt, and again when the machine has learnt something. Each cut takes a lock and one read of that queue, and each attempt writes `sources`.
+Four ranks of `collatz` that commit every round took 0.93 to 1.07 s of CPU, for 0.88 to 1.04 before, in three runs each on a loaded machine.
 If a change was accepted and the rank moves to a host that has not read the file before the next commit, the option is needed once more. A commit of an earlier release has no annex.
 
 **Tests.** `crates/cli/tests/end_to_end/moved_inputs.rs`, of which the first three fail without the annex, and `test_a_module_of_one_machine_is_checked_though_its_folder_is_lost`.

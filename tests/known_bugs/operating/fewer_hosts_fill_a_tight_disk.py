@@ -1,5 +1,5 @@
 """A job on shared storage has the disk that `plan` asks for. It is stopped within an evaluation on eight hosts, and
-launched on two. The ranks' copies fill the disk.
+launched on two, and so on. The ranks' copies fill the disk.
 
 The control keeps its hosts. Needs root, for tmpfs.
 """
@@ -35,6 +35,7 @@ def fills_disk(hosts):
 
 if fills_disk(8):
     cannot_set_up("the first launch filled the disk")
-is_full = fills_disk(8 if IS_CONTROL else 2)
+# It depends on where in an evaluation the last cut falls.
+is_full = any(fills_disk(8 if IS_CONTROL else hosts) for hosts in [2, 8] * 4)
 print(f"expected: the job goes on\ngot:      {'a full disk' if is_full else 'that'}")
 verdict(is_full)
