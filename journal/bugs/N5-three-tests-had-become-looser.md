@@ -10,6 +10,6 @@
 
 **Why the two counts cannot hold with that rule on.** They contradict the bound. Let the state of 10 MB, whose cuts cost nothing, go on with a step of 9 s. Until then it looks the same, so it too has had one cut
 in 8 s, and a crash loses over 16 s. `a_state_that_is_checked_in_no_time_is_cut_once_a_second` runs both ways. The small state that begins the other test needs its three cuts
-[for the same reason](B6-a-sudden-long-step-lost-over-ten-seconds.md).
+[for the same reason](B6-a-sudden-long-step-lost-over-ten-seconds.md), as `the_early_cuts_of_that_small_state_are_needed` shows.
 
 `a_copy_of_the_job_that_has_run_on_by_itself_is_refused` had been given new seeds. The old ones pass, and it now runs both.

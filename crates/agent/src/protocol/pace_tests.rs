@@ -161,6 +161,16 @@ fn cuts_that_cost_just_under_a_tenth_bring_no_waiver() {
     assert!(run.cuts[..3] == [5, 11, 17] && run.cuts[3] >= 20 && run.cuts.len() - 3 <= 6, "{run:?}");
 }
 
+/// The same start, with a long step after each of its three early cuts.
+#[test]
+fn the_early_cuts_of_that_small_state_are_needed() {
+    for short_steps in [10, 16, 20] {
+        let steps = [vec![step(2, MB); short_steps], vec![step(90, MB); 2]].concat();
+        let (run, plain) = (undisturbed(&steps), without_trifles(&steps));
+        assert!(run.most_at_risk <= 102 && plain.most_at_risk >= 110, "{short_steps}: {run:?}, {plain:?}");
+    }
+}
+
 /// A cut of 100 MB costs 0.5 s, and any one of them up to five times that. The first has none to be compared with.
 #[test]
 fn one_slow_cut_brings_no_waiver() {
