@@ -21,6 +21,7 @@ job in mid-run. It was dropped. A real fix needs a model of how the records of h
 In 104 random jobs, the first job went from 1.57 to 1.36, and the range from 1.07 to 1.96 to 1.07 to 1.57. The 53 with the least margin finished at exactly their prediction.
 
 A model that tested it then found a job that was accepted and ran out: 795,449 terms, with 19 sends in each layer, at P = 32. Its layers were still predicted well. But the same count of hot records sizes a wave's
-scratch, where the old excess had covered something that the formula lacks. What that is was not traced. A job that stops is worse than one that is refused.
+scratch, where the old excess had mostly covered [a table that was too large](B1-a-hot-keys-writes-swelled-a-waves-table.md). A job that stops is worse than one that is refused.
+That table has since been mended, and the formula has not been tried again. It would need a wide search at exact budgets, long waves included.
 
 **Tests.** `tests/known_bugs/memory/prediction_refuses_a_job_that_would_fit.py` is expected to fail. `the_prediction_covers_long_waves_to_hot_keys` in `crates/cli/tests/end_to_end/memory/accepted.rs` has the job that ran out.

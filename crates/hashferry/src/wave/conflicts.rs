@@ -62,14 +62,12 @@ impl Conflicts {
         self.held.iter().for_each(|&write| marks.set(writes.slots[write as usize]));
         marks.find(reads.slots, &mut self.blocked)?;
 
-        self.contested.clear();
-        self.contested
-            .resize(3 * self.held.len() + 1, Contested { slot: 0, first_write: NEVER, first_blocked_read: NEVER })?;
-        let contested = &mut self.contested[..];
-        for &write in self.held.iter() {
-            let (entry, step) = look_up(contested, writes, write);
-            entry.first_write = entry.first_write.min(step);
+        // The writes to a hot key can be most of a wave, and take one entry. About as many slots are written as are read.
+        let mut slots = self.held.len().min(self.blocked.len());
+        while !self.note_first_writes(writes, slots)? {
+            slots = self.held.len().min(2 * slots + 1);
         }
+        let contested = &mut self.contested[..];
         retain(&mut self.blocked, |read| {
             let (entry, step) = look_up(contested, reads, read);
             let is_blocked = entry.first_write < step;
@@ -81,6 +79,19 @@ impl Conflicts {
             entry.first_blocked_read <= step
         });
         Ok(())
+    }
+
+    /// Fills a table that is made for so many slots. Returns false if there are over twice as many.
+    fn note_first_writes(&mut self, writes: Accesses<'_>, slots: usize) -> Result<bool> {
+        self.contested.clear();
+        self.contested.resize(3 * slots + 1, Contested { slot: 0, first_write: NEVER, first_blocked_read: NEVER })?;
+        let (contested, mut filled) = (&mut self.contested[..], 0);
+        Ok(self.held.iter().all(|&write| {
+            let (entry, step) = look_up(contested, writes, write);
+            filled += usize::from(entry.first_write == NEVER);
+            entry.first_write = entry.first_write.min(step);
+            filled <= 2 * slots
+        }))
     }
 }
 

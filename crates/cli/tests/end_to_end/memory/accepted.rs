@@ -64,10 +64,13 @@ fn predictions_beyond_64_processes() {
 /// Each wave has thousands of layers, and the records of hot keys are most of what the fullest rank schedules.
 #[test]
 fn the_prediction_covers_long_waves_to_hot_keys() {
-    let job = json!({
-        "kind": "synthetic", "pattern": "zipf", "terms": 795_449, "layers": 46_875, "one_in": 42_818, "seed": 272,
-    });
-    assert_planned_well(&job, "-n 32");
+    for (terms, layers, one_in, seed, processes) in
+        [(795_449, 46_875, 42_818, 272, 32), (646_735, 19_669, 17_479, 261, 16)]
+    {
+        let mut job = json!({"kind": "synthetic", "pattern": "zipf", "terms": terms, "layers": layers});
+        (job["one_in"], job["seed"]) = (one_in.into(), seed.into());
+        assert_planned_well(&job, &format!("-n {processes}"));
+    }
 }
 
 /// A rank's share of each job is that of `xor-90m` among 4,096, where its layers are a third of its peak.
