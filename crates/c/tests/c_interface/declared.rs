@@ -63,6 +63,12 @@ fn known_issue_a_build_reads_through_an_earlier_pointer_unseen() {
 
 #[test]
 #[should_panic = "ended with exit status: 0"]
+fn known_issue_a_build_reads_replaced_keys_through_an_earlier_pointer_unseen() {
+    check_goes_on("other-keys-held", "-n 3 --resize", Some("may have read"));
+}
+
+#[test]
+#[should_panic = "ended with exit status: 0"]
 fn known_issue_a_freed_partial_sum_is_read_through_a_pointer_unseen() {
     check_goes_on("sum", "-n 3 --resize", Some("read after its last step"));
 }

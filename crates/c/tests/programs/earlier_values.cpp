@@ -37,15 +37,17 @@ static u64 sum_through_a_file(std::span<const u64> values) {
     return sum;
 }
 
-// It holds a pointer from before its build. The inner build makes the library look at the parts too.
+// It holds pointers from before its build. The inner build makes the library look at the parts too.
 static u64 change_a_table(hf::World& world) {
     hf::Keys keys(world, "keys");
     hf::Column<u64> weights(keys, "weights", 1);
     world.once([&] { insert_from(keys, 0); });
+    const auto own_keys = keys.all();
     const auto own_weights = weights.span();
     const u64 own = world.build([&] {
         world.build([] { return 0; });
         if (what == "read") return std::accumulate(own_weights.begin(), own_weights.end(), u64(0));
+        if (what == "other-keys-held") return std::accumulate(own_keys.begin(), own_keys.end(), u64(0));
         if (what == "file") return sum_through_a_file(weights.span());
         if (what == "handler") std::signal(SIGSEGV, std::_Exit);
         if (what.ends_with("-keys")) return std::accumulate(keys.all().begin(), keys.all().end(), u64(0));
@@ -53,8 +55,8 @@ static u64 change_a_table(hf::World& world) {
     });
     world.once([&] {
         for (u64& weight : own_weights) weight = 7;
-        if (what == "other-keys") keys.clear();
-        if (what == "other-keys" || what == "grown-table" || what == "more-keys") insert_from(keys, 100);
+        if (what.starts_with("other-keys")) keys.clear();
+        if (what.starts_with("other-keys") || what == "grown-table" || what == "more-keys") insert_from(keys, 100);
     });
     stop_if_asked(world);
     if (what == "handler") return std::signal(SIGSEGV, SIG_DFL) == std::_Exit;
