@@ -27,7 +27,7 @@ A folder of an earlier release has no digests. There a part is in doubt if code 
 The results of Python's `once` are now compared between ranks as variables are, so equal sets no longer refuse a resize.
 
 ## What is left
-A build that reads a changed column or large variable through an earlier pointer is not seen. Nor is one that goes through a table which has grown, unless it makes more entries: a build that only looks up its
+A build that reads a changed table, column or large variable through an earlier pointer is not seen. Nor is one that goes through a table which has grown, unless it makes more entries: a build that only looks up its
 keys there is sound, and borrows it just the same. Both break the manual's rule for builds. Each has a `known_issue_*` test in `crates/c/tests/c_interface/declared.rs`.
 
 Nothing tells whether steps changed a build's input under an earlier release: a solver that set a stride before its build, and one that changed it afterwards, leave the same commit.
