@@ -78,7 +78,13 @@ impl Inventory {
 
     /// Adds the ranks that are whole at a provisional commit. Any others are no loss, and so no finding.
     pub fn look_beside(&mut self, folder: &Folder, old: Commit, provisional: Commit) {
-        let parts = Self::survey(folder, provisional).parts;
+        let mut parts = Self::survey(folder, provisional).parts;
+        // A store counts the references to each file, so there must be only one segment for it.
+        let known = self.parts.values().flat_map(Streams::values).flatten();
+        let known: BTreeMap<_, _> = known.map(|extent| (extent.segment.id, extent.segment.clone())).collect();
+        for extent in parts.values_mut().flat_map(Streams::values_mut).flatten() {
+            known.get(&extent.segment.id).inspect(|segment| extent.segment.clone_from(segment));
+        }
         self.parts.extend(parts.into_iter().map(|(rank, streams)| (number_beside(old, rank), streams)));
     }
 

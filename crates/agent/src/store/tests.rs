@@ -146,6 +146,48 @@ fn a_lasting_stream_is_neither_copied_nor_kept_among_garbage() {
     }
 }
 
+/// One attempt at `RANKS` goes on beside a commit at another P, whose ranks it has fetched into the files of its own cuts.
+#[test]
+fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
+    let (dir, other_dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (folder, other_folder) = (folder_in(dir.path()), folder_in(other_dir.path()));
+    let mut other = Attempt::begin(&other_folder);
+    other.write("old", b"the old commit");
+    let fetched = Inventory::survey(&other_folder, other.commit_cuts()).parcel(0).unwrap();
+    let old = Commit { epoch: Epoch::default(), safe_point: 1, round: 0, processes: 1 };
+    let mut provisional = None;
+    for counter in 1..=3 {
+        let (epoch, (mut runner, _)) =
+            (Epoch { counter, id: 9 }, JobRunner::open(folder.clone(), 0, 1, Arc::default()).unwrap());
+        let record = Record { epoch, commit: Some(old), machines: 1, fingerprint: [0; 32] };
+        let (lineage, newcomers) = Default::default();
+        let adoption = Adoption { record, lineage, run: epoch, branch: None, fence: 0, moves_fence: false, newcomers };
+        runner.execute(epoch, Job::Promise { founding: true }).unwrap();
+        let survey = Job::Survey { commit: old, provisional, absent: Vec::new(), looks_back: false };
+        let Done::Surveyed(found) = runner.execute(epoch, survey).unwrap() else { unreachable!() };
+        assert!(counter == 1 || found.parts.contains_key(&0), "{:?}", found.findings);
+        drop(found);
+        runner.execute(epoch, Job::Adopt(Arc::new(adoption))).unwrap();
+        let Done::Opened(store) = runner.execute(epoch, Job::Open { processes: RANKS, provisional }).unwrap() else {
+            unreachable!()
+        };
+        if counter == 1 {
+            let mut bytes = Vec::new();
+            fetched.send(&mut bytes, &mut Vec::new()).unwrap();
+            store.add_origin(Parcel::receive(&mut &bytes[..], &store, &mut Vec::new()).unwrap());
+        }
+        runner.execute(epoch, Job::Seal { ranks: (0..RANKS).collect() }).unwrap();
+        let mut attempt = Attempt { runner, store, record, safe_point: counter };
+        attempt.write("new", b"a provisional one");
+        let new = Commit { epoch, safe_point: attempt.safe_point, round: 0, processes: RANKS };
+        for job in [Job::Sync, Job::RecordProvisional(Provisional { old, new }), Job::SettleProvisional(new)] {
+            attempt.runner.execute(epoch, job).unwrap();
+        }
+        attempt.runner.tidy().unwrap();
+        provisional = Some(new);
+    }
+}
+
 #[test]
 fn a_damaged_file_never_yields_wrong_bytes() {
     let (dir, mut rng, mut contents) =

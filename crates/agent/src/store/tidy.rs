@@ -121,8 +121,13 @@ impl Store {
         // A segment that is being made has a name, and is not yet known.
         let making = self.last_segment.lock().expect("no thread panics while it makes a segment");
         let mut state = self.state();
-        let (unused, used): (BTreeMap<_, _>, _) =
-            std::mem::take(&mut state.segments).into_iter().partition(|(_, segment)| Arc::strong_count(segment) == 1);
+        // What a commit is made of stays, whatever the count of references says.
+        let streams = state.origin.values().chain(state.parts.values().map(|part| &part.base));
+        let needed: BTreeSet<_> =
+            streams.flat_map(|streams| streams.values().flatten()).map(|extent| extent.segment.id).collect();
+        let (unused, used): (BTreeMap<_, _>, _) = std::mem::take(&mut state.segments)
+            .into_iter()
+            .partition(|(id, segment)| Arc::strong_count(segment) == 1 && !needed.contains(id));
         state.segments = used;
         if std::mem::take(&mut state.is_compacted) {
             state.tidy_segments = state.segments.len();
