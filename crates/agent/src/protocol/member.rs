@@ -189,7 +189,6 @@ impl Member {
             Done::Adopted => reach(Stage::Adopted),
             Done::Sealed => reach(Stage::Prepared),
             Done::Enrolled => reach(Stage::Enrolled),
-            Done::Released => {}
             Done::Surveyed(inventory) => {
                 attempt.is_busy = false;
                 attempt.owned = inventory
@@ -316,10 +315,7 @@ impl Attempt {
                 work.stage = stage;
                 // Only the start needs them, and every later report would carry them.
                 work.crew.router_places = Arc::default();
-                actions.push(Action::Crew(order));
-                // On local disks, an added host may leave again with its folder until it has made a commit.
-                let has_spare_copies = stage == Stage::Welcomed && config.shared_storage;
-                return actions.extend(has_spare_copies.then_some(Action::Disk(work.epoch, Job::Release)));
+                return actions.push(Action::Crew(order));
             }
         };
         self.is_busy = true;

@@ -84,14 +84,6 @@ fn named_ends(folder: &Folder) -> io::Result<BTreeMap<SegmentId, u64>> {
     Ok(ends)
 }
 
-/// Removes the cuts in a folder, and leaves its ledger.
-pub fn remove_cuts(folder: &Folder) -> io::Result<()> {
-    if folder.has_index()? {
-        folder.remove(INDEX)?;
-    }
-    sweep(folder)
-}
-
 /// Removes all that the job has in a folder.
 pub fn empty(folder: &Folder) -> io::Result<()> {
     let mut names = folder.list()?;

@@ -38,8 +38,6 @@ pub enum Job {
     Seal { ranks: Vec<u32> },
     /// Give the folder a vote in a list of so many machines, if it has none.
     Enrol { machines: u16 },
-    /// On shared storage: every member has sealed its store, so the copies of ranks that this machine does not keep may go.
-    Release,
     /// Make durable the cuts that all those ranks have reached.
     Sync,
     /// Write the record of a cut that all machines have voted for.
@@ -63,7 +61,6 @@ pub enum Done {
     Opened(Arc<Store>),
     Sealed,
     Enrolled,
-    Released,
     Synced(Vec<Point>),
     Recorded(u64),
     Settled(u64),
@@ -237,7 +234,6 @@ impl JobRunner {
             Job::Open { processes, provisional } => Done::Opened(self.open_store(epoch, processes, provisional)?),
             Job::Seal { ranks } => self.seal(&ranks).map(|()| Done::Sealed)?,
             Job::Enrol { machines } => self.enrol(machines).map(|()| Done::Enrolled)?,
-            Job::Release => self.release().map(|()| Done::Released)?,
             Job::Sync => Done::Synced(self.sync()?),
             Job::Settle(commit) => {
                 self.store.as_ref().inspect(|(store, _)| store.settle(commit));
@@ -322,16 +318,6 @@ impl JobRunner {
         self.written_bytes.fetch_add(index.insert(store.checkpoint()?).bytes(), Relaxed);
         self.lost_history = None;
         Ok(())
-    }
-
-    /// Without this, a job that has moved would need room for two places of each rank, and for a new cut beside them.
-    fn release(&mut self) -> io::Result<()> {
-        let Some((store, Some(index))) = &mut self.store else { return Ok(()) };
-        if store.release_surplus() {
-            *index = store.checkpoint()?;
-            self.written_bytes.fetch_add(index.bytes(), Relaxed);
-        }
-        self.inherited.iter().try_for_each(|machine| garbage::remove_cuts(&self.folder.sibling(*machine)))
     }
 
     fn adopt(&mut self, adoption: Arc<Adoption>) {

@@ -59,8 +59,6 @@ pub(super) struct State {
     pub live_bytes: u64,
     /// Dropped from streams by cuts since the last tidy-up.
     pub dead_bytes: u64,
-    /// Dropped from the origin. Its files cannot be compacted until all of it has gone.
-    released_bytes: u64,
     /// How many segments the last tidy-up left, and whether one is under way.
     pub tidy_segments: usize,
     pub is_compacted: bool,
@@ -150,18 +148,6 @@ impl Store {
             state.live_bytes += lengths.values().sum::<u64>();
             state.parts.insert(rank, Part { base, pending: VecDeque::new(), lengths });
         }
-    }
-
-    /// Forgets the ranks of the starting commit that have no heir here. Returns whether there were any.
-    pub(super) fn release_surplus(&self) -> bool {
-        let State { origin, parts, released_bytes, .. } = &mut *self.state();
-        let count = origin.len();
-        origin.retain(|rank, streams| {
-            let is_kept = parts.contains_key(&(rank % self.processes));
-            *released_bytes += if is_kept { 0 } else { bytes(streams) };
-            is_kept
-        });
-        origin.len() < count
     }
 
     /// Refuses all later writes, from threads of this attempt that have not yet ended.
@@ -257,7 +243,6 @@ impl Store {
     pub(super) fn settle(&self, commit: Commit) {
         self.settle_beside_origin(commit);
         let state = &mut *self.state();
-        state.dead_bytes += std::mem::take(&mut state.released_bytes);
         for (rank, streams) in std::mem::take(&mut state.origin) {
             let is_continued = self.old_processes().is_none() && state.parts.contains_key(&rank);
             state.dead_bytes += if is_continued { 0 } else { bytes(&streams) };

@@ -75,32 +75,3 @@ fn a_small_build_is_saved_on_a_small_disk() {
     let rounds = scratch.json("solve job.json -n 2 --no-commit")["rounds"].as_u64().unwrap();
     assert!(log.lines().find_map(committed_round) < Some(rounds / 4), "of {rounds} rounds:\n{log}");
 }
-
-#[test]
-fn a_job_that_has_moved_keeps_each_rank_in_one_place_before_its_next_commit() {
-    let scratch = Scratch::new();
-    let job = json!({"kind": "synthetic", "pattern": "uniform", "terms": 200_000, "layers": 4, "one_in": 4, "evaluations": 1_000_000});
-    scratch.write("job.json", job.to_string());
-    let start = |machines: u16| {
-        let options = format!("--machines {machines} --shared-storage --commit-every 1000000000 --dir state");
-        scratch.start(&format!("solve job.json -n 4 {options}"))
-    };
-    let stored_bytes = || {
-        let files = scratch.tree("state").into_iter().filter(|path| path.to_string_lossy().contains("/data-"));
-        files.filter_map(|path| Some(path.metadata().ok()?.len())).sum::<u64>()
-    };
-    let mut run = start(4);
-    run.wait_for_log("started");
-    run.wait_for_log("round");
-    run.launcher().signal(Signal::TERM);
-    run.finish().expect(75, &[]);
-    let commit_bytes = stored_bytes();
-    assert!(commit_bytes > 1 << 20, "{commit_bytes}");
-    for machines in [1, 4] {
-        let mut run = start(machines);
-        run.wait_for_log("resumed from round");
-        run.wait_for("the old copies to go", |_| (stored_bytes() < commit_bytes * 11 / 10).then_some(()));
-        assert!(!run.stderr().contains("committed round"), "{}", run.stderr());
-        run.kill_all();
-    }
-}
