@@ -1,20 +1,18 @@
 # A launch on fewer hosts filled the disk, and so did the way back
 
-Part of it is still open.
+It is **open**.
 
 **Found by** a model that wrote none of the code, testing changes of hosts on small disks.
 
 **How it showed.** On shared storage, a job moved from eight hosts to two. It copied the ranks and filled the disk before its first commit. After that the old list filled it too.
 
-**Cause.** Each rank's old place was kept until the next commit, which had no room beside both places.
+**Cause.** Each rank's old place is kept until the next commit, which has no room beside both. A resize likewise keeps the old commit beside the new ones. `plan` counts neither.
+The commit stays whole, and the job goes on when it is given more room.
 
-**Fix.** Once every machine has sealed its store, each rank is durable where it is to run. On shared storage a machine then drops the ranks that it does not keep, and the cuts in the folders that it inherits. Their ledgers stay until the commit.
+**What failed.** A fix was built and taken out again (`Job::Release`, in the commits before `dc388bb`). Once every machine had sealed its store, each dropped the ranks that it did not keep, and the cuts in the folders that it inherited.
+That mended the way back, though the move itself still needed room for a second copy. On local disks the simulation showed that an added host then takes the only copies with it, if the longer list is given up.
+On shared storage it took away a spare copy that had hidden [a deleted file](L-a-resumed-resize-deleted-the-old-commit.md), and a commit was lost. A full disk is the smaller harm, so nothing is dropped before a commit.
 
-That also comes just after an index has been replaced, which frees a block. So an heir no longer needs room for [its bin](../../crates/agent/src/lock/fence.rs) at a time when new cuts may have filled the disk.
+**A lead that stands.** An heir removes an inherited file through a bin, which it must make, and a disk with no free block refuses that. The job would then exit with 75 after its commit. This is from the code, and was not reproduced.
 
-**What failed.** At first local disks did the same. The simulation showed that an added host then takes the only copies with it, if the longer list is given up before a commit.
-
-**What stays.** The move itself needs room for a second copy of the commit, and a resize for the old commit beside the new ones. `plan` counts neither, so the launch can end with 75 on a full disk. The commit is whole, and the old list or P goes on.
-`tests/known_bugs/operating/fewer_hosts_fill_a_tight_disk.py` shows it.
-
-**Test.** `a_job_that_has_moved_keeps_each_rank_in_one_place_before_its_next_commit`.
+**Test.** `tests/known_bugs/operating/fewer_hosts_fill_a_tight_disk.py` shows it.

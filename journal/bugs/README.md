@@ -11,6 +11,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A replaced, added or inherited folder kept its vote](L2-a-vote-belongs-to-a-number.md)
 - [A data file's name was used twice](L3-a-data-files-name-was-used-twice.md)
 - [Deleted data files were not missed](L3-deleted-data-files-were-not-missed.md)
+- [A resumed resize deleted a file of the old commit](L-a-resumed-resize-deleted-the-old-commit.md)
 - [Inherited files were not synced](L3-inherited-files-were-not-synced.md)
 - [A launch that had lost its folder wrote on](L4-a-launch-that-had-lost-its-folder-wrote-on.md)
 - [Leases let a second launch in, or ended the only one](L4-leases-let-a-second-launch-in.md)
