@@ -2,7 +2,6 @@
 
 use super::census::{self, Census, Folder, Worth};
 use super::message::{Report, Work};
-use super::strangers::has_lost_name;
 use super::{Config, Layout, name_a_few};
 use crate::store::{Adoption, Commit, Epoch, Lineage, Record};
 use crate::{Error, ErrorKind, Pace};
@@ -141,14 +140,12 @@ pub fn adoption(
     // With a sound folder among them, machines that take over are the job itself, and those away may return.
     let leaves_originals =
         copies > 0 && 2 * sound < census.record.machines.into() && (sound == 0 || reports.len() == config.hosts.len());
-    let named = census::folders(reports).map(|folder| folder.seat).find(|seat| has_lost_name(newest, seat));
-    let tenure = named.unwrap_or(newest).tenure;
     Adoption {
         // Machines that were just added hold nothing yet, and would pass for lost. They count from the next commit.
         record: Record { machines: record.machines.min(census.record.machines), ..record },
         lineage: newest.lineage.then(commit),
-        run: tenure.run.unwrap_or(epoch),
-        branch: if leaves_originals { Some(epoch) } else { tenure.branch },
+        run: newest.tenure.run.unwrap_or(epoch),
+        branch: if leaves_originals { Some(epoch) } else { newest.tenure.branch },
         fence: census.fence,
         moves_fence: !newcomers.is_empty() || record.machines != census.record.machines || commit != newest.commit(),
         newcomers,

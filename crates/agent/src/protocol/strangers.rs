@@ -31,25 +31,13 @@ fn line_of(seat: &Seat) -> Lineage {
     seat.lineage.then(seat.commit())
 }
 
-/// Whether a folder is of the other's run and branch, though it lacks their names. An earlier release drops those from
-/// a ledger, even if it then refuses the commit. But the attempt that made that commit has a random id.
-pub fn has_lost_name(seat: &Seat, named: &Seat) -> bool {
-    let branch = named.tenure.branch.filter(|branch| named.has_commit_since(*branch));
-    let named_since = named.settled_run().map(|run| branch.unwrap_or(run).counter);
-    let is_known =
-        |(commit, since): (Commit, u64)| commit.epoch.counter >= since && line_of(named).has_attempt(commit.epoch);
-    seat.tenure.run.is_none() && seat.commit().zip(named_since).is_some_and(is_known)
-}
-
 /// Why an older folder must not be caught up, though the newer one's line is not known to leave out a commit of it.
 fn unproven_descent(newer: &Seat, line: &Lineage, older: &Seat) -> Option<Clash> {
     if older.commit().is_none() || !older.has_caught_up || older.is_copy {
         return None;
     }
     // Every member has stored a branch by the time of its first commit.
-    let is_settled = newer.tenure.branch.is_none_or(|it| newer.has_commit_since(it));
-    let is_nameless_kin = has_lost_name(newer, older) || has_lost_name(older, newer);
-    if newer.tenure.branch != older.tenure.branch && is_settled && !is_nameless_kin {
+    if newer.tenure.branch != older.tenure.branch && newer.tenure.branch.is_none_or(|it| newer.has_commit_since(it)) {
         return Some(Clash::Branches);
     }
     let is_further_on = older.reported.is_some_and(|reported| line.starts_behind(reported));
@@ -72,7 +60,7 @@ impl<'a> Yardstick<'a> {
             let is_later = |counter| seat.record.is_some_and(|record| record.epoch.counter >= counter);
             named.settled_run().is_some_and(|run| {
                 seat.tenure.run != Some(run) && (seat.settled_run().is_some() || is_later(run.counter))
-            }) && !has_lost_name(seat, named)
+            })
         };
         let is_new_job = own.is_warm && own.commit().is_none() && own.tenure.run != other.tenure.run;
         if is_outside(own, other) || is_outside(other, own) || is_new_job {
@@ -159,11 +147,8 @@ pub fn check(config: &Config, reports: &[&Report]) -> Result<(), Error> {
     if strangers.is_empty() {
         // Folders that have only gone back look the same, so this is left for when neither name nor line can tell.
         let line = line_of(newest.seat);
-        let maker = |seat: &Seat| seat.commit().map(|commit| commit.epoch);
-        let is_untold = |seat: &Seat| {
-            let is_nameless = newest.seat.tenure.run.is_none() && maker(seat) != maker(newest.seat);
-            is_nameless || seat.commit().is_some_and(|commit| !line.reaches(commit))
-        };
+        let is_untold =
+            |seat: &Seat| newest.seat.tenure.run.is_none() || seat.commit().is_some_and(|commit| !line.reaches(commit));
         strangers =
             unaware_of(newest.seat, reports, is_untold).into_iter().map(|folder| (folder, Clash::Attempts)).collect();
     }

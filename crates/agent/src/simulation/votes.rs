@@ -429,47 +429,19 @@ fn lose_three_names(world: &mut World) {
 }
 
 #[test]
-fn folders_that_an_earlier_release_has_rewritten_get_their_name_back_whenever_the_power_fails() {
-    for (moment, has_moved) in (0..120).step_by(3).zip([false, true].into_iter().cycle()) {
-        let mut world = if has_moved { with_a_copied_twin(4, 4).1 } else { stopped(4, few_restarts) };
-        lose_three_names(&mut world);
-        let reported = world.reported_safe_point();
-        world.boot_all();
-        world.wait(millis(moment)).unwrap();
-        world.black_out();
-        assert!(world.succeed(None).resumed_from_round >= reported, "{moment}");
-    }
-}
-
-#[test]
-fn so_do_those_of_a_shorter_list_from_the_folders_that_they_inherit() {
-    let mut world = stopped(4, |world| (world.config.max_restarts, world.config.shared_storage) = (5, true));
-    lose_three_names(&mut world);
-    for machine in 0..3 {
-        world.change_ledger(machine, |ledger| ledger.record.iter_mut().for_each(|record| record.machines = 3));
-    }
-    world.set_machines(3);
-    world.config.pace = Pace::EveryRounds(1000);
-    world.start(&[0, 1, 2]);
-    world.black_out();
-    assert!(world.succeed(None).resumed_from_round >= 8);
-}
-
-#[test]
-fn so_do_those_of_a_branch_that_has_no_commit_yet() {
+#[should_panic = "two runs"]
+fn known_issue_folders_that_an_earlier_release_has_rewritten_are_refused() {
     let mut world = stopped(4, few_restarts);
-    world.all().for_each(|machine| world.put_back(machine, &world.back_up(machine), Restore::CopyAll));
-    world.config.pace = Pace::EveryRounds(1000);
-    world.start(&[0, 1, 2, 3]);
-    world.black_out();
     lose_three_names(&mut world);
-    assert!(world.succeed(None).resumed_from_round >= 8);
+    world.succeed(None);
 }
 
 #[test]
-fn so_do_those_of_an_attempt_that_half_of_the_folders_never_heard_of() {
-    let mut world = stopped(6, |world| (world.config.max_restarts, world.config.shared_storage) = (5, true));
+fn they_go_on_once_the_other_folders_are_moved_away() {
+    let mut world = stopped(4, few_restarts);
     lose_three_names(&mut world);
+    world.refuse(&[0, 1, 2, 3], ErrorKind::Usage, &["two runs", "job/machine-3 on host3"]);
+    world.destroy(3);
     assert!(world.succeed(None).resumed_from_round >= 8);
 }
 
@@ -482,16 +454,27 @@ fn those_of_another_run_are_still_refused_and_so_are_those_of_a_copy() {
     }
 }
 
-/// The folders hold just what those of the copy and its original do in the last test.
 #[test]
-#[should_panic = "two runs"]
-fn known_issue_a_folder_that_was_away_is_refused_once_the_others_have_lost_their_name() {
-    let mut world = stopped(4, few_restarts);
-    world.boot_these(&[0, 1, 2]);
-    world.commit_more(1);
-    world.black_out();
-    lose_three_names(&mut world);
-    world.succeed(None);
+fn a_backup_that_was_tried_replaces_no_folders_whose_ledgers_lack_the_reported_commit() {
+    // The oldest release that is still read wrote no more than this.
+    let strip = |ledger: &mut Ledger| (ledger.tenure, ledger.lineage, ledger.reported) = Default::default();
+    for is_backup_named in [false, true] {
+        let [mut world, mut backup] = [(); 2].map(|()| running(3, few_restarts));
+        world.commit_more(4);
+        world.black_out();
+        world.all().for_each(|machine| world.change_ledger(machine, strip));
+        backup.config.pace = Pace::EveryRounds(1000);
+        for _ in 0..2 {
+            backup.black_out();
+            backup.start(&[0, 1, 2]);
+        }
+        backup.black_out();
+        if !is_backup_named {
+            backup.change_ledger(0, strip);
+        }
+        world.put_in(0, &backup.back_up(0));
+        world.refuse(&[0, 1, 2], ErrorKind::Usage, &["two ", "job/machine-0 on host0"]);
+    }
 }
 
 /// The job's folder holds just what one would that a spare had replaced in the other run.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::record::{Commit, Epoch};
+use super::record::Commit;
 use crate::bounds::MAX_LINEAGE;
 
 /// The commits that attempts have resumed from, oldest first, as far back as there is room. `None` stands for the
@@ -29,11 +29,6 @@ impl Lineage {
     pub fn starts_behind(&self, commit: Commit) -> bool {
         let first = self.0.first().copied().flatten().filter(|_| !self.reaches(commit));
         first.is_some_and(|first| first.processes == commit.processes && first.safe_point < commit.safe_point)
-    }
-
-    /// Whether the line has a commit of this attempt.
-    pub fn has_attempt(&self, epoch: Epoch) -> bool {
-        self.0.iter().flatten().any(|commit| commit.epoch == epoch)
     }
 
     /// Whether the line is known to have left out a commit.
