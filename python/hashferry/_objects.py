@@ -28,6 +28,7 @@ class Holders:
         self.live: weakref.WeakSet[Holder] = weakref.WeakSet()
         self.new: list[weakref.ref[Holder]] = []
         self.has_watches = False
+        self.is_outside_steps = True
         # That of the section which is about to begin.
         self.function: object = None
         # What a variable found as it was freed, where nothing can be raised.
@@ -40,6 +41,7 @@ class Holders:
         return holder
 
     def before_step(self) -> None:
+        self.is_outside_steps = False
         while self.new:
             if (holder := self.new.pop(0)()) is not None:
                 holder.begin()
@@ -51,10 +53,12 @@ class Holders:
             for watch in holder.watches:
                 watch.checksum = checksum(watch.old) if watch.may_be_input else watch.checksum
         self.before_step()
+        self.is_outside_steps = True
 
     def after_outermost_section(self) -> None:
         for holder in self.live if self.has_watches else ():
-            holder.check([watch for watch in holder.watches if watch.may_be_input])
+            holder.check([watch for watch in holder.watches if watch.may_be_input or watch.old is not watch.new])
+        self.is_outside_steps = True
 
     def end(self) -> None:
         for holder in list(self.live):
@@ -136,6 +140,10 @@ class Holder:
 
     def restore(self, pickled: bytes, paths: Paths) -> None:
         self.get()
+        if self.read_back and not self.before_rewind:
+            # What the program has itself taken out of the variable is its own.
+            kept = {*map(id, pieces(self.value).values())}
+            self.read_back[-1] = {path: one for path, one in self.read_back[-1].items() if id(one) in kept}
         self.value, self.paths, self.watches = None, paths, []
         self.value = pickle.loads(pickled)
         if self.before_rewind and digest(self.before_rewind[0]) == digest(self.value):
@@ -168,7 +176,13 @@ class Holder:
         for watch in list(watches):
             # Once the variable has moved on to another object, the program may do as it likes with the old one.
             is_its_own = id(watch.new) in saved or id(watch.old) in saved
-            if is_its_own and checksum(watch.old) == watch.checksum:
+            if is_its_own and (now := checksum(watch.old)) == watch.checksum:
+                continue
+            # Nothing is lost if the program has only copied the variable's content to its own object. A step may give
+            # the stale object that content too, by repeating an earlier one.
+            is_stale = id(watch.new) in saved and watch.old is not watch.new
+            if is_stale and self.holders.is_outside_steps and now == checksum(watch.new):
+                watch.checksum = now
                 continue
             if is_its_own and watch.old is not watch.new:
                 raise UsageError(

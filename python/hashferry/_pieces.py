@@ -5,9 +5,11 @@ Instances of other classes are not watched, since a mere read may fill a cache o
 
 import array
 import contextlib
+import dis
 import enum
 import gc
 import hashlib
+import logging
 import pickle
 import random
 import sys
@@ -19,7 +21,7 @@ from typing import Any
 import numpy as np
 
 _CONSTANTS = (str, bytes, int, float, complex, type(None), np.generic, np.dtype)
-_SHARED = (type, ModuleType, FunctionType, BuiltinFunctionType, np.ufunc, enum.Enum)
+_SHARED = (type, ModuleType, FunctionType, BuiltinFunctionType, np.ufunc, enum.Enum, logging.Logger)
 _MAPPINGS = {dict, Counter, OrderedDict, defaultdict}
 _SEQUENCES = {list, deque, tuple}
 _GENERATORS = {random.Random, np.random.Generator, np.random.RandomState}
@@ -108,21 +110,24 @@ def within(root: object) -> set[int]:
     return {identity for identity, can_change in seen.items() if can_change}
 
 
-def _names(code: CodeType) -> Iterator[str]:
-    yield from code.co_names
+def _codes(code: CodeType) -> Iterator[CodeType]:
+    yield code
     for constant in code.co_consts:
-        yield from _names(constant) if isinstance(constant, CodeType) else ()
+        yield from _codes(constant) if isinstance(constant, CodeType) else ()
 
 
-def _named(scope: dict[str, object], names: Set[str]) -> Iterator[object]:
-    """What those names give in a module, and in the modules that they lead to."""
-    scopes = [scope]
-    for searched in scopes:
-        for one in (searched[name] for name in names if name in searched):
+def _named(function: FunctionType) -> Iterator[object]:
+    """The globals that it mentions, and the attributes that it mentions of the modules that they lead to."""
+    codes = list(_codes(function.__code__))
+    attributes = {name for code in codes for name in code.co_names}
+    loads = (one for code in codes for one in dis.get_instructions(code) if one.opname.startswith("LOAD_"))
+    scopes = [(function.__globals__, {one.argval for one in loads if "GLOBAL" in one.opname or "NAME" in one.opname})]
+    for scope, names in scopes:
+        for one in (scope[name] for name in names if name in scope):
             if not isinstance(one, ModuleType):
                 yield one
-            elif all(vars(one) is not other for other in scopes):
-                scopes.append(vars(one))
+            elif all(vars(one) is not other for other, _ in scopes[1:]):
+                scopes.append((vars(one), attributes))
 
 
 def can_reach(function: object, identities: Set[int]) -> bool:
@@ -135,7 +140,7 @@ def can_reach(function: object, identities: Set[int]) -> bool:
             seen[id(one)] = one
             if isinstance(one, FunctionType):
                 waiting += one.__closure__, one.__defaults__, one.__kwdefaults__, vars(one)
-                waiting += _named(one.__globals__, set(_names(one.__code__)))
+                waiting += _named(one)
             else:
                 waiting += gc.get_referents(one) + _viewed(one)
     return False

@@ -51,6 +51,8 @@ ALONE = [
     (1, "a_first_guess_is_read_after_a_look", "array([8., 8.])"),
     (1, "settings_in_a_first_object_change_between_steps", "(14, [4, 2, 1])"),
     (1, "stale_names_are_merely_kept", "(array([8., 8.]), [[0, 1], [0, 1, 2, 3, 4]], [0, 1, 2, 3, 4])"),
+    (1, "the_result_is_copied_back", "array([3., 3.])"),
+    (4, "two_buffers_swap", "array([3., 3.])"),
     (3, "a_variable_shrinks_and_is_freed", "4.0"),
     (3, "first_values_are_put_to_other_uses", "(9, array([9., 9.]), array([3., 3.]), array([1., 1.]))"),
     # The fourth safe point is a checkpoint within a step, and a whole step follows it.
@@ -102,6 +104,8 @@ def test_a_change_through_a_name_that_a_resume_has_left_stale_is_refused(every: 
         "an_instance_is_changed_under_its_own_name",
         "an_object_is_put_into_another",
         "two_variables_share_an_object",
+        "a_stale_change_is_followed_by_an_assignment",
+        "a_piece_is_changed_between_loops",
     ],
 )
 def test_any_other_use_of_a_stale_name_is_right_or_refused(case: str) -> None:
@@ -277,3 +281,34 @@ def test_a_resize_is_refused_only_if_a_build_reads_changed_state_by_an_earlier_n
         assert (resized.returncode, 'may have read "weights' in resized.stderr) == (2, True), resized
     else:
         assert resized.stdout.split() == ["1.0", "2.0" if read == "unchanged" else "3.0"], resized.stderr
+
+
+UNREAD = """
+import logging, types, hashferry
+log, weights = logging.getLogger("solver"), {"a": 1}
+with hashferry.join("unread") as world:
+    state = hashferry.Variable(world, "state", types.SimpleNamespace(log=log, history=[]))
+    values = state.value.history
+    world.build(lambda: log.info(sum(weights.values())))
+    world.once(lambda: values.append(1))
+    world.checkpoint()
+"""
+CLEARED = """
+import numpy as np, hashferry
+with hashferry.join("cleared") as world:
+    part = hashferry.Variable(world, "part", np.zeros(2))
+    for _ in range(2):
+        part.value[:] = 0
+        world.once(lambda: part.value.fill(world.rank))
+    del part
+    world.checkpoint()
+"""
+NO_WRITE_IS_SEEN = pytest.mark.xfail(strict=True, reason="a known issue: clearing through `.value` passes for a read")
+
+
+@pytest.mark.parametrize("program", [UNREAD, pytest.param(CLEARED, marks=NO_WRITE_IS_SEEN)], ids=["unread", "cleared"])
+def test_a_resize_is_not_refused_for_what_nothing_reads(program: str, tmp_path: Path) -> None:
+    (tmp_path / "solver.py").write_text(program)
+    run_ranks(f"-n 2 --dir {tmp_path}/state", tmp_path / "solver.py").check_returncode()
+    resized = run_ranks(f"-n 3 --resize --dir {tmp_path}/state", tmp_path / "solver.py")
+    assert resized.returncode == 0, resized.stderr

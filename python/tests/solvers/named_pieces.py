@@ -118,6 +118,48 @@ def a_freed_variable_is_changed_through_a_name():
     yield size
 
 
+def two_buffers_swap():
+    field, spares = Variable(world, "field", np.zeros(2)), [np.empty(2)]
+    yield
+
+    def advance():
+        np.add(field.value, 1, out=spares[0])
+        field.value, spares[0] = spares[0], field.value
+        world.checkpoint()
+
+    yield advance
+    yield field.value
+
+
+def the_result_is_copied_back():
+    guess = np.zeros(2)
+    point = Variable(world, "point", guess)
+    yield
+    yield lambda: point.value.__iadd__(1)
+    guess[:] = point.value
+    yield guess
+
+
+def a_stale_change_is_followed_by_an_assignment():
+    first = np.zeros(2)
+    total = Variable(world, "total", first)
+    yield
+    yield lambda: (first.__iadd__(1), setattr(total, "value", total.value / 2))
+    yield total.value
+
+
+def a_piece_is_changed_between_loops():
+    rates = np.ones(2)
+    state = Variable(world, "state", {"rates": rates, "x": 0.0})
+    for _ in range(2):
+        for _ in world.steps(2):
+            state.value["x"] += state.value["rates"].sum()
+        rates *= 0.5
+    yield
+    yield lambda: None
+    yield state.value["x"]
+
+
 def an_array_is_written_back():
     total, x = Variable(world, "total", None), np.zeros(2)
     total.value = x

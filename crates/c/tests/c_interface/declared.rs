@@ -80,6 +80,12 @@ fn known_issue_a_build_goes_through_a_table_that_has_grown() {
 }
 
 #[test]
+#[should_panic = "may have read"]
+fn known_issue_an_unread_variable_refuses_a_resize_after_many_builds() {
+    check_goes_on("many-builds-unread", "-n 3 --resize", None);
+}
+
+#[test]
 fn the_heat_example_matches_a_plain_computation_and_resumes() {
     const NODES: usize = 20_000;
     let mut heat = vec![1.0; NODES];

@@ -70,7 +70,7 @@ static u64 build_often(hf::World& world) {
     u64 sum = 0;
     for (int build = 0; build < 20; build++) {
         world.once([&] { (*setting)[0] += 1; });
-        sum += world.build([&] { return (*setting)[0]; });
+        sum += world.build([&] { return what == "many-builds" ? (*setting)[0] : 1; });
     }
     stop_if_asked(world);
     return sum;
@@ -105,7 +105,7 @@ static u64 free_a_partial_sum(hf::World& world) {
 }
 
 static u64 solve(hf::World& world) {
-    if (what == "many-builds") return build_often(world);
+    if (what.starts_with("many-builds")) return build_often(world);
     if (what == "upgraded") return build_before_an_upgrade(world);
     return what.find("sum") == std::string::npos ? change_a_table(world) : free_a_partial_sum(world);
 }
