@@ -19,6 +19,7 @@ _SETUPS = ("SETUP_FINALLY", "SETUP_WITH")
 _ALWAYS_JUMP = ("JUMP_FORWARD", "JUMP_ABSOLUTE", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT")
 _FOR_ITER = dis.opmap["FOR_ITER"]
 _CANNOT_FAIL = ("STORE_FAST", "STORE_NAME", "STORE_GLOBAL", "STORE_DEREF", "POP_TOP", "NOP", "NOT_TAKEN")
+_SETTING_AN_ATTRIBUTE = ("LOAD_FAST", "LOAD_FAST_BORROW", "LOAD_DEREF", "LOAD_NAME", "STORE_ATTR")
 
 # A frame's identity, code and offset. Holding the frame itself would keep its variables alive.
 Asker = tuple[int, CodeType, int]
@@ -108,7 +109,7 @@ class _Flow:
         """Whether nothing that could fail follows the asker's call in the handler's block."""
         at = self.ends[self.asker.offset]
         at = self.ends[at] if self.asker.opname == "PRECALL" else at
-        while self.instructions[at].opname in _CANNOT_FAIL:
+        while self.instructions[at].opname in _CANNOT_FAIL + _SETTING_AN_ATTRIBUTE:
             at = self.ends[at]
         if self.setups:
             return self.instructions[at].opname == "POP_BLOCK"

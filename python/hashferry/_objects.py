@@ -135,7 +135,9 @@ class Holder:
     def copy(self, most_bytes: int) -> bytes:
         """Raises as soon as the pickle is too long. This protocol does not first copy a large array."""
         pickle.dump(self.value, file := _Bounded(most_bytes), protocol=5)
-        pickle.dump(self._paths(), file)
+        # The value matters more than the watch on its names.
+        paths = pickle.dumps(self._paths())
+        file.write(paths if len(file.data) + len(paths) <= most_bytes else pickle.dumps([]))
         return file.data
 
     def restore(self, pickled: bytes, paths: Paths) -> None:
@@ -157,7 +159,8 @@ class Holder:
         earlier, self.paths = pickle.load(file := io.BytesIO(copy)), pickle.load(file)
         self.before_rewind = self.before_rewind or [self.value]
         if digest(earlier) != digest(self.value):
-            self.value = earlier
+            # Under the copy's protocol an array would not own its elements.
+            self.value = pickle.loads(pickle.dumps(earlier))
         # A variable that the commit no longer has never arrives.
         self._watch_stale_names()
         self.read_back.append(pieces(self.value))

@@ -137,10 +137,12 @@ def can_reach(function: object, identities: Set[int]) -> bool:
         if id(one := waiting.pop()) in identities:
             return True
         if id(one) not in seen and not isinstance(one, (*_CONSTANTS, ModuleType)):
-            seen[id(one)] = one
             if isinstance(one, FunctionType):
-                waiting += one.__closure__, one.__defaults__, one.__kwdefaults__, vars(one)
-                waiting += _named(one)
+                more = [one.__closure__, one.__defaults__, one.__kwdefaults__, vars(one), *_named(one)]
             else:
-                waiting += gc.get_referents(one) + _viewed(one)
+                more = [other for other in gc.get_referents(one) + _viewed(one) if not isinstance(other, _CONSTANTS)]
+            # Most of a large input leads nowhere, and is not worth remembering.
+            if more:
+                seen[id(one)] = one
+                waiting += more
     return False

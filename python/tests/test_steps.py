@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+import types
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -418,6 +419,23 @@ def test_a_step_with_no_for_may_hold_sections() -> None:
                     if step is None:
                         break
                     work(step)
+                steps, clock = world.steps(2), types.SimpleNamespace()
+                while True:
+                    with contextlib.nullcontext():
+                        clock.step = next(steps, None)
+                    if clock.step is None:
+                        break
+                    work(clock.step)
                 results = map(work, world.steps(2))
                 list(results)
-    assert done == [0, 1] * 120
+    assert done == [0, 1] * 150
+
+
+@pytest.mark.xfail(strict=True, raises=hashferry.UsageError, reason="a known issue: an iterator may be that of a `map`")
+def test_a_block_may_end_with_the_next_of_a_loops_iterator() -> None:
+    with hashferry.join("iterator") as world:
+        steps = iter(world.steps(1))
+        with contextlib.nullcontext():
+            next(steps)
+        world.checkpoint()
+        next(steps, None)

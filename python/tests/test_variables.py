@@ -53,6 +53,8 @@ ALONE = [
     (1, "stale_names_are_merely_kept", "(array([8., 8.]), [[0, 1], [0, 1, 2, 3, 4]], [0, 1, 2, 3, 4])"),
     (1, "the_result_is_copied_back", "array([3., 3.])"),
     (4, "two_buffers_swap", "array([3., 3.])"),
+    (2, "a_freed_array_is_trimmed", "3.0"),
+    (2, "a_freed_variable_has_many_named_rows", "[0, 1]"),
     (3, "a_variable_shrinks_and_is_freed", "4.0"),
     (3, "first_values_are_put_to_other_uses", "(9, array([9., 9.]), array([3., 3.]), array([1., 1.]))"),
     # The fourth safe point is a checkpoint within a step, and a whole step follows it.
@@ -180,6 +182,8 @@ def test_a_resume_leaves_drawn_graphs_alone_and_sees_a_change_to_any_piece_that_
 @pytest.mark.parametrize("make", [float, lambda at: [at]])
 def test_looking_for_names_takes_little_memory(make) -> None:
     holder = Holders(0).declare("large", {(at, 1): make(at) for at in range(200_000)})
+    edges = [(at, 1) for at in range(200_000)]
+    holder.holders.function = lambda: edges
     tracemalloc.start()
     holder.begin()
     assert not holder.is_named_by_build(was_rewound=False)

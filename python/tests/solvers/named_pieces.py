@@ -160,6 +160,26 @@ def a_piece_is_changed_between_loops():
     yield state.value["x"]
 
 
+def a_freed_array_is_trimmed():
+    found = Variable(world, "found", np.zeros(8))
+    world.once(lambda: found.value.fill(1))
+    found.value.resize(3, refcheck=False)
+    total, found = found.value.sum(), None
+    yield
+    yield lambda: None
+    yield total
+
+
+def a_freed_variable_has_many_named_rows():
+    rows = [[0] for _ in range(900)]
+    counts = Variable(world, "counts", list(rows))
+    world.once(lambda: counts.value[0].append(1))
+    first, counts = counts.value[0], None
+    yield
+    yield lambda: None
+    yield first
+
+
 def an_array_is_written_back():
     total, x = Variable(world, "total", None), np.zeros(2)
     total.value = x
