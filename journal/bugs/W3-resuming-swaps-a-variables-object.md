@@ -25,6 +25,8 @@ Each is as in 94b79f1, and has an expected failure in `python/tests/test_variabl
 - **A read.** Take `x = point.value; x[:] = guess`, and then steps that change `point.value` in place. One program prints `x` at the end, and another never uses it again. Both make the same calls
   and hold the same objects, and Python reports no reads. A refusal stops the second, which follows the manual. Filling and copying were both built, and failed as told below.
 - **An instance of a class, and an object that is put in later.** Watching these was built, and refused sound programs.
+- **A piece that changes outside all steps, and a change that an assignment follows before the next check.** The first looks like settings that are read under their own name, and the second like
+  `trial[:] = k; best.value = maximum(best.value, trial)`. Both of those are sound, and refusing them was built.
 - **Two variables that share an object.** Each has a pickle of its own, and one of both would make a variable depend on another's life.
 - **The first value in an earlier release's folder.** Its commit does not say whether the variable still has that, and a refusal would stop a program that has put the buffer to another use.
 
@@ -65,3 +67,7 @@ was filled again for each start could never resume. That is commit 837be79.
 
 The second of those also found that counting references took a job with a dict of 500,000 entries beyond its budget, and that a resize replaced an unchanged object after a build.
 `test_looking_for_names_takes_little_memory` and the case `unchanged` of the test of resizes show those.
+
+A further model found two sound programs that never resumed: one swapped two buffers in each step, and one copied its result back to its first guess. What the program has itself taken out of the variable is no
+longer watched, and a change outside all steps that only copies the variable's content passes. Letting that pass within steps too gave wrong answers, since a step on a stale array repeats an earlier one. So a
+resumed run also hashes what it watches as each outermost section ends. It also found that a freed variable's array did not own its elements, and that many paths pushed its copy over the limit. Each has a case in `named_pieces.py`.

@@ -35,7 +35,8 @@ That release's manual forbids the second, and refusing would stop the first. A P
 
 ## What it cost
 A build hashes each row of a column or table that has changed since the last. Copies take up to 256 KiB outside the budget. A build that only asks
-for the length of a changed column, in Rust or Python, now refuses a resize, and so does a Python method whose object has a name for a changed variable.
+for the length of a changed column, in Rust or Python, now refuses a resize, and so does a Python method whose object has a name for a changed variable. So does a small C variable that no build
+reads, once its copies have no room: `known_issue_an_unread_variable_refuses_a_resize_after_many_builds`.
 
 ## What failed
 The first fix saw only borrows, and refused a pointer if code between steps had changed the part. Models that tested it got wrong sums through a C++ `Variable` once the copies had
