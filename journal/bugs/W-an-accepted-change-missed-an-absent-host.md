@@ -9,7 +9,7 @@
 **Fix.** A record keeps the last 128 digests that changes have replaced. A host that has one of those is refused under any option, and so is a spare.
 A host that has gone back to an earlier file does not count that digest, or hosts with shards could not undo a change.
 
-**What failed.** At first it took two hosts that differed. A model that tested the fix brought back the only host whose rank imports a module. Such a digest is now refused by itself.
+**What failed.** At first it took two hosts that differed. A model that tested the fix brought back the only host whose rank imports a module. Such a digest is now refused by itself. Another model lost that host in the very launch that accepted the change, and the option let in the heir's old copy. An heir now holds its files against the replaced digests in the rank's cuts.
 
 **Cost.** Up to 1 KiB in `sources` and in each report, after changes.
 

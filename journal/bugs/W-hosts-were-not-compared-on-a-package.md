@@ -12,6 +12,8 @@ The leader keeps them for the attempt, so it also compares modules that hosts im
 **What failed.** A model that tested the fix found two gaps left. Modules that hosts imported in different attempts were not compared, so a machine now also sends those of its record. And a shard beyond the first 64 files
 was seen to differ, but did not tie the ranks to their hosts.
 
+The recorded modules then refused an accepted move to a new checkout, since their old paths still led to the old files. They are now left out under `--accept-changes`, and once a change has replaced them.
+
 **Weighed and dropped.** Hashing a package's whole folder would not depend on what is imported, but takes thousands of calls on a file server from every host. Several digests for each package leave some modules unchecked.
 
 **Cost.** The protocol has two more fields. In each attempt, a few reports of each host carry about 40 bytes for each module. Under `--no-commit`, those of late imports stay in every report.

@@ -51,6 +51,8 @@ pub enum Role {
     Unwatched,
     /// They have not. It counts only against a host where they have, since a take-over may bring those ranks here.
     Unread,
+    /// Code that only an earlier attempt has loaded here. After a change, its path may be one that is no longer used.
+    EarlierCode,
 }
 
 /// Of one file, or of several that go under one name.
@@ -210,7 +212,8 @@ impl<'a> Rules<'a> {
             )
         } else {
             let message = format!("{differs}, so no host can take over another's ranks; launch again with all");
-            return (self.is_takeover && file.role != Role::Code).then(|| Error::new(ErrorKind::Resumable, message));
+            return (self.is_takeover && !matches!(file.role, Role::Code | Role::EarlierCode))
+                .then(|| Error::new(ErrorKind::Resumable, message));
         };
         Some(Error::new(ErrorKind::Usage, message))
     }
@@ -226,6 +229,9 @@ pub struct Sightings {
 
 impl Sightings {
     pub fn add(&mut self, host: &str, may_differ: bool, file: &Digest, rules: &Rules<'_>) -> Option<Error> {
+        if file.role == Role::EarlierCode && rules.superseded.contains(&file.now) {
+            return None;
+        }
         let earlier = self.by_members.entry(file.members).or_default();
         self.has_shards |= file.role == Role::Input && earlier.iter().any(|(.., theirs)| theirs.differs_from(file));
         let judge = |(other, may, theirs): &(String, bool, Digest)| {

@@ -215,8 +215,8 @@ impl Guard {
             }
             Job::Seal { .. } => {
                 let is_own_change = self.changes().is_some();
-                self.inherit(annexes)?;
-                if let Some(refusal) = self.refusal() {
+                let superseded = self.inherit(annexes)?;
+                if let Some(refusal) = self.refusal().or_else(|| self.missed_change(&superseded)) {
                     return Ok(Some(refusal));
                 }
                 self.admitted = self.roster.clone();
@@ -264,8 +264,9 @@ impl Guard {
         Ok(())
     }
 
-    /// Takes in what the ranks that come from another machine have used there.
-    fn inherit(&mut self, annexes: &[Annex]) -> io::Result<()> {
+    /// Takes in what the ranks that come from another machine have used there. Returns what changes have replaced there.
+    fn inherit(&mut self, annexes: &[Annex]) -> io::Result<Vec<u64>> {
+        let mut all_superseded = Vec::new();
         for annex in annexes.iter().filter(|annex| self.roster.includes(annex) && !self.admitted.has_seen(annex)) {
             let Carried { inputs, code, may_differ, superseded } = Carried::decode(&annex.read()?).unwrap_or_default();
             // After a resize, an heir has arguments of its own.
@@ -286,8 +287,20 @@ impl Guard {
             let may_differ = may_differ && (self.may_differ || self.accepts_changes);
             self.code
                 .inherit(code, |name, own| may_differ && !superseded.contains(&Digest::of(name, own.fingerprint())));
+            all_superseded.extend(superseded);
         }
-        Ok(())
+        Ok(all_superseded)
+    }
+
+    /// No option covers an heir's copy from before a change.
+    fn missed_change(&self, superseded: &[u64]) -> Option<Error> {
+        let code = [&self.code.others, &self.code.loaded].into_iter().filter(|_| !superseded.is_empty());
+        let mut digests = code.map(|code| self.digests(code)).flat_map(|(joined, singles)| [singles, joined].concat());
+        let is_old =
+            |file: &Digest| file.role != Role::Unread && file.before != file.now && superseded.contains(&file.now);
+        let (name, host) = (digests.find(is_old)?.name, &self.host);
+        let message = format!("{name} differs: {host} has it as it was before a change. Give every host the same");
+        Some(Error::new(ErrorKind::Usage, message))
     }
 
     /// What a rank's cut must carry, unless nothing has been learnt since `version`. It writes nothing.
@@ -306,8 +319,8 @@ impl Guard {
         });
         (version.replace(self.version) != Some(self.version)).then(|| {
             let inputs = self.files.iter().filter_map(|file| file.carried_by(rank)).collect();
-            let (code, superseded) =
-                if is_first { (self.code.users(), self.superseded.clone()) } else { Default::default() };
+            let code = if is_first { self.code.users() } else { CodeFiles::new() };
+            let superseded = self.superseded.clone();
             Carried { inputs, code, may_differ: self.may_differ, superseded }.encode()
         })
     }
@@ -355,8 +368,9 @@ impl Guard {
         let (files, mut details) =
             if self.has_other_hosts { self.digests(&self.code.loaded) } else { Default::default() };
         // What an earlier attempt has loaded here, another host may load only now.
-        if self.has_other_hosts && self.is_resuming {
-            details.extend(self.digests(&self.code.others).1.into_iter().filter(|digest| digest.role == Role::Code));
+        if self.has_other_hosts && self.is_resuming && !self.accepts_changes {
+            let code = self.digests(&self.code.others).1.into_iter().filter(|digest| digest.role == Role::Code);
+            details.extend(code.map(|digest| Digest { role: Role::EarlierCode, ..digest }));
         }
         Some(Digests {
             files,

@@ -196,6 +196,7 @@ fn an_heirs_library_from_before_an_accepted_change_is_refused() {
         }
     }
     cluster.expect(&[1, 2], "--take-over", 2, "own.so has changed");
+    cluster.expect(&[1, 2], "--take-over --accept-changes", 2, "127.0.4.2 has it as it was before a change");
 }
 
 #[test]
@@ -207,6 +208,19 @@ fn hosts_are_compared_on_libraries_that_they_load_in_different_launches() {
         cluster.scratch.write("turn", turn);
         cluster.expect(EVERYONE, "", status, text);
     }
+}
+
+#[test]
+fn an_accepted_move_to_another_folder_is_not_held_against_an_heirs_record() {
+    let Some(cluster) = cluster_with_library([0; 3]) else { return };
+    cluster.expect(EVERYONE, "", 0, "started");
+    cluster.expect(&[1, 2], "--take-over", 0, RESUMED);
+    let library = [fs::read(cluster.scratch.path("host-0/own.so")).unwrap(), vec![9]].concat();
+    EVERYONE.iter().for_each(|host| fs::create_dir(cluster.scratch.path(&format!("host-{host}/new"))).unwrap());
+    EVERYONE.iter().for_each(|host| cluster.scratch.write(&format!("host-{host}/new/own.so"), &library));
+    let wrapper = fs::read_to_string(cluster.scratch.path("solver.sh")).unwrap();
+    cluster.scratch.write("solver.sh", wrapper.replace("own.so", "new/own.so"));
+    ["--accept-changes", ""].iter().for_each(|options| cluster.expect(EVERYONE, options, 0, RESUMED));
 }
 
 #[test]
