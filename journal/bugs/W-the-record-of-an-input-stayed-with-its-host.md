@@ -38,7 +38,7 @@ Sending every host's list to all, through the leader, was weighed and dropped: w
 might have read before it was watched. The first repair excused both if they were older than the launch, and started the ranks again to see whether they read the output.
 Another model got wrong answers from each excuse: a module from before an accepted change passed for the heir's own build, and a stale shard was read in the first start, into a cache, and so not in the second.
 
-A library now passes only by the rule between hosts: both may differ, and no change has replaced the heir's copy. The second start is gone, so that take-over is refused again. It stays **open**, as `known_issue_an_heirs_old_output_stops_no_take_over`.
+A library now passes only by the rule between hosts: both may differ, and no change has replaced the heir's copy. The second start is gone, so that take-over is refused again. It stays **open**, as `known_issue_an_heirs_old_output_stops_no_take_over`. The job's own outputs of an earlier take-over can do the same, since a file that it has made is not on record as its output.
 
 **Cost.** The formats of a cut and of `sources` grow. An annex is written in a rank's first cut of an attempt, and again when the machine has learnt something. Each cut takes a lock and one read of that queue, and each attempt writes `sources`.
 Four ranks of `collatz` that commit every round took 0.93 to 1.07 s of CPU, for 0.88 to 1.04 before, in three runs each on a loaded machine.
