@@ -36,8 +36,10 @@ fn unproven_descent(newer: &Seat, line: &Lineage, older: &Seat) -> Option<Clash>
     if older.commit().is_none() || !older.has_caught_up || older.is_copy {
         return None;
     }
-    // Every member has stored a branch by the time of its first commit.
-    if newer.tenure.branch != older.tenure.branch && newer.tenure.branch.is_none_or(|it| newer.has_commit_since(it)) {
+    // Every member has stored a branch by the time of its first commit. Until then, some may be on its parent.
+    let is_settled = newer.settled_branch() == newer.tenure.branch;
+    let is_on_parent = [older.tenure.branch, older.settled_branch()].contains(&newer.tenure.parent_branch);
+    if newer.tenure.branch != older.tenure.branch && (is_settled || !is_on_parent) {
         return Some(Clash::Branches);
     }
     let is_further_on = older.reported.is_some_and(|reported| line.starts_behind(reported));

@@ -258,6 +258,25 @@ fn a_copy_that_has_run_on_never_replaces_its_original_at_a_launch() {
     }
 }
 
+#[test]
+fn nor_does_one_that_was_then_moved_and_has_made_no_commit_since() {
+    for (machines, taken, moves) in [(2, 1, 1), (2, 1, 2), (3, 1, 1), (3, 2, 1), (4, 3, 2)] {
+        let (mut world, mut twin) = with_a_copied_twin(machines, machines);
+        let all: Vec<_> = world.all().collect();
+        twin.config.pace = Pace::EveryRounds(1000);
+        for _ in 0..moves {
+            twin.all().for_each(|machine| twin.put_back(machine, &twin.back_up(machine), Restore::CopyAll));
+            // The second launch begins no branch, and must not forget one.
+            for _ in 0..2 {
+                twin.start(&all);
+                twin.black_out();
+            }
+        }
+        (0..taken).for_each(|machine| world.put_in(machine, &twin.back_up(machine)));
+        world.refuse(&all, ErrorKind::Usage, &["two histories", "from a copy"]);
+    }
+}
+
 /// The job's own folder holds just what a snapshot of the clone's would, which must catch up.
 #[test]
 #[should_panic = "unwrap_err"]
@@ -323,6 +342,20 @@ fn a_move_is_refused_for_no_folder_whenever_the_power_fails() {
         world.wait(millis(2 * moment)).unwrap();
         world.black_out();
         assert!(world.succeed(None).resumed_from_round >= 8, "at {moment}");
+    }
+}
+
+#[test]
+fn nor_are_later_moves_of_a_job_that_is_on_a_branch() {
+    for moment in 0..100 {
+        let mut world = with_a_copied_twin(3, 3).1;
+        for first in 0..2 {
+            (first..first + 2).for_each(|machine| world.put_back(machine, &world.back_up(machine), Restore::CopyAll));
+            world.boot_all();
+            world.wait(millis(moment)).unwrap();
+            world.black_out();
+        }
+        assert!(world.succeed(None).resumed_from_round >= 10, "at {moment}");
     }
 }
 

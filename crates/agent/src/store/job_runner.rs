@@ -329,7 +329,8 @@ impl JobRunner {
         let is_newcomer = adoption.newcomers.binary_search(&self.machine).is_ok();
         let is_unlisted = ledger.tenure.added_to > adoption.record.machines;
         ledger.caught_up &= !is_newcomer || (ledger.origin == Origin::Copied && !is_unlisted);
-        ledger.tenure = Tenure { run: Some(adoption.run), fence: adoption.fence, added_to: 0, branch: adoption.branch };
+        let Adoption { run, fence, branch, parent_branch, .. } = *adoption;
+        ledger.tenure = Tenure { run: Some(run), fence, added_to: 0, branch, parent_branch };
         self.adoption = Some(adoption);
     }
 

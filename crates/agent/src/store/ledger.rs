@@ -15,7 +15,7 @@ use super::write_count::WriteCount;
 use crate::mutation::Mutation;
 
 /// How many a copy has. It ends the second, where earlier releases overlook it.
-const FRAMES: u8 = 5;
+const FRAMES: u8 = 6;
 const COPY_BYTES: usize = 2048;
 const SLOT_BYTES: usize = 2 * COPY_BYTES;
 
@@ -94,8 +94,9 @@ impl Ledger {
         let (writes, record, caught_up) = chain.pop(&mut copy)?;
         let (origin, lineage, reported) = if is_left_out(copy) { Default::default() } else { chain.pop(&mut copy)? };
         let (run, fence, added_to) = if is_left_out(copy) { Default::default() } else { chain.pop(&mut copy)? };
-        let branch = if frames < Some(FRAMES) { None } else { chain.pop(&mut copy)? };
-        let tenure = Tenure { run, fence, added_to, branch };
+        let branch = if frames < Some(5) { None } else { chain.pop(&mut copy)? };
+        let parent_branch = if frames < Some(6) { None } else { chain.pop(&mut copy)? };
+        let tenure = Tenure { run, fence, added_to, branch, parent_branch };
         Some(Self {
             writes,
             write_count: WriteCount::default(),
@@ -172,9 +173,10 @@ impl Ledger {
         chain.push(&mut copy, &Label::new(folder.identity, self.promised));
         chain.push(&mut copy, &(self.writes, self.record, self.caught_up, FRAMES));
         chain.push(&mut copy, &(self.origin, &self.lineage, self.reported));
-        let Tenure { run, fence, added_to, branch } = self.tenure;
+        let Tenure { run, fence, added_to, branch, parent_branch } = self.tenure;
         chain.push(&mut copy, &(run, fence, added_to));
         chain.push(&mut copy, &branch);
+        chain.push(&mut copy, &parent_branch);
         assert!(copy.len() <= COPY_BYTES, "the longest lineage fits");
         copy.resize(COPY_BYTES, 0);
         copy.repeat(2)
@@ -204,7 +206,10 @@ mod tests {
         chain.push(&mut copy, &(Origin::Unmarked, Lineage::default(), None::<Commit>));
         chain.push(&mut copy, &(Some(epoch), 2u64, 5u16));
         copy.resize(COPY_BYTES, 0);
-        assert_eq!(decode(&copy).unwrap().tenure, Tenure { run: Some(epoch), fence: 2, added_to: 5, branch: None });
+        assert_eq!(
+            decode(&copy).unwrap().tenure,
+            Tenure { run: Some(epoch), fence: 2, added_to: 5, ..Tenure::default() }
+        );
     }
 
     #[test]
@@ -222,7 +227,13 @@ mod tests {
             origin: Origin::Marked(std::time::Duration::MAX),
             lineage,
             reported: Some(commit(0)),
-            tenure: Tenure { run: Some(epoch(1)), fence: u64::MAX, added_to: 1000, branch: Some(epoch(2)) },
+            tenure: Tenure {
+                run: Some(epoch(1)),
+                fence: u64::MAX,
+                added_to: 1000,
+                branch: Some(epoch(2)),
+                parent_branch: Some(epoch(3)),
+            },
         };
         let whole = &ledger.slot(&Folder::new(Arc::new(NoDisk), Path::new(""), 0, [2; 32]))[..COPY_BYTES];
         assert_eq!(decode(whole).as_ref(), Some(&ledger));

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::lineage::Lineage;
 use super::record::{Commit, Epoch, Record};
 
-/// The ledger's fourth and fifth frames. Earlier releases wrote none, which reads as the default.
+/// The ledger's last three frames. Earlier releases wrote none, which reads as the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tenure {
     /// The attempt that founded the run, or first gave it a name. Its random id tells runs of one job apart.
@@ -16,6 +16,8 @@ pub struct Tenure {
     pub added_to: u16,
     /// The last attempt that went on from copies of the run's folders, and left their originals behind.
     pub branch: Option<Epoch>,
+    /// The last branch before that one which had a commit.
+    pub parent_branch: Option<Epoch>,
 }
 
 /// What an attempt starts from.
@@ -25,6 +27,7 @@ pub struct Adoption {
     pub lineage: Lineage,
     pub run: Epoch,
     pub branch: Option<Epoch>,
+    pub parent_branch: Option<Epoch>,
     /// The highest fence that its members knew.
     pub fence: u64,
     /// It changes which folders vote, so its own counter becomes the fence, once every member has adopted it.
@@ -61,6 +64,11 @@ impl Seat {
     /// Its run, once that has a commit under its name. Until then a later attempt may choose another.
     pub fn settled_run(&self) -> Option<Epoch> {
         self.tenure.run.filter(|run| self.has_commit_since(*run))
+    }
+
+    /// The last of its branches that has a commit.
+    pub fn settled_branch(&self) -> Option<Epoch> {
+        self.tenure.branch.filter(|branch| self.has_commit_since(*branch)).or(self.tenure.parent_branch)
     }
 
     pub fn has_commit_since(&self, attempt: Epoch) -> bool {

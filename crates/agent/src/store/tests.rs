@@ -34,7 +34,16 @@ impl Attempt {
             (Epoch { counter: standing.promised + 1, id: 9 }, standing.record.and_then(|record| record.commit));
         let record = Record { epoch, commit, machines: 1, fingerprint: [0; 32] };
         let (lineage, newcomers) = Default::default();
-        let adoption = Adoption { record, lineage, run: epoch, branch: None, fence: 0, moves_fence: false, newcomers };
+        let adoption = Adoption {
+            record,
+            lineage,
+            run: epoch,
+            branch: None,
+            parent_branch: None,
+            fence: 0,
+            moves_fence: false,
+            newcomers,
+        };
         let survey =
             commit.map(|commit| Job::Survey { commit, provisional: None, absent: Vec::new(), looks_back: false });
         for job in
@@ -161,7 +170,16 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
             (Epoch { counter, id: 9 }, JobRunner::open(folder.clone(), 0, 1, Arc::default()).unwrap());
         let record = Record { epoch, commit: Some(old), machines: 1, fingerprint: [0; 32] };
         let (lineage, newcomers) = Default::default();
-        let adoption = Adoption { record, lineage, run: epoch, branch: None, fence: 0, moves_fence: false, newcomers };
+        let adoption = Adoption {
+            record,
+            lineage,
+            run: epoch,
+            branch: None,
+            parent_branch: None,
+            fence: 0,
+            moves_fence: false,
+            newcomers,
+        };
         runner.execute(epoch, Job::Promise { founding: true }).unwrap();
         let survey = Job::Survey { commit: old, provisional, absent: Vec::new(), looks_back: false };
         let Done::Surveyed(found) = runner.execute(epoch, survey).unwrap() else { unreachable!() };
