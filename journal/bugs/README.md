@@ -102,6 +102,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A refused step could stay in the folder](W-a-refused-step-could-stay-in-the-folder.md)
 - [A skipped operator was never replaced](W-a-skipped-operator-was-never-replaced.md)
 - [A result from the top of a program replaced the committed one](W-an-early-result-replaced-the-committed-one.md)
+- [A branch that was moved replaced its original](W-a-moved-branch-replaced-its-original.md)
 
 ## Hangs and crashes
 
