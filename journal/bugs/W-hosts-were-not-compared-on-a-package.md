@@ -16,6 +16,6 @@ The recorded modules then refused an accepted move to a new checkout, since thei
 
 **Weighed and dropped.** Hashing a package's whole folder would not depend on what is imported, but takes thousands of calls on a file server from every host. Several digests for each package leave some modules unchecked.
 
-**Cost.** The protocol has two more fields. In each attempt, a few reports of each host carry about 40 bytes for each module. Under `--no-commit`, those of late imports stay in every report.
+**Cost.** The protocol has two more fields. In each attempt, a few reports of each host carry an estimated 60 bytes for each module. Under `--no-commit`, those of late imports stay in every report.
 
 **Tests.** `test_hosts_are_compared_on_a_package_though_one_imports_more_of_it`, `hosts_are_compared_on_libraries_that_they_load_in_different_launches`, `nor_to_one_that_comes_after_many_files_of_its_own`, and the test in `crates/agent/src/sources/details.rs`.

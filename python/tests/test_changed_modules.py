@@ -67,9 +67,19 @@ def test_a_module_that_is_edited_between_its_import_and_the_join_is_refused(tmp_
     assert launch(processes=1).stdout == "6\n"
 
 
-def test_a_module_that_is_edited_before_the_package_is_imported_is_refused(tmp_path, monkeypatch):
+BY_PATH = """
+import importlib.util, sys
+spec = importlib.util.spec_from_file_location("early", "early.py")
+sys.modules["early"] = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(sys.modules["early"])
+"""
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: no finder is asked for it")
+
+
+@pytest.mark.parametrize("load", ["import early\n", pytest.param(BY_PATH, marks=UNSEEN)], ids=["by name", "by path"])
+def test_a_module_that_is_edited_before_the_package_is_imported_is_refused(load, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    Path("solver.py").write_text("import early\nopen('early.py', 'w').write('FACTOR = 50')\n" + SOLVER)
+    Path("solver.py").write_text(load + "open('early.py', 'w').write('FACTOR = 50')\n" + SOLVER)
     Path("early.py").write_text("FACTOR = 2")
     Path("late.py").write_text("FACTOR = 3")
     launch(processes=1).check_returncode()
