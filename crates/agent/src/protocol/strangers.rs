@@ -31,6 +31,13 @@ fn line_of(seat: &Seat) -> Lineage {
     seat.lineage.then(seat.commit())
 }
 
+/// The commit that a folder must not lose. An earlier release may not have noted one, so a commit of such a release
+/// counts once a later attempt has resumed from it.
+fn reported_or_resumed(seat: &Seat) -> Option<Commit> {
+    let is_resumed = |commit: &Commit| seat.record.is_some_and(|record| record.epoch != commit.epoch);
+    seat.reported.or(seat.commit().filter(|commit| seat.settled_run().is_none() && is_resumed(commit)))
+}
+
 /// Why an older folder must not be caught up, though the newer one's line is not known to leave out a commit of it.
 fn unproven_descent(newer: &Seat, line: &Lineage, older: &Seat) -> Option<Clash> {
     if older.commit().is_none() || !older.has_caught_up || older.is_copy {
@@ -72,7 +79,7 @@ impl<'a> Yardstick<'a> {
             true => (other, &line_of(other), own),
             false => (own, &self.line, other),
         };
-        let Some(left_out) = older.reported.filter(|reported| line.bypasses(*reported)) else {
+        let Some(left_out) = reported_or_resumed(older).filter(|reported| line.bypasses(*reported)) else {
             return unproven_descent(newer, line, older);
         };
         // An attempt that went back may have been cut short before every machine had followed it. All had promised it.

@@ -510,6 +510,43 @@ fn a_backup_that_was_tried_replaces_no_folders_whose_ledgers_lack_the_reported_c
     }
 }
 
+#[test]
+fn nor_such_folders_that_have_since_been_resumed_with_no_commit() {
+    let [mut world, mut backup] = [(); 2].map(|()| running(3, few_restarts));
+    world.commit_more(4);
+    for (world, launches) in [(&mut world, 1), (&mut backup, 3)] {
+        world.black_out();
+        world.age_ledgers();
+        world.config.pace = Pace::EveryRounds(1000);
+        for _ in 0..launches {
+            world.start(&[0, 1, 2]);
+            world.black_out();
+        }
+        world.all().for_each(|machine| world.change_ledger(machine, |ledger| ledger.reported = None));
+    }
+    world.put_in(0, &backup.back_up(0));
+    world.refuse(&[0, 1, 2], ErrorKind::Usage, &["two histories", "job/machine-0 on host0"]);
+}
+
+/// The job's folder holds just what one would that had stored a commit alone, and was then taken over.
+#[test]
+#[should_panic = "was reported"]
+fn known_issue_such_a_folder_gives_way_to_a_tried_backup_on_most_hosts() {
+    let [mut world, mut backup] = [(); 2].map(|()| running(3, few_restarts));
+    world.commit_more(4);
+    world.black_out();
+    world.age_ledgers();
+    world.change_ledger(2, |ledger| ledger.reported = None);
+    backup.black_out();
+    backup.age_ledgers();
+    backup.config.pace = Pace::EveryRounds(1000);
+    backup.start(&[0, 1, 2]);
+    backup.black_out();
+    (0..2).for_each(|machine| world.put_in(machine, &backup.back_up(machine)));
+    world.boot_all();
+    world.fail(ErrorKind::Usage, &["two"]);
+}
+
 /// The job's folder holds just what one would that a spare had replaced in the other run.
 #[test]
 #[should_panic = "was reported"]
