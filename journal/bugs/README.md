@@ -235,3 +235,4 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The independent check had gaps, and was looser than the manual](N5-the-independent-check-had-gaps.md)
 - [Loosened tests of memory](N5-loosened-tests-of-memory.md)
 - [A test compared the kernel's rough peaks](N5-a-test-compared-the-kernels-rough-peaks.md)
+- [A test stopped a finished job for ever](N5-a-test-stopped-a-finished-job-for-ever.md)

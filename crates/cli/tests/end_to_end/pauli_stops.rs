@@ -25,12 +25,14 @@ fn every_pass_resumes_with_the_same_bits() {
 
     let (mut stopped_in, mut stops) = (BTreeSet::new(), 0);
     eventually("a stop in every stretch", || {
+        // On an idle machine, the longest run is shorter than a finished job needs to print its result.
+        let mut stops_at_the_end = 0;
         loop {
             let mut run = scratch.start("solve job.json -n 3 --dir state --json");
             run.wait_for_log("s] ");
             stops += 1;
             sleep(longest_run.mul_f64(f64::from(stops % 8) / 8.0));
-            if !run.has_ended() {
+            if !run.has_ended() && stops_at_the_end < 8 {
                 run.launcher().signal(Signal::USR1);
             }
             let finished = run.finish();
@@ -39,8 +41,9 @@ fn every_pass_resumes_with_the_same_bits() {
                 fs::remove_dir_all(scratch.path("state")).unwrap();
                 return (0..STRETCHES).all(|stretch| stopped_in.contains(&stretch)).then_some(());
             }
-            stopped_in
-                .extend(finished.stderr.lines().filter_map(committed_round).map(|round| round * STRETCHES / rounds));
+            let committed: Vec<u64> = finished.stderr.lines().filter_map(committed_round).collect();
+            stopped_in.extend(committed.iter().map(|round| round * STRETCHES / rounds));
+            stops_at_the_end += u32::from(committed.contains(&rounds));
         }
     });
 }
