@@ -29,3 +29,19 @@ This holds `04b01cd` against `94b79f1` in the same way, with `--machines`, so th
 
 Only the evaluation of `ising-10m` stands out of the ranges, by about a quarter. Its replays no longer wait for ranks that have no part in a layer, and send more messages for that.
 A real network may make those dearer; none was measured.
+
+## On an idle machine
+
+This holds `6411d30` against `94b79f1` with the same commands, three runs of each in turn, on 32 cores that ran nothing else. The worst rank is the exact peak.
+"Again" is the whole time of the same command on its finished folder.
+
+| job | P, machines | build, s | first evaluation, s | worst rank, MB | again, s |
+| --- | --- | --- | --- | --- | --- |
+| `ising-91m`, before | 512, 32 | 17.4 (16.6 to 21.7) | 2.00 (1.81 to 2.36) | 11.32 | 0.57 |
+| after | | 16.2 (16.0 to 18.4) | 1.86 (1.79 to 1.98) | 11.43 | 0.60 |
+| `ising-10m`, before | 48, 12 | 1.76 (1.73 to 1.87) | 0.18 (0.18 to 0.19) | 14.91 | 0.13 |
+| after | | 1.74 (1.74 to 1.76) | 0.25 (all three) | 14.99 | 0.16 |
+| `zipf-9m`, before | 128, 8 | 1.09 (1.08 to 1.12) | 0.83 (0.83 to 0.90) | 7.10 | 0.08 |
+| after | | 1.09 (1.07 to 1.11) | 0.83 (0.82 to 0.84) | 6.91 | 0.08 |
+
+The evaluation of `ising-10m` at P = 48 takes two fifths longer, for the reason above. Its launch on a finished folder takes 30 ms longer. The other times are within each other's ranges.
