@@ -7,10 +7,13 @@ further, as it should. But once the last round is committed, a launch must still
 So the test ended only when its own thread was late. A script that does the same stopped the finished job 120 times in a row.
 
 **Cause.** The race is the test's, and `94b79f1` has it too: there the test took 4 to 16 s. With `825172f` it took 20 s or more, and with this code six runs of six
-passed 40 s. So a launch probably takes a little longer after its first line than it did. That was not traced.
+passed 40 s. A launch on a finished folder takes [up to 30 ms longer](../cost-of-the-fixes.md#on-an-idle-machine) than it did, which may be why. That was not traced.
 
 **Wrong guess.** That load had spoilt the test's measure of an evaluation. It fails when the machine is idle.
 
-**Fix.** After eight stops at the last round, one for each of its delays, the test lets the job print. Its job, delays, stretches and comparison are unchanged.
+**Fix.** From the eighth stop at the last round, the signal comes twice as late each time. So it sweeps the time in which the job prints, and the job gets there.
+The test's job, first delays, stretches and comparison are unchanged.
 
-**Cost.** None.
+**What failed.** A first fix sent no signal after that eighth stop. A model that had not written it saw that this lost a check: a signal that comes while the result is printed.
+
+**Cost.** None to the product.

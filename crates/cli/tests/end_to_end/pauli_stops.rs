@@ -25,14 +25,17 @@ fn every_pass_resumes_with_the_same_bits() {
 
     let (mut stopped_in, mut stops) = (BTreeSet::new(), 0);
     eventually("a stop in every stretch", || {
-        // On an idle machine, the longest run is shorter than a finished job needs to print its result.
-        let mut stops_at_the_end = 0;
+        let mut stops_at_the_end = 0_u32;
         loop {
             let mut run = scratch.start("solve job.json -n 3 --dir state --json");
             run.wait_for_log("s] ");
             stops += 1;
             sleep(longest_run.mul_f64(f64::from(stops % 8) / 8.0));
-            if !run.has_ended() && stops_at_the_end < 8 {
+            // On an idle machine a finished job needs longer than that to print, so its signal comes later each time.
+            if let Some(doublings) = stops_at_the_end.checked_sub(8) {
+                sleep(longest_run * 2_u32.pow(doublings));
+            }
+            if !run.has_ended() {
                 run.launcher().signal(Signal::USR1);
             }
             let finished = run.finish();
