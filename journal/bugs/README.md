@@ -77,6 +77,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Some of a rank's libraries were not checked](W-some-libraries-were-not-checked.md)
 - [Hosts with different inputs ran as one job](W9-hosts-with-different-inputs-ran-as-one-job.md)
 - [The files of a command were guessed](W9-the-files-of-a-command-were-guessed.md)
+- [An edited module passed for generated](W-an-edited-module-passed-for-generated.md)
 - [A second thread that reads an array finds it empty](W10-a-second-thread-gets-an-empty-array.md)
 - [Equal rows of a structured dtype go to different owners](W10-gaps-between-fields-are-hashed.md)
 - [Ranks that differ in a type or an operation get a wrong number](W10-ranks-mix-types-and-operations.md)

@@ -28,12 +28,12 @@ have started is taken for generated. `sources` has version 2, and version 1 is r
 | So was a module in a zip file. | The archive is listed. |
 | A wrapper's new input was not recorded under `--accept-changes`. | It is. |
 | A module that was edited between its import and the join passed for generated, and a resume gave a mixed answer. | The rank lists each file's size and times as it imports it. If the file has others by the join, the record keeps those, so a resume is refused. That at first refused a job which wrote the same bytes again, so a small file's digest is listed too. |
-| So did one that was edited between its import and that of `hashferry`, which can be minutes in a script that prepares its input first. | The package installs a `.pth` file. In a rank it starts a finder that notes each module's stamp as it is imported, and that is removed at `hashferry`'s import. Still open, with no attempt: it does not see a module that is loaded by its path, and does not start if the package is only on `PYTHONPATH`. |
+| So did one that was edited between its import and that of `hashferry`, which can be minutes in a script that prepares its input first. | The package installs a `.pth` file. In a rank it starts a finder that notes each module's stamp as it is imported, and that is removed at `hashferry`'s import. Modules that are loaded by their paths, and a package that is only on `PYTHONPATH`, [came later](W-an-edited-module-passed-for-generated.md). |
 | A module that the job wrote again with the same bytes passed for generated, so an edit to it went unseen. | It keeps the stamp of its import. |
 
 Nothing that is left at `hashferry`'s import tells an edit from a generated file. The time of access is moved by other ranks, an editor gives a new time of birth, and `-B` leaves no `.pyc` to ask.
 At first the finder asked all other finders, and recursed without end with a hook that did the same. It now asks only Python's own and those of editable installs, and finds nothing itself.
-An audit hook would see more than a finder, but cannot be removed, and would slow every MPI program of the environment. So a module that is loaded by its path in that time is still not seen, nor is any if `site` does not find the package.
+An audit hook would see more than a finder, but cannot be removed, and would slow every MPI program of the environment.
 
 **Cost.** Each launch hashes that code once on each host. With numpy and `scipy.optimize`, a launch of about 1 s took 0.1 to 0.2 s more, in an unoptimised build, and `sources` had 163 KB. Upgrading a package that a solver imports now needs `--accept-changes`.
 

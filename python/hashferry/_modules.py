@@ -2,15 +2,17 @@
 
 The list is a file with no path, which the agent finds among the rank's descriptors. Each entry is a name that does not
 depend on the host, a path, and a stamp, each ended by a zero byte. The stamp has the file's size, times and perhaps
-digest as it is loaded.
+digest as it is loaded. If nothing saw it being loaded, they are those of a later time, and a question mark follows.
 """
 
 import contextlib
 import functools
+import gc
 import os
 import re
 import sys
 import tempfile
+from types import ModuleType
 
 from hashferry._native import digest
 
@@ -49,8 +51,22 @@ def _entry(file: str, standard_library: str, paths: dict[str, str], is_loaded: b
     return _stamped(name, path, is_loaded)
 
 
+@functools.cache
+def _maps() -> bytes:
+    with contextlib.suppress(OSError), open("/proc/self/maps", "rb") as file:
+        return file.read()
+    return b""
+
+
+def _is_mapped(path: str) -> bool:
+    """Whether an extension is still the file that was loaded. The kernel marks one that has been replaced."""
+    return not path.endswith(".py") and os.fsencode(f" {os.path.realpath(path)}\n") in _maps()
+
+
 def _stamped(name: str, path: str, is_loaded: bool = False) -> bytes:
-    stamp, is_as_loaded = (is_loaded and _EARLY and _EARLY.as_imported(path)) or (os.stat(path), True)
+    noted = is_loaded and _EARLY and _EARLY.as_imported(path)
+    stamp, is_as_loaded = noted or (os.stat(path), True)
+    doubt = " ?" if is_loaded and not noted and not _is_mapped(path) else ""
     numbers = [stamp.st_size, stamp.st_mtime_ns, stamp.st_ctime_ns]
     if (
         is_as_loaded
@@ -60,7 +76,7 @@ def _stamped(name: str, path: str, is_loaded: bool = False) -> bytes:
     ):
         with open(path, "rb") as file:
             numbers.append(digest([file.read()]))
-    return os.fsencode(f"{name}\0{path}\0{' '.join(map(str, numbers))}\0")
+    return os.fsencode(f"{name}\0{path}\0{' '.join(map(str, numbers))}{doubt}\0")
 
 
 @functools.cache
@@ -95,10 +111,14 @@ def list_from_now_on() -> None:
             if os.sep in file:
                 add(file, is_library=True)
 
-    for module in list(sys.modules.values()):
+    # A module that is loaded by its path need not be in `sys.modules`.
+    others = [] if _EARLY else [one for one in gc.get_objects() if type(one) is ModuleType]
+    for module in [*sys.modules.values(), *others]:
         # Asking a lazy module for its file would load it.
         with contextlib.suppress(AttributeError):
             add(object.__getattribute__(module, "__dict__").get("__file__"), is_loaded=True)
+    for file in list(_EARLY.loaded_files) if _EARLY else []:
+        add(file, is_loaded=True)
     sys.addaudithook(hear)
     if _EARLY:
         _EARLY.stop()

@@ -7,16 +7,18 @@ from __future__ import annotations
 
 import os
 import sys
-from importlib.machinery import PathFinder
+from importlib.machinery import PathFinder, SourceFileLoader
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Sequence
-    from types import ModuleType
+    from types import CodeType, ModuleType
 
 _MOST_HASHED_BYTES = 1 << 20
 _STANDARD_LIBRARY = os.path.dirname(os.__file__) + os.sep
 _seen: dict[str, tuple[os.stat_result, int | None]] = {}
+# A module that is loaded by its path need not be in `sys.modules`.
+loaded_files: list[str] = []
 
 
 def _look(path: str) -> tuple[os.stat_result, int | None]:
@@ -25,6 +27,23 @@ def _look(path: str) -> tuple[os.stat_result, int | None]:
         return stamp, None
     with open(path, "rb") as file:
         return stamp, hash(file.read())
+
+
+def _note(path: str) -> None:
+    try:
+        file = os.path.abspath(path)
+        if os.path.isfile(file):
+            _seen[file] = _look(file)
+    except Exception:
+        pass
+
+
+def _get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
+    """Stands in for the method that the class inherits. No finder is asked for a module that is loaded by its path."""
+    if isinstance(path := getattr(self, "path", None), str | os.PathLike):
+        _note(os.fspath(path))
+        loaded_files.append(os.fspath(path))
+    return super(SourceFileLoader, self).get_code(fullname)
 
 
 class _Watcher:
@@ -40,14 +59,15 @@ class _Watcher:
             spec = PathFinder.find_spec(name, path) or next(filter(None, specs), None)
             if spec and spec.has_location:
                 # A module in a zip file is known by that.
-                file = os.path.abspath(getattr(spec.loader, "archive", None) or str(spec.origin))
-                _seen[file] = _look(file)
+                _note(getattr(spec.loader, "archive", None) or str(spec.origin))
         except Exception:
             pass
 
 
 def stop() -> None:
     sys.meta_path[:] = [finder for finder in sys.meta_path if not isinstance(finder, _Watcher)]
+    if vars(SourceFileLoader).get("get_code") is _get_code:
+        del SourceFileLoader.get_code
 
 
 def as_imported(path: str) -> tuple[os.stat_result, bool] | None:
@@ -58,5 +78,12 @@ def as_imported(path: str) -> tuple[os.stat_result, bool] | None:
     return stamp, content is not None and content == _look(path)[1]
 
 
+# The script is read next, and other `.pth` files have just loaded their modules.
+_modules = [module for module in sys.modules.values() if type(module) is type(sys)]
+for _path in [*sys.argv[:1], *(vars(module).get("__file__") for module in _modules)]:
+    if isinstance(_path, str):
+        _note(_path)
+if "get_code" not in vars(SourceFileLoader):
+    SourceFileLoader.get_code = _get_code  # type: ignore[method-assign, assignment]
 if PathFinder in sys.meta_path:
     sys.meta_path.insert(sys.meta_path.index(PathFinder), _Watcher())

@@ -1,5 +1,6 @@
 """A folder belongs to the modules that its ranks have loaded."""
 
+import os
 import shutil
 import socket
 import subprocess
@@ -73,10 +74,11 @@ spec = importlib.util.spec_from_file_location("early", "early.py")
 sys.modules["early"] = importlib.util.module_from_spec(spec)
 spec.loader.exec_module(sys.modules["early"])
 """
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: no finder is asked for it")
+UNLISTED = BY_PATH.replace('sys.modules["early"]', "early")
+LOADS = {"by name": "import early\n", "by path": BY_PATH}
 
 
-@pytest.mark.parametrize("load", ["import early\n", pytest.param(BY_PATH, marks=UNSEEN)], ids=["by name", "by path"])
+@pytest.mark.parametrize("load", LOADS.values(), ids=LOADS)
 def test_a_module_that_is_edited_before_the_package_is_imported_is_refused(load, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("solver.py").write_text(load + "open('early.py', 'w').write('FACTOR = 50')\n" + SOLVER)
@@ -84,6 +86,103 @@ def test_a_module_that_is_edited_before_the_package_is_imported_is_refused(load,
     Path("late.py").write_text("FACTOR = 3")
     launch(processes=1).check_returncode()
     assert launch(processes=1).returncode == 2
+
+
+@pytest.fixture(params=["installed", "on PYTHONPATH"])
+def run_solver(request, tmp_path, monkeypatch):
+    """Without `site`, no `.pth` file is read, as for a package that is only on `PYTHONPATH`."""
+    monkeypatch.chdir(tmp_path)
+    Path("early.py").write_text("FACTOR = 2")
+    Path("late.py").write_text("FACTOR = 3")
+    python = [sys.executable, "-B"]
+    if request.param != "installed":
+        monkeypatch.setenv("PYTHONPATH", os.pathsep.join(filter(None, sys.path)))
+        python.append("-S")
+    return lambda *options: command("run", "-n1", "--dir=state", *options, "--", *python, "-m", "solver")
+
+
+def write_solver(start):
+    """The pause is for the clock of files, which lags."""
+    Path("solver.py").write_text("import os, time\ntime.sleep(0.02)\n" + start + SOLVER.replace("import early\n", ""))
+
+
+EDIT = "if os.path.exists('edited'):\n    open('early.py', 'w').write('FACTOR = 5')\n    os.remove('edited')\n"
+
+
+@pytest.mark.parametrize(
+    "load", ["import early\n", BY_PATH + "import early\n", UNLISTED], ids=[*LOADS, "not in sys.modules"]
+)
+def test_one_edit_before_the_package_is_imported_is_refused_however_both_are_loaded(load, run_solver):
+    write_solver(load + EDIT)
+    Path("edited").touch()
+    assert run_solver().stdout == "6\n"
+    for _ in range(2):
+        refused = run_solver()
+        assert refused.returncode == 2 and "early.py" in refused.stderr
+    assert [run_solver(*options).stdout for options in [["--accept-changes"], []]] == ["6\n"] * 2
+
+
+def test_a_module_that_is_not_in_sys_modules_is_checked(run_solver):
+    write_solver(UNLISTED)
+    assert [run_solver().stdout for _ in range(2)] == ["6\n"] * 2
+    Path("early.py").write_text("FACTOR = 5")
+    assert "early.py has changed" in run_solver().stderr
+
+
+def test_an_edit_while_the_ranks_of_a_resume_start_does_not_pass_for_generated(run_solver):
+    write_solver(EDIT + "import early\n")
+    assert run_solver().stdout == "6\n"
+    Path("edited").touch()
+    refused = run_solver()
+    assert refused.returncode == 2 and "early.py" in refused.stderr
+    assert [run_solver(*options).stdout for options in [["--accept-changes"], []]] == ["6\n"] * 2
+
+
+def test_a_module_that_each_attempt_generates_blocks_nothing_however_the_package_is_found(run_solver):
+    write_solver("open('early.py', 'w').write(f'FACTOR = 2 # {os.getpid()}')\n" + UNLISTED)
+    assert [run_solver().stdout for _ in range(3)] == ["6\n"] * 3
+
+
+def test_an_extension_that_is_built_once_blocks_nothing(run_solver):
+    write_solver(
+        "import shutil\nif not os.path.exists('built'):\n    os.mkdir('built')\n"
+        f"    shutil.copy({hashferry._native.__file__!r}, 'built')\nimport early, built._native\n"
+    )
+    assert [run_solver().stdout for _ in range(2)] == ["6\n"] * 2
+
+
+@pytest.mark.parametrize("run_solver", ["installed"], indirect=True)
+def test_a_module_that_is_generated_once_and_loaded_by_its_path_blocks_nothing(run_solver):
+    write_solver(EDIT + UNLISTED)
+    Path("edited").touch()
+    assert [run_solver().stdout for _ in range(2)] == ["15\n"] * 2
+
+
+def test_a_script_that_a_wrapper_generates_once_blocks_nothing(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name, text in [("model", SOLVER), ("early", "FACTOR = 2"), ("late", "FACTOR = 3")]:
+        Path(f"{name}.py").write_text(text)
+    Path("go.sh").write_text(f"sleep 0.02; [ -e made.py ] || cp model.py made.py; exec {sys.executable} made.py")
+    assert [command("run", "-n1", "--dir=state", "--", "sh", "go.sh").stdout for _ in range(2)] == ["6\n"] * 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: it passes for a file that a wrapper staged"
+)
+@pytest.mark.parametrize("run_solver", ["on PYTHONPATH"], indirect=True)
+def test_an_older_file_that_replaces_a_module_before_the_package_is_imported_is_refused(run_solver):
+    write_solver("import early\nif os.path.exists('other'):\n    os.replace('other', 'early.py')\n")
+    Path("other").write_text("FACTOR = 5")
+    run_solver().check_returncode()
+    assert run_solver().returncode == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: no module is left of it")
+def test_a_file_that_is_run_before_the_package_is_imported_is_checked(run_solver):
+    write_solver("import runpy, types\nearly = types.SimpleNamespace(**runpy.run_path('early.py'))\n")
+    run_solver().check_returncode()
+    Path("early.py").write_text("FACTOR = 5")
+    assert run_solver().returncode == 2
 
 
 def test_a_module_that_is_only_written_again_before_the_join_blocks_nothing(tmp_path, monkeypatch):

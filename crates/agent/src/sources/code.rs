@@ -47,7 +47,8 @@ pub type CodeFiles = BTreeMap<OsString, CodeFile>;
 #[derive(Clone, Debug, PartialEq)]
 pub struct LoadedPath {
     path: PathBuf,
-    /// For a module, its size, its times and perhaps its fingerprint when it was imported.
+    /// For a module, its size, its times and perhaps its fingerprint when it was imported. If nothing saw the import,
+    /// they are of a later time, and a question mark follows.
     stamp: Vec<u8>,
 }
 
@@ -63,6 +64,12 @@ impl LoadedPath {
         let has_same_bytes = |now: &Content| Some(now.fingerprint()) == self.listed_digest();
         let rewritten = self.listed_digest().and_then(|_| Content::read(&self.path, &mut { then.bytes }));
         Some(rewritten.filter(has_same_bytes).map_or(Content::bygone(then), |content| content.as_of(then)))
+    }
+
+    /// Whether it was written `since` the ranks started, and nothing shows if that was before its import or after.
+    fn is_in_doubt(&self, since: SystemTime) -> bool {
+        let listed = || Stamp::of(&self.path)?.as_listed(&self.stamp);
+        self.stamp.ends_with(b" ?") && listed().is_some_and(|then| then.is_after(since))
     }
 
     fn listed_digest(&self) -> Option<u64> {
@@ -215,6 +222,7 @@ impl Code {
                 None => Content::read(&path, allowance_bytes),
             };
             let Some(content) = content else { continue };
+            let content = if loaded.is_in_doubt(since) { Content::unknown(content.stamp) } else { content };
             let maker = maker.max(if content.stamp.is_after(since) { Maker::Job } else { Maker::User });
             self.loaded.insert(name, CodeFile { path: path.into(), content, maker });
         }
@@ -247,15 +255,18 @@ impl Code {
     pub fn note_rewrites(&mut self) -> bool {
         let is_rewritten =
             |file: &CodeFile| Stamp::of(file.path.as_ref()).is_some_and(|now| !now.is_same_data(file.content.stamp));
-        let rewritten = self.loaded.values_mut().filter(|file| file.maker == Maker::Job && is_rewritten(file));
+        let generated = self.loaded.values_mut().filter(|file| file.maker == Maker::Job && !file.content.is_unknown());
+        let rewritten = generated.filter(|file| is_rewritten(file));
         rewritten.map(|file| file.maker = Maker::JobAgain).count() > 0
     }
 
-    /// How it differs from the record, but for what has been generated `since` the ranks started.
+    /// How it differs from the record, but for what has been generated `since` the ranks started. A file that the
+    /// commits have from the user is not the job's to generate.
     pub fn changes(&self, since: SystemTime) -> impl Iterator<Item = String> {
-        let counts = move |file: &CodeFile| file.maker != Maker::JobAgain && !file.content.stamp.is_after(since);
-        self.loaded.iter().chain(&self.others).filter(move |(_, file)| counts(file)).filter_map(|(name, file)| {
-            let how = file.content.change_from(&self.recorded.get(name)?.content)?;
+        self.loaded.iter().chain(&self.others).filter_map(move |(name, file)| {
+            let is_generated = file.maker == Maker::JobAgain || file.content.stamp.is_after(since);
+            let recorded = self.recorded.get(name).filter(|recorded| recorded.maker == Maker::User || !is_generated)?;
+            let how = file.content.change_from(&recorded.content)?;
             Some(format!("{} {how}", Path::new(&file.path).display()))
         })
     }
@@ -307,13 +318,29 @@ mod tests {
     }
 
     #[test]
+    fn a_module_in_doubt_is_refused_though_it_is_written_once_more() {
+        let (file, mut code) = (tempfile::NamedTempFile::new().unwrap(), Code::default());
+        let loaded = LoadedPath { path: file.path().to_owned(), stamp: b"0 1 1 ?".into() };
+        code.add(vec![("model".into(), loaded)], SystemTime::UNIX_EPOCH, &mut 100);
+        fs::write(&file, "again").unwrap();
+        assert!(!code.note_rewrites() && code.record(true));
+        assert_eq!(code.changes(SystemTime::UNIX_EPOCH).count(), 0);
+        code.look_again();
+        let later = SystemTime::now() + std::time::Duration::from_secs(3600);
+        assert_eq!(code.changes(later).count(), 1);
+        code.record(false);
+        assert_eq!(code.changes(later).count(), 0);
+    }
+
+    #[test]
     fn a_stamp_that_cannot_be_read_says_nothing() {
         let (file, mut random) = (tempfile::NamedTempFile::new().unwrap(), fastrand::Rng::with_seed(1));
         for _ in 0..2000 {
-            let stamp: Vec<u8> = (0..random.usize(..60)).map(|_| b"0123456789  -x\xff"[random.usize(..15)]).collect();
+            let stamp: Vec<u8> = (0..random.usize(..60)).map(|_| b"0123456789  -x\xff?"[random.usize(..16)]).collect();
             let has_three_fields = stamp.split(|byte| *byte == b' ').count() >= 3;
             let loaded = LoadedPath { path: file.path().to_owned(), stamp };
             assert!(loaded.bygone_content(SystemTime::now()).is_none() || has_three_fields);
+            assert!(!loaded.is_in_doubt(SystemTime::UNIX_EPOCH) || has_three_fields);
         }
     }
 

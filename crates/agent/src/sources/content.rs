@@ -48,6 +48,9 @@ impl Stamp {
     }
 }
 
+/// Stands for the digest of bytes that nobody has seen. No file has it.
+const UNKNOWN_DIGEST: [u8; 32] = [0; 32];
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Content {
     pub stamp: Stamp,
@@ -71,6 +74,15 @@ impl Content {
         Self { stamp, digest: None }
     }
 
+    /// The bytes of this stamp, or any that the file had before.
+    pub fn unknown(stamp: Stamp) -> Self {
+        Self { stamp, digest: Some(UNKNOWN_DIGEST) }
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        self.digest == Some(UNKNOWN_DIGEST)
+    }
+
     /// The same bytes, as they were before they were written again.
     pub fn as_of(self, stamp: Stamp) -> Self {
         Self { stamp, ..self }
@@ -82,7 +94,7 @@ impl Content {
 
     /// What is at the path now. The file is read only if its stamp has changed.
     pub fn refreshed(self, path: &Path) -> Option<Self> {
-        if Stamp::of(path)? == self.stamp {
+        if Stamp::of(path)? == self.stamp && !self.is_unknown() {
             return Some(self);
         }
         // A file of another size is another file, whatever its digest.
@@ -104,6 +116,11 @@ impl Content {
     pub fn change_from(&self, old: &Self) -> Option<String> {
         let (old_bytes, bytes) = (old.stamp.bytes, self.stamp.bytes);
         match old.digest.zip(self.digest) {
+            _ if old.is_unknown() || self.is_unknown() => Some(
+                "was written while the ranks started, so they may have loaded an older one (if the job generates it, \
+                 import hashferry before it, or install the package)"
+                    .into(),
+            ),
             _ if bytes != old_bytes => Some(format!("has changed, from {old_bytes} to {bytes} bytes")),
             Some((old, new)) => (old != new).then(|| "has changed".into()),
             None => (old.stamp.modified != self.stamp.modified)
