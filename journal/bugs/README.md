@@ -52,6 +52,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [`minimize` converged at saddles and on slopes](W1-minimize-converged-at-saddles-and-on-slopes.md)
 - [A call that failed halfway is committed as done](W2-a-failed-call-is-committed.md)
 - [An exception in a Python step is committed as a finished loop](W2-an-exception-passes-for-a-break.md)
+- [Dropping a loop that had raised passed for a `break`](W2-dropping-a-loop-that-had-raised-passed-for-a-break.md)
+- [A section was refused after a block that ends with the `next` of `iter(steps)`](W2-the-next-of-a-loops-iterator-was-refused.md)
 - [A variable that had been freed showed its first value](W3-a-freed-variable-showed-its-first-value.md)
 - [A value that is read between steps differs after a resume](W3-a-look-between-steps-sees-the-commit.md)
 - [A growing propagation has other bits after a resume](W3-a-recalled-evaluation-keeps-the-terms.md)

@@ -52,5 +52,4 @@ Running these tests on Python 3.10 to 3.14 showed that 3.13 crashed on any gener
 A step may handle its own exceptions, so a handler that calls `next` or `stop()` declares the step complete. A function that has raised out of a loop that it did not make, and is called again from
 the same place, is taken for a helper within the step.
 
-A block that ends with the `next` of `iter(steps)` is not exempt, since a `map` holds just such an iterator. A model that tested this found the sound program that it refuses, in
-`test_a_block_may_end_with_the_next_of_a_loops_iterator`.
+A block that ends with the `next` of a wrapper [is not exempt](W2-the-next-of-a-loops-iterator-was-refused.md), since the wrapper may do the step's work.

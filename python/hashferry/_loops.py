@@ -20,6 +20,10 @@ _ALWAYS_JUMP = ("JUMP_FORWARD", "JUMP_ABSOLUTE", "JUMP_BACKWARD", "JUMP_BACKWARD
 _FOR_ITER = dis.opmap["FOR_ITER"]
 _CANNOT_FAIL = ("STORE_FAST", "STORE_NAME", "STORE_GLOBAL", "STORE_DEREF", "POP_TOP", "NOP", "NOT_TAKEN")
 _SETTING_AN_ATTRIBUTE = ("LOAD_FAST", "LOAD_FAST_BORROW", "LOAD_DEREF", "LOAD_NAME", "STORE_ATTR")
+_LOCAL_LOADS = ("LOAD_FAST", "LOAD_FAST_BORROW", "LOAD_FAST_CHECK", "LOAD_DEREF")
+_GLOBAL_LOADS = ("LOAD_GLOBAL", "LOAD_NAME")
+_CONSTANT_LOADS = ("LOAD_CONST", "LOAD_SMALL_INT")
+_PREPARING_A_CALL = ("EXTENDED_ARG", "PRECALL", "PUSH_NULL")
 
 # A frame's identity, code and offset. Holding the frame itself would keep its variables alive.
 Asker = tuple[int, CodeType, int]
@@ -31,13 +35,14 @@ class Request(NamedTuple):
     # If that has no `for`: its callers, and all places from which this loop has been asked.
     callers: list[Asker]
     places: frozenset[tuple[CodeType, int]]
-    # The loop itself was given to `next`, so that call did none of the step's work.
+    # The loop or its iterator was given to `next`, so that call did none of the step's work.
     is_plain_next: bool
 
 
-def request(last: Request | None, is_plain_next: bool) -> Request:
-    """Where the program stands as it asks for a step."""
+def request(last: Request | None, iterator: object | None) -> Request:
+    """Where the program stands as it asks for a step, from an iterator of the loop or else from the loop itself."""
     askers, frame = [], sys._getframe(1)
+    is_plain_next = iterator is None or _is_given_to_next(iterator, frame)
     while True:
         askers.append((id(frame), code := frame.f_code, frame.f_lasti))
         if frame.f_back is None or not (code.co_flags & inspect.CO_GENERATOR or code.co_name == "__next__"):
@@ -75,6 +80,31 @@ def has_left(request: Request) -> bool:
             if now in after or (now is None and any(at in after for at in _returns(code))):
                 return True
     return False
+
+
+def _is_given_to_next(iterator: object, frame: FrameType) -> bool:
+    """Whether the frame's call is `next` of this very iterator. One of a `map` that holds it could still raise."""
+    if frame.f_code.co_code[frame.f_lasti] == _FOR_ITER or not (loads := _loads_for_next(frame.f_code, frame.f_lasti)):
+        return False
+    function, variable, *attributes = loads
+    value = _loaded(variable, frame)
+    for attribute in attributes:
+        value = inspect.getattr_static(value, attribute.argval, None)
+    return value is iterator and _loaded(function, frame) is next
+
+
+def _loaded(load: dis.Instruction, frame: FrameType) -> object:
+    if load.opname in _GLOBAL_LOADS:
+        scopes = [frame.f_locals] if load.opname == "LOAD_NAME" else []
+        scopes += [frame.f_globals, frame.f_builtins]
+        return next((scope[load.argval] for scope in scopes if load.argval in scope), None)
+    code, variables = frame.f_code, frame.f_locals
+    value = variables.get(load.argval)
+    # Before Python 3.13 these are copies that the frame keeps, and they would keep arrays and loops alive.
+    if isinstance(variables, dict) and code.co_flags & inspect.CO_OPTIMIZED:
+        for name in code.co_varnames + code.co_cellvars + code.co_freevars:
+            variables.pop(name, None)
+    return value
 
 
 def _running_frames() -> Iterator[FrameType]:
@@ -138,7 +168,35 @@ def _outside_of_loop(code: CodeType, offset: int) -> frozenset[int] | None:
     if flow.asker.opname != "FOR_ITER":
         return None
     # A generator does its step's work while its driver stands at the `for` itself.
-    return flow.reach([0], [flow.ends[flow.asker.offset]]).difference(range(offset, flow.ends[flow.asker.offset]))
+    own = [*range(offset, flow.ends[flow.asker.offset])]
+    # Python 3.14 drops an iterator that has run out just after the loop.
+    if flow.instructions[end := flow.asker.argval].opname == "END_FOR":
+        own += [flow.ends[end]] if flow.instructions[flow.ends[end]].opname == "POP_ITER" else []
+    return flow.reach([0], [flow.ends[flow.asker.offset]]).difference(own)
+
+
+@functools.lru_cache(256)
+def _loads_for_next(code: CodeType, offset: int) -> list[dis.Instruction]:
+    """The loads of `f`, `a` and `b`, if a block ends at `offset` with a call such as `f(a.b)` or `f(a.b, default)`."""
+    flow = _Flow(code, offset)
+    handlers, call = flow.handlers_around(offset), flow.asker
+    if call.opname not in ("CALL_FUNCTION", "PRECALL", "CALL") or call.arg not in (1, 2):
+        return []
+    # To look at a function's variables would change what its `locals()` has returned.
+    if not (handlers and flow.asker_ends_block(handlers[0])) or {"locals", "vars"} & set(code.co_names):
+        return []
+    before = [one for at, one in flow.instructions.items() if at < call.offset and one.opname not in _PREPARING_A_CALL]
+    if call.arg == 2 and before.pop().opname not in _CONSTANT_LOADS + _LOCAL_LOADS + _GLOBAL_LOADS:
+        return []
+    attributes: list[dis.Instruction] = []
+    while before[-1].opname == "LOAD_ATTR":
+        attributes.insert(0, before.pop())
+    if before[-1].opname not in _LOCAL_LOADS + _GLOBAL_LOADS or before[-2].opname not in _GLOBAL_LOADS:
+        return []
+    # A jump into these loads would bring other values.
+    if any(one.is_jump_target for at, one in flow.instructions.items() if before[-2].offset < at <= call.offset):
+        return []
+    return [*before[-2:], *attributes]
 
 
 @functools.lru_cache(256)

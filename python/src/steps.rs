@@ -38,6 +38,15 @@ pub struct OpenSection {
     request: Option<Py<PyAny>>,
 }
 
+impl OpenSection {
+    /// Whether the program stands outside the step that is under way.
+    fn may_have_been_left(&self, py: Python<'_>) -> PyResult<bool> {
+        static HAS_LEFT: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let Some(request) = &self.request else { return Ok(false) };
+        HAS_LEFT.import(py, LOOPS, "has_left")?.call1((request,))?.is_truthy()
+    }
+}
+
 /// How a `for` has left the step that is under way.
 #[derive(Clone, Copy, PartialEq)]
 enum Left {
@@ -55,8 +64,8 @@ impl Session {
     /// A new section must not be taken for part of a step that has been left.
     pub fn prepare_for_section(&mut self, py: Python<'_>) -> PyResult<()> {
         self.end_broken_loops(py)?;
-        if let Some(request) = self.open_sections.last().and_then(|open| open.request.as_ref())
-            && py.import(LOOPS)?.call_method1("has_left", (request,))?.is_truthy()?
+        if let Some(open) = self.open_sections.last()
+            && open.may_have_been_left(py)?
         {
             self.broken_step.get_or_insert(ABANDONED);
         }
@@ -148,7 +157,7 @@ impl PySteps {
     }
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<u64>> {
-        self.next(py, true)
+        self.next(py, None)
     }
 
     fn stop(&self, py: Python<'_>) -> PyResult<()> {
@@ -162,7 +171,8 @@ impl PySteps {
 }
 
 impl PySteps {
-    fn next(&self, py: Python<'_>, is_plain_next: bool) -> PyResult<Option<u64>> {
+    /// `iterator` is the one that was asked, unless the loop itself was.
+    fn next(&self, py: Python<'_>, iterator: Option<&Bound<'_, StepsInLoop>>) -> PyResult<Option<u64>> {
         ensure!(
             !self.is_cut_short.load(Relaxed),
             UsageError,
@@ -177,7 +187,7 @@ impl PySteps {
             session.end_section(py, Vec::new())?;
         } else if let Some(open) = session.open_section(self.number) {
             static REQUEST: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-            let request = REQUEST.import(py, LOOPS, "request")?.call1((&open.request, is_plain_next))?;
+            let request = REQUEST.import(py, LOOPS, "request")?.call1((&open.request, iterator))?;
             open.request = Some(request.unbind());
         }
         Ok(step)
@@ -212,11 +222,12 @@ impl StepsInLoop {
         this
     }
 
-    fn __next__(&self, py: Python<'_>) -> PyResult<Option<u64>> {
-        if self.caller.get().is_none() {
-            let _ = self.caller.set(running_code(py)?.unbind());
+    fn __next__(this: &Bound<'_, Self>) -> PyResult<Option<u64>> {
+        let (py, Self { steps, caller }) = (this.py(), this.get());
+        if caller.get().is_none() {
+            let _ = caller.set(running_code(py)?.unbind());
         }
-        self.steps.get().next(py, false)
+        steps.get().next(py, Some(this))
     }
 }
 
@@ -225,10 +236,12 @@ impl Drop for StepsInLoop {
         let (PySteps { world, number, .. }, Some(caller)) = (self.steps.get(), self.caller.get()) else { return };
         Python::attach(|py| {
             let has_raised = PyErr::occurred(py);
-            let is_break = !has_raised && running_code(py).is_ok_and(|code| code.is(caller));
+            let may_be_break = !has_raised && running_code(py).is_ok_and(|code| code.is(caller));
             let Ok(mut session) = world.get().session() else { return };
             let rounds = session.world.as_ref().map_or(0, World::rounds);
             let Some(open) = session.open_section(*number) else { return };
+            // A wrapper that has a name can be dropped in that function too, after an exception has been handled.
+            let is_break = may_be_break && open.may_have_been_left(py).is_ok_and(|is_left| !is_left);
             open.rounds_at_break = rounds;
             open.left = Some(if is_break { Left::ByBreak } else { Left::Somehow });
             if has_raised && !is_in_flight::<PyGeneratorExit>(py) {

@@ -1,8 +1,11 @@
 """Declared state, and steps that resume by themselves."""
 
 import contextlib
+import itertools
 import sys
+import textwrap
 import types
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -431,7 +434,6 @@ def test_a_step_with_no_for_may_hold_sections() -> None:
     assert done == [0, 1] * 150
 
 
-@pytest.mark.xfail(strict=True, raises=hashferry.UsageError, reason="a known issue: an iterator may be that of a `map`")
 def test_a_block_may_end_with_the_next_of_a_loops_iterator() -> None:
     with hashferry.join("iterator") as world:
         steps = iter(world.steps(1))
@@ -439,3 +441,135 @@ def test_a_block_may_end_with_the_next_of_a_loops_iterator() -> None:
             next(steps)
         world.checkpoint()
         next(steps, None)
+
+
+@pytest.mark.xfail(strict=True, raises=hashferry.UsageError, reason="a known issue: a wrapper may do the step's work")
+def test_a_block_may_end_with_the_next_of_a_wrapper() -> None:
+    with hashferry.join("wrapper") as world:
+        steps = enumerate(world.steps(1))
+        with contextlib.nullcontext():
+            next(steps)
+        world.checkpoint()
+        next(steps, None)
+
+
+ENDS_OF_BLOCKS = {
+    "with": "with contextlib.nullcontext():\n    step = next(steps, None)",
+    "try": "try:\n    step = next(steps)\nexcept StopIteration:\n    step = None",
+    "attribute": "with contextlib.nullcontext():\n    step = next(solver.steps, None)",
+}
+
+
+def run_as_program(text: str, is_in_function: bool, **names: object) -> None:
+    text = f"def main():\n{textwrap.indent(text, '    ')}\nmain()" if is_in_function else text
+    exec(text, {"contextlib": contextlib, "types": types, **names})
+
+
+@pytest.mark.parametrize("is_in_function", [False, True])
+@pytest.mark.parametrize("block", ENDS_OF_BLOCKS.values(), ids=ENDS_OF_BLOCKS)
+def test_the_steps_of_a_loops_iterator_may_hold_sections(block: str, is_in_function: bool) -> None:
+    text = "steps = iter(world.steps(30))\nsolver = types.SimpleNamespace(steps=steps)\nwhile True:\n"
+    text += textwrap.indent(f"{block}\nif step is None:\n    break\ndone.append(world.once(lambda: step))", "    ")
+    done: list[int] = []
+    with hashferry.join("iterator") as world:
+        run_as_program(text, is_in_function, world=world, done=done)
+    assert done == list(range(30))
+
+
+@pytest.mark.parametrize("is_in_function", [False, True])
+@pytest.mark.parametrize(
+    ("before", "call"),
+    [
+        ("", "next(results)"),
+        ("", "next(results, steps)"),
+        ("", "next(results if world else steps)"),
+        ("", "(fail if world else next)(steps)"),
+        ("", "fail(steps)"),
+        ("", "fail(next(steps))"),
+        ("", "next(map(fail, steps))"),
+        ("steps = results", "next(steps)"),
+        ("steps = types.SimpleNamespace(results=results)", "next(steps.results)"),
+        ("global next; next = fail", "next(steps)"),
+    ],
+)
+def test_a_call_that_only_looks_like_the_next_of_an_iterator_may_have_raised(before, call, is_in_function) -> None:
+    text = f"steps = iter(world.steps(5))\nresults = map(fail, steps)\n{before}\n"
+    text += f"with contextlib.suppress(TypeError):\n    {call}\nworld.checkpoint()"
+    # Given an iterator, this takes a step and then raises, with no frame of its own.
+    fail = dict
+    with contextlib.suppress(hashferry.UsageError), hashferry.join("iterator") as world:
+        names = {"world": world, "fail": fail}
+        with pytest.raises(hashferry.UsageError, match="half done"):
+            run_as_program(text, is_in_function, **names)
+
+
+def test_asking_an_iterator_for_a_step_keeps_no_variable_alive() -> None:
+    with hashferry.join("iterator") as world:
+        steps, array = iter(world.steps(1)), np.zeros(1)
+        with contextlib.nullcontext():
+            next(steps)
+        reference = weakref.ref(array)
+        del array
+        if reference() is not None:
+            pytest.fail("the array lives")
+        next(steps, None)
+
+
+def drop_after_a_for(world):
+    pairs = enumerate(world.steps(5))
+    with contextlib.suppress(KeyError):
+        for _ in pairs:
+            raise KeyError
+    pairs = None
+    world.checkpoint()
+
+
+def drop_after_a_next(world):
+    steps = iter(world.steps(5))
+    with contextlib.suppress(KeyError):
+        {}[next(steps)]
+    del steps
+    world.checkpoint()
+
+
+def drop_after_a_map(world):
+    loops = [map({}.__getitem__, world.steps(5))]
+    with contextlib.suppress(KeyError):
+        list(loops[0])
+    loops.pop()
+    world.checkpoint()
+
+
+@pytest.mark.parametrize("commit", [drop_after_a_for, drop_after_a_next, drop_after_a_map])
+def test_dropping_a_loop_that_has_raised_is_no_break(commit) -> None:
+    with pytest.raises(hashferry.UsageError, match="half done"), hashferry.join("dropped") as world:
+        commit(world)
+        pytest.fail("it has committed")
+
+
+def test_a_loop_may_be_left_from_within_blocks_or_cut_short_by_a_wrapper() -> None:
+    def find(world):
+        with contextlib.nullcontext():
+            for step in world.steps():
+                try:
+                    raise KeyError
+                except KeyError:
+                    return step
+                finally:
+                    world.checkpoint()
+        return None
+
+    with hashferry.join("early") as world:
+        # Enough for the interpreter to specialise the loops.
+        for _ in world.steps(30):
+            assert find(world) == 0
+            with contextlib.nullcontext():
+                for _ in world.steps():
+                    with contextlib.suppress(KeyError):
+                        break
+                for _ in zip(world.steps(), "ab", strict=False):
+                    pass
+                assert [step for step in itertools.islice(world.steps(), 2)] == [0, 1]
+                assert list(itertools.islice(world.steps(), 2)) == [0, 1]
+                assert next(filter(None, world.steps())) == 1
+            world.checkpoint()
