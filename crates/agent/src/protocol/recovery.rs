@@ -15,7 +15,7 @@ pub enum Ruling {
     /// The absent machines may know better.
     Wait,
     /// Too many disks are gone to know the newest commit.
-    Lost(String),
+    Lost(Error),
 }
 
 pub fn newest_record(reports: &[&Report]) -> Option<Record> {
@@ -27,7 +27,7 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     let Some(census) = Census::take(config, reports) else {
         return match lost_history(config, reports) {
             _ if !are_all_here => Ruling::Wait,
-            Some(what) if !config.accept_loss => Ruling::Lost(what),
+            Some(what) if !config.accept_loss => Ruling::Lost(loss(&what)),
             _ => Ruling::Found,
         };
     };
@@ -51,7 +51,26 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
         return Ruling::Resume(record);
     }
     let reasons = [name_lost_folders(config, &census), name_outdated(config, &census), name_copies(config, &census)];
-    Ruling::Lost(reasons.into_iter().flatten().collect::<Vec<_>>().join(", and "))
+    let what = reasons.into_iter().flatten().collect::<Vec<_>>().join(", and ");
+    Ruling::Lost(tried_backup(config, &census, &what).unwrap_or_else(|| loss(&what)))
+}
+
+/// A launch of a backup moves its fence. Beside it, the job's own folders pass for outdated, though they lack nothing.
+fn tried_backup(config: &Config, census: &Census<'_>, what: &str) -> Option<Error> {
+    let commit = census.record.commit?;
+    let whole = census.those(Worth::Outdated).into_iter().filter(|folder| folder.seat.commit() == Some(commit));
+    if 2 * whole.count() < usize::from(census.record.machines) {
+        return None;
+    }
+    let folders = census.folders.iter().map(|(folder, _)| *folder);
+    let fenced: Vec<_> = folders.filter(|folder| folder.seat.tenure.fence == census.fence).collect();
+    let suspects = say(config, &fenced, ["is", "are"], "from a backup that has been launched")?;
+    let (them, round) = (if fenced.len() == 1 { "it" } else { "them" }, commit.round);
+    let message = format!(
+        "the last commit is in doubt: {what}. If {suspects}, move {them} away: the others have round {round} too. \
+         If not, restore the missing folders, or give up any later commit with --accept-loss"
+    );
+    Some(Error::new(ErrorKind::Failed, message))
 }
 
 /// The sign that the job has run before, for machines that have no record of it.

@@ -14,6 +14,8 @@ enum Clash {
     Runs,
     /// The newer one has left out this reported commit of the older one.
     Lines(Commit),
+    /// The same for a commit of an earlier release, which may or may not have been reported.
+    MaybeLines(Commit),
     /// The newer one has been in an attempt that the older ones would know of.
     Attempts,
     /// The newer one has gone on from a copy, and the older one is no backup.
@@ -31,11 +33,9 @@ fn line_of(seat: &Seat) -> Lineage {
     seat.lineage.then(seat.commit())
 }
 
-/// The commit that a folder must not lose. An earlier release may not have noted one, so a commit of such a release
-/// counts once a later attempt has resumed from it.
-fn reported_or_resumed(seat: &Seat) -> Option<Commit> {
-    let is_resumed = |commit: &Commit| seat.record.is_some_and(|record| record.epoch != commit.epoch);
-    seat.reported.or(seat.commit().filter(|commit| seat.settled_run().is_none() && is_resumed(commit)))
+/// The commit that a folder must not lose. An earlier release may have reported its commit without noting that.
+fn maybe_reported(seat: &Seat) -> Option<Commit> {
+    seat.reported.or(seat.commit().filter(|_| seat.settled_run().is_none()))
 }
 
 /// Why an older folder must not be caught up, though the newer one's line is not known to leave out a commit of it.
@@ -49,8 +49,8 @@ fn unproven_descent(newer: &Seat, line: &Lineage, older: &Seat) -> Option<Clash>
     if newer.tenure.branch != older.tenure.branch && (is_settled || !is_on_parent) {
         return Some(Clash::Branches);
     }
-    let is_further_on = older.reported.is_some_and(|reported| line.starts_behind(reported));
-    (older.tenure.run.is_none() && is_further_on).then_some(Clash::Attempts)
+    let is_further_on = maybe_reported(older).is_some_and(|reported| line.starts_behind(reported));
+    (older.settled_run().is_none() && is_further_on).then_some(Clash::Attempts)
 }
 
 impl<'a> Yardstick<'a> {
@@ -79,13 +79,16 @@ impl<'a> Yardstick<'a> {
             true => (other, &line_of(other), own),
             false => (own, &self.line, other),
         };
-        let Some(left_out) = reported_or_resumed(older).filter(|reported| line.bypasses(*reported)) else {
+        let Some(left_out) = maybe_reported(older).filter(|reported| line.bypasses(*reported)) else {
             return unproven_descent(newer, line, older);
         };
         // An attempt that went back may have been cut short before every machine had followed it. All had promised it.
         let has_gone_back = newer.commit() < Some(left_out)
             && newer.record.is_some_and(|record| record.epoch.counter <= older.promised);
-        (!(self.config.accept_loss && has_gone_back)).then_some(Clash::Lines(left_out))
+        if self.config.accept_loss && has_gone_back {
+            return unproven_descent(newer, line, older);
+        }
+        Some(if older.reported.is_some() { Clash::Lines(left_out) } else { Clash::MaybeLines(left_out) })
     }
 
     fn strangers<'b>(&self, reports: &[&'b Report]) -> Vec<(Folder<'b>, Clash)> {
@@ -109,6 +112,11 @@ fn explain(config: &Config, strangers: &[Folder<'_>], others: &[Folder<'_>], cla
         Clash::Lines(Commit { round, .. }) => format!(
             "two histories of this job have met: one in {strangers}, and one in {others}. In one of them, the \
              reported commit of round {round} is undone or was never made"
+        ),
+        Clash::MaybeLines(Commit { round, .. }) => format!(
+            "two histories of this job have met: one in {strangers}, and one in {others}. One of them lacks the commit \
+             of round {round}, and an earlier release did not note whether that was reported. If no folder is from a \
+             backup, a snapshot or another run, it was not, and the folders that hold it are not needed"
         ),
     }
 }

@@ -227,6 +227,12 @@ impl World {
         ledger.write(&folder).unwrap();
     }
 
+    /// Leaves in the ledgers only what the oldest release wrote.
+    fn strip_ledgers(&mut self) {
+        let strip = |ledger: &mut Ledger| (ledger.tenure, ledger.lineage, ledger.reported) = Default::default();
+        self.all().for_each(|machine| self.change_ledger(machine, strip));
+    }
+
     /// Leaves the ledgers as the last release without names did after an attempt of all machines.
     fn age_ledgers(&mut self) {
         for machine in self.all() {
@@ -528,10 +534,8 @@ fn nor_such_folders_that_have_since_been_resumed_with_no_commit() {
     world.refuse(&[0, 1, 2], ErrorKind::Usage, &["two histories", "job/machine-0 on host0"]);
 }
 
-/// The job's folder holds just what one would that had stored a commit alone, and was then taken over.
 #[test]
-#[should_panic = "was reported"]
-fn known_issue_such_a_folder_gives_way_to_a_tried_backup_on_most_hosts() {
+fn nor_does_a_tried_backup_on_most_hosts_replace_such_a_folder() {
     let [mut world, mut backup] = [(); 2].map(|()| running(3, few_restarts));
     world.commit_more(4);
     world.black_out();
@@ -543,8 +547,130 @@ fn known_issue_such_a_folder_gives_way_to_a_tried_backup_on_most_hosts() {
     backup.start(&[0, 1, 2]);
     backup.black_out();
     (0..2).for_each(|machine| world.put_in(machine, &backup.back_up(machine)));
-    world.boot_all();
-    world.fail(ErrorKind::Usage, &["two"]);
+    for accept_loss in [false, true] {
+        world.config.accept_loss = accept_loss;
+        world.refuse(&[0, 1, 2], ErrorKind::Usage, &["two histories", "job/machine-2 on host2", "did not note"]);
+    }
+}
+
+#[test]
+fn nor_does_one_that_has_made_commits_and_is_still_behind() {
+    for is_resumed in [false, true] {
+        let [mut world, mut backup] = [(); 2].map(|()| running(3, few_restarts));
+        world.commit_more(8);
+        world.black_out();
+        world.strip_ledgers();
+        if is_resumed {
+            world.config.pace = Pace::EveryRounds(1000);
+            world.start(&[0, 1, 2]);
+            world.black_out();
+        }
+        for _ in 0..2 {
+            backup.black_out();
+            backup.boot_all();
+            backup.commit_more(1);
+        }
+        backup.black_out();
+        backup.strip_ledgers();
+        (0..2).for_each(|machine| world.put_in(machine, &backup.back_up(machine)));
+        world.refuse(&[0, 1, 2], ErrorKind::Usage, &["two histories", "job/machine-2 on host2"]);
+    }
+}
+
+/// Under the oldest release, a machine stored a commit alone, and the others took over. Returns that machine too.
+fn with_a_lone_commit(is_adopted: bool) -> (World, u16) {
+    let mut world = running(3, |world| (world.config.max_restarts, world.config.take_over) = (5, true));
+    let lone = |world: &World| {
+        let record = |machine: u16| world.agents[usize::from(machine)].as_ref().unwrap().runner.standing().record;
+        (0..3).find(|&one| (0..3).all(|other| other == one || record(other) < record(one)))
+    };
+    assert!(world.run_until(5 * TIMEOUT, |world| lone(world).is_some()).unwrap());
+    let machine = lone(&world).unwrap();
+    let others: Vec<_> = world.all().filter(|other| *other != machine).collect();
+    world.black_out();
+    if is_adopted {
+        let epoch = Epoch { counter: 2, id: 1 };
+        world.all().for_each(|machine| world.change_ledger(machine, |ledger| ledger.promised = epoch));
+        world.change_ledger(machine, |ledger| ledger.record = ledger.record.map(|record| Record { epoch, ..record }));
+    }
+    world.config.pace = Pace::EveryRounds(1000);
+    world.start(&others);
+    world.black_out();
+    world.strip_ledgers();
+    (world, machine)
+}
+
+/// Its ledger is that of a job beside a tried backup, which must be refused.
+#[test]
+#[should_panic = "did not note"]
+fn known_issue_a_folder_of_the_oldest_release_that_stored_a_commit_alone_is_refused() {
+    with_a_lone_commit(false).0.succeed(None);
+}
+
+#[test]
+#[should_panic = "two histories"]
+fn known_issue_so_is_one_that_adopted_it_alone() {
+    with_a_lone_commit(true).0.succeed(None);
+}
+
+#[test]
+fn the_job_goes_on_once_that_folder_is_moved_away() {
+    for is_adopted in [false, true] {
+        let (mut world, lone) = with_a_lone_commit(is_adopted);
+        let reported = world.reported_safe_point();
+        world.refuse(&[0, 1, 2], ErrorKind::Usage, &["did not note", &format!("job/machine-{lone} on host{lone}")]);
+        world.destroy(lone);
+        assert!(world.succeed(None).resumed_from_round >= reported);
+    }
+}
+
+#[test]
+fn accepting_a_loss_does_not_let_another_branch_pass_for_an_attempt_that_went_back() {
+    for is_reported in [false, true] {
+        let (mut world, mut twin) = with_a_copied_twin(3, 3);
+        for _ in 0..2 {
+            world.boot_all();
+            world.commit_more(2);
+            world.black_out();
+        }
+        twin.config.pace = Pace::EveryRounds(1000);
+        for _ in 0..3 {
+            twin.start(&[0, 1, 2]);
+            twin.black_out();
+        }
+        if !is_reported {
+            [&mut world, &mut twin].into_iter().for_each(World::strip_ledgers);
+            world.change_ledger(2, |ledger| {
+                let epoch = Epoch { counter: ledger.promised.counter + 1, id: 1 };
+                ledger.record = ledger.record.map(|record| Record { epoch, ..record });
+                (ledger.tenure.run, ledger.tenure.branch) = (Some(epoch), Some(epoch));
+            });
+        }
+        // As launches that get no further than their promises leave it.
+        world.change_ledger(2, |ledger| ledger.promised.counter += 10);
+        (0..2).for_each(|machine| world.put_in(machine, &twin.back_up(machine)));
+        world.config.accept_loss = true;
+        world.refuse(&[0, 1, 2], ErrorKind::Usage, &["two histories", "job/machine-2 on host2"]);
+    }
+}
+
+#[test]
+fn a_tried_backup_that_takes_the_votes_of_the_jobs_folders_is_named_as_the_one_to_move_away() {
+    for is_copied_back in [false, true] {
+        let (mut world, mut backup) = with_a_twin(3, 0);
+        backup.all().for_each(|machine| backup.put_back(machine, &backup.back_up(machine), Restore::CopyAll));
+        backup.config.pace = Pace::EveryRounds(1000);
+        backup.start(&[0, 1, 2]);
+        backup.black_out();
+        match is_copied_back {
+            true => world.put_back(0, &backup.back_up(0), Restore::CopyAll),
+            false => world.put_in(0, &backup.back_up(0)),
+        }
+        let advice = "If job/machine-0 on host0 is from a backup that has been launched, move it away";
+        world.refuse(&[0, 1, 2], ErrorKind::Failed, &[advice]);
+        world.destroy(0);
+        assert!(world.succeed(None).resumed_from_round >= 8);
+    }
 }
 
 /// The job's folder holds just what one would that a spare had replaced in the other run.

@@ -293,7 +293,7 @@ impl Leader {
         }
         let ruling = recovery::rule(config, &here);
         match &ruling {
-            Ruling::Lost(what) => return Turn::End(Err(recovery::loss(what))),
+            Ruling::Lost(error) => return Turn::End(Err(error.clone())),
             Ruling::Found | Ruling::Resume(_) if too_few.is_none() && has_waited => {
                 return Turn::Begin(Box::new(self.plan(&here, now)));
             }
