@@ -82,6 +82,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Hosts with different inputs ran as one job](W9-hosts-with-different-inputs-ran-as-one-job.md)
 - [The files of a command were guessed](W9-the-files-of-a-command-were-guessed.md)
 - [An edited module passed for generated](W-an-edited-module-passed-for-generated.md)
+- [A host's old record of a file outweighed the commit's](W-an-old-record-outweighed-the-commit.md)
+- [What a refused module had computed was committed](W-a-refused-module-was-committed.md)
 - [A second thread that reads an array finds it empty](W10-a-second-thread-gets-an-empty-array.md)
 - [Equal rows of a structured dtype go to different owners](W10-gaps-between-fields-are-hashed.md)
 - [Ranks that differ in a type or an operation get a wrong number](W10-ranks-mix-types-and-operations.md)
@@ -152,6 +154,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A host that died before the first commit on a longer list stopped the job](H-an-added-host-that-died-stopped-the-job.md)
 - [A host that was restarted beside a cut stopped the job](H-a-restarted-host-beside-a-cut-stopped-the-job.md)
 - [Old outputs that differed between hosts refused a new job](H-old-outputs-refused-a-new-job.md)
+- [A change that was undone barred every new host](H-an-undone-change-barred-new-hosts.md)
 - [A host that got its folder back was never tried again](H-a-host-with-its-folder-back-was-not-tried.md)
 - [A refused launch of an earlier release split the run](H-an-earlier-release-split-the-run.md)
 - [Sound folders passed for copies](H-sound-folders-passed-for-copies.md)

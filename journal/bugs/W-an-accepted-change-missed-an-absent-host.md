@@ -10,6 +10,7 @@
 A host that has gone back to an earlier file does not count that digest, or hosts with shards could not undo a change.
 
 **What failed.** At first it took two hosts that differed. A model that tested the fix brought back the only host whose rank imports a module. Such a digest is now refused by itself. Another model lost that host in the very launch that accepted the change, and the option let in the heir's old copy. An heir now holds its files against the replaced digests in the rank's cuts.
+That [barred spares after a change was undone](H-an-undone-change-barred-new-hosts.md), and [missed a host with an old record](W-an-old-record-outweighed-the-commit.md).
 
 **Cost.** Up to 1 KiB in `sources` and in each report, after changes.
 

@@ -431,6 +431,38 @@ def test_a_module_of_one_machine_is_checked_though_its_folder_is_lost(tmp_path, 
     launch("--machines", 2).check_returncode()
 
 
+LAST_RANK_IMPORTS = """
+import hashferry
+
+with hashferry.join("last rank") as world:
+    factors = world.restore("factors", [])
+    if world.rank == world.size - 1:
+        import late
+        factors.append(late.FACTOR)
+    world.barrier()
+    world.commit({"factors": factors})
+    print(factors)
+"""
+
+
+def test_nothing_that_a_refused_module_has_made_is_committed(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(LAST_RANK_IMPORTS)
+    for factor, folder in enumerate(["first", "second"]):
+        Path(folder).mkdir()
+        Path(folder, "late.py").write_text(f"FACTOR = {factor}")
+    # The cut races the refusal.
+    for turn in range(1, 16):
+        with monkeypatch.context() as patch:
+            patch.setenv("PYTHONPATH", "first", prepend=":")
+            resumed = launch("--machines", 3, processes=3)
+            assert str([0] * turn) in resumed.stdout + resumed.stderr
+        with monkeypatch.context() as patch:
+            patch.setenv("PYTHONPATH", "second", prepend=":")
+            refused = launch("--machines", 3, processes=3)
+            assert refused.returncode == 2 and "second/late.py has changed" in refused.stderr
+
+
 PACKAGE_USER = """
 import os, hashferry
 host = int(os.environ["HASHFERRY_MACHINE"])

@@ -213,7 +213,7 @@ impl Session {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
             count => &buffer[..count?],
         };
-        while !bytes.is_empty() {
+        while !bytes.is_empty() && !self.is_broken {
             if let Some((writer, _)) = &mut self.cut {
                 let piece = bytes.split_off(..writer.missing_bytes().min(bytes.len() as u64) as usize);
                 writer.write(piece.unwrap_or_default())?;
@@ -243,6 +243,15 @@ impl Session {
                 self.shared.last_cut.fetch_max(safe_point, Relaxed);
                 self.shared.cut_bytes.fetch_add(bytes, Relaxed);
                 let annex = terms.guard.lock().annex(rank, &mut self.annex_version);
+                let annex = match annex {
+                    Ok(annex) => annex,
+                    // Once it is stored, other machines may commit it without this one.
+                    Err(refusal) => {
+                        self.is_broken = true;
+                        self.shared.tell(post, News::Fatal(refusal));
+                        return Ok(());
+                    }
+                };
                 annex.iter().for_each(|bytes| replace_annex(&mut cut, bytes));
                 let mut writer = CutWriter::new(terms.store.clone(), rank, cut);
                 writer.write(&annex.unwrap_or_default())?;

@@ -1,9 +1,11 @@
 //! What a rank's cuts say of the files that it has used, so that this outlasts its host and follows it to another.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use super::agreement::Digest;
 use super::code::CodeFiles;
 use super::content::Content;
 use super::usage::Usage;
@@ -36,6 +38,23 @@ impl Carried {
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// A file of this machine that is not the one in an annex, whatever the machine's own record says.
+pub struct Mismatch {
+    pub title: String,
+    /// Digests, as in a list of superseded ones.
+    pub own: u64,
+    pub carried: u64,
+    /// The two have different paths.
+    pub is_elsewhere: bool,
+}
+
+impl Mismatch {
+    pub fn new(name: &OsStr, path: &Path, own: Content, carried: Content) -> Self {
+        let [own, carried] = [own, carried].map(|content| Digest::of(name, content.fingerprint()));
+        Self { title: path.display().to_string(), own, carried, is_elsewhere: false }
     }
 }
 

@@ -15,6 +15,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
+use super::carried::Mismatch;
 use super::content::{Content, Stamp};
 use super::libraries::{LibraryNames, from_here, is_users};
 use crate::system;
@@ -236,10 +237,30 @@ impl Code {
         files
     }
 
-    /// Records the files that only another machine's rank has loaded so far.
-    pub fn inherit(&mut self, files: CodeFiles, is_own_build: impl Fn(&OsStr, Content) -> bool) {
+    /// Records the files that only another machine's rank has loaded so far. Returns those that are on record here
+    /// too, and differ.
+    pub fn inherit(&mut self, files: CodeFiles, is_own_build: impl Fn(&OsStr, Content) -> bool) -> Vec<Mismatch> {
+        let mut mismatches = Vec::new();
         for (name, file) in files {
-            let btree_map::Entry::Vacant(entry) = self.recorded.entry(name.clone()) else { continue };
+            let is_other = |own: &CodeFile| {
+                own.maker == Maker::User
+                    && own.content.has_other_bytes(&file.content)
+                    && !is_own_build(&name, own.content)
+            };
+            // What this machine has once loaded from another path, or no longer has, says nothing of the next loading.
+            let is_in_place = self.others.get(&name).is_some_and(|own| own.path == file.path);
+            if !self.loaded.contains_key(&name) && !is_in_place && self.recorded.get(&name).is_some_and(is_other) {
+                self.recorded.remove(&name);
+                self.others.remove(&name);
+            }
+            let btree_map::Entry::Vacant(entry) = self.recorded.entry(name.clone()) else {
+                let own = self.loaded.get(&name).or(self.others.get(&name)).filter(|own| is_other(own));
+                mismatches.extend(own.map(|own| Mismatch {
+                    is_elsewhere: own.path != file.path,
+                    ..Mismatch::new(&name, own.path.as_ref(), own.content, file.content)
+                }));
+                continue;
+            };
             if !self.loaded.contains_key(&name) {
                 let content = file.content.refreshed(file.path.as_ref());
                 self.others.extend(content.map(|content| (name.clone(), CodeFile { content, ..file.clone() })));
@@ -249,6 +270,7 @@ impl Code {
                 |own: &&CodeFile| is_own_build(&name, own.content) || !own.content.differs_across_hosts(&file.content);
             entry.insert(own.filter(is_alike).cloned().unwrap_or(file));
         }
+        mismatches
     }
 
     /// Returns whether the job has written a file again that it had generated.

@@ -112,6 +112,11 @@ impl Content {
         self.stamp.bytes != other.stamp.bytes || (is_comparable && self.change_from(other).is_some())
     }
 
+    /// The same, without trusting the numbers of inodes, which hosts that were set up alike may share.
+    pub fn has_other_bytes(&self, other: &Self) -> bool {
+        self.stamp.bytes != other.stamp.bytes || self.digest.zip(other.digest).is_some_and(|(own, other)| own != other)
+    }
+
     /// How this differs from an earlier content, as the end of a sentence.
     pub fn change_from(&self, old: &Self) -> Option<String> {
         let (old_bytes, bytes) = (old.stamp.bytes, self.stamp.bytes);

@@ -1,6 +1,6 @@
 //! Keeps a machine's folder from being carried on with another program or input.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
@@ -9,7 +9,7 @@ use std::time::{Instant, SystemTime};
 
 use super::agreement::{Digest, Digests, MOST_DIGESTS, MOST_SUPERSEDED, RecordState, Role};
 use super::candidates::Candidates;
-use super::carried::{Carried, Roster};
+use super::carried::{Carried, Mismatch, Roster};
 use super::code::{Code, CodeFiles, Loader, Maker};
 use super::content::{Content, Stamp};
 use super::details::Details;
@@ -58,6 +58,8 @@ pub struct Guard {
     record: RecordState,
     may_differ: bool,
     superseded: Vec<u64>,
+    /// The changes of this machine's files that the launch has found, as the digests before and after.
+    own_changes: HashSet<(u64, u64)>,
     /// That of the attempt under way, and of the last that was let in.
     roster: Roster,
     admitted: Roster,
@@ -151,6 +153,7 @@ impl Guard {
             started: SystemTime::now(),
             first_started: None,
             record: state,
+            own_changes: HashSet::new(),
             roster: Roster::default(),
             admitted: roster,
             version: 0,
@@ -215,8 +218,12 @@ impl Guard {
             }
             Job::Seal { .. } => {
                 let is_own_change = self.changes().is_some();
-                let superseded = self.inherit(annexes)?;
-                if let Some(refusal) = self.refusal().or_else(|| self.missed_change(&superseded)) {
+                if is_own_change {
+                    let changed = self.all_digests().filter(|file| file.before != 0 && file.before != file.now);
+                    self.own_changes.extend(changed.map(|file| (file.before, file.now)).collect::<Vec<_>>());
+                }
+                let (superseded, stale) = self.inherit(annexes)?;
+                if let Some(refusal) = self.refusal().or(stale).or_else(|| self.missed_change(&superseded)) {
                     return Ok(Some(refusal));
                 }
                 self.admitted = self.roster.clone();
@@ -264,11 +271,13 @@ impl Guard {
         Ok(())
     }
 
-    /// Takes in what the ranks that come from another machine have used there. Returns what changes have replaced there.
-    fn inherit(&mut self, annexes: &[Annex]) -> io::Result<Vec<u64>> {
-        let mut all_superseded = Vec::new();
+    /// Takes in what the ranks that come from another machine have used there. Returns what changes have replaced there,
+    /// and a refusal if this machine has other files on record.
+    fn inherit(&mut self, annexes: &[Annex]) -> io::Result<(Vec<u64>, Option<Error>)> {
+        let (mut all_superseded, mut stale) = (Vec::new(), None);
         for annex in annexes.iter().filter(|annex| self.roster.includes(annex) && !self.admitted.has_seen(annex)) {
             let Carried { inputs, code, may_differ, superseded } = Carried::decode(&annex.read()?).unwrap_or_default();
+            let mut mismatches = Vec::new();
             // After a resize, an heir has arguments of its own.
             for input in inputs.iter().filter(|input| !input.is_of_ranks || annex.rank < self.roster.processes) {
                 let name = Some(input.name.clone());
@@ -279,34 +288,63 @@ impl Guard {
                     let named = source.map(|source| Named::new(source, None, true, &self.watch));
                     self.files.extend(named.map(|file| Named { is_of_ranks: true, ranks: vec![annex.rank], ..file }));
                 }
-                if let Some(file) = self.files.iter_mut().find(|file| file.tracker.source.name == name) {
-                    file.inherit(input, &self.watch);
+                if let Some(file) = self.files.iter_mut().find(|file| file.tracker.source.name == name)
+                    && file.inherit(input, &self.watch)
+                    && input.usage != Usage::Untouched
+                    && let Some(own) = file.current.filter(|own| own.has_other_bytes(&input.content))
+                {
+                    mismatches.push(Mismatch::new(&input.name, input.name.as_ref(), own, input.content));
                 }
             }
             // The rule by which the two hosts would be compared, if both had loaded the file.
             let may_differ = may_differ && (self.may_differ || self.accepts_changes);
-            self.code
-                .inherit(code, |name, own| may_differ && !superseded.contains(&Digest::of(name, own.fingerprint())));
+            let is_own_build =
+                |name: &OsStr, own: Content| may_differ && !superseded.contains(&Digest::of(name, own.fingerprint()));
+            mismatches.extend(self.code.inherit(code, is_own_build));
+            stale = stale.or_else(|| mismatches.iter().find_map(|file| self.judge(file, annex, &superseded)));
             all_superseded.extend(superseded);
         }
-        Ok(all_superseded)
+        Ok((all_superseded, stale))
+    }
+
+    /// The commit's file counts, unless it is this machine that has changed it since.
+    fn judge(&self, file: &Mismatch, annex: &Annex, superseded: &[u64]) -> Option<Error> {
+        if self.own_changes.contains(&(file.carried, file.own)) {
+            return None;
+        }
+        if superseded.contains(&file.own) {
+            return Some(self.left_behind(&file.title));
+        }
+        // The machines of one host are not compared, and their ranks may run different programs.
+        if file.is_elsewhere && !self.has_other_hosts {
+            return None;
+        }
+        let is_accepted = self.admitted.epoch > annex.commit.epoch && self.superseded.contains(&file.carried);
+        (!is_accepted).then(|| self.refusal_of(&format!("{} is not what the commit was made with", file.title)))?
     }
 
     /// No option covers an heir's copy from before a change.
     fn missed_change(&self, superseded: &[u64]) -> Option<Error> {
-        let code = [&self.code.others, &self.code.loaded].into_iter().filter(|_| !superseded.is_empty());
-        let mut digests = code.map(|code| self.digests(code)).flat_map(|(joined, singles)| [singles, joined].concat());
+        let mut digests = (!superseded.is_empty()).then(|| self.all_digests())?;
+        // It has had the commit's file, and has been given the earlier one again.
+        let is_undone =
+            |file: &Digest| self.own_changes.contains(&(file.before, file.now)) && !superseded.contains(&file.before);
         let is_old =
             |file: &Digest| file.role != Role::Unread && file.before != file.now && superseded.contains(&file.now);
-        let (name, host) = (digests.find(is_old)?.name, &self.host);
+        Some(self.left_behind(&digests.find(|file| is_old(file) && !is_undone(file))?.name))
+    }
+
+    fn left_behind(&self, name: &str) -> Error {
+        let host = &self.host;
         let message = format!("{name} differs: {host} has it as it was before a change. Give every host the same");
-        Some(Error::new(ErrorKind::Usage, message))
+        Error::new(ErrorKind::Usage, message)
     }
 
     /// What a rank's cut must carry, unless nothing has been learnt since `version`. It writes nothing.
-    pub fn annex(&mut self, rank: u32, version: &mut Option<u64>) -> Option<Vec<u8>> {
+    /// After a refusal, the cut must not be stored.
+    pub fn annex(&mut self, rank: u32, version: &mut Option<u64>) -> Result<Option<Vec<u8>>, Error> {
         if self.files.is_empty() {
-            return None;
+            return Ok(None);
         }
         let (touches, is_first) = (self.watch.touches(), self.roster.ranks.first() == Some(&rank));
         self.folder.clone().counted(|| {
@@ -317,12 +355,15 @@ impl Guard {
                 self.find_new_code(true);
             }
         });
-        (version.replace(self.version) != Some(self.version)).then(|| {
+        if let Some(refusal) = (self.has_new_code && self.is_admitted).then(|| self.refusal()).flatten() {
+            return Err(refusal);
+        }
+        Ok((version.replace(self.version) != Some(self.version)).then(|| {
             let inputs = self.files.iter().filter_map(|file| file.carried_by(rank)).collect();
             let code = if is_first { self.code.users() } else { CodeFiles::new() };
-            let superseded = self.superseded.clone();
+            let superseded = self.still_superseded();
             Carried { inputs, code, may_differ: self.may_differ, superseded }.encode()
-        })
+        }))
     }
 
     /// Notes the code that has been loaded since the last look. Libraries take longer to find, so that is done before a
@@ -413,6 +454,11 @@ impl Guard {
         let singles =
             inputs.iter().filter(|input| are_many && input.role != Role::Unwatched).chain(&code).cloned().collect();
         ([Digest::gather(inputs.into_iter().chain(code)), Digest::gather(unread.into_iter())].concat(), singles)
+    }
+
+    fn all_digests(&self) -> impl Iterator<Item = Digest> {
+        let digests = [&self.code.others, &self.code.loaded].into_iter().map(|code| self.digests(code));
+        digests.flat_map(|(joined, singles)| [singles, joined].concat())
     }
 
     /// But for the files that have been put back since.
@@ -528,7 +574,11 @@ impl Guard {
     }
 
     fn refusal(&self) -> Option<Error> {
-        let (changes, flag) = (self.changes().filter(|_| !self.accepts_changes)?, accepting_flag(self.is_adopted));
+        self.refusal_of(&self.changes()?)
+    }
+
+    fn refusal_of(&self, changes: &str) -> Option<Error> {
+        let flag = (!self.accepts_changes).then(|| accepting_flag(self.is_adopted))?;
         let (host, dir) = (&self.host, self.folder.path.parent().unwrap_or(&self.folder.path).display());
         let message = format!(
             "{dir} holds commits of another program or input: on {host}, {changes}. Undo that, start afresh in another \

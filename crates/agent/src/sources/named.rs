@@ -54,8 +54,8 @@ impl Named {
         Some(CarriedInput { name, content, usage, is_of_ranks: self.is_of_ranks })
     }
 
-    /// Takes over what another machine knew of it, unless this one knows better.
-    pub fn inherit(&mut self, carried: &CarriedInput, watch: &Watch) {
+    /// Takes over what another machine knew of it, unless this one has its own record. Returns whether it has.
+    pub fn inherit(&mut self, carried: &CarriedInput, watch: &Watch) -> bool {
         let (is_recorded, is_written) = (self.recorded.is_some(), self.tracker.usage == Usage::Written);
         let is_news = match carried.usage {
             // Here, an edit while the job ran has passed for its output.
@@ -65,11 +65,12 @@ impl Named {
         };
         let source = &self.tracker.source;
         let refreshed = || self.current.unwrap_or(source.content).refreshed(source.path.as_ref());
-        let Some(content) = is_news.then(refreshed).flatten() else { return };
+        let Some(content) = is_news.then(refreshed).flatten() else { return is_recorded && self.may_be_read() };
         let is_changed = carried.usage != Usage::Untouched && content.differs_across_hosts(&carried.content);
         let usage = if self.tracker.is_read() { Usage::Read } else { carried.usage };
         self.tracker = Tracker::start(Source { content, ..source.clone() }, usage, watch);
         self.is_past_unknown |= usage == Usage::Opened;
         (self.current, self.recorded) = (Some(content), Some(if is_changed { carried.content } else { content }));
+        false
     }
 }

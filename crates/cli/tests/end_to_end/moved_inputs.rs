@@ -128,6 +128,86 @@ fn hosts_with_shards_may_go_back_to_earlier_ones() {
     }
 }
 
+/// Launches until the first commit.
+fn make_commit(cluster: &Cluster, hosts: &[u8], options: &str) {
+    let mut hosts = cluster.start(hosts, options);
+    hosts[0].wait_for_log("committed round");
+    hosts.into_iter().for_each(Running::kill_all);
+}
+
+/// A host is put back from a backup, with its folder and a file that only its rank uses, which has since been changed.
+fn restore_from_before_a_change(cluster: &Cluster, host: u8, name: &str) {
+    let home = cluster.scratch.path(&format!("host-{host}"));
+    let (backup, file) = (cluster.scratch.path("backup"), home.join(name));
+    make_commit(cluster, EVERYONE, "");
+    assert!(std::process::Command::new("cp").arg("-a").args([&home, &backup]).status().unwrap().success());
+    let changed = [fs::read(&file).unwrap(), vec![b'9']].concat();
+    fs::write(&file, &changed).unwrap();
+    make_commit(cluster, EVERYONE, "--accept-changes");
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(&backup, &home).unwrap();
+    for options in ["", "--accept-changes"] {
+        cluster.expect(EVERYONE, options, 2, &format!("{name} differs: 127.0.4.{} has it as it was before", host + 1));
+    }
+    fs::write(&file, &changed).unwrap();
+    make_commit(cluster, EVERYONE, "--accept-changes");
+}
+
+#[test]
+fn an_old_record_of_an_input_does_not_outweigh_the_commit() {
+    let cluster = Cluster::new(&format!("read part < part-$HASHFERRY_RANK; {PARTS}"), "plodding");
+    restore_from_before_a_change(&cluster, 2, "part-2");
+}
+
+#[test]
+fn nor_does_one_of_a_library() {
+    let Some(cluster) = cluster_with_library([0; 3]) else { return };
+    let wrapper = fs::read_to_string(cluster.scratch.path("solver.sh")).unwrap();
+    cluster.scratch.write("solver.sh", wrapper.replace("collatz", "plodding"));
+    restore_from_before_a_change(&cluster, 0, "own.so");
+}
+
+#[test]
+fn ranks_of_different_programs_may_come_together_on_one_machine() {
+    let scratch = Scratch::new();
+    for rank in 0..2 {
+        let name = format!("program-{rank}");
+        fs::copy(example("collatz"), scratch.path(&name)).unwrap();
+        scratch.write(&name, [fs::read(scratch.path(&name)).unwrap(), vec![rank]].concat());
+    }
+    // A copy that the shell makes cannot be open in a child of another test.
+    let copies = "cp -n program-0 own-0; cp -n program-1 own-1; sleep 0.05";
+    scratch.write("solver.sh", "exec ./own-$HASHFERRY_RANK");
+    for (machines, text) in [(2, "started"), (1, RESUMED)] {
+        let command = format!("run -n 2 --machines {machines} --commit-every 5 --dir state -- sh solver.sh");
+        let shell = if machines == 2 { copies } else { "true" };
+        Running::start(&mut scratch.command_after(shell, &command)).finish().expect(0, &[text]);
+    }
+}
+
+#[test]
+fn a_change_that_was_undone_bars_no_spare() {
+    let cluster = Cluster::new("read rate < rate; exec SOLVER", "plodding");
+    let wrapper = fs::read_to_string(cluster.scratch.path("solver.sh")).unwrap();
+    for comment in ["", " # changed", ""] {
+        cluster.scratch.write("solver.sh", format!("{wrapper}{comment}"));
+        make_commit(&cluster, EVERYONE, "--accept-changes");
+    }
+    cluster.lose_folder(2);
+    make_commit(&cluster, EVERYONE, "");
+}
+
+#[test]
+fn a_change_can_be_undone_in_a_take_over() {
+    let cluster = Cluster::new("read rate < rate; exec SOLVER", "plodding");
+    make_commit(&cluster, EVERYONE, "");
+    cluster.write("rate", "2\n");
+    make_commit(&cluster, EVERYONE, "--accept-changes");
+    cluster.write("rate", "1\n");
+    cluster.expect(&[0, 1], "--take-over", 2, "rate has changed");
+    make_commit(&cluster, &[0, 1], "--take-over --accept-changes");
+}
+
 /// Each host has its own old `part-2`, which a user has looked at.
 fn take_over_beside_old_copies(first_line: &str, status: i32, text: &str) {
     let cluster = Cluster::new(&format!("{first_line}\n{PARTS}"), "collatz");
