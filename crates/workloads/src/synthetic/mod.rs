@@ -4,6 +4,7 @@
 
 mod build;
 mod evaluate;
+mod held;
 mod inherit;
 mod load;
 mod number;

@@ -3,6 +3,7 @@
 use hashferry::{Entries, Prediction, Sizes, Traffic};
 
 use super::build::has_sparse_index;
+use super::held::HotSends;
 use super::load::{BUCKET_KEYS, chunk_terms};
 use super::rules::{Rules, TURN};
 use super::schedule;
@@ -34,6 +35,9 @@ const HOT_SHARE: f64 = 0.12;
 /// Early hops have merged too little for a hot key to come in on all of their lanes.
 const MOST_HOT_LANES: f64 = 15.0;
 
+/// A held contribution's slot and step or its value, and its place in the lists of those that a wave holds and releases.
+const HELD_BYTES: f64 = 24.0;
+
 /// The need of the worst process at any P, from the job's fields alone.
 pub fn plan(job: &SyntheticJob) -> impl Fn(u32) -> Prediction + use<> {
     let (sends, job) = (Sends::of(job), *job);
@@ -59,6 +63,7 @@ struct Sends {
     /// Before `xor` drops those with no destination.
     most_senders: f64,
     mean_senders: f64,
+    hot: HotSends,
 }
 
 impl Sends {
@@ -74,7 +79,8 @@ impl Sends {
             (most, most_senders) = (sends.max(most), (share * job.terms as f64).max(most_senders));
         }
         let [mean, mean_square, mean_senders] = [sum, squares, senders].map(|total| total / count.max(1) as f64);
-        Self { mean, deviation: (mean_square - mean * mean).max(0.0).sqrt(), most, most_senders, mean_senders }
+        let deviation = (mean_square - mean * mean).max(0.0).sqrt();
+        Self { mean, deviation, most, most_senders, mean_senders, hot: HotSends::of(job) }
     }
 }
 
@@ -166,9 +172,12 @@ fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) ->
     let scheduling = if is_waved || defers { 16.0 * senders + wave * each } else { 0.0 };
     let dropped = if is_waved { 0.0 } else { 12.0 * (senders - wave).max(0.0) };
     let logs = ("logs".to_owned(), schedule.waiting_bytes(wave as u64, 8));
+    // A wave's hot records are charged for both ends of a round, though they only arrive. That leaves room to hold as many.
+    let held = (sends.hot.most_held(processes, steps, sends.mean) - together * hot / f64::from(processes)).max(0.0);
+    let held = ("held writes".to_owned(), (HELD_BYTES * held) as u64);
     let mut phases =
         [with_part(&building, processes, "scheduling", (scheduling + dropped) as u64), evaluating.predict(processes)];
-    phases.iter_mut().for_each(|phase| phase.parts.push(logs.clone()));
+    phases.iter_mut().for_each(|phase| phase.parts.extend([logs.clone(), held.clone()]));
     phases
 }
 

@@ -126,6 +126,11 @@ impl Rules {
         self.draw(Tag::Shift).at(layer % self.job.shifts, 0) & low_bits(self.key_bits.into())
     }
 
+    /// The first phase that sends in a layer.
+    pub fn window_start(&self, layer: u64) -> u64 {
+        self.draw(Tag::WindowStart).at(layer, 0) % TURN
+    }
+
     /// How many phases send in a layer.
     pub fn window_width(&self, layer: u64) -> u64 {
         (TURN / self.job.one_in) >> (self.draw(Tag::WindowWidth).at(layer, 0) % (self.job.spread + 1))
@@ -133,7 +138,7 @@ impl Rules {
 
     /// The slots whose phases lie in a layer's window. `keys` is in order of phase.
     pub fn senders(&self, keys: &[u64], layer: u64) -> [Range<usize>; 2] {
-        let start = self.draw(Tag::WindowStart).at(layer, 0) % TURN;
+        let start = self.window_start(layer);
         let end = start + self.window_width(layer);
         let phases = self.draw(Tag::Phase);
         let below = |bound: u64| keys.partition_point(|&key| u64::from(phases.phase(key)) < bound);
@@ -190,7 +195,13 @@ impl Divisor {
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn mixing_hashes(keys: &[u64], hashes: &mut [u32]) {
-    hashes.iter_mut().zip(keys).for_each(|(hash, &key)| *hash = (mix(key) >> 32) as u32);
+    hashes.iter_mut().zip(keys).for_each(|(hash, &key)| *hash = mixing_hash(key));
+}
+
+/// A key's owner hash, unless the pattern is `xor`.
+#[inline(always)]
+pub(super) fn mixing_hash(key: u64) -> u32 {
+    (mix(key) >> 32) as u32
 }
 
 /// Sets each number to a key's draw modulo `divisor`.

@@ -73,6 +73,16 @@ fn the_prediction_covers_long_waves_to_hot_keys() {
     }
 }
 
+/// With the first seed, the hottest key sends five times in one wave, and all that comes for it is held for many.
+#[test]
+fn the_prediction_covers_the_writes_that_a_hot_keys_sends_hold_up() {
+    for seed in [604_356_543, 1] {
+        let job = json!({"kind": "synthetic", "pattern": "zipf", "values": "u64", "terms": 6_113_280, "one_in": 192_000,
+            "layers": 168_000, "seed": seed});
+        assert_planned_well(&job, "-n 16 --no-commit");
+    }
+}
+
 /// A rank's share of each job is that of `xor-90m` among 4,096, where its layers are a third of its peak.
 #[test]
 fn predictions_for_waves_of_shifts() {
