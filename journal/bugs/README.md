@@ -166,7 +166,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A resize saved a count that left out its finished points](B1-a-resize-saved-too-small-a-count.md)
 - [The formula dealt entries out one by one](B1-the-formula-dealt-entries-one-by-one.md)
 - [A hot key's writes swelled a wave's table](B1-a-hot-keys-writes-swelled-a-waves-table.md)
-- [A hot key's held writes take a rank past its budget](B1-a-hot-keys-held-writes-pass-the-budget.md)
+- [A hot key's held writes took a rank past its budget](B1-a-hot-keys-held-writes-pass-the-budget.md)
 - [The journal took the memory of a declared job](B1-the-journal-took-a-declared-jobs-memory.md)
 - [Two tapes that record in one loop never free their layers](B1-two-tapes-never-free-their-layers.md)
 - [Wide records flooded their owner](B1-wide-records-flooded-their-owner.md)
