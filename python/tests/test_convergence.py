@@ -149,7 +149,8 @@ def rough_job(seed: int) -> dict:
     return job(terms, gates, [0.0] * 39, 3e-3, qubits=5)
 
 
-@pytest.mark.parametrize("seed", [2, 16, 29])
-def test_a_point_where_truncation_stops_the_steps_is_not_called_a_minimum(seed: int) -> None:
-    best = minimize(rough_job(seed))
-    assert not (best.is_converged and is_false_minimum(rough_job(seed), best))
+@pytest.mark.parametrize(("seed", "least"), [(2, 3e-3), (16, 3e-3), (29, 3e-3), (39, 3e-3), (79, 1e-2)])
+def test_a_point_where_truncation_stops_the_steps_is_not_called_a_minimum(seed: int, least: float) -> None:
+    fields = rough_job(seed) | {"min_coefficient": least}
+    best = minimize(fields)
+    assert not (best.is_converged and is_false_minimum(fields, best))
