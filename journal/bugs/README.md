@@ -57,6 +57,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Dropping a loop that had raised passed for a `break`](W2-dropping-a-loop-that-had-raised-passed-for-a-break.md)
 - [A section was refused after a block that ends with the `next` of `iter(steps)`](W2-the-next-of-a-loops-iterator-was-refused.md)
 - [A variable that had been freed showed its first value](W3-a-freed-variable-showed-its-first-value.md)
+- [A freed array of 16 KiB showed its first value](W3-a-header-pushed-a-freed-array-over-the-limit.md)
+- [A repeated draw from a stale generator passed for a copy](W3-a-repeated-draw-passed-for-a-copy.md)
 - [A value that is read between steps differs after a resume](W3-a-look-between-steps-sees-the-commit.md)
 - [A growing propagation has other bits after a resume](W3-a-recalled-evaluation-keeps-the-terms.md)
 - [Code between steps drops the commit's layers, and replaces its radix](W3-code-between-steps-acts-on-the-commit.md)

@@ -27,7 +27,7 @@ Another then got 0 for a sum that was declared outside a step and freed within i
 got 0 after a resize, since a later section wiped out the note of a borrow.
 
 It also found that a variable in whose life no section had ended got the value of a later one of its name, and that one which had once been too large was never copied again. The first now leaves an
-empty record. The second is tried again at each section beside its declaration, and that gives up at 16 KiB. See `variables_of_one_name_each_show_their_own_last_value` and
+empty record. The second is tried again at each section beside its declaration, and that gives up at [the limit](W3-a-header-pushed-a-freed-array-over-the-limit.md). See `variables_of_one_name_each_show_their_own_last_value` and
 `test_a_freed_variable_that_was_once_large_shows_its_last_value`.
 
 ## What is left

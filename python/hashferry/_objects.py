@@ -14,7 +14,7 @@ import weakref
 
 from hashferry._digest import digest
 from hashferry._native import UsageError
-from hashferry._pieces import ROOT, Pieces, can_reach, checksum, held, pieces, within
+from hashferry._pieces import ROOT, Pieces, can_reach, checksum, generators, held, pieces, within
 
 # For each piece of the first value that the program held and the variable still has: its path then, and now.
 Paths = list[tuple[int, int]]
@@ -182,9 +182,10 @@ class Holder:
             if is_its_own and (now := checksum(watch.old)) == watch.checksum:
                 continue
             # Nothing is lost if the program has only copied the variable's content to its own object. A step may give
-            # the stale object that content too, by repeating an earlier one.
+            # the stale object that content too, by repeating an earlier one. So may any draws from a stale generator.
             is_stale = id(watch.new) in saved and watch.old is not watch.new
-            if is_stale and self.holders.is_outside_steps and now == checksum(watch.new):
+            may_be_copy = is_stale and self.holders.is_outside_steps and generators(watch.old) <= saved
+            if may_be_copy and now == checksum(watch.new):
                 watch.checksum = now
                 continue
             if is_its_own and watch.old is not watch.new:

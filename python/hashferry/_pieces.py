@@ -60,6 +60,11 @@ def pieces(root: object) -> Pieces:
     return dict(found)
 
 
+def generators(root: object) -> set[int]:
+    """The identities of the random generators within an object."""
+    return {id(one) for one in pieces(root).values() if type(one) in _GENERATORS}
+
+
 def held(among: list[Pieces], *owners: object) -> set[int]:
     """The identities of those to which something else refers than these and the owners, or that view such an array."""
     found = [

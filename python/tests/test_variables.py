@@ -53,6 +53,8 @@ ALONE = [
     (1, "stale_names_are_merely_kept", "(array([8., 8.]), [[0, 1], [0, 1, 2, 3, 4]], [0, 1, 2, 3, 4])"),
     (1, "the_result_is_copied_back", "array([3., 3.])"),
     (4, "two_buffers_swap", "array([3., 3.])"),
+    (1, "a_result_with_a_generator_is_copied_back", "True"),
+    (3, "freed_variables_have_16_kib_of_numbers", "[3.0, 3.0]"),
     (2, "a_freed_array_is_trimmed", "3.0"),
     (2, "a_freed_variable_has_many_named_rows", "[0, 1]"),
     (3, "a_variable_shrinks_and_is_freed", "4.0"),
@@ -88,6 +90,8 @@ def test_an_object_that_a_variable_has_left_may_be_kept_and_used(every: int, cas
         (1, "a_name_is_changed_between_steps", "point"),
         (4, "a_stale_name_is_assigned_again", "state"),
         (3, "a_freed_variable_is_changed_through_a_name", "freed"),
+        (1, "a_stale_generator_repeats_its_draw", "repeated"),
+        (1, "a_generator_in_a_stale_list_repeats_its_draw", "repeated"),
     ],
 )
 def test_a_change_through_a_name_that_a_resume_has_left_stale_is_refused(every: int, case: str, name: str) -> None:
@@ -108,10 +112,16 @@ def test_a_change_through_a_name_that_a_resume_has_left_stale_is_refused(every: 
         "two_variables_share_an_object",
         "a_stale_change_is_followed_by_an_assignment",
         "a_piece_is_changed_between_loops",
+        "a_stale_array_repeats_its_change",
     ],
 )
 def test_any_other_use_of_a_stale_name_is_right_or_refused(case: str) -> None:
     assert "the solver goes on from" not in resume(1, case).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a large variable's last value is lost")
+def test_a_look_at_a_large_freed_variable_is_right_or_refused() -> None:
+    assert "the solver goes on from" not in resume(2, "a_larger_variable_is_freed").stderr
 
 
 @pytest.mark.xfail(
@@ -271,6 +281,7 @@ with hashferry.join("name") as world:
     ("length", "read"),
     [
         *itertools.product(["1", "10000"], ["name", "other"]),
+        ("2048", "value"),
         ("column", "other"),
         pytest.param("column", "name", marks=UNSEEN_VIEW),
         ("1", "value"),

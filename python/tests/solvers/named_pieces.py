@@ -160,6 +160,58 @@ def a_piece_is_changed_between_loops():
     yield state.value["x"]
 
 
+def change_once_more_after_the_step(first, change):
+    variable = Variable(world, "repeated", first)
+    world.once(lambda: change(first))
+    world.checkpoint()
+    found = change(first)
+    yield
+    yield lambda: variable.value
+    yield found
+
+
+def a_stale_generator_repeats_its_draw():
+    return change_once_more_after_the_step(np.random.default_rng(1), np.random.Generator.random)
+
+
+def a_generator_in_a_stale_list_repeats_its_draw():
+    return change_once_more_after_the_step([random.Random(1)], lambda first: first[0].random())
+
+
+def a_stale_array_repeats_its_change():
+    return change_once_more_after_the_step(np.zeros(2), lambda first: first.__iadd__(1).sum())
+
+
+def a_result_with_a_generator_is_copied_back():
+    first = {"x": 0, "random": random.Random(1)}
+    state = Variable(world, "state", first)
+    yield
+    yield lambda: state.value.update(x=state.value["random"].random())
+    first.update(state.value)
+    yield first["x"] > 0
+
+
+def freed_variables_have_16_kib_of_numbers():
+    def train(first):
+        weights = Variable(world, "weights", first)
+        world.once(lambda: weights.value.__setitem__(0, 3.0))
+        return float(weights.value[0])
+
+    found = [train(np.zeros(2048)), train([0.5] * 2048)]
+    yield
+    yield lambda: None
+    yield found
+
+
+def a_larger_variable_is_freed():
+    weights = Variable(world, "weights", np.zeros(10_000))
+    world.once(lambda: weights.value.fill(3))
+    found, weights = weights.value[0], None
+    yield
+    yield lambda: None
+    yield found
+
+
 def a_freed_array_is_trimmed():
     found = Variable(world, "found", np.zeros(8))
     world.once(lambda: found.value.fill(1))

@@ -31,9 +31,12 @@ use self::rebuild::Rebuilds;
 pub use self::variable::{Replicated, Variable};
 use crate::layer::Handles;
 
-/// The largest variable whose earlier values are kept: those that builds found, and its last once it is freed. It is
-/// copied at the end of every section beside its declaration, which takes about a microsecond at this size.
-const COPIED_VARIABLE_BYTES: usize = 16 << 10;
+/// The largest copy of a variable that is kept for a build: the manual's 16 KiB, and room for a length or a header.
+const COPIED_VARIABLE_BYTES: usize = 17 << 10;
+
+/// The largest copy that is kept in case a variable is freed. A missing one is not noticed, so this has room for 16 KiB
+/// of numbers that grow as they are encoded. It is made at the end of every section, so it must stay small.
+const LAST_COPY_BYTES: usize = 32 << 10;
 
 /// The most that the copies for builds may take, outside the budget.
 const COPIED_BYTES: usize = 256 << 10;

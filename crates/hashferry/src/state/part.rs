@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::freed::LastValue;
 use super::moving::{cannot_move, read_old_ranks};
 use super::uses::Uses;
-use super::{COPIED_VARIABLE_BYTES, PLACE_REGION, State};
+use super::{LAST_COPY_BYTES, PLACE_REGION, State};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
 use crate::{Error, Result, Save, Saved, World};
@@ -271,7 +271,7 @@ impl Parts {
     pub fn copy_variables(&mut self, depth: usize) {
         for entry in self.entries.iter_mut().filter(|entry| !entry.is_too_large || entry.depth == depth) {
             let Some(part) = entry.part.upgrade() else { continue };
-            entry.last_copy = part.try_read().ok().and_then(|part| part.copy(COPIED_VARIABLE_BYTES));
+            entry.last_copy = part.try_read().ok().and_then(|part| part.copy(LAST_COPY_BYTES));
             (entry.is_too_large, entry.has_seen_section) = (entry.last_copy.is_none(), true);
         }
     }

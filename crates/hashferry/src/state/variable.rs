@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 
 use super::moving::serialised;
 use super::part::borrowed;
-use super::{COPIED_VARIABLE_BYTES, Declared, Likeness, Part};
+use super::{Declared, LAST_COPY_BYTES, Likeness, Part};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
 use crate::{Budget, Error, Result, Save, Saved, World};
@@ -62,7 +62,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Part for Serialise
 
     fn copy(&self, most_bytes: usize) -> Option<Vec<u8>> {
         // A large value is given up as soon as the room is full.
-        postcard::to_slice(&self.0, &mut [0; COPIED_VARIABLE_BYTES][..most_bytes]).ok().map(|copy| copy.to_vec())
+        postcard::to_slice(&self.0, &mut [0; LAST_COPY_BYTES][..most_bytes]).ok().map(|copy| copy.to_vec())
     }
 
     fn rewind(&mut self, copy: &[u8]) -> bool {
