@@ -554,6 +554,25 @@ fn nor_does_a_tried_backup_on_most_hosts_replace_such_a_folder() {
 }
 
 #[test]
+fn nor_does_one_on_a_single_host_that_was_tried_with_this_release() {
+    for (machines, commits) in [(2, 0), (2, 1), (3, 0), (3, 1)] {
+        let [mut world, mut backup] = [(); 2].map(|()| running(machines, few_restarts));
+        let all: Vec<_> = world.all().collect();
+        world.commit_more(6);
+        for world in [&mut world, &mut backup] {
+            world.black_out();
+            world.strip_ledgers();
+        }
+        backup.config.pace = Pace::EveryRounds(if commits == 0 { 1000 } else { 1 });
+        backup.start(&all);
+        backup.commit_more(commits);
+        backup.black_out();
+        world.put_in(0, &backup.back_up(0));
+        world.refuse(&all, ErrorKind::Usage, &["two histories", "job/machine-0 on host0"]);
+    }
+}
+
+#[test]
 fn nor_does_one_that_has_made_commits_and_is_still_behind() {
     for is_resumed in [false, true] {
         let [mut world, mut backup] = [(); 2].map(|()| running(3, few_restarts));

@@ -44,6 +44,6 @@ impl Origin {
             _ => true,
         };
         let is_sound = (is_mark_intact && ledger.changed <= ledger.modified) || count.vouches_for(writes, self, folder);
-        Ok(if is_sound && !count.is_beyond(writes) { self } else { Self::Copied })
+        Ok(if is_sound && !count.is_beyond(writes) && !count.is_put_back(folder) { self } else { Self::Copied })
     }
 }

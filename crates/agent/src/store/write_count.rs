@@ -6,6 +6,8 @@
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
+
 use super::disk::{Folder, LEDGER};
 use super::format::Chain;
 use super::origin::Origin;
@@ -43,16 +45,20 @@ impl WriteCount {
     /// Whether a ledger with so many writes is shown to be the last that was written in this very folder.
     pub fn vouches_for(&self, writes: u64, origin: Origin, folder: &Folder) -> bool {
         let [count] = self.0[..] else { return false };
-        let is_original = || -> io::Result<bool> {
-            let file = folder.open(&name_of(count), false)?;
-            let mut bytes = vec![0; file.bytes()?.min(MOST_BYTES) as usize];
-            file.read_at(&mut bytes, 0)?;
-            let births = births(folder, &name_of(count));
-            Ok(births.is_some() && births.zip(Some(origin)) == Chain::default().pop(&mut &bytes[..]))
-        };
+        let name = name_of(count);
         (count..=count.saturating_add(MOST_LAG)).contains(&writes)
             && birth(folder, LEDGER).is_some()
-            && is_original().unwrap_or(false)
+            && births(folder, &name).is_some_and(|births| content(folder, &name) == Some((births, origin)))
+    }
+
+    /// Whether a count's file has been made anew, with its old content, in the folder that it was written in.
+    ///
+    /// If the folder's birth differs too, that proves nothing: another mount may tell births in another way.
+    pub fn is_put_back(&self, folder: &Folder) -> bool {
+        self.0.iter().map(|count| name_of(*count)).any(|name| {
+            let both = content(folder, &name).zip(births(folder, &name));
+            both.is_some_and(|((then, _), now)| then.folder == now.folder && then.file != now.file)
+        })
     }
 
     /// Call before the first write of a ledger that is to be the machine's own.
@@ -84,8 +90,22 @@ fn birth(folder: &Folder, name: &str) -> Option<u64> {
     folder.open(name, false).ok()?.birth()
 }
 
-fn births(folder: &Folder, name: &str) -> Option<(u64, u64)> {
-    birth(folder, name).zip(birth(folder, "."))
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Births {
+    file: u64,
+    folder: u64,
+}
+
+fn births(folder: &Folder, name: &str) -> Option<Births> {
+    Some(Births { file: birth(folder, name)?, folder: birth(folder, ".")? })
+}
+
+/// What a count's file says, if it is whole.
+fn content(folder: &Folder, name: &str) -> Option<(Births, Origin)> {
+    let file = folder.open(name, false).ok()?;
+    let mut bytes = vec![0; file.bytes().ok()?.min(MOST_BYTES) as usize];
+    file.read_at(&mut bytes, 0).ok()?;
+    Chain::default().pop(&mut &bytes[..])
 }
 
 #[cfg(test)]
@@ -126,6 +146,25 @@ mod tests {
         }
     }
 
+    #[test]
+    fn nor_is_one_whose_count_is_lost_or_torn() {
+        for change in ["rm */ledger-writes-*", "truncate -s 0 */ledger-writes-*", "truncate -s 9 */ledger-writes-*"] {
+            assert_ne!(is_copy_after("true", change), Some(true), "{change}");
+        }
+    }
+
+    /// As when a folder is read over NFS 3, and then on the server itself.
+    #[test]
+    fn nor_is_one_whose_births_are_read_in_another_way() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(Arc::new(RealDisk), dir.path(), 0, [1; 32]);
+        std::fs::create_dir(&folder.path).unwrap();
+        ACTIVE.set(Some(Mutation::HideBirths));
+        Ledger::default().write(&folder).unwrap();
+        ACTIVE.set(None);
+        assert!(!Ledger::read(&folder, &mut Vec::new()).unwrap().unwrap().is_copy());
+    }
+
     /// As on NFS 3.
     #[test]
     fn both_are_told_without_times_of_birth() {
@@ -153,6 +192,8 @@ mod tests {
             "cp -p backup/ledger machine-0",
             "cat backup/ledger > machine-0/ledger",
             "rm machine-0/ledger-writes-*; cp -a backup/. machine-0",
+            // As `rsync -r --inplace --delete` does it.
+            "cat backup/ledger > machine-0/ledger; rm machine-0/ledger-writes-*; cp backup/ledger-writes-* machine-0",
             "rm machine-0/*; cp -a backup/. machine-0",
             "rm -r machine-0; cp -a backup machine-0",
             "rm -r machine-0; mv backup machine-0",
