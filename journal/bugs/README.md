@@ -44,6 +44,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Folders of earlier releases have no run's name](L-folders-of-earlier-releases-have-no-name.md)
 - [Whole folders passed for lost after a renaming](L-whole-folders-passed-for-lost-after-a-renaming.md)
 - [Three gaps in the votes](L-three-gaps-in-the-votes.md)
+- [Folders that were put back in place kept their votes](L-folders-put-back-in-place-kept-their-votes.md)
 - [`--accept-loss` let another branch replace the job](L-accept-loss-let-another-branch-pass.md)
 - [A tried backup was met with the wrong advice](L-a-tried-backup-was-met-with-the-wrong-advice.md)
 
