@@ -61,6 +61,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A freed array of 16 KiB showed its first value](W3-a-header-pushed-a-freed-array-over-the-limit.md)
 - [A repeated draw from a stale generator passed for a copy](W3-a-repeated-draw-passed-for-a-copy.md)
 - [A value that is read between steps differs after a resume](W3-a-look-between-steps-sees-the-commit.md)
+- [A skipped step neither returns nor moves another iterator](W3-a-skipped-step-moves-nothing-else.md)
 - [A growing propagation has other bits after a resume](W3-a-recalled-evaluation-keeps-the-terms.md)
 - [Code between steps drops the commit's layers, and replaces its radix](W3-code-between-steps-acts-on-the-commit.md)
 - [Resuming gives a Python variable a new object, and the program keeps the old one](W3-resuming-swaps-a-variables-object.md)
