@@ -124,7 +124,9 @@ impl StatusWriter {
     pub fn finish(&mut self, node: &Node, ending: &Ending, patience: Duration) {
         let error = ending.verdict.as_ref().err();
         self.follow(node);
-        if error.is_some_and(|error| error.kind == ErrorKind::Usage) {
+        // A refusal leaves no trace, unless the file already tells of this launch.
+        let has_shown_progress = self.is_let_in && !self.next_due.is_zero();
+        if error.is_some_and(|error| error.kind == ErrorKind::Usage) && !has_shown_progress {
             let writer = self.writer.as_ref().filter(|_| !self.is_let_in && !self.is_new_job);
             writer.into_iter().for_each(|(sender, _)| drop(sender.send(Order::Undo)));
         } else if self.speaks(node) || (error.is_none() && self.shares_launcher) {

@@ -68,6 +68,19 @@ fn a_changed_script_or_input_is_refused_until_it_is_put_back() {
 }
 
 #[test]
+fn status_tells_of_a_refusal_that_ends_a_running_job() {
+    let scratch = scratch_with("read rate < rate", "plodding");
+    scratch.write("rate", "1\n");
+    let mut run = scratch.start("run --commit-every 5 -n 2 --dir state -- sh solver.sh rate");
+    await_commit(&mut run);
+    scratch.write("rate", "22\n");
+    run.rank(0).signal(Signal::KILL);
+    run.finish().expect(2, &["rate has changed"]);
+    let status = scratch.json("status --dir state");
+    assert!(status["stopped_because"].as_str().is_some_and(|why| why.contains("rate has changed")), "{status}");
+}
+
+#[test]
 fn a_mistake_that_is_mended_before_the_first_commit_blocks_nothing() {
     let scratch = Scratch::new();
     let command = "run --commit-every 5 -n 2 --dir state -- sh solver.sh";
