@@ -227,6 +227,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Installing a release ended a running job at its next restart](B-installing-a-release-ends-a-running-job.md)
 - [A resume at round 0 was logged as a start](B-a-resume-at-round-0-was-logged-as-a-start.md)
 - [A passing leader's status hid the culprit](B-a-passing-leader-hid-the-culprit.md)
+- [`status` lacked the reason for a late refusal](B-status-lacked-a-late-refusal.md)
 - [A file that was run again called a large step an overflow](B-a-rerun-file-called-a-large-step-an-overflow.md)
 - [A kept refusal outlived its cause](B-a-kept-refusal-outlives-its-cause.md)
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
