@@ -60,6 +60,11 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A variable that had been freed showed its first value](W3-a-freed-variable-showed-its-first-value.md)
 - [A freed array of 16 KiB showed its first value](W3-a-header-pushed-a-freed-array-over-the-limit.md)
 - [A repeated draw from a stale generator passed for a copy](W3-a-repeated-draw-passed-for-a-copy.md)
+- [A `break` from a named loop lost a freed variable](W3-a-named-loop-copied-variables-too-late.md)
+- [A freed variable with many named rows lost a change](W3-a-full-copy-dropped-the-watch-on-its-root.md)
+- [A result that is copied back before a section is refused after a resume](W3-a-copy-back-before-a-section-is-refused.md)
+- [A resumed array does not own its elements](W3-a-resumed-array-does-not-own-its-elements.md)
+- [A build reached a Python variable unseen](W4-a-build-reached-a-variable-indirectly.md)
 - [A value that is read between steps differs after a resume](W3-a-look-between-steps-sees-the-commit.md)
 - [A skipped step neither returns nor moves another iterator](W3-a-skipped-step-moves-nothing-else.md)
 - [A growing propagation has other bits after a resume](W3-a-recalled-evaluation-keeps-the-terms.md)

@@ -135,9 +135,11 @@ class Holder:
     def copy(self, most_bytes: int) -> bytes:
         """Raises as soon as the pickle is too long. This protocol does not first copy a large array."""
         pickle.dump(self.value, file := _Bounded(most_bytes), protocol=5)
-        # The value matters more than the watch on its names.
-        paths = pickle.dumps(self._paths())
-        file.write(paths if len(file.data) + len(paths) <= most_bytes else pickle.dumps([]))
+        # The value matters more than the watch on its names. The outermost of those come first.
+        paths = self._paths()
+        while len(file.data) + len(pickled := pickle.dumps(paths)) > most_bytes and paths:
+            paths = paths[: len(paths) // 2]
+        file.write(pickled)
         return file.data
 
     def restore(self, pickled: bytes, paths: Paths) -> None:

@@ -108,7 +108,8 @@ def within(root: object) -> set[int]:
     found: list[object] = [[root]]
     seen: dict[int, bool] = {}
     for owner in found:
-        for one in gc.get_referents(owner):
+        # An unpickled array can be a view, and views of it then refer to its base instead.
+        for one in gc.get_referents(owner) + _viewed(owner):
             if len(found) < _MOST_PIECES and id(one) not in seen and not isinstance(one, _CONSTANTS + _SHARED):
                 seen[id(one)] = type(one) not in (tuple, frozenset)
                 found.append(one)
@@ -121,12 +122,22 @@ def _codes(code: CodeType) -> Iterator[CodeType]:
         yield from _codes(constant) if isinstance(constant, CodeType) else ()
 
 
+def _imported(function: FunctionType, codes: list[CodeType]) -> list[ModuleType]:
+    """The loaded modules that its own `import` statements could name, from any level of its package."""
+    package = (function.__globals__.get("__package__") or "").split(".")
+    names = [one.argval for code in codes for one in dis.get_instructions(code) if one.opname == "IMPORT_NAME"]
+    names += [".".join(filter(None, [*package[: at + 1], name])) for name in names for at in range(len(package))]
+    names += [name.partition(".")[0] for name in names]
+    return [module for name in set(names) if isinstance(module := sys.modules.get(name), ModuleType)]
+
+
 def _named(function: FunctionType) -> Iterator[object]:
     """The globals that it mentions, and the attributes that it mentions of the modules that they lead to."""
     codes = list(_codes(function.__code__))
     attributes = {name for code in codes for name in code.co_names}
     loads = (one for code in codes for one in dis.get_instructions(code) if one.opname.startswith("LOAD_"))
     scopes = [(function.__globals__, {one.argval for one in loads if "GLOBAL" in one.opname or "NAME" in one.opname})]
+    scopes += [(vars(module), attributes) for module in _imported(function, codes)]
     for scope, names in scopes:
         for one in (scope[name] for name in names if name in scope):
             if not isinstance(one, ModuleType):
@@ -135,17 +146,27 @@ def _named(function: FunctionType) -> Iterator[object]:
                 scopes.append((vars(one), attributes))
 
 
+def _referents(one: object) -> list[object]:
+    """A row of a structured array is a view too, and a view's base may be a mere carrier of the array."""
+    bases = [one.base] if isinstance(one, np.ndarray | np.void) else []
+    return [other for other in gc.get_referents(one) + bases if not _leads_nowhere(other)]
+
+
+def _leads_nowhere(one: object) -> bool:
+    return isinstance(one, _CONSTANTS) and not isinstance(one, np.void)
+
+
 def can_reach(function: object, identities: Set[int]) -> bool:
     """Whether references lead from a function to any of those objects. Only the globals that code mentions count."""
     waiting, seen = [function], {}
     while waiting:
         if id(one := waiting.pop()) in identities:
             return True
-        if id(one) not in seen and not isinstance(one, (*_CONSTANTS, ModuleType)):
+        if id(one) not in seen and not (_leads_nowhere(one) or isinstance(one, ModuleType)):
             if isinstance(one, FunctionType):
                 more = [one.__closure__, one.__defaults__, one.__kwdefaults__, vars(one), *_named(one)]
             else:
-                more = [other for other in gc.get_referents(one) + _viewed(one) if not isinstance(other, _CONSTANTS)]
+                more = _referents(one)
             # Most of a large input leads nowhere, and is not worth remembering.
             if more:
                 seen[id(one)] = one

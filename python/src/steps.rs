@@ -134,11 +134,22 @@ impl Session {
     }
 
     fn end_section(&mut self, py: Python<'_>, result: Vec<u8>) -> PyResult<Vec<u8>> {
-        self.open_sections.pop();
+        let is_after_break = self.open_sections.pop().is_some_and(|open| open.left == Some(Left::ByBreak));
         if self.open_sections.is_empty() {
             self.tell_variables(intern!(py, "after_outermost_section"))?;
         }
-        self.call(py, |world| Section::end(world, result))
+        self.call(
+            py,
+            |world| if is_after_break { Section::end_after_break(world) } else { Section::end(world, result) },
+        )
+    }
+
+    /// A loop that has a name may end only after its function's variables have changed again, or been freed.
+    fn note_break(&mut self, number: u64) {
+        let steps = self.open_sections.iter().filter(|open| open.number >= number && open.request.is_some()).count();
+        if let Some(world) = self.world.as_mut() {
+            Section::note_break(world, steps);
+        }
     }
 }
 
@@ -244,6 +255,9 @@ impl Drop for StepsInLoop {
             let is_break = may_be_break && open.may_have_been_left(py).is_ok_and(|is_left| !is_left);
             open.rounds_at_break = rounds;
             open.left = Some(if is_break { Left::ByBreak } else { Left::Somehow });
+            if is_break {
+                session.note_break(*number);
+            }
             if has_raised && !is_in_flight::<PyGeneratorExit>(py) {
                 session.broken_step.get_or_insert(cause_in_flight(py));
             }

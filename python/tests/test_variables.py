@@ -55,6 +55,7 @@ ALONE = [
     (4, "two_buffers_swap", "array([3., 3.])"),
     (1, "a_result_with_a_generator_is_copied_back", "True"),
     (3, "freed_variables_have_16_kib_of_numbers", "[3.0, 3.0]"),
+    (1, "named_loops_are_left_by_break", "[8, 4, 4]"),
     (2, "a_freed_array_is_trimmed", "3.0"),
     (2, "a_freed_variable_has_many_named_rows", "[0, 1]"),
     (3, "a_variable_shrinks_and_is_freed", "4.0"),
@@ -90,6 +91,8 @@ def test_an_object_that_a_variable_has_left_may_be_kept_and_used(every: int, cas
         (1, "a_name_is_changed_between_steps", "point"),
         (4, "a_stale_name_is_assigned_again", "state"),
         (3, "a_freed_variable_is_changed_through_a_name", "freed"),
+        (2, "the_first_value_of_many_named_rows_is_changed", "counts"),
+        (2, "a_change_is_repeated_before_a_section", "point"),
         (1, "a_stale_generator_repeats_its_draw", "repeated"),
         (1, "a_generator_in_a_stale_list_repeats_its_draw", "repeated"),
     ],
@@ -117,6 +120,16 @@ def test_a_change_through_a_name_that_a_resume_has_left_stale_is_refused(every: 
 )
 def test_any_other_use_of_a_stale_name_is_right_or_refused(case: str) -> None:
     assert "the solver goes on from" not in resume(1, case).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a copy looks like a repeated change")
+def test_a_result_may_be_copied_back_before_a_section() -> None:
+    check_resumes(2, "the_result_is_copied_back_before_a_section")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: numpy leaves it in the pickle's bytes")
+def test_a_resumed_array_owns_its_elements() -> None:
+    check_resumes(1, "a_longer_array_is_trimmed")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a large variable's last value is lost")
@@ -296,6 +309,32 @@ def test_a_resize_is_refused_only_if_a_build_reads_changed_state_by_an_earlier_n
         assert (resized.returncode, 'may have read "weights' in resized.stderr) == (2, True), resized
     else:
         assert resized.stdout.split() == ["1.0", "2.0" if read == "unchanged" else "3.0"], resized.stderr
+
+
+INDIRECT = """
+import sys, numpy as np, hashferry, settings
+with hashferry.join("indirect") as world:
+    weights = hashferry.Variable(world, "weights", np.ones(4, [("x", "f8")]))
+    row, settings.weights = weights.value[0], weights.value
+    windows = np.lib.stride_tricks.sliding_window_view(weights.value["x"], 2)
+
+    def by_import():
+        from settings import weights
+        return weights["x"].sum()
+
+    world.build({"row": lambda: row["x"], "windows": lambda: windows.sum(), "import": by_import}[sys.argv[1]])
+    world.once(lambda: weights.value.fill(5))
+    world.checkpoint()
+"""
+
+
+@pytest.mark.parametrize("read", ["row", "windows", "import"])
+def test_a_resize_is_refused_if_a_build_reaches_changed_state_indirectly(read: str, tmp_path: Path) -> None:
+    (tmp_path / "settings.py").touch()
+    (tmp_path / "solver.py").write_text(INDIRECT)
+    run_ranks(f"-n 2 --dir {tmp_path}/state", tmp_path / "solver.py", read).check_returncode()
+    resized = run_ranks(f"-n 3 --resize --dir {tmp_path}/state", tmp_path / "solver.py", read)
+    assert (resized.returncode, 'may have read "weights' in resized.stderr) == (2, True), resized
 
 
 UNREAD = """

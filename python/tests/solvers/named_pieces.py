@@ -212,6 +212,74 @@ def a_larger_variable_is_freed():
     yield found
 
 
+def named_loops_are_left_by_break():
+    def add_up(divisor):
+        total, steps = Variable(world, "total", 0), world.steps(100)
+        for _ in steps:
+            total.value += 4
+            if total.value >= 8:
+                break
+        total.value //= divisor
+        return total.value
+
+    def halve():
+        total, steps = Variable(world, "half", 0), world.steps(100)
+        for _ in steps:
+            inner = world.steps(100)
+            for _ in inner:
+                total.value += 4
+                break
+            total.value += 4
+            break
+        total.value //= 2
+        inner = steps = None
+        return total.value
+
+    found = [add_up(1), add_up(2), halve()]
+    yield
+    yield lambda: None
+    yield found
+
+
+def the_first_value_of_many_named_rows_is_changed():
+    rows = [[0] for _ in range(2000)]
+    table = list(rows)
+    counts = Variable(world, "counts", table)
+    world.once(lambda: counts.value[0].append(1))
+    table.append([1])
+    size, counts = len(counts.value), None
+    yield
+    yield lambda: None
+    yield size
+
+
+def change_before_a_section(change):
+    guess = np.zeros(2)
+    point = Variable(world, "point", guess)
+    world.once(lambda: guess.__iadd__(1).size)
+    world.checkpoint()
+    change(guess, point.value)
+    total = world.once(guess.sum)
+    yield
+    yield lambda: point.value
+    yield total
+
+
+def the_result_is_copied_back_before_a_section():
+    return change_before_a_section(np.copyto)
+
+
+def a_change_is_repeated_before_a_section():
+    return change_before_a_section(lambda guess, _: guess.__iadd__(1))
+
+
+def a_longer_array_is_trimmed():
+    found = Variable(world, "found", np.zeros(200))
+    yield
+    yield lambda: found.value.resize(len(found.value) - 1, refcheck=False)
+    yield len(found.value)
+
+
 def a_freed_array_is_trimmed():
     found = Variable(world, "found", np.zeros(8))
     world.once(lambda: found.value.fill(1))

@@ -235,7 +235,7 @@ impl World {
         Ok(self.state.place.begin_step())
     }
 
-    fn end_section(&mut self, result: Vec<u8>) -> Result<Vec<u8>> {
+    fn end_section(&mut self, result: Vec<u8>, has_copied_variables: bool) -> Result<Vec<u8>> {
         self.leave_edge_of_section()?;
         let (was_catching_up, mut built) = (self.state.is_catching_up(), Default::default());
         if let Some(first_layer) = self.state.place.running_build() {
@@ -252,7 +252,7 @@ impl World {
         }
         if was_catching_up {
             self.state.parts.rewind_freed()?;
-        } else {
+        } else if !has_copied_variables {
             self.state.parts.copy_variables(self.state.place.depth());
         }
         if was_catching_up && !self.state.is_catching_up() {
@@ -316,6 +316,22 @@ impl Section {
     /// Ends the innermost section, even within a step. Returns `result`, or the saved one if the section was skipped.
     pub fn end(world: &mut World, result: Vec<u8>) -> Result<Vec<u8>> {
         world.use_state()?;
-        world.all_or_fail("a step", |world| world.end_section(result))
+        world.all_or_fail("a step", |world| world.end_section(result, false))
+    }
+
+    /// For a binding whose loops may end some time after their `break`, which has left the innermost `steps` under way.
+    /// A resumed run repeats the code that follows it, so that must find the variables as they are now.
+    #[doc(hidden)]
+    pub fn note_break(world: &mut World, steps: usize) {
+        if !world.state.is_catching_up() {
+            world.state.parts.copy_variables(world.state.place.depth().saturating_sub(steps));
+        }
+    }
+
+    /// Like [`end`](Self::end), after [`note_break`](Self::note_break).
+    #[doc(hidden)]
+    pub fn end_after_break(world: &mut World) -> Result<Vec<u8>> {
+        world.use_state()?;
+        world.all_or_fail("a step", |world| world.end_section(Vec::new(), true))
     }
 }
