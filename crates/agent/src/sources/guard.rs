@@ -289,8 +289,9 @@ impl Guard {
                     self.files.extend(named.map(|file| Named { is_of_ranks: true, ranks: vec![annex.rank], ..file }));
                 }
                 if let Some(file) = self.files.iter_mut().find(|file| file.tracker.source.name == name)
-                    && file.inherit(input, &self.watch)
-                    && input.usage != Usage::Untouched
+                    // What the rank has not read yet, it may read here.
+                    && (file.inherit(input, &self.watch)
+                        || (input.usage == Usage::Untouched && file.tracker.usage != Usage::Written))
                     && let Some(own) = file.current.filter(|own| own.has_other_bytes(&input.content))
                 {
                     mismatches.push(Mismatch::new(&input.name, input.name.as_ref(), own, input.content));
@@ -320,7 +321,8 @@ impl Guard {
             return None;
         }
         let is_accepted = self.admitted.epoch > annex.commit.epoch && self.superseded.contains(&file.carried);
-        (!is_accepted).then(|| self.refusal_of(&format!("{} is not what the commit was made with", file.title)))?
+        (!is_accepted)
+            .then(|| self.refusal_of(&format!("{} is not the file that its rank had at the commit", file.title)))?
     }
 
     /// No option covers an heir's copy from before a change.

@@ -218,6 +218,7 @@ fn take_over_beside_old_copies(first_line: &str, status: i32, text: &str) {
         fs::File::open(cluster.scratch.path(&name)).unwrap().set_times(later).unwrap();
     }
     cluster.expect(EVERYONE, "", 0, "started");
+    cluster.scratch.write("resumed", "");
     cluster.expect(&[0, 1], "--take-over", status, text);
 }
 
@@ -225,6 +226,22 @@ fn take_over_beside_old_copies(first_line: &str, status: i32, text: &str) {
 fn an_heirs_own_old_copy_is_refused_though_its_rank_reads_it_only_once() {
     let once = "[ -e cache-$HASHFERRY_RANK ] || cat part-$HASHFERRY_RANK > cache-$HASHFERRY_RANK";
     take_over_beside_old_copies(once, 2, "part-2 has changed");
+}
+
+/// The rank's own host has not yet read it. The name is spelt out in one wrapper, and computed in the other.
+const LATE_READINGS: [&str; 2] = [
+    "[ -e ../resumed ] && [ $HASHFERRY_RANK = 2 ] && read part < part-2",
+    "[ -e ../resumed ] && read part < part-$HASHFERRY_RANK",
+];
+
+#[test]
+fn an_heirs_own_old_copy_is_refused_though_its_rank_reads_it_only_later() {
+    take_over_beside_old_copies(LATE_READINGS[1], 2, "part-2 has changed");
+}
+
+#[test]
+fn so_it_is_if_the_first_host_is_known_not_to_have_read_its_own() {
+    take_over_beside_old_copies(LATE_READINGS[0], 2, "part-2 is not the file that its rank had");
 }
 
 #[test]
