@@ -40,6 +40,10 @@ Another model got wrong answers from each excuse: a module from before an accept
 
 A library now passes only by the rule between hosts: both may differ, and no change has replaced the heir's copy. The second start is gone, so that take-over is refused again. It stays **open**, as `known_issue_an_heirs_old_output_stops_no_take_over`. The job's own outputs of an earlier take-over can do the same, since a file that it has made is not on record as its output.
 
+A third attempt watched the files of the working folder from before the ranks start, so that the first host could show that its rank had never opened the old output. The take-over then passed, but so did one whose rank
+read the heir's other copy later: `an_heirs_own_old_copy_is_refused_though_its_rank_reads_it_only_later` failed. Until the job writes it, nothing tells an old output from an input that is yet to be read. It was undone, and
+[the same gap was closed for files that are known to be unread](W-an-heir-read-its-own-copy-later.md).
+
 **Cost.** The formats of a cut and of `sources` grow. An annex is written in a rank's first cut of an attempt, and again when the machine has learnt something. Each cut takes a lock and one read of that queue, and each attempt writes `sources`.
 Four ranks of `collatz` that commit every round took 0.93 to 1.07 s of CPU, for 0.88 to 1.04 before, in three runs each on a loaded machine.
 If a change was accepted and the rank moves to a host that has not read the file before the next commit, the option is needed once more. A commit of an earlier release has no annex.

@@ -498,3 +498,41 @@ def test_hosts_are_compared_on_a_package_though_one_imports_more_of_it(is_late, 
         logs = [host.communicate(timeout=60)[1] for host in hosts]
     assert [host.returncode for host in hosts] == [status] * 2, logs
     assert (b"model differs between" in logs[0]) == bool(status)
+
+
+READS_ITS_PART = """
+import os, sys, hashferry
+
+with hashferry.join("parts") as world:
+    open(sys.argv[1]).read()
+    if os.path.exists("history"):
+        open("history").read()
+    world.restore("launches", 0)
+    world.barrier()
+    world.commit({"launches": 1})
+    if world.rank == 0:
+        with open("history", "a") as history:
+            history.write("1")
+"""
+
+
+@pytest.mark.parametrize(("name", "edited"), [("part-$HASHFERRY_RANK", "part-3"), ("$SIZE-$HASHFERRY_RANK", "4-0")])
+def test_the_inputs_that_a_resize_brings_are_checked_and_the_jobs_own_files_are_not(
+    name, edited, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(READS_ITS_PART)
+    Path("go.sh").write_text(f"exec {sys.executable} solver.py {name} history")
+    for prefix in ["part", 2, 4]:
+        for rank in range(4):
+            Path(f"{prefix}-{rank}").write_text("A")
+
+    def run(size, *options):
+        monkeypatch.setenv("SIZE", str(size))
+        return command("run", "-n", size, "--dir=state", *options, "--", "sh", "go.sh")
+
+    assert [run(2).returncode, run(4, "--resize").returncode] == [0, 0]
+    if name.startswith("part"):
+        assert [run(4).returncode for _ in range(2)] == [0, 0]
+    Path(edited).write_text("B")
+    assert f"{edited} has changed" in run(4).stderr

@@ -226,6 +226,7 @@ impl Guard {
                 if let Some(refusal) = self.refusal().or(stale).or_else(|| self.missed_change(&superseded)) {
                     return Ok(Some(refusal));
                 }
+                self.take_new_inputs(standing);
                 self.admitted = self.roster.clone();
                 self.admit(is_own_change)?;
             }
@@ -594,6 +595,28 @@ impl Guard {
         !(self.record == RecordState::Whole && self.is_resuming && self.missing.is_empty())
     }
 
+    /// Takes in the files that the record lacks for another reason than that the job has made them.
+    fn take_new_inputs(&mut self, standing: &Standing) {
+        let committed = standing.record.and_then(|record| record.commit).map(|commit| commit.processes);
+        let known = [committed, Some(self.admitted.processes).filter(|count| *count > 0)].into_iter().flatten();
+        let is_resized = known.clone().any(|count| count != self.roster.processes);
+        let first_new_rank = known.min().unwrap_or(u32::MAX);
+        // The names may depend on the number of ranks.
+        let is_dropped = |file: &Named| file.is_of_ranks && file.recorded.is_some() && file.ranks.is_empty();
+        let are_renamed = is_resized && self.files.iter().any(is_dropped);
+        // A record of version 1 names no ranks, and has fewer files. What is newer than it, its job may have written.
+        let old_record = (self.admitted.processes == 0).then(|| self.folder.path.join(record::NAME));
+        let written = old_record.and_then(|path| path.metadata().ok()?.modified().ok());
+        for file in self.files.iter_mut().filter(|file| file.recorded.is_none()) {
+            let is_for_new_ranks =
+                !file.ranks.is_empty() && (are_renamed || file.ranks.iter().all(|rank| *rank >= first_new_rank));
+            let is_older = file.current.zip(written).is_some_and(|(content, time)| !content.stamp.is_after(time));
+            if is_for_new_ranks || is_older {
+                file.recorded = file.current;
+            }
+        }
+    }
+
     /// Makes the files of this attempt those of the folder. `is_own_change` if they differ from this machine's earlier ones.
     fn admit(&mut self, is_own_change: bool) -> io::Result<()> {
         self.has_accepted_change |= is_own_change;
@@ -629,4 +652,27 @@ impl Guard {
         let record = Record { inputs, rank_inputs, code, may_differ, superseded, roster };
         record::write(&self.folder, &record)
     }
+}
+
+#[test]
+fn a_record_that_names_no_ranks_takes_in_the_files_that_are_older() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::new(Arc::new(crate::store::RealDisk), dir.path(), 0, Default::default());
+    std::fs::create_dir(&folder.path).unwrap();
+    let [input, output] = ["input", "output"].map(|name| dir.path().join(name).into_os_string());
+    let pause = || std::thread::sleep(std::time::Duration::from_millis(30));
+    std::fs::write(&input, "1").unwrap();
+    pause();
+    record::write(&folder, &Record::default()).unwrap();
+    pause();
+    std::fs::write(&output, "1").unwrap();
+    let (sources, standing) =
+        (&Sources::of_command(&["sh".into(), input.clone(), output.clone()]), Standing::default());
+    let settings =
+        GuardSettings { sources, host: "", accepts_changes: false, is_adopted: false, has_other_hosts: false };
+    let mut guard = Guard::open(settings, folder.clone(), &standing).unwrap();
+    guard.is_resuming = true;
+    assert_eq!(guard.before(&Job::Seal { ranks: Vec::new() }, &standing, &[]).unwrap(), None);
+    let inputs = record::read(&folder, &mut Vec::new()).unwrap().unwrap().inputs;
+    assert_eq!([input, output].map(|name| inputs.iter().any(|file| file.name.as_ref() == Some(&name))), [true, false]);
 }

@@ -1,0 +1,13 @@
+# A moved rank read its heir's other copy of an input
+
+**Found by** the model that tried to let [old outputs](W-the-record-of-an-input-stayed-with-its-host.md) pass a take-over.
+
+**How it showed.** A wrapper gave a rank a file, which the rank had not yet read when its host was lost. The heir had another file of that name, the rank read it, and the job ended with 0.
+
+**Cause.** A file that was known to be unread was not compared, in case it was an old output.
+
+**Fix.** It is compared like any other, unless the job has written the heir's. Refusing only at the first reading was weighed: that misses a mapped file and a reading after the last commit, and needs a new field in the record.
+
+**Cost.** Old outputs that differ between the two hosts now stop a take-over even if nobody has read them, which widens that open bug. Removing the heir's, or `--accept-changes`, carries on.
+
+**Test.** `so_it_is_if_the_first_host_is_known_not_to_have_read_its_own`, in `crates/cli/tests/end_to_end/moved_inputs.rs`, fails without the fix.

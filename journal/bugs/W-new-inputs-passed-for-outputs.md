@@ -1,0 +1,18 @@
+# Inputs that a resize or an upgrade brought were never checked
+
+**Found by** a model that wrote none of the code, testing changed inputs through resizes and upgrades.
+
+**How it showed.** A wrapper gave each rank a file. After a resize, an edit to a new rank's file passed with status 0 in every later launch. In a folder of `94b79f1`, so did an edit to any such file, or to one whose name
+that release had not found in the command.
+
+**Cause.** On a resume, every file that the record lacked passed for one that the job had made.
+
+**Fix.** A resize records the files that only its new ranks name, and all the ranks' files if one on record is no longer named. A record of version 1 takes in the files that are older than itself.
+
+**Weighed and dropped.** Taking every file would refuse, at each resume, a job that reads and rewrites a file which it has made. `94b79f1` let such a job run.
+
+**Cost.** That refusal can now follow a resize that renames the ranks' inputs, or an upgrade whose last attempt left such a file alone. An input that was written between the last launch of `94b79f1` and the upgrade
+still passes for an output. If a wrapper passes it on, `--accept-changes` records it.
+
+**Tests.** `test_the_inputs_that_a_resize_brings_are_checked_and_the_jobs_own_files_are_not`, in `python/tests/test_changed_modules.py`, and `a_record_that_names_no_ranks_takes_in_the_files_that_are_older`, in
+`crates/agent/src/sources/guard.rs`, fail without the fix. The upgrade was also run with the launcher and library of `94b79f1`.
