@@ -93,6 +93,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [An edited module passed for generated](W-an-edited-module-passed-for-generated.md)
 - [A host's old record of a file outweighed the commit's](W-an-old-record-outweighed-the-commit.md)
 - [What a refused module had computed was committed](W-a-refused-module-was-committed.md)
+- [A moved rank read its heir's other copy of an input](W-an-heir-read-its-own-copy-later.md)
+- [Inputs that a resize or an upgrade brought were never checked](W-new-inputs-passed-for-outputs.md)
 - [A second thread that reads an array finds it empty](W10-a-second-thread-gets-an-empty-array.md)
 - [Equal rows of a structured dtype go to different owners](W10-gaps-between-fields-are-hashed.md)
 - [Ranks that differ in a type or an operation get a wrong number](W10-ranks-mix-types-and-operations.md)
