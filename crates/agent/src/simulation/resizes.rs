@@ -43,3 +43,32 @@ fn a_trial_survives_power_cuts_and_lost_disks_beside_the_old_commit() {
         assert!(world.succeed(None).resumed_from_round >= least_round, "seed {seed}");
     }
 }
+
+/// Some machines have sealed their stores by then, and others have not.
+#[test]
+fn a_trial_survives_a_power_cut_while_its_ranks_move() {
+    for seed in 0..120 {
+        let mut world = stopped(3, |world| {
+            world.rng.seed(seed);
+            world.config.shared_storage = true;
+        });
+        (world.config.processes, world.config.resize) = (world.config.processes + 3, true);
+        world.events.clear();
+        world.boot_all();
+        assert!(world.run_until(millis(20_000), |world| rounds(world, false).next().is_some()).unwrap());
+        let saved = rounds(&world, false).max().unwrap();
+        world.black_out();
+
+        world.set_machines(4 + seed as u16 % 3);
+        world.boot_all();
+        let sealed = |world: &World| world.agents.iter().flatten().filter(|agent| agent.runner.is_sealed()).count();
+        assert!(world.run_until(millis(20_000), |world| sealed(world) > seed as usize / 3 % 3).unwrap());
+        world.black_out();
+
+        world.events.clear();
+        world.boot_all();
+        assert!(world.run_until(millis(20_000), |world| rounds(world, true).next().is_some()).unwrap());
+        assert!(rounds(&world, true).all(|round| round >= saved), "seed {seed} went back behind round {saved}");
+        world.succeed(None);
+    }
+}

@@ -256,6 +256,11 @@ impl JobRunner {
         store.annexes()
     }
 
+    #[cfg(test)]
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.store, Some((_, Some(_))))
+    }
+
     /// Work for when no job waits: flushes the cuts that are still arriving, and tidies up.
     pub fn look_after(&mut self) -> io::Result<()> {
         let Some((store, Some(index))) = &mut self.store else { return Ok(()) };

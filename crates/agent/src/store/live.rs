@@ -44,6 +44,9 @@ pub(super) struct Part {
 pub(super) struct State {
     /// Ranks as they were at the commit that the attempt started from, kept until it has made its own.
     pub origin: BTreeMap<u32, Streams>,
+    /// The same for the ranks of the provisional commit that it goes on from, if other machines are to keep them. Until
+    /// the attempt's first commit, those may not have stored them.
+    pub leaving: BTreeMap<u32, Streams>,
     pub parts: BTreeMap<u32, Part>,
     /// The commit that the parts' bases are at.
     pub settled: Option<Commit>,
@@ -147,6 +150,9 @@ impl Store {
                 base.iter().map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
             state.live_bytes += lengths.values().sum::<u64>();
             state.parts.insert(rank, Part { base, pending: VecDeque::new(), lengths });
+        }
+        if self.provisional.is_some() {
+            state.leaving = beside.into_iter().map(|(number, streams)| (number - first_beside, streams)).collect();
         }
     }
 
@@ -256,6 +262,7 @@ impl Store {
         state.schedule.drain(..count);
         state.logged = state.logged.saturating_sub(count);
         state.settled = Some(commit);
+        state.dead_bytes += std::mem::take(&mut state.leaving).values().map(bytes).sum::<u64>();
         for part in state.parts.values_mut() {
             let mut bytes_in = bytes(&part.base);
             for parcel in part.pending.drain(..count.min(part.pending.len())) {

@@ -111,18 +111,22 @@ impl Store {
         };
         let origins =
             origin_ranks.iter().map(|&rank| Entry::whole(rank, self.started_from, false, &self.state().origin[&rank]));
+        let leaving_ranks: Vec<_> = self.state().leaving.keys().copied().collect();
+        let leaving =
+            leaving_ranks.iter().map(|&rank| Entry::whole(rank, self.provisional, false, &self.state().leaving[&rank]));
         let parts = self.ranks().into_iter().flat_map(|rank| {
             let base = Entry::whole(rank, settled, true, &self.state().parts[&rank].base);
             [base].into_iter().chain(self.cut_entries(rank, 0..logged))
         });
-        let index = IndexWriter::replace(&self.folder, self.epoch, origins.chain(parts))?;
+        let index = IndexWriter::replace(&self.folder, self.epoch, origins.chain(leaving).chain(parts))?;
 
         let names = self.folder.list()?;
         // A segment that is being made has a name, and is not yet known.
         let making = self.last_segment.lock().expect("no thread panics while it makes a segment");
         let mut state = self.state();
         // What a commit is made of stays, whatever the count of references says.
-        let streams = state.origin.values().chain(state.parts.values().map(|part| &part.base));
+        let streams = state.origin.values().chain(state.leaving.values());
+        let streams = streams.chain(state.parts.values().map(|part| &part.base));
         let needed: BTreeSet<_> =
             streams.flat_map(|streams| streams.values().flatten()).map(|extent| extent.segment.id).collect();
         let (unused, used): (BTreeMap<_, _>, _) = std::mem::take(&mut state.segments)
