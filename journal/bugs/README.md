@@ -138,6 +138,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A launch on fewer hosts filled the disk, and so did the way back](H5-fewer-hosts-filled-the-disk.md)
 - [Another build in the folder broke the job's own budget](H5-another-build-broke-the-budget.md)
 - [A job that uses the name of a freed part again can never resume](H5-a-reused-name-cannot-resume.md)
+- [A part that Python's collector had freed barred every resume](H5-a-collected-part-barred-a-resume.md)
+- [A part that is freed within a later step bars a resume](H5-a-part-freed-within-a-step-bars-a-resume.md)
 - [Each resume left a file open for good](H5-each-resume-left-a-file-open.md)
 - [A cut between two machines stopped a job that a majority could carry](H6-a-cut-stops-a-job-that-could-go-on.md)
 - [Restarts that progress had forgiven counted again](H6-forgiven-restarts-count-again.md)
