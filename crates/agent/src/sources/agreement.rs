@@ -203,7 +203,14 @@ impl<'a> Rules<'a> {
             return None;
         }
         let (differs, flag) = (format!("{} differs between {other} and {host}", file.name), self.flag);
-        let message = if theirs.before == file.now || file.before == theirs.now {
+        let has_changed_on_one = theirs.before == file.now || file.before == theirs.now;
+        let message = if other == host && (has_changed_on_one || !may_differ) {
+            // A host is also held against what it said earlier in the attempt.
+            format!(
+                "on {host}, {} is not what ranks have used before. Undo that, or carry on anyway with {flag}",
+                file.name
+            )
+        } else if has_changed_on_one {
             format!("{differs}: it has changed on only one of them. Give every host the same")
         } else if !may_differ {
             format!(
@@ -268,4 +275,13 @@ fn a_file_that_only_one_host_has_hashed_goes_by_its_size() {
     };
     let differs = |other| disagreement(&[("a", &host("one", 9)), ("b", &other)], true, false, "").is_some();
     assert_eq!([host("one", 0), host("three", 0), host("two", 9)].map(differs), [false, true, true]);
+}
+
+#[test]
+fn a_host_that_differs_from_its_own_past_is_named_once() {
+    let late = |role, now| Digest { name: "late".into(), role, members: 0, hashed: 0, sizes: 0, now, before: 1 };
+    let (rules, mut sightings) = (Rules::new(&[], false, "--flag"), Sightings::default());
+    assert_eq!(sightings.add("a", false, &late(Role::EarlierCode, 1), &rules), None);
+    let message = "on a, late is not what ranks have used before. Undo that, or carry on anyway with --flag";
+    assert_eq!(sightings.add("a", false, &late(Role::Code, 2), &rules), Some(Error::new(ErrorKind::Usage, message)));
 }
