@@ -41,8 +41,14 @@ def _note(path: str) -> None:
 def _get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
     """Stands in for the method that the class inherits. No finder is asked for a module that is loaded by its path."""
     if isinstance(path := getattr(self, "path", None), str | os.PathLike):
-        _note(os.fspath(path))
-        loaded_files.append(os.fspath(path))
+        # The program may change its folder before these are listed. If that is gone, nothing is loaded from it.
+        try:
+            file = os.path.abspath(path)
+        except OSError:
+            pass
+        else:
+            _note(file)
+            loaded_files.append(file)
     return super(SourceFileLoader, self).get_code(fullname)
 
 

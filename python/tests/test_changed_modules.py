@@ -138,6 +138,47 @@ def test_an_edit_while_the_ranks_of_a_resume_start_does_not_pass_for_generated(r
     assert [run_solver(*options).stdout for options in [["--accept-changes"], []]] == ["6\n"] * 2
 
 
+LEADS_NOWHERE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: the old folder is unknown")
+
+
+@pytest.mark.parametrize("run_solver", ["installed", pytest.param("on PYTHONPATH", marks=LEADS_NOWHERE)], indirect=True)
+def test_a_module_that_is_loaded_by_a_relative_path_is_checked_after_a_change_of_folder(run_solver) -> None:
+    write_solver(
+        "import importlib.machinery, sys\nsys.path.insert(0, os.getcwd())\n"
+        "early = importlib.machinery.SourceFileLoader('early', 'early.py').load_module()\nos.chdir('out')\n"
+    )
+    Path("out").mkdir()
+    assert [run_solver().stdout for _ in range(2)] == ["6\n"] * 2
+    Path("early.py").write_text("FACTOR = 5")
+    assert "early.py has changed" in run_solver().stderr
+
+
+@pytest.mark.parametrize("run_solver", ["installed"], indirect=True)
+def test_a_module_stays_the_users_when_a_start_writes_the_same_bytes(run_solver) -> None:
+    write_solver("import shutil\nif os.path.exists('staged'):\n    shutil.copy('staged', 'early.py')\nimport early\n")
+    assert run_solver().stdout == "6\n"
+    Path("staged").write_text("FACTOR = 2")
+    assert [run_solver().stdout for _ in range(2)] == ["6\n"] * 2
+    Path("staged").write_text("FACTOR = 5")
+    refused = run_solver()
+    assert refused.returncode == 2 and "early.py has changed" in refused.stderr
+    assert [run_solver(*options).stdout for options in [["--accept-changes"], []]] == ["6\n"] * 2
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a known issue, and a race: machines start in turn")
+def test_a_module_that_one_rank_generates_at_once_for_all_machines_blocks_nothing(tmp_path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(SOLVER)
+    Path("late.py").write_text("FACTOR = 3")
+    Path("go.sh").write_text(
+        'if [ $HASHFERRY_RANK = 0 ]; then echo "FACTOR = 2 # $$" > made; mv made early.py; fi\n'
+        f"sleep 0.4; exec {sys.executable} -B solver.py"
+    )
+    for job in range(4):
+        launches = (command("run", "-n2", "--machines=2", f"--dir=state{job}", "--", "sh", "go.sh") for _ in range(2))
+        assert [one.returncode for one in launches] == [0, 0]
+
+
 def test_a_module_that_each_attempt_generates_blocks_nothing_however_the_package_is_found(run_solver):
     write_solver("open('early.py', 'w').write(f'FACTOR = 2 # {os.getpid()}')\n" + UNLISTED)
     assert [run_solver().stdout for _ in range(3)] == ["6\n"] * 3

@@ -211,7 +211,8 @@ impl Code {
         }
     }
 
-    /// What has been written `since` the ranks started, the job has generated.
+    /// What has been written `since` the ranks started, the job has generated, unless the record has those bytes as the
+    /// user's.
     pub fn add(&mut self, files: Vec<(OsString, LoadedPath)>, since: SystemTime, allowance_bytes: &mut u64) {
         for (name, loaded) in files {
             let (bygone, path) = (loaded.bygone_content(since), from_here(&loaded).to_owned());
@@ -224,7 +225,9 @@ impl Code {
             };
             let Some(content) = content else { continue };
             let content = if loaded.is_in_doubt(since) { Content::unknown(content.stamp) } else { content };
-            let maker = maker.max(if content.stamp.is_after(since) { Maker::Job } else { Maker::User });
+            let is_users = |old: &CodeFile| old.maker == Maker::User && content.change_from(&old.content).is_none();
+            let is_generated = content.stamp.is_after(since) && !self.recorded.get(&name).is_some_and(is_users);
+            let maker = maker.max(if is_generated { Maker::Job } else { Maker::User });
             self.loaded.insert(name, CodeFile { path: path.into(), content, maker });
         }
     }

@@ -1,0 +1,13 @@
+# A module that was loaded by a relative path was not checked
+
+**Fixed.**
+
+**Found by** a model that wrote none of the code, testing [the check of modules that are loaded by their paths](W-an-edited-module-passed-for-generated.md).
+
+**How it showed.** A program loaded `lib/m.py` with `SourceFileLoader`, changed its folder, and then imported `hashferry`. After an edit to the module, a resume mixed old and new results, with status 0.
+
+**Cause.** The early hook kept the path as it was given. By the time that modules were listed, it led nowhere.
+
+**Fix.** The hook makes the path absolute as the module is loaded. It costs nothing. The hook needs the package to be installed: with it only on `PYTHONPATH`, such a module is still missed, as the known issues say.
+
+**Tests.** `test_a_module_that_is_loaded_by_a_relative_path_is_checked_after_a_change_of_folder` in `python/tests/test_changed_modules.py` fails without the fix. Its case on `PYTHONPATH` is an expected failure.
