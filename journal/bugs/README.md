@@ -91,6 +91,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Hosts with different inputs ran as one job](W9-hosts-with-different-inputs-ran-as-one-job.md)
 - [The files of a command were guessed](W9-the-files-of-a-command-were-guessed.md)
 - [An edited module passed for generated](W-an-edited-module-passed-for-generated.md)
+- [A module that was loaded by a relative path was not checked](W-a-relative-loader-missed-an-edit.md)
+- [Writing the same bytes made a user's module the job's](W-the-same-bytes-made-a-module-the-jobs.md)
 - [A host's old record of a file outweighed the commit's](W-an-old-record-outweighed-the-commit.md)
 - [What a refused module had computed was committed](W-a-refused-module-was-committed.md)
 - [A moved rank read its heir's other copy of an input](W-an-heir-read-its-own-copy-later.md)
@@ -240,6 +242,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [`status` lacked the reason for a late refusal](B-status-lacked-a-late-refusal.md)
 - [A file that was run again called a large step an overflow](B-a-rerun-file-called-a-large-step-an-overflow.md)
 - [A kept refusal outlived its cause](B-a-kept-refusal-outlives-its-cause.md)
+- [A module that one rank generates for several machines is refused](B-a-module-generated-for-several-machines-is-refused.md)
+- [A refusal said that a host differed from itself](B-a-host-differed-from-itself.md)
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
 - [A folder of 752b25e is refused at the budget that `plan` gives](B-an-old-plan-is-refused-at-the-budget-of-plan.md)
