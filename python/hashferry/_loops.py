@@ -64,6 +64,15 @@ def running_code() -> CodeType:
     return sys._getframe(1).f_code
 
 
+def drop_may_be_break(request: Request) -> bool:
+    """Whether the iterator that took this request is dropped by its `for`, or where no handler can have led since."""
+    identity, code, offset = request.askers[0]
+    if _outside_of_loop(code, offset) is not None:
+        return True
+    frame = sys._getframe(1)
+    return id(frame) == identity and frame.f_code is code and frame.f_lasti not in _after_later_handlers(code, offset)
+
+
 def has_left(request: Request) -> bool:
     """Whether the step may have been left without its loop being told."""
     running = {(id(frame), id(frame.f_code)): frame.f_lasti for frame in _running_frames()}
@@ -216,3 +225,13 @@ def _after_handlers(code: CodeType, offset: int, asked: frozenset[int], is_plain
     if handlers and is_plain_next and flow.asker_ends_block(handlers[0]):
         return flow.reach(handlers[1:], [*calls, handlers[0]])
     return flow.reach(handlers, calls)
+
+
+@functools.lru_cache(256)
+def _after_later_handlers(code: CodeType, offset: int) -> frozenset[int]:
+    """The offsets to which an exception after the call at `offset` can lead, before that call is made again."""
+    flow = _Flow(code, offset)
+    call = [flow.asker.offset]
+    later = flow.reach([flow.ends[flow.asker.offset]], call)
+    blocks = flow.handlers + flow.setups
+    return flow.reach([target for start, end, target in blocks if not later.isdisjoint(range(start, end))], call)

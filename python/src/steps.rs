@@ -5,7 +5,7 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use hashferry::{Section, World};
 use pyo3::exceptions::{PyGeneratorExit, PySystemExit};
@@ -164,7 +164,7 @@ pub struct PySteps {
 #[pymethods]
 impl PySteps {
     fn __iter__(this: Py<Self>) -> StepsInLoop {
-        StepsInLoop { steps: this, caller: OnceLock::new() }
+        StepsInLoop { steps: this, caller: OnceLock::new(), request: Mutex::default() }
     }
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<u64>> {
@@ -199,6 +199,9 @@ impl PySteps {
         } else if let Some(open) = session.open_section(self.number) {
             static REQUEST: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
             let request = REQUEST.import(py, LOOPS, "request")?.call1((&open.request, iterator))?;
+            if let Some(iterator) = iterator {
+                *iterator.get().request.lock().unwrap_or_else(PoisonError::into_inner) = Some(request.clone().unbind());
+            }
             open.request = Some(request.unbind());
         }
         Ok(step)
@@ -225,6 +228,8 @@ pub struct StepsInLoop {
     steps: Py<PySteps>,
     /// The code that asks for the steps.
     caller: OnceLock<Py<PyAny>>,
+    /// Where the program stood when it last got a step from this iterator. A loop can have several.
+    request: Mutex<Option<Py<PyAny>>>,
 }
 
 #[pymethods]
@@ -234,7 +239,7 @@ impl StepsInLoop {
     }
 
     fn __next__(this: &Bound<'_, Self>) -> PyResult<Option<u64>> {
-        let (py, Self { steps, caller }) = (this.py(), this.get());
+        let (py, Self { steps, caller, .. }) = (this.py(), this.get());
         if caller.get().is_none() {
             let _ = caller.set(running_code(py)?.unbind());
         }
@@ -245,9 +250,12 @@ impl StepsInLoop {
 impl Drop for StepsInLoop {
     fn drop(&mut self) {
         let (PySteps { world, number, .. }, Some(caller)) = (self.steps.get(), self.caller.get()) else { return };
+        let request = self.request.get_mut().unwrap_or_else(PoisonError::into_inner).take();
         Python::attach(|py| {
             let has_raised = PyErr::occurred(py);
-            let may_be_break = !has_raised && running_code(py).is_ok_and(|code| code.is(caller));
+            let may_be_break = !has_raised
+                && running_code(py).is_ok_and(|code| code.is(caller))
+                && request.is_some_and(|request| drop_may_be_break(request.bind(py)).unwrap_or(false));
             let Ok(mut session) = world.get().session() else { return };
             let rounds = session.world.as_ref().map_or(0, World::rounds);
             let Some(open) = session.open_section(*number) else { return };
@@ -268,6 +276,11 @@ impl Drop for StepsInLoop {
 fn running_code(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
     static RUNNING_CODE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     RUNNING_CODE.import(py, LOOPS, "running_code")?.call0()
+}
+
+fn drop_may_be_break(request: &Bound<'_, PyAny>) -> PyResult<bool> {
+    static DROP_MAY_BE_BREAK: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    DROP_MAY_BE_BREAK.import(request.py(), LOOPS, "drop_may_be_break")?.call1((request,))?.is_truthy()
 }
 
 fn is_in_flight<E: PyTypeInfo>(py: Python<'_>) -> bool {

@@ -540,7 +540,31 @@ def drop_after_a_map(world):
     world.checkpoint()
 
 
-@pytest.mark.parametrize("commit", [drop_after_a_for, drop_after_a_next, drop_after_a_map])
+def drop_in_a_later_finally(world):
+    steps = iter(world.steps(5))
+    step = next(steps)
+    try:
+        raise KeyError(step)
+    finally:
+        del steps
+        world.checkpoint()
+
+
+def drop_after_a_later_handler(world):
+    pairs = enumerate(world.steps(5))
+    for _ in pairs:
+        break
+    pair = next(pairs)
+    with contextlib.suppress(KeyError):
+        raise KeyError(pair)
+    pairs = None
+    world.checkpoint()
+
+
+@pytest.mark.parametrize(
+    "commit",
+    [drop_after_a_for, drop_after_a_next, drop_after_a_map, drop_in_a_later_finally, drop_after_a_later_handler],
+)
 def test_dropping_a_loop_that_has_raised_is_no_break(commit) -> None:
     with pytest.raises(hashferry.UsageError, match="half done"), hashferry.join("dropped") as world:
         commit(world)
@@ -573,3 +597,47 @@ def test_a_loop_may_be_left_from_within_blocks_or_cut_short_by_a_wrapper() -> No
                 assert list(itertools.islice(world.steps(), 2)) == [0, 1]
                 assert next(filter(None, world.steps())) == 1
             world.checkpoint()
+
+
+def test_a_for_may_break_after_its_body_has_taken_further_steps() -> None:
+    with hashferry.join("batches") as world:
+        steps = world.steps()
+        for _ in steps:
+            assert next(steps) == 1
+            break
+        world.checkpoint()
+        steps = world.steps()
+        for _ in steps:
+            assert list(itertools.islice(steps, 2)) == [1, 2]
+            break
+        world.checkpoint()
+
+
+def test_a_call_may_cut_a_loop_short_through_a_wrapper() -> None:
+    with hashferry.join("calls") as world:
+        # Enough for the interpreter to specialise the calls.
+        for _ in world.steps(30):
+            assert dict(zip(world.steps(), "ab", strict=False)) == {0: "a", 1: "b"}
+            assert [*zip(world.steps(), "a", strict=False)] == [(0, "a")]
+            assert any(map(bool, world.steps()))
+            assert 2 in world.steps()
+            world.checkpoint()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue: it passes for the end of the map")
+def test_nothing_is_committed_after_a_step_under_map_has_raised_stop_iteration() -> None:
+    with pytest.raises(hashferry.UsageError, match="half done"), hashferry.join("map") as world:
+        list(map(lambda _: next(iter([])), world.steps(5)))
+        world.checkpoint()
+
+
+@pytest.mark.xfail(
+    sys.version_info < (3, 12),
+    strict=True,
+    raises=hashferry.UsageError,
+    reason="a known issue: its frame outlives its loop",
+)
+def test_a_zip_may_cut_the_loop_of_a_comprehension_short() -> None:
+    with hashferry.join("comprehension") as world:
+        assert [step for step, _ in zip(world.steps(), "ab", strict=False)] == [0, 1]
+        world.checkpoint()
