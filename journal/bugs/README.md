@@ -56,6 +56,9 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A call that failed halfway is committed as done](W2-a-failed-call-is-committed.md)
 - [An exception in a Python step is committed as a finished loop](W2-an-exception-passes-for-a-break.md)
 - [Dropping a loop that had raised passed for a `break`](W2-dropping-a-loop-that-had-raised-passed-for-a-break.md)
+- [Dropping an iterator that `next` had asked passed for a `break`](W2-a-drop-after-next-passed-for-a-break.md)
+- [A step under `map` that raises `StopIteration` is committed as the loop's end](W2-stop-iteration-under-map-ends-the-loop.md)
+- [A section is refused after a comprehension whose loop `zip` has cut short](W2-a-comprehension-over-zip-is-refused.md)
 - [A section was refused after a block that ends with the `next` of `iter(steps)`](W2-the-next-of-a-loops-iterator-was-refused.md)
 - [A variable that had been freed showed its first value](W3-a-freed-variable-showed-its-first-value.md)
 - [A freed array of 16 KiB showed its first value](W3-a-header-pushed-a-freed-array-over-the-limit.md)
