@@ -1,6 +1,6 @@
 # A module that one rank generates for several machines is refused
 
-**Open.** No fix was built.
+**Open.** [Waiting for the clock of files](B-a-module-generated-at-once-passed-for-the-users.md) removed one cause, but 8 jobs in 10 were still refused.
 
 **Found by** a model that wrote none of the code, testing generated modules.
 
@@ -8,13 +8,12 @@
 Nothing is lost. If the wrapper always waits 0.2 s first, every launch passes.
 
 **Cause.** Each machine takes a file for generated if it was written after its own ranks had started. Machines start theirs in turn, so the later one records the module as the user's.
-The writer's own machine can be the one that refuses, probably because the clock of files lags by a few milliseconds.
 A resume that also writes it early was always refused. Since [a user's module must keep its bytes](W-an-edited-module-passed-for-generated.md), so is one that writes it late.
 
 **Weighed and dropped.** Undoing that rule brings back a wrong answer. Counting from the launch, or from a margin before the ranks start, would take a user's edit in that time for generated, and hosts would not be compared on it.
 The launch can be long before, if a host is late.
 
-**Left to try.** The leader could say how long ago it ordered the start, which changes the protocol.
+**Left to try.** The leader could say how long ago it ordered the start, which changes the protocol. A pause between passing the order on and starting ranks would only narrow the race.
 
 **What to do.** Let the wrapper wait a second before it writes the module, and resume once with `--accept-changes`.
 

@@ -165,6 +165,17 @@ def test_a_module_stays_the_users_when_a_start_writes_the_same_bytes(run_solver)
     assert [run_solver(*options).stdout for options in [["--accept-changes"], []]] == ["6\n"] * 2
 
 
+def test_a_module_that_a_wrapper_generates_at_once_blocks_nothing(tmp_path, monkeypatch) -> None:
+    """The clock of files lags by up to a tick, so only some starts would show it."""
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(SOLVER)
+    Path("late.py").write_text("FACTOR = 3")
+    Path("go.sh").write_text(f'echo "FACTOR = 2 # $$" > early.py; exec {sys.executable} -B solver.py')
+    for job in range(10):
+        launches = (command("run", "-n1", f"--dir=state{job}", "--", "sh", "go.sh") for _ in range(2))
+        assert [one.stdout for one in launches] == ["6\n"] * 2
+
+
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="a known issue, and a race: machines start in turn")
 def test_a_module_that_one_rank_generates_at_once_for_all_machines_blocks_nothing(tmp_path, monkeypatch) -> None:
     monkeypatch.chdir(tmp_path)

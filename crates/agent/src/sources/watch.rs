@@ -9,10 +9,11 @@ use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, OnceLock, PoisonError};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use hashferry_control::env;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use rustix::time::{ClockId, clock_gettime};
 
 use super::Roster;
 
@@ -70,6 +71,7 @@ impl Watch {
     /// Call before ranks start. Whoever read the files until then, such as another launcher, was not the job.
     pub fn begin(&self) {
         *self.ranks.lock().unwrap_or_else(PoisonError::into_inner) = (SystemTime::now(), Vec::new(), Roster::default());
+        let_the_clock_of_files_catch_up();
         if !self.has_begun.load(SeqCst) {
             self.drain();
             self.has_begun.store(true, SeqCst);
@@ -99,6 +101,16 @@ impl Watch {
             count += 1;
         }
         touches
+    }
+}
+
+/// Files get their times from a clock that moves in ticks. Until its next, what is written would pass for older than now.
+fn let_the_clock_of_files_catch_up() {
+    /// Two of the longest ticks. The clock may be set back meanwhile.
+    const LONGEST_WAIT: Duration = Duration::from_millis(20);
+    let (now, begun) = (clock_gettime(ClockId::Realtime), Instant::now());
+    while clock_gettime(ClockId::RealtimeCoarse) < now && begun.elapsed() < LONGEST_WAIT {
+        std::thread::sleep(Duration::from_micros(250));
     }
 }
 
