@@ -72,3 +72,36 @@ fn a_trial_survives_a_power_cut_while_its_ranks_move() {
         world.succeed(None);
     }
 }
+
+/// The others hold the ranks of that commit, and drop those of the one before when they go on from it.
+#[test]
+fn a_trial_survives_the_loss_of_the_only_machine_that_noted_its_newest_commit() {
+    let noted = |world: &World| -> Vec<_> {
+        let runners = world.agents.iter().flatten().map(|agent| &agent.runner);
+        runners.map(|runner| runner.standing().provisional.map(|provisional| provisional.new)).collect()
+    };
+    for seed in 0..48 {
+        let mut world = stopped(3, |world| {
+            world.rng.seed(seed);
+            world.config.shared_storage = seed % 2 == 1;
+        });
+        (world.config.processes, world.config.resize) = (world.config.processes + 3, true);
+        world.events.clear();
+        world.boot_all();
+        assert!(world.run_until(millis(20_000), |world| rounds(world, false).next().is_some()).unwrap());
+        let before = noted(&world).into_iter().max().unwrap();
+        assert!(world.run_until(millis(20_000), |world| noted(world).iter().any(|new| *new > before)).unwrap());
+        let ahead = noted(&world).iter().position(|new| *new > before).unwrap() as u16;
+        let saved = rounds(&world, false).max().unwrap();
+        world.black_out();
+
+        world.events.clear();
+        world.boot_all();
+        assert!(world.run_until(millis(20_000), |world| rounds(world, true).next().is_some()).unwrap());
+        world.lose_power(ahead);
+
+        world.events.clear();
+        let resumed = world.succeed(Some(ahead)).resumed_from_round;
+        assert!(resumed >= saved && !world.was_told("resizing from"), "seed {seed} went back behind round {saved}");
+    }
+}

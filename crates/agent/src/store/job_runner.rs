@@ -311,6 +311,13 @@ impl JobRunner {
             self.ledger.tenure.fence = epoch.counter;
             self.ledger.write(&self.folder)?;
         }
+        // Perhaps only one machine has noted it, and the seal drops any other that the file here names.
+        if let Some(provisional) = commit.zip(provisional).map(|(old, new)| Provisional { old, new })
+            && self.provisional != Some(provisional)
+        {
+            provisional.write(&self.folder)?;
+            self.provisional = Some(provisional);
+        }
         let origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
         let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
         let store = Store::new(folder, epoch, processes, (commit, provisional), origin, written_bytes);
