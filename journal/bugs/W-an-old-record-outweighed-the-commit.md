@@ -8,7 +8,13 @@ with status 0. So did a host that had once been the rank's heir, had missed the 
 **Cause.** A machine took from a rank's [annex](W-the-record-of-an-input-stayed-with-its-host.md) only the files of which it had no record.
 
 **Fix.** It now also holds the files that it has on record against any annex that it has not seen. One that a change has replaced is refused under any option. Any other difference needs `--accept-changes`,
-unless this machine has itself accepted the change since the commit, or it is code in which the hosts may differ. A record of code at a path that the commit did not use gives way to the annex.
+unless this machine has itself accepted the change since the commit, or it is code in which the hosts may differ.
+Code at another path than the annex's is refused only if the annex lists it as replaced, and the option covers that.
+
+**What failed.** At first, a record of code at another path gave way to the annex. That [let an old checkout back in](W-an-old-checkout-replaced-a-newer-record.md), and was undone.
+
+**Still open.** A machine that once loaded a module from an old checkout can be launched with that again, if the machine from which it gets the rank has loaded only the new one. Neither record says which is the newer.
+An annex would have to mark what its attempt has loaded, which changes its format. `test_so_it_is_if_that_machine_has_loaded_only_the_new_one`, in `python/tests/test_old_checkouts.py`, is the expected failure.
 
 **Weighed and dropped.** Putting the annex's digest into the record would, under the option, mark another host's shard or build as replaced, and bar that host for good. The list of replaced digests alone is not enough,
 since an heir does not pass it on.

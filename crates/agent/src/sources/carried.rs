@@ -49,12 +49,14 @@ pub struct Mismatch {
     pub carried: u64,
     /// The two have different paths.
     pub is_elsewhere: bool,
+    /// Where hosts are meant to differ, the rank may go on with this machine's.
+    pub may_be_own: bool,
 }
 
 impl Mismatch {
     pub fn new(name: &OsStr, path: &Path, own: Content, carried: Content) -> Self {
         let [own, carried] = [own, carried].map(|content| Digest::of(name, content.fingerprint()));
-        Self { title: path.display().to_string(), own, carried, is_elsewhere: false }
+        Self { title: path.display().to_string(), own, carried, is_elsewhere: false, may_be_own: false }
     }
 }
 

@@ -241,7 +241,7 @@ impl Code {
     }
 
     /// Records the files that only another machine's rank has loaded so far. Returns those that are on record here
-    /// too, and differ.
+    /// too, and differ. Those keep their record, since an annex also names what its machine loaded long ago.
     pub fn inherit(&mut self, files: CodeFiles, is_own_build: impl Fn(&OsStr, Content) -> bool) -> Vec<Mismatch> {
         let mut mismatches = Vec::new();
         for (name, file) in files {
@@ -250,16 +250,11 @@ impl Code {
                     && own.content.has_other_bytes(&file.content)
                     && !is_own_build(&name, own.content)
             };
-            // What this machine has once loaded from another path, or no longer has, says nothing of the next loading.
-            let is_in_place = self.others.get(&name).is_some_and(|own| own.path == file.path);
-            if !self.loaded.contains_key(&name) && !is_in_place && self.recorded.get(&name).is_some_and(is_other) {
-                self.recorded.remove(&name);
-                self.others.remove(&name);
-            }
             let btree_map::Entry::Vacant(entry) = self.recorded.entry(name.clone()) else {
                 let own = self.loaded.get(&name).or(self.others.get(&name)).filter(|own| is_other(own));
                 mismatches.extend(own.map(|own| Mismatch {
                     is_elsewhere: own.path != file.path,
+                    may_be_own: true,
                     ..Mismatch::new(&name, own.path.as_ref(), own.content, file.content)
                 }));
                 continue;

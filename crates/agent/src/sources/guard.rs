@@ -295,7 +295,10 @@ impl Guard {
                         || (input.usage == Usage::Untouched && file.tracker.usage != Usage::Written))
                     && let Some(own) = file.current.filter(|own| own.has_other_bytes(&input.content))
                 {
-                    mismatches.push(Mismatch::new(&input.name, input.name.as_ref(), own, input.content));
+                    // A resize deals the state out afresh, and leaves each host its shard.
+                    let may_be_own = !input.is_of_ranks && annex.commit.processes != self.roster.processes;
+                    let file = Mismatch::new(&input.name, input.name.as_ref(), own, input.content);
+                    mismatches.push(Mismatch { may_be_own, ..file });
                 }
             }
             // The rule by which the two hosts would be compared, if both had loaded the file.
@@ -303,26 +306,30 @@ impl Guard {
             let is_own_build =
                 |name: &OsStr, own: Content| may_differ && !superseded.contains(&Digest::of(name, own.fingerprint()));
             mismatches.extend(self.code.inherit(code, is_own_build));
-            stale = stale.or_else(|| mismatches.iter().find_map(|file| self.judge(file, annex, &superseded)));
+            stale =
+                stale.or_else(|| mismatches.iter().find_map(|file| self.judge(file, annex, &superseded, may_differ)));
             all_superseded.extend(superseded);
         }
         Ok((all_superseded, stale))
     }
 
     /// The commit's file counts, unless it is this machine that has changed it since.
-    fn judge(&self, file: &Mismatch, annex: &Annex, superseded: &[u64]) -> Option<Error> {
+    fn judge(&self, file: &Mismatch, annex: &Annex, superseded: &[u64], may_differ: bool) -> Option<Error> {
         if self.own_changes.contains(&(file.carried, file.own)) {
             return None;
         }
-        if superseded.contains(&file.own) {
+        let (is_replaced, has_replaced) = (superseded.contains(&file.own), self.superseded.contains(&file.carried));
+        let is_let_in_since = self.admitted.epoch > annex.commit.epoch;
+        let is_refused = if file.is_elsewhere {
+            // The annex may name a checkout that the job has left, or the program of another rank.
+            is_replaced && !has_replaced
+        } else if is_replaced {
             return Some(self.left_behind(&file.title));
-        }
-        // The machines of one host are not compared, and their ranks may run different programs.
-        if file.is_elsewhere && !self.has_other_hosts {
-            return None;
-        }
-        let is_accepted = self.admitted.epoch > annex.commit.epoch && self.superseded.contains(&file.carried);
-        (!is_accepted)
+        } else {
+            let is_meant = file.may_be_own && (may_differ || (is_let_in_since && self.may_differ));
+            !(is_meant || (is_let_in_since && has_replaced))
+        };
+        is_refused
             .then(|| self.refusal_of(&format!("{} is not the file that its rank had at the commit", file.title)))?
     }
 
@@ -358,8 +365,10 @@ impl Guard {
                 self.find_new_code(true);
             }
         });
-        if let Some(refusal) = (self.has_new_code && self.is_admitted).then(|| self.refusal()).flatten() {
-            return Err(refusal);
+        if self.has_new_code && self.is_admitted {
+            self.refusal().map_or(Ok(()), Err)?;
+            // This may be the launch's last cut.
+            self.note_superseded();
         }
         Ok((version.replace(self.version) != Some(self.version)).then(|| {
             let inputs = self.files.iter().filter_map(|file| file.carried_by(rank)).collect();
