@@ -8,6 +8,11 @@
 
 **Fix.** It is compared like any other, unless the job has written the heir's. Refusing only at the first reading was weighed: that misses a mapped file and a reading after the last commit, and needs a new field in the record.
 
+**What failed.** A model that tested this gave three hosts one working folder. A rank's own result, written over an old one after the last commit, stopped the next take-over.
+An unread file now passes if it has the annex's inode number and a later time. `test_a_ranks_own_result_in_a_shared_folder_stops_no_take_over`, in `python/tests/test_old_checkouts.py`, fails without that.
+
+**Still open.** Hosts that were made from one image may share inode numbers. There, an heir's copy that was edited in place passes too. This was seen only in the code, and no test shows it.
+
 **Cost.** Old outputs that differ between the two hosts now stop a take-over even if nobody has read them, which widens that open bug. Removing the heir's, or `--accept-changes`, carries on.
 
 **Test.** `so_it_is_if_the_first_host_is_known_not_to_have_read_its_own`, in `crates/cli/tests/end_to_end/moved_inputs.rs`, fails without the fix.

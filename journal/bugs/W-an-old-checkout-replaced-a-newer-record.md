@@ -9,8 +9,8 @@ went on with status 0, and one with `v2` was refused. On three hosts, a sound ta
 The other two refusals ignored that the hosts were meant to differ.
 
 **Fix.** An annex fills only vacancies in the record of code again. A file at another path counts against the heir only if the annex lists the heir's as replaced, and the heir has not itself replaced the annex's.
-Hosts that are meant to differ keep their builds, and in a resize their shards, unless a change has replaced those.
+A late import's old digest is listed in the very next cut, which may be the last. Hosts that are meant to differ keep their builds, and in a resize their shards, unless a change has replaced those.
 
 **Cost.** Part of the earlier bug is open again, as its file says.
 
-**Tests.** Those in `python/tests/test_old_checkouts.py` fail without the fix, but for the expected failure.
+**Tests.** `test_an_old_checkout_in_a_cut_does_not_replace_a_newer_record` and the two `test_hosts_keep_*`, in `python/tests/test_old_checkouts.py`, fail without the fix.

@@ -7,11 +7,14 @@ that release had not found in the command.
 
 **Cause.** On a resume, every file that the record lacked passed for one that the job had made.
 
-**Fix.** A resize records the files that only its new ranks name, and all the ranks' files if one on record is no longer named. A record of version 1 takes in the files that are older than itself.
+**Fix.** A resize records the files that only its new ranks name, and all the ranks' files if a rank no longer names one that its annex has. A record of version 1 takes in the files that are older than itself.
 
 **Weighed and dropped.** Taking every file would refuse, at each resume, a job that reads and rewrites a file which it has made. `94b79f1` let such a job run.
 
-**Cost.** That refusal can now follow a resize that renames the ranks' inputs, or an upgrade whose last attempt left such a file alone. An input that was written between the last launch of `94b79f1` and the upgrade
+**What failed.** At first, any recorded file that was no longer named counted as renamed. A model that tested this shrank a job, whose own file was then refused at every launch.
+`test_a_resize_that_renames_nothing_leaves_the_jobs_own_file_unchecked`, in `python/tests/test_moved_outputs.py`, fails with that rule. Its last case is **open**: a machine that gets only new ranks cannot know that the old ones name the file too.
+
+**Cost.** That refusal can now follow a resize that renames the ranks' inputs or gives a machine only new ranks, or an upgrade whose last attempt left such a file alone. An input that was written between the last launch of `94b79f1` and the upgrade
 still passes for an output. If a wrapper passes it on, `--accept-changes` records it.
 
 **Tests.** `test_the_inputs_that_a_resize_brings_are_checked_and_the_jobs_own_files_are_not`, in `python/tests/test_changed_modules.py`, and `a_record_that_names_no_ranks_takes_in_the_files_that_are_older`, in

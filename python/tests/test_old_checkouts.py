@@ -96,7 +96,8 @@ def launch_hosts(folder: Path, options: str, hosts: int = 3, **variables: str) -
     with socket.create_server(("127.0.255.1", 0)) as probe:
         place = f"run --hosts 127.0.37.[1-3] --port {probe.getsockname()[1]} --dir state {options}".split()
     environment = {**os.environ, "HASHFERRY_SECRET": "a secret of the tests", **variables}
-    solver = ["--", sys.executable, "-B", "solver.py", "shard"]
+    is_wrapped = (folder / "0/go.sh").exists()
+    solver = ["--", "sh", "go.sh"] if is_wrapped else ["--", sys.executable, "-B", "solver.py", "shard"]
     commands = [[str(hashferry.executable()), *place, "--machine", str(host), *solver] for host in range(hosts)]
     runs = [subprocess.Popen(words, cwd=folder / str(host), env=environment) for host, words in enumerate(commands)]
     try:
@@ -120,4 +121,24 @@ def test_hosts_keep_builds_that_were_accepted_after_the_commit(tmp_path: Path) -
         give_each_host(tmp_path, "build.py", f"# {build} of HOST_NUMBER")
         assert launch_hosts(tmp_path, "-n 3 --accept-changes") == [0] * 3
     assert launch_hosts(tmp_path, "-n 3 --accept-changes", IDLE="1") == [0] * 3
+    assert launch_hosts(tmp_path, "-n 3 --take-over --timeout 3s", hosts=2) == [0] * 2
+
+
+WRITES_ITS_RESULT = """
+import sys, hashferry
+
+with hashferry.join("results") as world:
+    world.commit({})
+    open(sys.argv[1], "w").write("the new result")
+    world.barrier()
+"""
+
+
+def test_a_ranks_own_result_in_a_shared_folder_stops_no_take_over(tmp_path: Path) -> None:
+    names = "case $HASHFERRY_RANK in 0) name=../out-0;; 1) name=../out-1;; 2) name=../out-2;; esac"
+    give_each_host(tmp_path, "solver.py", WRITES_ITS_RESULT)
+    give_each_host(tmp_path, "go.sh", f"{names}\nexec {sys.executable} -B solver.py $name")
+    for rank in range(3):
+        (tmp_path / f"out-{rank}").write_text("old")
+    assert launch_hosts(tmp_path, "-n 3") == [0] * 3
     assert launch_hosts(tmp_path, "-n 3 --take-over --timeout 3s", hosts=2) == [0] * 2

@@ -42,6 +42,11 @@ impl Stamp {
         Self { changed: other.changed, ..self } == other
     }
 
+    /// Whether it is that file, written since. Hosts that share a file give its device different numbers.
+    pub fn is_rewrite_of(self, old: Self) -> bool {
+        self.inode.1 == old.inode.1 && self.modified > old.modified
+    }
+
     pub fn is_after(self, time: SystemTime) -> bool {
         let nanos = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or(Duration::ZERO).as_nanos();
         self.modified.min(self.changed) >= nanos as i128

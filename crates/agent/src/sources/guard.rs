@@ -222,11 +222,12 @@ impl Guard {
                     let changed = self.all_digests().filter(|file| file.before != 0 && file.before != file.now);
                     self.own_changes.extend(changed.map(|file| (file.before, file.now)).collect::<Vec<_>>());
                 }
+                let are_renamed = self.is_resized(standing) && self.has_dropped_a_name(annexes)?;
                 let (superseded, stale) = self.inherit(annexes)?;
                 if let Some(refusal) = self.refusal().or(stale).or_else(|| self.missed_change(&superseded)) {
                     return Ok(Some(refusal));
                 }
-                self.take_new_inputs(standing);
+                self.take_new_inputs(standing, are_renamed);
                 self.admitted = self.roster.clone();
                 self.admit(is_own_change)?;
             }
@@ -294,6 +295,8 @@ impl Guard {
                     && (file.inherit(input, &self.watch)
                         || (input.usage == Usage::Untouched && file.tracker.usage != Usage::Written))
                     && let Some(own) = file.current.filter(|own| own.has_other_bytes(&input.content))
+                    // In a folder that the hosts share, it may be the rank's result.
+                    && !(input.usage == Usage::Untouched && own.stamp.is_rewrite_of(input.content.stamp))
                 {
                     // A resize deals the state out afresh, and leaves each host its shard.
                     let may_be_own = !input.is_of_ranks && annex.commit.processes != self.roster.processes;
@@ -604,15 +607,33 @@ impl Guard {
         !(self.record == RecordState::Whole && self.is_resuming && self.missing.is_empty())
     }
 
-    /// Takes in the files that the record lacks for another reason than that the job has made them.
-    fn take_new_inputs(&mut self, standing: &Standing) {
+    /// The numbers of ranks of the commit, and of the last attempt that was let in.
+    fn earlier_sizes(&self, standing: &Standing) -> impl Iterator<Item = u32> + use<> {
         let committed = standing.record.and_then(|record| record.commit).map(|commit| commit.processes);
-        let known = [committed, Some(self.admitted.processes).filter(|count| *count > 0)].into_iter().flatten();
-        let is_resized = known.clone().any(|count| count != self.roster.processes);
-        let first_new_rank = known.min().unwrap_or(u32::MAX);
-        // The names may depend on the number of ranks.
-        let is_dropped = |file: &Named| file.is_of_ranks && file.recorded.is_some() && file.ranks.is_empty();
-        let are_renamed = is_resized && self.files.iter().any(is_dropped);
+        [committed, Some(self.admitted.processes).filter(|count| *count > 0)].into_iter().flatten()
+    }
+
+    fn is_resized(&self, standing: &Standing) -> bool {
+        self.earlier_sizes(standing).any(|count| count != self.roster.processes)
+    }
+
+    /// Whether one of this machine's ranks no longer names a file that it named at the commit.
+    fn has_dropped_a_name(&self, annexes: &[Annex]) -> io::Result<bool> {
+        for annex in annexes.iter().filter(|annex| self.roster.ranks.contains(&annex.rank)) {
+            let named = self.files.iter().filter(|file| file.ranks.contains(&annex.rank));
+            let names: HashSet<_> = named.filter_map(|file| file.tracker.source.name.as_ref()).collect();
+            let inputs = Carried::decode(&annex.read()?).unwrap_or_default().inputs;
+            if inputs.iter().any(|input| input.is_of_ranks && !names.contains(&input.name)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Takes in the files that the record lacks for another reason than that the job has made them. `are_renamed` if
+    /// their names depend on the number of ranks.
+    fn take_new_inputs(&mut self, standing: &Standing, are_renamed: bool) {
+        let first_new_rank = self.earlier_sizes(standing).min().unwrap_or(u32::MAX);
         // A record of version 1 names no ranks, and has fewer files. What is newer than it, its job may have written.
         let old_record = (self.admitted.processes == 0).then(|| self.folder.path.join(record::NAME));
         let written = old_record.and_then(|path| path.metadata().ok()?.modified().ok());
