@@ -55,3 +55,14 @@ def test_a_renamed_input_is_checked_beside_one_that_keeps_its_name() -> None:
     assert [launch(4), launch(2, "--resize"), launch(2)] == [0] * 3
     Path("2-0").write_text("B")
     assert launch(2) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: it is recorded before any commit")
+def test_an_input_that_made_a_resize_fail_may_be_mended() -> None:
+    Path("solver.py").write_text(SOLVER.replace("open(sys.argv[1]).read()", 'assert open(sys.argv[1]).read() == "A"'))
+    Path("go.sh").write_text(f"exec {sys.executable} solver.py part-$HASHFERRY_RANK")
+    Path("part-3").write_text("bad")
+    if launch(2) != 0 or launch(4, "--resize") == 0:
+        pytest.fail("only the resize should fail")
+    Path("part-3").write_text("A")
+    assert launch(4, "--resize") == 0
