@@ -17,5 +17,8 @@ that release had not found in the command.
 **Cost.** That refusal can now follow a resize that renames the ranks' inputs or gives a machine only new ranks, or an upgrade whose last attempt left such a file alone. An input that was written between the last launch of `94b79f1` and the upgrade
 still passes for an output. If a wrapper passes it on, `--accept-changes` records it.
 
+**Also open.** A new rank's input is recorded before any commit has used it, so it cannot be mended without `--accept-changes` after a failed resize: `test_an_input_that_made_a_resize_fail_may_be_mended`.
+Two remedies were weighed and not built. Not comparing the files of ranks beyond the commit's would miss an edit between a shrink and a growth. Recording at the first commit would miss a machine that dies just before it.
+
 **Tests.** `test_the_inputs_that_a_resize_brings_are_checked_and_the_jobs_own_files_are_not`, in `python/tests/test_changed_modules.py`, and `a_record_that_names_no_ranks_takes_in_the_files_that_are_older`, in
 `crates/agent/src/sources/guard.rs`, fail without the fix. The upgrade was also run with the launcher and library of `94b79f1`.
