@@ -190,6 +190,11 @@ impl<'a> Rules<'a> {
         Self { superseded: hosts.iter().flat_map(|(_, own)| &own.superseded).copied().collect(), is_takeover, flag }
     }
 
+    /// Whether it is code that the host has not loaded since an accepted change replaced it.
+    fn is_replaced(&self, file: &Digest) -> bool {
+        file.role == Role::EarlierCode && self.superseded.contains(&file.now)
+    }
+
     /// It holds though no other host has that file in use.
     fn judge_alone(&self, host: &str, file: &Digest) -> Option<Error> {
         let message =
@@ -236,10 +241,12 @@ pub struct Sightings {
 
 impl Sightings {
     pub fn add(&mut self, host: &str, may_differ: bool, file: &Digest, rules: &Rules<'_>) -> Option<Error> {
-        if file.role == Role::EarlierCode && rules.superseded.contains(&file.now) {
+        if rules.is_replaced(file) {
             return None;
         }
         let earlier = self.by_members.entry(file.members).or_default();
+        // The host that knows of a change may be heard after one that does not.
+        earlier.retain(|(.., theirs)| !rules.is_replaced(theirs));
         self.has_shards |= file.role == Role::Input && earlier.iter().any(|(.., theirs)| theirs.differs_from(file));
         let judge = |(other, may, theirs): &(String, bool, Digest)| {
             rules.judge([(other, theirs), (host, file)], *may && may_differ)
@@ -284,4 +291,15 @@ fn a_host_that_differs_from_its_own_past_is_named_once() {
     assert_eq!(sightings.add("a", false, &late(Role::EarlierCode, 1), &rules), None);
     let message = "on a, late is not what ranks have used before. Undo that, or carry on anyway with --flag";
     assert_eq!(sightings.add("a", false, &late(Role::Code, 2), &rules), Some(Error::new(ErrorKind::Usage, message)));
+}
+
+#[test]
+fn replaced_code_counts_for_nothing_whichever_host_is_heard_first() {
+    let own = |role, now| Digest { name: "own".into(), role, members: 0, hashed: 0, sizes: 0, now, before: now };
+    let (heir, changed) = (Digests::default(), Digests { superseded: vec![1], ..Digests::default() });
+    let mut sightings = Sightings::default();
+    assert_eq!(sightings.add("a", false, &own(Role::EarlierCode, 1), &Rules::new(&[("a", &heir)], false, "")), None);
+    let rules = Rules::new(&[("a", &heir), ("b", &changed)], false, "");
+    assert_eq!(sightings.add("b", false, &own(Role::Code, 2), &rules), None);
+    assert!(sightings.add("a", false, &own(Role::Code, 1), &rules).is_some());
 }
