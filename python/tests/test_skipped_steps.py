@@ -18,6 +18,14 @@ def solve():
             return "converged"
     return "gave up"
 
+def search():
+    for step in world.steps(5):
+        if step == 1:
+            break
+    else:
+        return "not found"
+    return "found"
+
 def add(pairs):
     for _, batch in pairs:
         total.value += batch
@@ -38,6 +46,7 @@ UNDECLARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a kno
         "world.once(solve)",
         "add((step, batches[step]) for step in world.steps(3))",
         pytest.param("solve()", marks=UNDECLARED),
+        pytest.param("search()", marks=UNDECLARED),
         pytest.param("add(zip(world.steps(3), batches))", marks=UNDECLARED),
     ],
 )
