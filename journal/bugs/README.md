@@ -249,7 +249,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A kept refusal outlived its cause](B-a-kept-refusal-outlives-its-cause.md)
 - [A module that one rank generates for several machines is refused](B-a-module-generated-for-several-machines-is-refused.md)
 - [A module that was generated at once passed for the user's](B-a-module-generated-at-once-passed-for-the-users.md)
-- [A launch after a library has moved is sometimes refused](B-an-accepted-move-is-sometimes-refused.md)
+- [A launch after a library had moved was sometimes refused](B-an-accepted-move-is-sometimes-refused.md)
+- [An idle generator bars a result from being copied back](B-an-idle-generator-bars-a-copy-back.md)
 - [A refusal said that a host differed from itself](B-a-host-differed-from-itself.md)
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
