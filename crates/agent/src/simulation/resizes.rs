@@ -105,3 +105,46 @@ fn a_trial_survives_the_loss_of_the_only_machine_that_noted_its_newest_commit() 
         assert!(resumed >= saved && !world.was_told("resizing from"), "seed {seed} went back behind round {saved}");
     }
 }
+
+/// A job of five machines that has grown from 6 ranks to 15, and has made a provisional commit.
+fn grown(seed: u64) -> World {
+    let mut world = stopped(5, |world| {
+        world.rng.seed(seed);
+        world.config.processes = 6;
+    });
+    (world.config.processes, world.config.resize) = (15, true);
+    world.events.clear();
+    world.boot_all();
+    assert!(world.run_until(millis(20_000), |world| rounds(world, false).next().is_some()).unwrap());
+    world
+}
+
+/// The other three are a majority, and hold all of the old commit.
+#[test]
+fn a_trial_waits_for_a_pair_of_machines_that_is_away() {
+    for seed in 0..12 {
+        let mut world = grown(seed);
+        world.kill(2);
+        world.kill(3);
+        world.wait(millis(50)).unwrap();
+        world.events.clear();
+        world.wait(millis(20_000)).unwrap();
+        world.succeed(None);
+        assert!(!world.was_told("resizing from"), "seed {seed} began again");
+    }
+}
+
+#[test]
+fn a_trial_that_was_given_up_does_not_hold_up_a_take_over() {
+    for seed in 0..12 {
+        let mut world = grown(seed);
+        world.black_out();
+        world.config.processes = 10;
+        world.events.clear();
+        world.boot_all();
+        assert!(world.run_until(millis(20_000), |world| rounds(world, true).next().is_some()).unwrap());
+        world.black_out();
+        world.config.processes = 15;
+        world.succeed(Some(3));
+    }
+}

@@ -376,6 +376,10 @@ impl Attempt {
     ) -> Result<Phase, Turn> {
         match survey::judge(&self.config, &self.layout, commit, works) {
             Judgement::Whole { mut sources, notices } => {
+                let wait = |new| survey::provisional_wait(&self.config, &self.layout, commit, new, works);
+                if let Some(why) = provisional.and_then(wait) {
+                    return Err(Turn::TooFew(self.layout.members.clone(), why));
+                }
                 directive.notices.extend(notices);
                 if let Some(more) = provisional.and_then(|new| survey::provisional_sources(commit, new, works)) {
                     sources.extend(more);

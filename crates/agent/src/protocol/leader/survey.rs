@@ -84,6 +84,23 @@ pub fn provisional_sources(old: Commit, provisional: Commit, works: &[(&Report, 
     Some(recovery::sources(both, works).ok()?.split_off(old.processes as usize))
 }
 
+/// Why to wait, if the members hold only some ranks of a provisional commit and a machine that is away may hold the rest.
+/// To go on from `old` would drop them. If they hold none, it has been given up, and only its name is left.
+pub fn provisional_wait(
+    config: &Config,
+    layout: &Layout,
+    old: Commit,
+    provisional: Commit,
+    works: &[(&Report, &Work)],
+) -> Option<String> {
+    let both = Commit { processes: number_beside(old, provisional.processes), ..old };
+    let missing = recovery::sources(both, works).err()?;
+    let missing: Vec<_> = missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect();
+    let may_be_whole = layout.members.len() < config.hosts.len() && missing.len() < provisional.processes as usize;
+    may_be_whole
+        .then(|| format!("no other machine holds {} at round {}", recovery::name_ranks(&missing), provisional.round))
+}
+
 /// The newest earlier commit that could be whole: one at which some machine has a missing rank, or one of another P,
 /// or a machine's last.
 fn next_to_try(commit: Commit, missing: &[u32], works: &[(&Report, &Work)]) -> Option<Commit> {
