@@ -73,29 +73,35 @@ fn a_trial_survives_a_power_cut_while_its_ranks_move() {
     }
 }
 
-/// The others hold the ranks of that commit, and drop those of the one before when they go on from it.
-#[test]
-fn a_trial_survives_the_loss_of_the_only_machine_that_noted_its_newest_commit() {
+/// Cuts the power of a resized job of three machines as soon as one has noted a newer provisional commit than the others.
+/// Returns that machine too, and the last round that was announced.
+fn with_a_lone_note(seed: u64, shared_storage: bool) -> (World, u16, u64) {
     let noted = |world: &World| -> Vec<_> {
         let runners = world.agents.iter().flatten().map(|agent| &agent.runner);
         runners.map(|runner| runner.standing().provisional.map(|provisional| provisional.new)).collect()
     };
-    for seed in 0..48 {
-        let mut world = stopped(3, |world| {
-            world.rng.seed(seed);
-            world.config.shared_storage = seed % 2 == 1;
-        });
-        (world.config.processes, world.config.resize) = (world.config.processes + 3, true);
-        world.events.clear();
-        world.boot_all();
-        assert!(world.run_until(millis(20_000), |world| rounds(world, false).next().is_some()).unwrap());
-        let before = noted(&world).into_iter().max().unwrap();
-        assert!(world.run_until(millis(20_000), |world| noted(world).iter().any(|new| *new > before)).unwrap());
-        let ahead = noted(&world).iter().position(|new| *new > before).unwrap() as u16;
-        let saved = rounds(&world, false).max().unwrap();
-        world.black_out();
+    let mut world = stopped(3, |world| {
+        world.rng.seed(seed);
+        world.config.shared_storage = shared_storage;
+    });
+    (world.config.processes, world.config.resize) = (world.config.processes + 3, true);
+    world.events.clear();
+    world.boot_all();
+    assert!(world.run_until(millis(20_000), |world| rounds(world, false).next().is_some()).unwrap());
+    let before = noted(&world).into_iter().max().unwrap();
+    assert!(world.run_until(millis(20_000), |world| noted(world).iter().any(|new| *new > before)).unwrap());
+    let ahead = noted(&world).iter().position(|new| *new > before).unwrap() as u16;
+    let saved = rounds(&world, false).max().unwrap();
+    world.black_out();
+    world.events.clear();
+    (world, ahead, saved)
+}
 
-        world.events.clear();
+/// The others hold the ranks of that commit, and drop those of the one before when they go on from it.
+#[test]
+fn a_trial_survives_the_loss_of_the_only_machine_that_noted_its_newest_commit() {
+    for seed in 0..48 {
+        let (mut world, ahead, saved) = with_a_lone_note(seed, seed % 2 == 1);
         world.boot_all();
         assert!(world.run_until(millis(20_000), |world| rounds(world, true).next().is_some()).unwrap());
         world.lose_power(ahead);
@@ -103,6 +109,23 @@ fn a_trial_survives_the_loss_of_the_only_machine_that_noted_its_newest_commit() 
         world.events.clear();
         let resumed = world.succeed(Some(ahead)).resumed_from_round;
         assert!(resumed >= saved && !world.was_told("resizing from"), "seed {seed} went back behind round {saved}");
+    }
+}
+
+/// The others have gone on from the commit before, and dropped their ranks of the one that it names.
+#[test]
+#[should_panic = "began again"]
+fn known_issue_a_trial_survives_the_return_of_that_machine() {
+    for seed in 0..12 {
+        let (mut world, ahead, _) = with_a_lone_note(seed, false);
+        world.config.take_over = true;
+        world.all().filter(|machine| *machine != ahead).for_each(|machine| world.boot(machine));
+        assert!(world.run_until(millis(60_000), |world| rounds(world, true).next().is_some()).unwrap());
+        assert!(!world.was_told("resizing from"));
+        world.black_out();
+
+        world.succeed(None);
+        assert!(!world.was_told("resizing from"), "seed {seed} began again");
     }
 }
 
