@@ -1,4 +1,6 @@
-# A part that Python's collector had freed barred every resume
+# A part that Python's collector has freed bars every resume
+
+This bug is open.
 
 **Found by** a model that wrote none of the code, testing Python solvers through kills. `94b79f1` has it too.
 
@@ -7,12 +9,12 @@
 
 **Cause.** Only the collector frees a cycle. In the first run it did so within a later step. The resumed run skipped that step, and so still had the part.
 
-**Fix.** Before either refusal, the library asks the binding to collect garbage, and looks again. That frees only what the solver cannot reach, and the checks themselves
-are as strict as before. The parts of the commit are held through the collection on arrival, since it may have other garbage that the first run had not yet collected.
+**What failed.** In `7ec361b`, the library asked the binding to collect garbage before either refusal. It held the commit's own parts until the next sweep, since the first run might not yet have
+collected some of them. That mended these programs, and passed CI. But a model that had not written it found that the hold kept sound programs' parts alive. A variable that each step declares
+then "outlived its step" after a resume, and a freed table kept its memory and broke the budget. That is plainer use than a cycle, so the fix was undone.
 
-**Cost.** One full collection where the job would otherwise have been refused, even after `gc.disable()`.
+**What is left to try.** Hold only when a collection is really made, and let go on arrival of all that the solver still has.
 
-**What is left.** By the code, the reverse is still refused: garbage that the commit has, and that a resumed run collects before it arrives. No test shows that.
-A `gc.collect()` right after the object's last use avoids it. A part that [the solver itself frees within a step](H5-a-part-freed-within-a-step-bars-a-resume.md) is open too.
+**The way round.** Call `gc.collect()` between steps, right after the object's last use. A part that [the solver itself frees within a step](H5-a-part-freed-within-a-step-bars-a-resume.md) is open too.
 
-**Tests.** The three `collected` cases of `python/tests/test_freed_parts.py`, through restarts and a resize. All fail without the fix.
+**Tests.** The three `collected` cases of `python/tests/test_freed_parts.py` are expected failures, through restarts and a resize. `declared-in-each-step` guards against the failed fix.

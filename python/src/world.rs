@@ -94,15 +94,9 @@ impl Session {
     }
 }
 
-/// If this fails, the part that was in the way is refused. `PyGC_Collect` would do nothing after `gc.disable()`.
-fn collect_garbage() {
-    Python::attach(|py| drop(py.import("gc").and_then(|gc| gc.call_method0("collect"))));
-}
-
 impl PyWorld {
     pub fn new(mut world: World) -> Self {
         world.compare_results_by(digest_of_pickle);
-        world.collect_garbage_by(collect_garbage);
         let (rank, size, is_resumed, budget) = (world.rank(), world.size(), world.is_resumed(), world.budget().clone());
         let (owner, alarm) = (std::process::id(), world.alarm());
         let session = Session {

@@ -17,12 +17,19 @@ def keep_failed_trials_apart(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) ->
     monkeypatch.setenv("TMPDIR", str(tmp_path))
 
 
-@pytest.mark.parametrize("case", [*(case for case, _ in COLLECTED), pytest.param("dropped", marks=STILL_HELD)])
+@STILL_HELD
+@pytest.mark.parametrize("case", [*(case for case, _ in COLLECTED), "dropped"])
 def test_a_part_that_a_skipped_step_freed_does_not_bar_a_resume(case: str) -> None:
     tested = command("test-resume", "-n", 2, "--", sys.executable, SOLVER, case)
     assert tested.stdout.startswith("the result is the same"), tested.stderr
 
 
+def test_a_part_that_a_step_declares_is_freed_after_a_resume_too() -> None:
+    tested = command("test-resume", "-n", 1, "--", sys.executable, SOLVER, "declared-in-each-step")
+    assert tested.stdout.startswith("the result is the same"), tested.stderr
+
+
+@STILL_HELD
 @pytest.mark.parametrize(("case", "answer"), COLLECTED)
 def test_a_part_that_was_collected_does_not_bar_a_resize(case: str, answer: int, tmp_path: Path) -> None:
     for options in ["-n 2", "-n 3 --resize"]:

@@ -49,7 +49,21 @@ def dropped(world: World, looks_at_handle: bool = False) -> int:
     return total.value
 
 
+def declared_in_each_step(world: World) -> int:
+    def evaluate(step: int) -> int:
+        inner = Variable(world, "inner", 0)
+        world.once(lambda: setattr(inner, "value", step + 1))
+        return inner.value
+
+    total = Variable(world, "total", 0)
+    for step in world.steps(3):
+        found = evaluate(step)
+        total.value += found
+    return total.value
+
+
 CASES = {
+    "declared-in-each-step": declared_in_each_step,
     "collected": collected,
     "collected-beside-garbage": lambda world: collected(world, "other"),
     "collected-and-declared-again": lambda world: collected(world, "count"),

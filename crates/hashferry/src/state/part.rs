@@ -252,22 +252,9 @@ pub(super) struct Parts {
     entries: Vec<Entry>,
     /// Those that a resumed run would declare again on its way, by depth.
     pub freed: Vec<LastValue>,
-    /// A binding's way to free the handles that the solver can no longer reach.
-    collect_garbage: Option<fn()>,
-    /// The parts of the commit, which a collection on arrival must not free. The next sweep lets them go.
-    held: Vec<Shared>,
 }
 
 impl Parts {
-    /// A garbage collector frees a handle at no fixed place, so it gets its turn before a part is refused for living.
-    fn collect_garbage_if(&self, is_in_the_way: impl Fn(&Entry) -> bool) {
-        if let Some(collect) = self.collect_garbage
-            && self.entries.iter().any(|entry| !entry.is_freed() && is_in_the_way(entry))
-        {
-            collect();
-        }
-    }
-
     pub fn live(&self) -> impl Iterator<Item = (&str, Shared)> {
         self.entries.iter().filter_map(|entry| Some((entry.name.as_str(), entry.part.upgrade()?)))
     }
@@ -309,7 +296,6 @@ impl Parts {
 
     /// Keeps the last values of variables that have been freed, until the step that declared them ends.
     pub fn sweep(&mut self, depth: usize) -> Result<()> {
-        self.held.clear();
         for entry in self.entries.extract_if(.., |entry| entry.is_freed()) {
             let Entry { name, place, depth, last_copy, is_wrong, has_seen_section, uses, .. } = entry;
             if is_wrong && uses.take() {
@@ -358,16 +344,9 @@ impl World {
         Ok(())
     }
 
-    /// For a binding whose handles may outlive the solver's last reference: how to free those.
-    #[doc(hidden)]
-    pub fn collect_garbage_by(&mut self, collect: fn()) {
-        self.state.parts.collect_garbage = Some(collect);
-    }
-
     fn add_part(&mut self, name: &str, part: Shared, uses: Arc<Uses>) -> Result<()> {
         self.use_state()?;
         let State { parts, place, expected_parts, expected_freed, .. } = &mut self.state;
-        parts.collect_garbage_if(|entry| entry.name == name);
         parts.sweep(place.depth())?;
         require!(
             name != PLACE_REGION && parts.entries.iter().all(|entry| entry.name != name),
@@ -417,9 +396,7 @@ impl World {
     /// Checks that the solver has the parts of the commit, and gives them its contents. A build that starts again has
     /// yet to declare its own.
     pub(super) fn settle_parts(&mut self, restarts_build: bool) -> Result<()> {
-        let (parts, expected) = (&mut self.state.parts, std::mem::take(&mut self.state.expected_parts));
-        parts.held = parts.list().into_iter().filter(|one| one.read_digest.is_some()).map(|one| one.part).collect();
-        parts.collect_garbage_if(|entry| !matches!(entry.reading, Reading::Done(_)));
+        let (parts, expected) = (&self.state.parts, std::mem::take(&mut self.state.expected_parts));
         for Entry { name, reading, .. } in parts.entries.iter().filter(|entry| !entry.is_freed()) {
             match reading {
                 // To drop it here would not do: the solver can go another way just by seeing that it has the handle.
