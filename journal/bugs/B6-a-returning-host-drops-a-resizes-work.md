@@ -12,3 +12,6 @@ When all three are launched again, the build begins again from the old commit. T
 **Not tried.** The leader could survey each commit that a member names, newest first, until one is whole. Members and the leader tell surveys apart by the recorded commit alone, so this changes the protocol.
 
 **Test.** `known_issue_a_trial_survives_the_return_of_that_machine`, in `crates/agent/src/simulation/resizes.rs`, is expected to fail.
+
+**It can also make a take-over wait.** If the others go on without a host while one of them names such a dropped cut, they wait for the absent host to bring the rest of it, even under
+`--take-over`. That came with the wait for hosts that may hold a provisional commit. Falling back to the next cut that a member names should mend both.

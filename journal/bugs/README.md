@@ -98,6 +98,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Writing the same bytes made a user's module the job's](W-the-same-bytes-made-a-module-the-jobs.md)
 - [A host's old record of a file outweighed the commit's](W-an-old-record-outweighed-the-commit.md)
 - [An old checkout in a cut replaced a newer record](W-an-old-checkout-replaced-a-newer-record.md)
+- [A module whose path has `..` after a link is not checked](W-a-module-behind-a-link-is-not-checked.md)
 - [What a refused module had computed was committed](W-a-refused-module-was-committed.md)
 - [A moved rank read its heir's other copy of an input](W-an-heir-read-its-own-copy-later.md)
 - [Inputs that a resize or an upgrade brought were never checked](W-new-inputs-passed-for-outputs.md)
@@ -144,7 +145,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A launch on fewer hosts filled the disk, and so did the way back](H5-fewer-hosts-filled-the-disk.md)
 - [Another build in the folder broke the job's own budget](H5-another-build-broke-the-budget.md)
 - [A job that uses the name of a freed part again can never resume](H5-a-reused-name-cannot-resume.md)
-- [A part that Python's collector had freed barred every resume](H5-a-collected-part-barred-a-resume.md)
+- [A part that Python's collector has freed bars every resume](H5-a-collected-part-barred-a-resume.md)
 - [A part that is freed within a later step bars a resume](H5-a-part-freed-within-a-step-bars-a-resume.md)
 - [Each resume left a file open for good](H5-each-resume-left-a-file-open.md)
 - [A cut between two machines stopped a job that a majority could carry](H6-a-cut-stops-a-job-that-could-go-on.md)

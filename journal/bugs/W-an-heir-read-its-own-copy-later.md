@@ -16,3 +16,5 @@ An unread file now passes if it has the annex's inode number and a later time. `
 **Cost.** Old outputs that differ between the two hosts now stop a take-over even if nobody has read them, which widens that open bug. Removing the heir's, or `--accept-changes`, carries on.
 
 **Test.** `so_it_is_if_the_first_host_is_known_not_to_have_read_its_own`, in `crates/cli/tests/end_to_end/moved_inputs.rs`, fails without the fix.
+
+**Also open.** An output that is renamed over the old one has another inode, so it is still refused when its rank moves. A model that had not written the fix found that on three hosts with one working folder.

@@ -134,9 +134,22 @@ with hashferry.join("results") as world:
 """
 
 
-def test_a_ranks_own_result_in_a_shared_folder_stops_no_take_over(tmp_path: Path) -> None:
+RENAMES_ITS_RESULT = (
+    WRITES_ITS_RESULT
+    + """
+import os, shutil
+os.replace(shutil.copy(sys.argv[1], sys.argv[1] + ".new"), sys.argv[1])
+"""
+)
+OTHER_INODE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: it passes for another file")
+
+
+@pytest.mark.parametrize(
+    "solver", [WRITES_ITS_RESULT, pytest.param(RENAMES_ITS_RESULT, marks=OTHER_INODE)], ids=["in place", "renamed"]
+)
+def test_a_ranks_own_result_in_a_shared_folder_stops_no_take_over(solver: str, tmp_path: Path) -> None:
     names = "case $HASHFERRY_RANK in 0) name=../out-0;; 1) name=../out-1;; 2) name=../out-2;; esac"
-    give_each_host(tmp_path, "solver.py", WRITES_ITS_RESULT)
+    give_each_host(tmp_path, "solver.py", solver)
     give_each_host(tmp_path, "go.sh", f"{names}\nexec {sys.executable} -B solver.py $name")
     for rank in range(3):
         (tmp_path / f"out-{rank}").write_text("old")
