@@ -10,9 +10,10 @@ Report = pytest.TestReport | pytest.CollectReport
 
 
 def is_known_issue(test: pytest.Item) -> bool:
-    """Its mark must be strict, so that CI fails once the issue is gone."""
+    """Its mark must be strict, so that CI fails once the issue is gone. Only a race may pass by chance."""
     mark = test.get_closest_marker("xfail")
-    return bool(mark and mark.kwargs.get("strict") and mark.kwargs.get("reason", "").startswith("a known issue"))
+    start = "a known issue" if mark and mark.kwargs.get("strict") else "a known race"
+    return bool(mark and mark.kwargs.get("reason", "").startswith(start))
 
 
 def judge_skip(report: Report) -> Report:

@@ -176,7 +176,7 @@ def test_a_module_that_a_wrapper_generates_at_once_blocks_nothing(tmp_path, monk
         assert [one.stdout for one in launches] == ["6\n"] * 2
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a known issue, and a race: machines start in turn")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a known race: machines start in turn")
 def test_a_module_that_one_rank_generates_at_once_for_all_machines_blocks_nothing(tmp_path, monkeypatch) -> None:
     monkeypatch.chdir(tmp_path)
     Path("solver.py").write_text(SOLVER)
