@@ -61,7 +61,7 @@ pub struct Run {
     /// The solver and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
     pub command: Vec<OsString>,
-    /// Carry on though the program, or a file that its arguments name, has changed since the folder's commits
+    /// Carry on though the program, code that it loads or an input file has changed, or differs between hosts
     #[arg(long)]
     pub accept_changes: bool,
     #[command(flatten)]
@@ -181,10 +181,10 @@ pub struct ClusterOptions {
     /// The same from a file, one host a line
     #[arg(long, value_name = "FILE")]
     pub hostfile: Option<PathBuf>,
-    /// Which of the hosts this is, from 0 [default: found from its name, srun, mpirun or its address]
+    /// Which of the hosts this is, from 0 [default: found from srun, its name, its address or mpirun]
     #[arg(long, value_name = "K")]
     pub machine: Option<u16>,
-    /// The port on which every host's agent listens [default: 7431, or one picked by the Slurm job's number]
+    /// The port on which every host's agent listens [default: 7431, or one picked by the Slurm job and step]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub port: Option<u16>,
     /// The job's secret, which several hosts need [default: the variable HASHFERRY_SECRET]
