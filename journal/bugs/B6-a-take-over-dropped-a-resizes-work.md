@@ -10,8 +10,8 @@ old commit. Without a resize the job waits, and so does `94b79f1`. The old commi
 **Fix.** While a machine is away, and the members hold some ranks of the provisional commit but not all, the job waits as it does for a recorded commit. If they hold none, the file is left from a resize that was given up, and is passed over.
 With every machine present, the job goes on from the old commit as before. No format changes.
 
-**Cost.** Such a job needs one of the pair back, or spares in their place. A host that was away while a resize was given up still has its ranks, so a take-over at that same P can wait for nothing until the job has a recorded commit.
+**Cost.** Such a job needs one of the pair back, or spares in their place.
 
-**Limit.** With every machine present, a provisional rank whose copies cannot be read still counts as lost. This follows from the code, and has not been seen.
+**What it missed.** A take-over could wait for [a commit that had been dropped](B6-a-returning-host-drops-a-resizes-work.md), and [ranks that could not be read](L5-unreadable-work-of-a-resize-was-dropped.md) counted as lost. Both are fixed.
 
 **Tests.** In `crates/agent/src/simulation/resizes.rs`: `a_trial_waits_for_a_pair_of_machines_that_is_away`, which fails without the fix, and `a_trial_that_was_given_up_does_not_hold_up_a_take_over`.

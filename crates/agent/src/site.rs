@@ -15,7 +15,7 @@ use crate::protocol::{Config, Ident, Layout, Setback};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
-const GOSSIP_VERSION: u32 = 1;
+const GOSSIP_VERSION: u32 = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Site {

@@ -197,8 +197,8 @@ impl Member {
                     .copied()
                     .filter(|rank| inventory.borrowed.binary_search(rank).is_err())
                     .collect();
-                work.found =
-                    attempt.surveying.map(|commit| (commit, Arc::new(inventory.parts.keys().copied().collect())));
+                let ranks = Arc::new(inventory.parts.keys().copied().collect());
+                work.found = attempt.surveying.map(|commit| ((commit, attempt.provisional), ranks));
                 work.findings.clone_from(&inventory.findings);
             }
             Done::Opened(_) => {
@@ -276,7 +276,9 @@ impl Attempt {
             (Phase::Promise { founding }, Stage::Entered) if work.crew.stage >= CrewStage::Joined => {
                 Job::Promise { founding: *founding }
             }
-            (Phase::Survey { commit, provisional, absent }, Stage::Promised) if self.surveying != Some(*commit) => {
+            (Phase::Survey { commit, provisional, absent }, Stage::Promised)
+                if (self.surveying, self.provisional) != (Some(*commit), *provisional) =>
+            {
                 (self.surveying, self.provisional) = (Some(*commit), *provisional);
                 let members = &self.layout.members;
                 let is_ours = |machine: &u16| members[usize::from(*machine) % members.len()] == config.machine;

@@ -139,7 +139,7 @@ pub enum Phase {
     },
     Survey {
         commit: Commit,
-        /// The newest that stands beside it, at this launch's P.
+        /// One that stands beside it, at this launch's P. Each that a member names has its turn, until one is whole.
         provisional: Option<Commit>,
         /// Machines whose folders the members read for them, on shared storage.
         absent: Vec<u16>,
@@ -218,13 +218,16 @@ impl Report {
     }
 }
 
+/// A commit, and the provisional one that a survey looks for beside it.
+pub type Surveyed = (Commit, Option<Commit>);
+
 /// A member's part in an attempt.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Work {
     pub epoch: Epoch,
     pub stage: Stage,
-    /// The commit that it last surveyed, and the ranks that it found whole.
-    pub found: Option<(Commit, Arc<Vec<u32>>)>,
+    /// What it last surveyed, and the ranks that it found whole.
+    pub found: Option<(Surveyed, Arc<Vec<u32>>)>,
     pub findings: Findings,
     /// The uncommitted cuts that are durable for every rank that it runs or copies. `None` if it has no such ranks.
     pub vote: Option<Vec<Point>>,

@@ -1,9 +1,14 @@
 //! A resize that is hit before the job is known to fit goes on from its provisional commits, and can still be given up.
 
+use std::path::Path;
+use std::sync::Arc;
+
+use super::disk::MemoryDisk;
 use super::ranks::LAST_OF_A_TRIAL;
 use super::rules::stopped;
 use super::world::{World, millis};
-use crate::Event;
+use crate::store::{Folder, JobRunner};
+use crate::{ErrorKind, Event};
 
 /// The rounds of the provisional commits that have been announced, and those at which attempts have started.
 fn rounds(world: &World, is_start: bool) -> impl Iterator<Item = u64> {
@@ -112,20 +117,53 @@ fn a_trial_survives_the_loss_of_the_only_machine_that_noted_its_newest_commit() 
     }
 }
 
-/// The others have gone on from the commit before, and dropped their ranks of the one that it names.
-#[test]
-#[should_panic = "began again"]
-fn known_issue_a_trial_survives_the_return_of_that_machine() {
-    for seed in 0..12 {
-        let (mut world, ahead, _) = with_a_lone_note(seed, false);
-        world.config.take_over = true;
-        world.all().filter(|machine| *machine != ahead).for_each(|machine| world.boot(machine));
-        assert!(world.run_until(millis(60_000), |world| rounds(world, true).next().is_some()).unwrap());
-        assert!(!world.was_told("resizing from"));
-        world.black_out();
+/// The same, after the others have gone on from the commit before, and dropped their ranks of the one that it names.
+fn with_a_dropped_note(seed: u64, shared_storage: bool) -> (World, u16, u64) {
+    let (mut world, ahead, saved) = with_a_lone_note(seed, shared_storage);
+    world.config.take_over = true;
+    world.all().filter(|machine| *machine != ahead).for_each(|machine| world.boot(machine));
+    assert!(world.run_until(millis(60_000), |world| rounds(world, true).next().is_some()).unwrap());
+    assert!(!world.was_told("resizing from"));
+    world.black_out();
+    world.events.clear();
+    (world, ahead, saved)
+}
 
-        world.succeed(None);
-        assert!(!world.was_told("resizing from"), "seed {seed} began again");
+#[test]
+fn a_trial_survives_the_return_of_that_machine() {
+    for seed in 0..48 {
+        let (mut world, _, saved) = with_a_dropped_note(seed, seed >= 24);
+        let resumed = world.succeed(None).resumed_from_round;
+        assert!(resumed >= saved && !world.was_told("resizing from"), "seed {seed} began again");
+    }
+}
+
+#[test]
+fn a_take_over_does_not_wait_for_the_commit_that_it_names() {
+    for seed in 0..48 {
+        let (mut world, ahead, saved) = with_a_dropped_note(seed, seed >= 24);
+        let resumed = world.succeed(Some((ahead + 1 + seed as u16 % 2) % 3)).resumed_from_round;
+        assert!(resumed >= saved && !world.was_told("resizing from"), "seed {seed} began again");
+    }
+}
+
+#[test]
+fn the_old_commit_outlasts_a_power_cut_while_that_one_is_passed_over() {
+    for seed in 0..48 {
+        let (mut world, ..) = with_a_dropped_note(seed, seed % 2 == 1);
+        let old_round = world.reported_safe_point();
+        world.boot_all();
+        let (victim, changes) = (world.rng.u16(..3), world.rng.u64(..24));
+        world.light_fuse(victim, changes, true);
+        let is_hit = |world: &World| world.agents.iter().any(Option::is_none) || rounds(world, true).next().is_some();
+        assert!(world.run_until(millis(20_000), is_hit).unwrap());
+        world.black_out();
+        // Shared storage has one copy.
+        if !world.config.shared_storage {
+            world.destroy(seed as u16 % 3);
+        }
+        (world.config.processes, world.config.resize) = (world.config.processes - 3, false);
+        assert!(world.succeed(None).resumed_from_round >= old_round, "seed {seed}");
     }
 }
 
@@ -170,4 +208,107 @@ fn a_trial_that_was_given_up_does_not_hold_up_a_take_over() {
         world.config.processes = 15;
         world.succeed(Some(3));
     }
+}
+
+#[test]
+fn nor_does_it_if_a_machine_that_was_away_meanwhile_still_has_its_ranks() {
+    for seed in 0..12 {
+        let mut world = grown(seed);
+        world.black_out();
+        (world.config.processes, world.config.take_over) = (10, true);
+        world.events.clear();
+        (0..4).for_each(|machine| world.boot(machine));
+        assert!(world.run_until(millis(60_000), |world| rounds(world, true).next().is_some()).unwrap());
+        world.black_out();
+        world.config.processes = 15;
+        world.succeed(Some(3));
+    }
+}
+
+/// A machine that was taken over names an earlier commit, which may well be whole among those that are there.
+#[test]
+fn a_trial_does_not_go_back_to_an_earlier_commit_while_a_pair_is_away() {
+    for seed in 0..60 {
+        let mut world = grown(seed);
+        let (late, first) = (seed as u16 % 5, rounds(&world, false).max().unwrap());
+        world.lose_power(late);
+        assert!(world.run_until(millis(20_000), |world| rounds(world, false).max() > Some(first + 2)).unwrap());
+        let saved = rounds(&world, false).max().unwrap();
+        world.black_out();
+
+        let others: Vec<_> = world.all().filter(|machine| *machine != late).collect();
+        let pair = [0, 1].map(|place| others[(seed as usize / 5 + place) % 4]);
+        world.config.take_over = true;
+        world.events.clear();
+        world.all().filter(|machine| !pair.contains(machine)).for_each(|machine| world.boot(machine));
+        world.wait(millis(10_000)).unwrap();
+        world.succeed(None);
+        assert!(rounds(&world, true).all(|round| round >= saved), "seed {seed} went back behind round {saved}");
+    }
+}
+
+/// A stopped job that has made a provisional commit, with that commit's round and the data files that the resize has made.
+fn with_saved_work(machines: u16) -> (World, u64, Vec<String>) {
+    let mut world = stopped(machines, |_| {});
+    let old_files = world.files.lock().unwrap().contents();
+    (world.config.processes, world.config.resize) = (world.config.processes + 3, true);
+    world.events.clear();
+    world.boot_all();
+    assert!(world.run_until(millis(20_000), |world| rounds(world, false).next().is_some()).unwrap());
+    let saved = rounds(&world, false).max().unwrap();
+    world.black_out();
+    world.events.clear();
+    let files = world.files.lock().unwrap().contents();
+    let new_files = files.keys().filter(|path| !old_files.contains_key(*path)).map(|path| path.display().to_string());
+    (world, saved, new_files.filter(|path| path.contains("/data")).collect())
+}
+
+fn fail_reads(world: &World, files: &[String], count: u32) {
+    files.iter().for_each(|file| world.files.lock().unwrap().fail_reads(file, count));
+}
+
+#[test]
+fn a_trial_that_cannot_be_read_is_not_given_up() {
+    for machines in 1..4 {
+        let (mut world, saved, files) = with_saved_work(machines);
+        fail_reads(&world, &files, u32::MAX);
+        world.boot_all();
+        world.fail(ErrorKind::Resumable, &["could not be read", "/data-", "`provisional`"]);
+        fail_reads(&world, &files, 0);
+        assert!(world.succeed(None).resumed_from_round >= saved && !world.was_told("resizing from"));
+    }
+}
+
+#[test]
+fn nor_is_one_whose_name_cannot_be_read() {
+    let (world, ..) = with_saved_work(1);
+    fail_reads(&world, &["job/machine-0/provisional".into()], u32::MAX);
+    let disk = Arc::new(MemoryDisk { files: world.files.clone(), only: None, fuse: Arc::default() });
+    let opened = JobRunner::open(Folder::new(disk, Path::new("job"), 0, [7; 32]), 0, 1, Arc::default());
+    assert!(opened.is_err_and(|error| error.to_string().contains("machine-0/provisional")));
+}
+
+#[test]
+fn a_trial_that_is_damaged_or_whose_name_is_removed_begins_again() {
+    for way in 0..3 {
+        let (mut world, _, files) = with_saved_work(1);
+        match way {
+            0 => files.iter().for_each(|file| world.files.lock().unwrap().ruin(file)),
+            1 => world.files.lock().unwrap().ruin("job/machine-0/provisional"),
+            _ => {
+                fail_reads(&world, &files, u32::MAX);
+                world.files.lock().unwrap().purge("job/machine-0/provisional");
+            }
+        }
+        world.succeed(None);
+        assert!(world.was_told("resizing from"), "way {way}");
+    }
+}
+
+#[test]
+fn one_copy_of_a_trial_that_can_be_read_is_enough() {
+    let (mut world, saved, mut files) = with_saved_work(3);
+    files.retain(|file| file.contains("machine-1"));
+    fail_reads(&world, &files, u32::MAX);
+    assert!(world.succeed(None).resumed_from_round >= saved && !world.was_told("resizing from"));
 }

@@ -11,7 +11,7 @@ use super::disk::Folder;
 use super::error::{is_limit, proves_damage};
 use super::history::{History, Moment};
 use super::parcel::Parcel;
-use super::provisional::number_beside;
+use super::provisional::{has_dropped, number_beside};
 use super::record::Commit;
 use super::segment::{self, Extent, Streams};
 use super::shares::in_shares;
@@ -37,6 +37,10 @@ pub struct Findings {
     pub unread: Option<Unread>,
     /// For those ranks, the newest earlier commit at which each is whole. Only `look_back` finds them.
     pub older: Vec<(u32, Commit)>,
+    /// Like `unread`, in the search for a provisional commit.
+    pub unread_provisional: Option<Unread>,
+    /// The folder shows that a later attempt went on without that commit. It is not taken from borrowed folders.
+    pub has_dropped_provisional: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,9 +80,11 @@ impl Inventory {
         inventory
     }
 
-    /// Adds the ranks that are whole at a provisional commit. Any others are no loss, and so no finding.
+    /// Adds the ranks that are whole at a provisional commit. Damage costs only the resize's work, and is not named.
     pub fn look_beside(&mut self, folder: &Folder, old: Commit, provisional: Commit) {
-        let mut parts = Self::survey(folder, provisional).parts;
+        let Self { mut parts, findings, .. } = Self::survey(folder, provisional);
+        self.findings.unread_provisional = findings.unread;
+        self.findings.has_dropped_provisional = has_dropped(folder, provisional).unwrap_or(false);
         // A store counts the references to each file, so there must be only one segment for it.
         let known = self.parts.values().flat_map(Streams::values).flatten();
         let known: BTreeMap<_, _> = known.map(|extent| (extent.segment.id, extent.segment.clone())).collect();
@@ -117,9 +123,10 @@ impl Inventory {
             });
         }
         self.borrowed.sort_unstable();
-        let Findings { damage, unread, older } = other.findings;
+        let Findings { damage, unread, older, unread_provisional, has_dropped_provisional: _ } = other.findings;
         self.findings.damage.extend(damage);
         self.findings.unread = self.findings.unread.take().or(unread);
+        self.findings.unread_provisional = self.findings.unread_provisional.take().or(unread_provisional);
         self.findings.older.extend(older);
     }
 

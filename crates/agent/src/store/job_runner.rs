@@ -140,7 +140,7 @@ impl JobRunner {
         let surveyed = Inventory::default();
         Ok((
             Self {
-                provisional: Provisional::read(&folder),
+                provisional: Provisional::read(&folder)?,
                 folder,
                 machine,
                 ledger,

@@ -37,7 +37,7 @@ pub use disk::{Disk, DiskFile, Folder, LEDGER};
 pub use error::{at, folder_error, is_disk_error, is_full};
 pub use format::Chain;
 pub use garbage::{is_store_file, sweep};
-pub use inventory::{Findings, Inventory};
+pub use inventory::{Findings, Inventory, Unread};
 pub use job_runner::{Done, Job, JobRunner, Standing};
 pub use ledger::Ledger;
 pub use lineage::Lineage;

@@ -9,7 +9,9 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 use super::disk::Folder;
+use super::error::proves_damage;
 use super::format::Chain;
+use super::index::{Entry, IndexReader};
 use super::record::Commit;
 
 pub const PROVISIONAL: &str = "provisional";
@@ -26,11 +28,17 @@ pub struct Provisional {
 }
 
 impl Provisional {
-    pub(super) fn read(folder: &Folder) -> Option<Self> {
-        let file = folder.open(PROVISIONAL, false).ok()?;
-        let mut bytes = vec![0; file.bytes().ok()?.min(MOST_BYTES) as usize];
-        file.read_at(&mut bytes, 0).ok()?;
-        Chain::default().pop(&mut &bytes[..])
+    /// `None` if the file is missing or damaged. One that merely cannot be read may be the only name of saved work.
+    pub(super) fn read(folder: &Folder) -> io::Result<Option<Self>> {
+        if !folder.list()?.iter().any(|name| name == PROVISIONAL) {
+            return Ok(None);
+        }
+        let read = folder.open(PROVISIONAL, false).and_then(|file| {
+            let mut bytes = vec![0; file.bytes()?.min(MOST_BYTES) as usize];
+            file.read_at(&mut bytes, 0)?;
+            Ok(Chain::default().pop(&mut &bytes[..]))
+        });
+        read.or_else(|error| if proves_damage(&error) { Ok(None) } else { Err(error) })
     }
 
     pub(super) fn write(&self, folder: &Folder) -> io::Result<()> {
@@ -38,6 +46,20 @@ impl Provisional {
         Chain::default().push(&mut bytes, self);
         folder.replace(PROVISIONAL, |file| file.write_at(&bytes, 0)).map(drop)
     }
+}
+
+/// Whether the folder's index is of a later attempt than the one that made a provisional commit, and its ranks go on from
+/// something else. That attempt has passed the commit over, or has replaced it with one of its own.
+pub(super) fn has_dropped(folder: &Folder, provisional: Commit) -> io::Result<bool> {
+    let (mut index, label) = IndexReader::open(folder)?;
+    if label.epoch.counter > provisional.epoch.counter {
+        while let Some(entry) = index.next()? {
+            if let Entry::Whole { at, continued: true, .. } = entry {
+                return Ok(at != Some(provisional));
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// In surveys and fetches, the ranks of a provisional commit are numbered on from those of the old one.

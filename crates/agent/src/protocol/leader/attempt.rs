@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::stop::Stop;
 use super::summary;
-use super::survey::{self, Judgement};
+use super::survey::{self, Beside, Judgement};
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES};
 use crate::bounds::{beat, stop_patience};
 use crate::protocol::Config;
@@ -284,7 +284,9 @@ impl Attempt {
                 self.resume_from(commit, works)
             }
             Phase::Survey { commit, provisional, .. }
-                if works.iter().all(|(_, work)| work.found.as_ref().is_some_and(|found| found.0 == commit)) =>
+                if works
+                    .iter()
+                    .all(|(_, work)| work.found.as_ref().is_some_and(|found| found.0 == (commit, provisional))) =>
             {
                 self.judge_survey(commit, provisional, works, directive)?
             }
@@ -354,13 +356,13 @@ impl Attempt {
 
     fn resume_from(&self, commit: Option<Commit>, works: &Works<'_>) -> Phase {
         match commit {
-            Some(commit) => Phase::Survey {
-                commit,
-                provisional: survey::newest_provisional(&self.config, commit, works),
-                absent: if self.config.shared_storage { self.away() } else { Vec::new() },
-            },
+            Some(commit) => self.survey(commit, survey::named_beside(&self.config, commit, works).max()),
             None => self.adopt(None, works),
         }
+    }
+
+    fn survey(&self, commit: Commit, provisional: Option<Commit>) -> Phase {
+        Phase::Survey { commit, provisional, absent: if self.config.shared_storage { self.away() } else { Vec::new() } }
     }
 
     fn adopt(&self, commit: Option<Commit>, works: &Works<'_>) -> Phase {
@@ -376,15 +378,17 @@ impl Attempt {
     ) -> Result<Phase, Turn> {
         match survey::judge(&self.config, &self.layout, commit, works) {
             Judgement::Whole { mut sources, notices } => {
-                let wait = |new| survey::provisional_wait(&self.config, &self.layout, commit, new, works);
-                if let Some(why) = provisional.and_then(wait) {
-                    return Err(Turn::TooFew(self.layout.members.clone(), why));
+                match provisional.map(|new| survey::judge_beside(&self.config, &self.layout, commit, new, works)) {
+                    Some(Beside::Whole(more)) => {
+                        sources.extend(more);
+                        self.provisional = provisional;
+                    }
+                    Some(Beside::Wait(why)) => return Err(Turn::TooFew(self.layout.members.clone(), why)),
+                    Some(Beside::End(error)) => return Err(Turn::End(Err(error))),
+                    Some(Beside::Gone { next: Some(next) }) => return Ok(self.survey(commit, Some(next))),
+                    Some(Beside::Gone { next: None }) | None => {}
                 }
                 directive.notices.extend(notices);
-                if let Some(more) = provisional.and_then(|new| survey::provisional_sources(commit, new, works)) {
-                    sources.extend(more);
-                    self.provisional = provisional;
-                }
                 self.sources = Arc::new(sources);
                 self.tell_loss(Some(commit), directive);
                 Ok(self.adopt(Some(commit), works))

@@ -4,7 +4,7 @@ use crate::protocol::Config;
 use crate::protocol::layout::Layout;
 use crate::protocol::message::{Report, Work};
 use crate::protocol::recovery;
-use crate::store::{Commit, number_beside};
+use crate::store::{Commit, Findings, Unread, number_beside};
 use crate::{Error, ErrorKind};
 
 /// How many damaged files a message names.
@@ -26,16 +26,47 @@ pub enum Judgement {
     End(Error),
 }
 
+/// The same for a provisional commit, once the recorded one has proved whole.
+pub enum Beside {
+    /// Each rank is whole on the machine given for it.
+    Whole(Vec<u16>),
+    Wait(String),
+    /// It has been dropped, or is proven lost. `next` is the newest before it that a member names.
+    Gone {
+        next: Option<Commit>,
+    },
+    End(Error),
+}
+
+/// A call that has failed, with its host.
+fn first_unread(config: &Config, works: &[(&Report, &Work)], pick: fn(&Findings) -> &Option<Unread>) -> Option<Unread> {
+    works.iter().find_map(|(report, work)| {
+        let Unread { what, is_limit } = pick(&work.findings).as_ref()?;
+        Some(Unread { what: format!("on {}, {what}", config.host(report.from.machine)), is_limit: *is_limit })
+    })
+}
+
+fn why_wait(ranks: &str, unread: Option<Unread>) -> String {
+    let doubt = unread.map_or(String::new(), |unread| format!(", as far as can be read: {}", unread.what));
+    format!("no other machine holds {ranks}{doubt}")
+}
+
+fn unreadable(ranks: &str, Unread { what, is_limit }: Unread, way_out: &str) -> Error {
+    let (kind, remedy) = match is_limit {
+        true => (ErrorKind::Limit, "Raise that limit, and launch again".into()),
+        false => (ErrorKind::Resumable, format!("Launch again once it can be read, or {way_out}")),
+    };
+    Error::new(kind, format!("{ranks} could not be read, and may well be whole: {what}. {remedy}"))
+}
+
 pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report, &Work)]) -> Judgement {
     let findings = || works.iter().map(|(report, work)| (config.host(report.from.machine), &work.findings));
     let damage = findings().flat_map(|(host, found)| found.damage.iter().map(move |what| format!("on {host}, {what}")));
     let damage = damage.take(MOST_NAMED);
-    let unread = findings().find_map(|(host, found)| {
-        found.unread.as_ref().map(|unread| (format!("on {host}, {}", unread.what), unread.is_limit))
-    });
+    let unread = first_unread(config, works, |findings| &findings.unread);
     let missing = match recovery::sources(commit, works) {
         Ok(sources) => {
-            let troubles = damage.chain(unread.map(|(what, _)| what));
+            let troubles = damage.chain(unread.map(|unread| unread.what));
             let notices = troubles.map(|what| format!("{what}; every rank has a whole copy elsewhere")).collect();
             return Judgement::Whole { sources, notices };
         }
@@ -44,17 +75,11 @@ pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report
     let ranks = format!("{} at round {}", recovery::name_ranks(&missing), commit.round);
     // Unreachable is not gone.
     if layout.members.len() < config.hosts.len() {
-        let doubt = unread.map_or(String::new(), |(what, _)| format!(", as far as can be read: {what}"));
-        return Judgement::Wait(format!("no other machine holds {ranks}{doubt}"));
+        return Judgement::Wait(why_wait(&ranks, unread));
     }
     // Nor is unreadable.
-    if let Some((what, is_limit)) = unread {
-        let (kind, remedy) = match is_limit {
-            true => (ErrorKind::Limit, "Raise that limit, and launch again"),
-            false => (ErrorKind::Resumable, "Launch again once it can be read, or remove it if it is beyond repair"),
-        };
-        let message = format!("{ranks} could not be read, and may well be whole: {what}. {remedy}");
-        return Judgement::End(Error::new(kind, message));
+    if let Some(unread) = unread {
+        return Judgement::End(unreadable(&ranks, unread, "remove it if it is beyond repair"));
     }
     let home = layout.machine_of[(missing[0] % config.processes) as usize];
     let usual: Vec<_> = [home].into_iter().chain(layout.buddy(home)).collect();
@@ -72,33 +97,39 @@ pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report
     Judgement::GoBack { what, older: next_to_try(commit, &missing, works) }
 }
 
-/// The newest provisional commit at this launch's P that any member knows to stand beside `old`.
-pub fn newest_provisional(config: &Config, old: Commit, works: &[(&Report, &Work)]) -> Option<Commit> {
+/// The provisional commits at this launch's P that members know to stand beside `old`.
+pub fn named_beside(config: &Config, old: Commit, works: &[(&Report, &Work)]) -> impl Iterator<Item = Commit> {
     let known = works.iter().filter_map(|(report, _)| report.standing.provisional);
-    known.filter(|one| one.old == old && one.new.processes == config.processes).map(|one| one.new).max()
+    known.filter(move |one| one.old == old && one.new.processes == config.processes).map(|one| one.new)
 }
 
-/// A machine that holds it for each rank of a provisional commit, if all are whole.
-pub fn provisional_sources(old: Commit, provisional: Commit, works: &[(&Report, &Work)]) -> Option<Vec<u16>> {
-    let both = Commit { processes: number_beside(old, provisional.processes), ..old };
-    Some(recovery::sources(both, works).ok()?.split_off(old.processes as usize))
-}
-
-/// Why to wait, if the members hold only some ranks of a provisional commit and a machine that is away may hold the rest.
-/// To go on from `old` would drop them. If they hold none, it has been given up, and only its name is left.
-pub fn provisional_wait(
+/// Judges a provisional commit. To go on from any other drops its ranks, so that takes proof that it is gone.
+pub fn judge_beside(
     config: &Config,
     layout: &Layout,
     old: Commit,
     provisional: Commit,
     works: &[(&Report, &Work)],
-) -> Option<String> {
+) -> Beside {
     let both = Commit { processes: number_beside(old, provisional.processes), ..old };
-    let missing = recovery::sources(both, works).err()?;
-    let missing: Vec<_> = missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect();
-    let may_be_whole = layout.members.len() < config.hosts.len() && missing.len() < provisional.processes as usize;
-    may_be_whole
-        .then(|| format!("no other machine holds {} at round {}", recovery::name_ranks(&missing), provisional.round))
+    let missing: Vec<_> = match recovery::sources(both, works) {
+        Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize)),
+        Err(missing) => missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect(),
+    };
+    let gone = Beside::Gone { next: named_beside(config, old, works).filter(|other| *other < provisional).max() };
+    if works.iter().any(|(_, work)| work.findings.has_dropped_provisional) {
+        return gone;
+    }
+    let ranks = format!("{} at round {}", recovery::name_ranks(&missing), provisional.round);
+    let unread = first_unread(config, works, |findings| &findings.unread_provisional);
+    let is_some_away = layout.members.len() < config.hosts.len();
+    // If the members hold none of its ranks, only its name is left.
+    if is_some_away && (unread.is_some() || missing.len() < provisional.processes as usize) {
+        return Beside::Wait(why_wait(&ranks, unread));
+    }
+    // The file that cannot be read may hold ranks of the old commit too, so it must stay.
+    let way_out = "give that work up by removing the file `provisional` from each machine's folder";
+    unread.map_or(gone, |unread| Beside::End(unreadable(&format!("the resize's work of {ranks}"), unread, way_out)))
 }
 
 /// The newest earlier commit that could be whole: one at which some machine has a missing rank, or one of another P,

@@ -1,0 +1,16 @@
+# A resize's saved work was dropped if it could not be read
+
+**Found by** a model that read the code, while it fixed [a take-over](B6-a-take-over-dropped-a-resizes-work.md).
+
+**How it showed.** In the simulation, reads of the files that a resize had made failed with `EIO` on every machine. The job began its build again and deleted those files, though they were whole.
+A failed read of the file `provisional` passed for its absence. The old commit stayed whole, and no answer was wrong. It has not been shown on the real programs.
+
+**Cause.** The survey of a provisional commit threw its findings away, so a call that had failed looked like damage. `Provisional::read` dropped its errors too.
+
+**Fix.** The rule for a recorded commit holds: only proof counts as a loss. If a rank is missing and a call has failed, the job waits for machines that are away. With none away it exits with 75, or 3 for a limit, and names the file.
+A host that cannot read `provisional` ends with that error, as it does for its ledger. Damage, or a copy that can be read elsewhere, lets the job go on as before.
+
+**Cost.** A lasting read error now stops such a launch until the user acts. The advice is to remove the `provisional` files, and not the unreadable one, which may hold ranks of the old commit too.
+
+**Tests.** In `crates/agent/src/simulation/resizes.rs`: `a_trial_that_cannot_be_read_is_not_given_up` and `nor_is_one_whose_name_cannot_be_read`, which fail without the fix.
+`a_trial_that_is_damaged_or_whose_name_is_removed_begins_again` and `one_copy_of_a_trial_that_can_be_read_is_enough` show what must still go on.
