@@ -17,6 +17,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Leases let a second launch in, or ended the only one](L4-leases-let-a-second-launch-in.md)
 - [A bad sector in one slot lost the ledger](L5-a-bad-sector-in-one-slot-lost-the-ledger.md)
 - [A failed read passed for a lost commit](L5-a-failed-read-passed-for-a-lost-commit.md)
+- [A resize's saved work was dropped if it could not be read](L5-unreadable-work-of-a-resize-was-dropped.md)
 - [A reordered host passed over its folder](L5-a-reordered-host-passed-over-its-folder.md)
 - [`--accept-loss` went back too far](L5-accept-loss-went-back-too-far.md)
 - [An inherited folder without a ledger was passed over](L5-an-inherited-folder-without-a-ledger-was-passed-over.md)
@@ -222,7 +223,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A crash while ranks moved dropped a resize's saved work](B6-a-move-dropped-a-resizes-work.md)
 - [A resize's saved work died with the one host that had noted it](B6-a-lone-file-dropped-a-resizes-work.md)
 - [A take-over dropped a resize's saved work while its hosts were only away](B6-a-take-over-dropped-a-resizes-work.md)
-- [A returning host's newer `provisional` file drops a resize's saved work](B6-a-returning-host-drops-a-resizes-work.md)
+- [A returning host's newer `provisional` file dropped a resize's saved work](B6-a-returning-host-drops-a-resizes-work.md)
 - [An upgraded folder was admitted on a new job's count](B-an-upgraded-folder-was-admitted-on-a-new-jobs-count.md)
 - [A resize needed more memory than a new job](B10-a-resize-needed-more-memory-than-a-new-job.md)
 - [A sparse `zipf` job is predicted too high](B10-a-sparse-zipf-job-is-predicted-too-high.md)
