@@ -10,10 +10,13 @@ Report = pytest.TestReport | pytest.CollectReport
 
 
 def is_known_issue(test: pytest.Item) -> bool:
-    """Its mark must be strict, so that CI fails once the issue is gone. Only a race may pass by chance."""
+    """Its mark must be strict, so that CI fails once the issue is gone. A race may pass, but must name its error."""
     mark = test.get_closest_marker("xfail")
-    start = "a known issue" if mark and mark.kwargs.get("strict") else "a known race"
-    return bool(mark and mark.kwargs.get("reason", "").startswith(start))
+    options = mark.kwargs if mark else {}
+    reason = options.get("reason", "")
+    if options.get("strict"):
+        return reason.startswith("a known issue")
+    return reason.startswith("a known race") and "raises" in options
 
 
 def judge_skip(report: Report) -> Report:
