@@ -193,6 +193,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Wide records flooded their owner](B1-wide-records-flooded-their-owner.md)
 - [The allowance for code was outgrown](B1-the-allowance-for-code-was-outgrown.md)
 - [A later line, or a later point of its own, stopped a committed job for memory](B2-a-later-line-stopped-a-committed-job.md)
+- [A repeated string made a laid-out observable pass for a moved one](B-a-repeated-string-refused-a-layout.md)
 - [An agent outweighs a lone rank](B3-an-agent-outweighs-a-lone-rank.md)
 - [Quiet ranks paid for every spread, and the figures hid it](B3-quiet-ranks-paid-for-spreads.md)
 - [The worst rank of a `pauli` job stopped falling with P](B3-the-worst-rank-stopped-falling.md)

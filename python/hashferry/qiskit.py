@@ -143,8 +143,10 @@ def check_qubits(circuit: QuantumCircuit, observable: SparsePauliOp, laid_out: b
     # On a wider device the observable's own width shows that it was laid out. Here nothing can.
     if circuit.layout is not None and not laid_out:
         places = circuit.layout.final_index_layout()
-        moved = observable.apply_layout(places) if len(places) == circuit.num_qubits else observable
-        if (observable - moved).simplify(atol=0, rtol=0).coeffs.any():
+        # Equal strings are added up first, or their rounding would pass for a difference.
+        merged = observable.simplify(atol=0, rtol=0)
+        moved = merged.apply_layout(places) if len(places) == circuit.num_qubits else merged
+        if (merged - moved).simplify(atol=0, rtol=0).coeffs.any():
             raise InputError(f"{remedy}. Nothing shows whether that was done, so then also say laid_out=True")
 
 

@@ -298,6 +298,16 @@ def test_an_observable_that_may_lack_the_layout_is_refused(value: Callable) -> N
             assert found == pytest.approx(np.cos(0.4), abs=1e-12)
 
 
+@pytest.mark.parametrize("line", [[[0, 1]], [[0, 1], [1, 2]]], ids=["as wide", "wider"])
+def test_a_repeated_string_does_not_pass_for_a_moved_observable(line: list[list[int]], value) -> None:
+    circuit = QuantumCircuit(2)
+    circuit.h(0)
+    circuit.cx(0, 1)
+    transpiled = qiskit.transpile(circuit, coupling_map=line, initial_layout=[1, 0], seed_transpiler=1)
+    observable = SparsePauliOp(["ZZ", "XX", "ZZ"], [0.1, 1, 0.2]).apply_layout(transpiled.layout)
+    assert value(job(transpiled, observable)) == pytest.approx(1.3, abs=1e-12)
+
+
 def test_steps_and_a_pool_follow_the_preparation() -> None:
     start, step, whole = random_clifford(3, 2).to_circuit(), QuantumCircuit(3), QuantumCircuit(3)
     start.rzx(-np.pi / 2, 2, 0)
