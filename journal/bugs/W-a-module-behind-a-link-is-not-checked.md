@@ -1,12 +1,16 @@
-# A module whose path has `..` after a link is not checked
+# A module whose path had `..` after a link was not checked
 
-This bug is open, and no fix was tried.
+**Fixed.**
 
 **Found by** a model that wrote none of the code, trying to break the check of modules.
 
-**How it shows.** `sys.path` has `link/..`, as with `../lib` beside a script in a linked folder. After an edit to a module from there, the resume goes on with status 0.
+**How it showed.** `sys.path` had `link/..`, as with `../lib` beside a script in a linked folder. After an edit to a module from there, the resume went on with status 0.
 
-**Cause.** `os.path.abspath`, in `_modules._entry` and in the early hook, folds `link/..` as text. The result does not exist, so the entry is dropped.
-Resolving the part up to the last `..` first should mend it.
+**Cause.** `os.path.abspath`, in `_modules._entry` and in the early hook, folds `link/..` as text. The result did not exist, so the entry was dropped.
 
-**Test.** `python/tests/test_linked_modules.py`, as an expected failure.
+**Fix.** The part up to the last `..` is resolved, if folding it would lead to another folder. Every other path is recorded as before, with its links, so that a link that is turned still shows.
+The same goes for the folders of `sys.path`, which give a module its name, and for the package's own folder. The Rust code folds no path: `std::path::absolute` keeps `..`.
+
+**Cost.** Two calls of `realpath` for each path with `..`.
+
+**Test.** In `python/tests/test_linked_modules.py`, the six cases of `test_an_edited_module_is_refused` that go through the link fail without the fix.

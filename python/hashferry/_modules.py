@@ -19,9 +19,19 @@ from hashferry._native import digest
 _LIST_NAME = "hashferry-modules"
 # Every rank hashes the files that it loads up to this size, but for those of installed packages.
 _MOST_HASHED_BYTES = 1 << 20
-_OWN_FOLDER = os.path.dirname(os.path.abspath(__file__)) + os.sep
 # It is there in a rank, unless the package was found without `site`.
 _EARLY = sys.modules.get("_hashferry_early")
+
+
+def _absolute(path: str) -> str:
+    """Like `abspath`, but `..` after a link leads where the kernel takes it. Links are kept otherwise."""
+    head, parent, tail = os.path.join(path, "").rpartition("/../")
+    if parent and (real := os.path.realpath(head + parent)) != os.path.realpath(os.path.abspath(head + parent)):
+        return os.path.normpath(os.path.join(real, f"./{tail}"))
+    return os.path.abspath(path)
+
+
+_OWN_FOLDER = os.path.dirname(_absolute(__file__)) + os.sep
 
 
 def _open_list() -> int:
@@ -34,7 +44,7 @@ def _open_list() -> int:
 
 def _entry(file: str, standard_library: str, paths: dict[str, str], is_loaded: bool) -> bytes:
     """Nothing for a file of Python or of hashferry, which may be upgraded under a job."""
-    path = os.path.abspath(file)
+    path = _absolute(file)
     # A module in a zip file is known by that.
     while file.endswith(".py") and not os.path.exists(path):
         path = os.path.dirname(path)
@@ -42,7 +52,7 @@ def _entry(file: str, standard_library: str, paths: dict[str, str], is_loaded: b
     is_own = path.startswith(_OWN_FOLDER) or path == getattr(_EARLY, "__file__", None)
     if is_standard or is_own or not os.path.isfile(path):
         return b""
-    folders = [os.path.join(os.path.abspath(folder), "") for folder in sys.path if isinstance(folder, str)]
+    folders = [os.path.join(_absolute(folder), "") for folder in sys.path if isinstance(folder, str)]
     start = max((len(folder) for folder in folders if path.startswith(folder)), default=0)
     # Two folders of the search path may each have given a module of one name.
     # The name stays when a module becomes a package or an extension.

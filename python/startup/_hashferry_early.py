@@ -21,6 +21,14 @@ _seen: dict[str, tuple[os.stat_result, int | None]] = {}
 loaded_files: list[str] = []
 
 
+def _absolute(path: str | os.PathLike[str]) -> str:
+    """The same as in `hashferry._modules`, which asks for files by these paths."""
+    head, parent, tail = os.path.join(path, "").rpartition("/../")
+    if parent and (real := os.path.realpath(head + parent)) != os.path.realpath(os.path.abspath(head + parent)):
+        return os.path.normpath(os.path.join(real, f"./{tail}"))
+    return os.path.abspath(path)
+
+
 def _look(path: str) -> tuple[os.stat_result, int | None]:
     stamp = os.stat(path)
     if stamp.st_size > _MOST_HASHED_BYTES or "-packages" + os.sep in path or path.startswith(_STANDARD_LIBRARY):
@@ -31,7 +39,7 @@ def _look(path: str) -> tuple[os.stat_result, int | None]:
 
 def _note(path: str) -> None:
     try:
-        file = os.path.abspath(path)
+        file = _absolute(path)
         if os.path.isfile(file):
             _seen[file] = _look(file)
     except Exception:
@@ -43,7 +51,7 @@ def _get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
     if isinstance(path := getattr(self, "path", None), str | os.PathLike):
         # The program may change its folder before these are listed. If that is gone, nothing is loaded from it.
         try:
-            file = os.path.abspath(path)
+            file = _absolute(path)
         except OSError:
             pass
         else:

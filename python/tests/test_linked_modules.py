@@ -1,6 +1,7 @@
 """A module's path may lead through a symbolic link."""
 
 import sys
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -8,23 +9,49 @@ import pytest
 from support import command
 
 SOLVER = """
-import sys
-sys.path.insert(0, sys.argv[1])
-import model, hashferry
+import os, sys
+sys.path.insert(0, os.environ["FOLDER"])
+{}
 with hashferry.join("links") as world:
-    world.commit({"used": [*world.restore("used", []), model.VALUE]})
+    world.commit({{"used": [*world.restore("used", []), model.VALUE]}})
 """
-FOLDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: `..` is folded as text")
 
 
-@pytest.mark.parametrize("folder", ["real", pytest.param("link/..", marks=FOLDED)])
-def test_an_edited_module_is_refused(folder: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.fixture(autouse=True)
+def linked_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
     Path("real/bin").mkdir(parents=True)
     Path("link").symlink_to("real/bin")
-    Path("solver.py").write_text(SOLVER)
+
+
+def launch(folder: str) -> int:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("FOLDER", folder)
+        return command("run", "-n", 1, "--dir=state", "--", sys.executable, "-B", "solver.py").returncode
+
+
+@pytest.mark.parametrize("imports", ["import model, hashferry", "import hashferry, model"])
+@pytest.mark.parametrize("folder", ["real", "real/bin/..", "link/..", "link/..//bin/../", "link/../all.zip"])
+def test_an_edited_module_is_refused(folder: str, imports: str) -> None:
+    Path("solver.py").write_text(SOLVER.format(imports))
     statuses = []
-    for value in [1, 22]:
+    for value in [1, 1, 22]:
         Path("real/model.py").write_text(f"VALUE = {value}")
-        statuses.append(command("run", "-n", 1, "--dir=state", "--", sys.executable, "solver.py", folder).returncode)
-    assert statuses == [0, 2]
+        with zipfile.ZipFile("real/all.zip", "w") as archive:
+            archive.writestr(zipfile.ZipInfo("model.py"), f"VALUE = {value}")
+        statuses.append(launch(folder))
+    assert statuses == [0, 0, 2]
+
+
+def test_a_module_keeps_its_name_however_its_folder_is_spelt() -> None:
+    Path("solver.py").write_text(SOLVER.format("import model, hashferry"))
+    Path("real/model.py").write_text("VALUE = 1")
+    Path("other").mkdir()
+    Path("other/model.py").write_text("VALUE = 2")
+    assert [launch(folder) for folder in ["link/..", "real", "other"]] == [0, 0, 2]
+
+
+def test_a_module_that_is_generated_once_blocks_nothing() -> None:
+    generate = "if not os.path.exists('real/model.py'):\n    open('real/model.py', 'w').write('VALUE = 1')\n"
+    Path("solver.py").write_text(SOLVER.format(generate + "import model, hashferry"))
+    assert [launch("link/..") for _ in range(2)] == [0, 0]
