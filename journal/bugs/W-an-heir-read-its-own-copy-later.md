@@ -11,7 +11,10 @@
 **What failed.** A model that tested this gave three hosts one working folder. A rank's own result, written over an old one after the last commit, stopped the next take-over.
 An unread file now passes if it has the annex's inode number and a later time. `test_a_ranks_own_result_in_a_shared_folder_stops_no_take_over`, in `python/tests/test_old_checkouts.py`, fails without that.
 
-**Still open.** Hosts that were made from one image may share inode numbers. There, an heir's copy that was edited in place passes too. This was seen only in the code, and no test shows it.
+That rule had a hole. Hosts that were made from one image share the numbers of inodes, so an heir's copy that was edited in place passed too. On a file system that only one kernel can mount,
+the file must now also be on the same device in the same boot. The annex mixes the boot's name into the device's number, which nothing else reads, so its format stays.
+`so_it_is_if_hosts_from_one_image_number_their_files_alike`, in `crates/cli/tests/end_to_end/moved_inputs.rs`, gives each host its own tmpfs, and fails without that. Its hosts have one kernel, so only a unit test in
+`crates/agent/src/sources/content.rs` covers the boot. An heir that itself exports the shared folder now needs `--accept-changes` after such a rewrite.
 
 **Cost.** Old outputs that differ between the two hosts now stop a take-over even if nobody has read them, which widens that open bug. Removing the heir's, or `--accept-changes`, carries on.
 

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
@@ -42,9 +43,21 @@ impl Stamp {
         Self { changed: other.changed, ..self } == other
     }
 
-    /// Whether it is that file, written since. Hosts that share a file give its device different numbers.
-    pub fn is_rewrite_of(self, old: Self) -> bool {
-        self.inode.1 == old.inode.1 && self.modified > old.modified
+    /// The stamp as other machines are told it. Hosts that were made from one image number their devices and inodes
+    /// alike, so the device's number is mixed with the kernel's name for this boot.
+    pub fn for_others(self) -> Self {
+        static BOOT: LazyLock<u64> = LazyLock::new(|| {
+            let name = fs::read("/proc/sys/kernel/random/boot_id").ok();
+            name.and_then(|name| blake3::hash(&name).as_bytes().first_chunk().copied()).map_or(0, u64::from_le_bytes)
+        });
+        Self { inode: (self.inode.0 ^ *BOOT, self.inode.1), ..self }
+    }
+
+    /// Whether it is the file that another machine has `told` of, written since. Hosts that share a file give its device
+    /// different numbers, but only machines under one kernel can share one that `is_local`.
+    pub fn is_rewrite_of(self, told: Self, is_local: bool) -> bool {
+        let is_same_disk = !is_local || self.for_others().inode.0 == told.inode.0;
+        is_same_disk && self.inode.1 == told.inode.1 && self.modified > told.modified
     }
 
     pub fn is_after(self, time: SystemTime) -> bool {
@@ -151,6 +164,14 @@ pub fn is_first_reading<T>(path: &Path, read: impl FnOnce() -> T) -> (T, bool) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn equal_numbers_under_another_kernel_show_one_file_only_on_a_shared_disk() {
+        let old = Stamp { inode: (8, 12), bytes: 1, modified: 1, changed: 1 };
+        let (new, of_another_kernel) = (Stamp { modified: 2, ..old }, old);
+        assert!(new.is_rewrite_of(old.for_others(), true) && !old.is_rewrite_of(old.for_others(), true));
+        assert!(new.is_rewrite_of(of_another_kernel, false) && !new.is_rewrite_of(of_another_kernel, true));
+    }
 
     #[test]
     fn only_the_first_reading_after_a_write_passes_for_that() {

@@ -20,6 +20,7 @@ use super::usage::Usage;
 use super::watch::Touches;
 use super::{Source, Sources, Watch, accepting_flag, names};
 use crate::bounds::{MAX_HASHED_BYTES, MAX_NAMED_CHANGES, SOURCE_POLL};
+use crate::lock::is_local_disk;
 use crate::store::{Annex, Folder, Job, Lineage, Standing};
 use crate::{Error, ErrorKind};
 
@@ -296,7 +297,7 @@ impl Guard {
                         || (input.usage == Usage::Untouched && file.tracker.usage != Usage::Written))
                     && let Some(own) = file.current.filter(|own| own.has_other_bytes(&input.content))
                     // In a folder that the hosts share, it may be the rank's result.
-                    && !(input.usage == Usage::Untouched && own.stamp.is_rewrite_of(input.content.stamp))
+                    && !(input.usage == Usage::Untouched && own.stamp.is_rewrite_of(input.content.stamp, is_local_disk(input.name.as_ref())))
                 {
                     // A resize deals the state out afresh, and leaves each host its shard.
                     let may_be_own = !input.is_of_ranks && annex.commit.processes != self.roster.processes;

@@ -51,6 +51,7 @@ impl Named {
             false => Usage::Untouched,
         };
         let (name, content) = (self.tracker.source.name.as_ref().filter(|_| is_carried)?.clone(), self.recorded?);
+        let content = if usage == Usage::Untouched { content.as_of(content.stamp.for_others()) } else { content };
         Some(CarriedInput { name, content, usage, is_of_ranks: self.is_of_ranks })
     }
 

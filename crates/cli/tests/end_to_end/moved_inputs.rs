@@ -1,10 +1,12 @@
 //! What a rank has read is checked wherever it goes, though its old host's folder is lost or out of sight.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
 
 use rustix::process::Signal;
 
+use crate::faults::namespace::Namespace;
 use crate::own_solvers::example;
 use crate::support::{Port, Running, Scratch};
 
@@ -33,11 +35,17 @@ impl Cluster {
     }
 
     fn start(&self, hosts: &[u8], options: &str) -> Vec<Running> {
+        self.start_with(hosts, options, |shell, command| {
+            Running::start(&mut self.scratch.command_after(shell, command))
+        })
+    }
+
+    fn start_with(&self, hosts: &[u8], options: &str, run: impl Fn(&str, &str) -> Running) -> Vec<Running> {
         let start = |host| {
             let place = format!("--hosts 127.0.4.[1-3] --port {} --machine {host} --dir state", self.port);
             let command = format!("run -n 3 --commit-every 5 --timeout 3s {place} {options} -- sh ../solver.sh rate");
             let shell = format!("export HASHFERRY_SECRET='a secret of the tests'; cd host-{host}");
-            Running::start(&mut self.scratch.command_after(&shell, &command))
+            run(&shell, &command)
         };
         hosts.iter().map(start).collect()
     }
@@ -242,6 +250,27 @@ fn an_heirs_own_old_copy_is_refused_though_its_rank_reads_it_only_later() {
 #[test]
 fn so_it_is_if_the_first_host_is_known_not_to_have_read_its_own() {
     take_over_beside_old_copies(LATE_READINGS[0], 2, "part-2 is not the file that its rank had");
+}
+
+#[test]
+fn so_it_is_if_hosts_from_one_image_number_their_files_alike() {
+    let cluster = Cluster::new(&format!("{}\n{PARTS}", LATE_READINGS[0]).replace("part-", "disk/part-"), "collatz");
+    let Some(namespace) = Namespace::new(&cluster.scratch) else { return };
+    namespace.run("for disk in host-0/disk host-1/disk host-2/disk; do mkdir $disk; mount -t tmpfs none $disk; done");
+    namespace.run("for disk in host-?/disk; do echo 1 > $disk/part-2; done");
+    let inode = |host| namespace.path(&format!("host-{host}/disk/part-2")).metadata().unwrap().ino();
+    if (0..2).any(|heir| inode(heir) != inode(2)) {
+        return hashferry_testing::skip("disks with the same numbers of inodes, which need Linux 5.9");
+    }
+    let expect = |hosts: &[u8], options, status, text| {
+        let hosts = cluster.start_with(hosts, options, |shell, command| namespace.start_after(shell, command));
+        hosts.into_iter().for_each(|host| drop(host.finish().expect(status, &[text])));
+    };
+    expect(EVERYONE, "", 0, "started");
+    namespace.run("touch resumed; for host in 0 1; do echo 2 > host-$host/disk/part-2; done");
+    expect(&[0, 1], "--take-over", 2, "part-2 is not the file that its rank had");
+    namespace.run("for host in 0 1; do echo 1 > host-$host/disk/part-2; done");
+    expect(&[0, 1], "--take-over", 0, RESUMED);
 }
 
 #[test]
