@@ -19,6 +19,7 @@ _STANDARD_LIBRARY = os.path.dirname(os.__file__) + os.sep
 _seen: dict[str, tuple[os.stat_result, int | None]] = {}
 # A module that is loaded by its path need not be in `sys.modules`.
 loaded_files: list[str] = []
+_is_stopped = False
 
 
 def _absolute(path: str | os.PathLike[str]) -> str:
@@ -60,6 +61,19 @@ def _get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
     return super(SourceFileLoader, self).get_code(fullname)
 
 
+def _hear(event: str, arguments: tuple[object, ...]) -> None:
+    """A file that `runpy.run_path` or `exec` runs leaves no module, and only an audit hook sees it."""
+    if event != "exec" or _is_stopped:
+        return
+    try:
+        name = getattr(arguments[0], "co_filename", "<")
+        if not name.startswith("<") and (file := _absolute(name)) not in _seen and os.path.isfile(file):
+            _note(file)
+            loaded_files.append(file)
+    except Exception:
+        pass
+
+
 class _Watcher:
     """A finder that finds nothing, so every import goes as it would without it."""
 
@@ -79,6 +93,9 @@ class _Watcher:
 
 
 def stop() -> None:
+    # An audit hook cannot be removed.
+    global _is_stopped
+    _is_stopped = True
     sys.meta_path[:] = [finder for finder in sys.meta_path if not isinstance(finder, _Watcher)]
     if vars(SourceFileLoader).get("get_code") is _get_code:
         del SourceFileLoader.get_code
@@ -101,3 +118,4 @@ if "get_code" not in vars(SourceFileLoader):
     SourceFileLoader.get_code = _get_code  # type: ignore[method-assign, assignment]
 if PathFinder in sys.meta_path:
     sys.meta_path.insert(sys.meta_path.index(PathFinder), _Watcher())
+sys.addaudithook(_hear)

@@ -229,12 +229,30 @@ def test_an_older_file_that_replaces_a_module_before_the_package_is_imported_is_
     assert run_solver().returncode == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: no module is left of it")
-def test_a_file_that_is_run_before_the_package_is_imported_is_checked(run_solver):
-    write_solver("import runpy, types\nearly = types.SimpleNamespace(**runpy.run_path('early.py'))\n")
-    run_solver().check_returncode()
+RUNS = {
+    "run_path": "import runpy, types\nearly = types.SimpleNamespace(**runpy.run_path('early.py'))\n",
+    "exec": "early = type(os)('early')\nexec(compile(open('early.py').read(), 'early.py', 'exec'), vars(early))\n",
+}
+NO_MODULE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: no module is left of it")
+
+
+@pytest.mark.parametrize("run_solver", ["installed", pytest.param("on PYTHONPATH", marks=NO_MODULE)], indirect=True)
+@pytest.mark.parametrize("run", RUNS.values(), ids=RUNS)
+def test_a_file_that_is_run_before_the_package_is_imported_is_checked(run, run_solver):
+    write_solver(run)
+    assert [run_solver().stdout for _ in range(2)] == ["6\n"] * 2
     Path("early.py").write_text("FACTOR = 5")
     assert run_solver().returncode == 2
+
+
+@pytest.mark.parametrize("run_solver", ["installed"], indirect=True)
+@pytest.mark.parametrize(
+    "generate", [EDIT, "open('early.py', 'w').write(f'FACTOR = 5 # {os.getpid()}')\n"], ids=["once", "each time"]
+)
+def test_a_file_that_is_generated_and_run_by_then_blocks_nothing(generate, run_solver) -> None:
+    write_solver(generate + RUNS["run_path"])
+    Path("edited").touch()
+    assert [run_solver().stdout for _ in range(3)] == ["15\n"] * 3
 
 
 def test_a_module_that_is_only_written_again_before_the_join_blocks_nothing(tmp_path, monkeypatch):
