@@ -17,6 +17,10 @@ that release had not found in the command.
 **Cost.** That refusal can now follow a resize that renames the ranks' inputs or gives a machine only new ranks, or an upgrade whose last attempt left such a file alone. An input that was written between the last launch of `94b79f1` and the upgrade
 still passes for an output. If a wrapper passes it on, `--accept-changes` records it.
 
+**A failed attempt at that.** The upgrade was made to take in every file, whatever its time. On folders of the real `94b79f1`, a later edit of such an input was then refused. But a job whose wrapper makes a file, reads it and
+appends to it was refused from its second launch after the upgrade, and that release's manual allows such a job. It was undone. No rule can be right for both at the upgrade: an input that is saved just after a launch was killed,
+and a file that the job wrote just before, leave the same folder, bytes and times. `known_issue_an_input_that_is_newer_than_such_a_record_is_checked_after_the_upgrade`, in `crates/agent/src/sources/guard.rs`, is the expected failure.
+
 **Also open.** A new rank's input is recorded before any commit has used it, so it cannot be mended without `--accept-changes` after a failed resize: `test_an_input_that_made_a_resize_fail_may_be_mended`.
 Two remedies were weighed and not built. Not comparing the files of ranks beyond the commit's would miss an edit between a shrink and a growth. Recording at the first commit would miss a machine that dies just before it.
 

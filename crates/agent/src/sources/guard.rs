@@ -707,3 +707,33 @@ fn a_record_that_names_no_ranks_takes_in_the_files_that_are_older() {
     let inputs = record::read(&folder, &mut Vec::new()).unwrap().unwrap().inputs;
     assert_eq!([input, output].map(|name| inputs.iter().any(|file| file.name.as_ref() == Some(&name))), [true, false]);
 }
+
+#[test]
+#[should_panic = "not refused with is_newer = true"]
+fn known_issue_an_input_that_is_newer_than_such_a_record_is_checked_after_the_upgrade() {
+    for is_newer in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(Arc::new(crate::store::RealDisk), dir.path(), 0, Default::default());
+        std::fs::create_dir(&folder.path).unwrap();
+        let (input, standing) = (dir.path().join("input").into_os_string(), Standing::default());
+        let pause = || std::thread::sleep(std::time::Duration::from_millis(30));
+        let resume = || {
+            let sources = &Sources::of_command(&["sh".into(), input.clone()]);
+            let settings =
+                GuardSettings { sources, host: "", accepts_changes: false, is_adopted: false, has_other_hosts: false };
+            let mut guard = Guard::open(settings, folder.clone(), &standing).unwrap();
+            (guard.is_resuming, guard.roster.processes) = (true, 1);
+            guard.before(&Job::Seal { ranks: Vec::new() }, &standing, &[]).unwrap()
+        };
+        std::fs::write(&input, "1").unwrap();
+        pause();
+        record::write(&folder, &Record::default()).unwrap();
+        if is_newer {
+            pause();
+            std::fs::write(&input, "1").unwrap();
+        }
+        assert_eq!(resume(), None);
+        std::fs::write(&input, "22").unwrap();
+        assert!(resume().is_some(), "not refused with is_newer = {is_newer}");
+    }
+}
