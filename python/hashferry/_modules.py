@@ -42,9 +42,20 @@ def _open_list() -> int:
     return descriptor
 
 
+def _before_chdir(file: str) -> str | None:
+    """Where a relative path led when this process started, if its parent is still in that folder."""
+    with contextlib.suppress(OSError):
+        path = _absolute(os.path.join(os.readlink(f"/proc/{os.getppid()}/cwd"), file))
+        if os.path.isfile(path):
+            return path
+    return None
+
+
 def _entry(file: str, standard_library: str, paths: dict[str, str], is_loaded: bool) -> bytes:
     """Nothing for a file of Python or of hashferry, which may be upgraded under a job."""
     path = _absolute(file)
+    if is_loaded and not _EARLY and not os.path.isabs(file) and not os.path.exists(path):
+        path = _before_chdir(file) or path
     # A module in a zip file is known by that.
     while file.endswith(".py") and not os.path.exists(path):
         path = os.path.dirname(path)

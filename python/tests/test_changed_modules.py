@@ -141,15 +141,25 @@ def test_an_edit_while_the_ranks_of_a_resume_start_does_not_pass_for_generated(r
 LEADS_NOWHERE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: the old folder is unknown")
 
 
-@pytest.mark.parametrize("run_solver", ["installed", pytest.param("on PYTHONPATH", marks=LEADS_NOWHERE)], indirect=True)
-def test_a_module_that_is_loaded_by_a_relative_path_is_checked_after_a_change_of_folder(run_solver) -> None:
+@pytest.mark.parametrize(
+    ("run_solver", "folder"),
+    [
+        ("installed", "."),
+        ("installed", "in"),
+        ("on PYTHONPATH", "."),
+        pytest.param("on PYTHONPATH", "in", marks=LEADS_NOWHERE),
+    ],
+    indirect=["run_solver"],
+)
+def test_a_module_that_is_loaded_by_a_relative_path_is_checked_after_a_change_of_folder(run_solver, folder) -> None:
     write_solver(
-        "import importlib.machinery, sys\nsys.path.insert(0, os.getcwd())\n"
+        f"import importlib.machinery, sys\nsys.path.insert(0, os.getcwd())\nos.chdir({folder!r})\n"
         "early = importlib.machinery.SourceFileLoader('early', 'early.py').load_module()\nos.chdir('out')\n"
     )
-    Path("out").mkdir()
+    Path(folder, "out").mkdir(parents=True)
+    early = Path("early.py").rename(Path(folder, "early.py"))
     assert [run_solver().stdout for _ in range(2)] == ["6\n"] * 2
-    Path("early.py").write_text("FACTOR = 5")
+    early.write_text("FACTOR = 5")
     assert "early.py has changed" in run_solver().stderr
 
 
