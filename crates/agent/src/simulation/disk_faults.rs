@@ -80,6 +80,25 @@ fn an_inherited_folder_without_a_ledger_still_gives_its_ranks() {
 }
 
 #[test]
+fn a_power_cut_while_an_inherited_folder_is_emptied_passes_for_no_damage() {
+    for seed in 0..40 {
+        let mut world = stopped(2, |world| {
+            world.rng.seed(seed);
+            world.config.shared_storage = true;
+        });
+        world.set_machines(1);
+        world.boot_all();
+        world.commit_more(1);
+        world.light_fuse(0, seed % 8, true);
+        assert!(world.run_until(super::world::millis(5000), |world| world.agents[0].is_none()).unwrap());
+        world.files.lock().unwrap().lose_power(&folder_of(1), &mut world.rng);
+        world.events.clear();
+        assert!(world.succeed(None).resumed_from_round >= 9, "seed {seed}");
+        assert!(!world.was_told("machine-1/data"), "seed {seed} tells of a missing file");
+    }
+}
+
+#[test]
 fn commits_on_files_that_nobody_had_synced_outlast_the_power() {
     for seed in 0..20 {
         let mut world = stopped(1, |world| world.rng.seed(seed));

@@ -87,6 +87,11 @@ fn named_ends(folder: &Folder) -> io::Result<BTreeMap<SegmentId, u64>> {
 /// Removes all that the job has in a folder.
 pub fn empty(folder: &Folder) -> io::Result<()> {
     let mut names = folder.list()?;
+    // An index that outlived its data files would pass for damage.
+    if let Some(place) = names.iter().position(|name| name == INDEX) {
+        folder.remove(&names.swap_remove(place))?;
+        folder.sync()?;
+    }
     names.retain(|name| match SegmentId::from_name(name) {
         Some(_) => is_own_segment(folder, name),
         None => is_store_file(name) || is_draft(name),
