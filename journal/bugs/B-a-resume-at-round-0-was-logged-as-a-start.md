@@ -9,3 +9,6 @@
 **Fix.** After a commit, a launch logs `resumed from round 0`. A new launch on such a commit still says `started`. That a fault can turn a refusal into an acceptance is a known issue of its own.
 
 **Cost.** None. **Test.** The trial, unchanged, passes. CI runs one of its kind.
+
+**Open.** A model that wrote none of the code met that new launch in resizes, whose first save is often at round 0. The work is kept. `Event::Started` carries only the round, and another field would break programs that match on it,
+so no fix was tried. `known_issue_a_launch_on_a_commit_at_round_0_is_logged_as_a_resume`, in `crates/cli/tests/end_to_end/seeing.rs`, is expected to fail.

@@ -184,6 +184,25 @@ mod tests {
         assert_eq!(is_copy, Some(false), "chmod");
     }
 
+    /// The job writes on after the backup, so the backup's count lags behind the ledger that they share.
+    #[test]
+    #[should_panic = "passes for a copy"]
+    fn known_issue_a_backup_of_a_running_job_by_hard_links_makes_it_a_copy() {
+        let are_copies = [None, Some(Mutation::HideBirths)].map(|mutation| {
+            ACTIVE.set(mutation);
+            let dir = tempfile::tempdir().unwrap();
+            let (folder, mut ledger) = (Folder::new(Arc::new(RealDisk), dir.path(), 0, [1; 32]), Ledger::default());
+            std::fs::create_dir(&folder.path).unwrap();
+            ledger.write(&folder).unwrap();
+            let back_up = ["-ec", "sleep 0.02; cp -al machine-0 backup; sleep 0.02"];
+            assert!(Command::new("sh").args(back_up).current_dir(dir.path()).status().unwrap().success());
+            ledger.write(&folder).unwrap();
+            Ledger::read(&folder, &mut Vec::new()).unwrap().unwrap().is_copy()
+        });
+        ACTIVE.set(None);
+        assert_eq!(are_copies, [false; 2], "the job's folder passes for a copy");
+    }
+
     #[test]
     fn a_folder_that_was_put_back_is_one_whatever_was_done_to_its_times() {
         let ways = [

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::support::{Process, Scratch, committed_round, eventually};
+use crate::own_solvers::example;
+use crate::support::{Port, Process, Running, Scratch, committed_round, eventually};
 
 #[test]
 fn a_run_reports_what_it_used() {
@@ -87,4 +88,32 @@ fn status_says_finished_whichever_agent_is_killed_as_the_job_ends() {
         });
         assert_eq!(scratch.json(&format!("status --dir {dir}"))["state"], "finished", "{trial}");
     }
+}
+
+/// The frozen host still holds its folder, as does a new launch that has yet to write its status.
+#[test]
+#[should_panic = "status says"]
+fn known_issue_status_says_stopped_beside_a_frozen_leader() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    scratch.write("secret", "a secret of the tests");
+    let [mut leader, second, third] = [0, 1, 2].map(|machine| {
+        let place = format!("--hosts 127.0.0.[1-3] --port {port} --machine {machine} --secret-file secret");
+        scratch.start(&format!("solve ising-ring.json -n 3 --points - --dir state --timeout 3s {place}"))
+    });
+    leader.next_json();
+    leader.launcher().signal(Signal::STOP);
+    second.launcher().signal(Signal::TERM);
+    [second, third].into_iter().for_each(|run| drop(run.finish()));
+    let state = &scratch.json("status --dir state")["state"];
+    assert!(state == "stopped", "status says {state}");
+}
+
+#[test]
+#[should_panic = "it is logged as a start"]
+fn known_issue_a_launch_on_a_commit_at_round_0_is_logged_as_a_resume() {
+    let scratch = Scratch::new();
+    let launch = format!("run -n 2 --dir state -- {} no-rounds", example("stepping"));
+    Running::start(scratch.command(&launch).env("STOP", "1")).finish().expect(1, &["committed round 0"]);
+    let log = scratch.run(&launch).expect(0, &[]).stderr;
+    assert!(log.contains("resumed from round 0"), "it is logged as a start: {log}");
 }

@@ -360,6 +360,7 @@ fn main() -> std::process::ExitCode {
     let mode = std::env::args().nth(1).expect("a mode");
     hashferry::run("stepping", |world| match mode.as_str() {
         "everything" => everything(world),
+        "no-rounds" => stop_if_asked(world),
         // A table and a column of 16 MB each.
         "large" => squares(world, 2_000_000, None),
         "late-radix" => squares(world, 20_000, Some(8)),
