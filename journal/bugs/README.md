@@ -248,6 +248,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A warning that came while the job file was read killed the launcher](B-an-early-warning-kills-the-launcher.md)
 - [Installing a release ended a running job at its next restart](B-installing-a-release-ends-a-running-job.md)
 - [A resume at round 0 was logged as a start](B-a-resume-at-round-0-was-logged-as-a-start.md)
+- [`status` says running beside a frozen host](B-status-says-running-beside-a-frozen-host.md)
+- [A folder that was half emptied passed for damaged](B-a-half-emptied-folder-passed-for-damaged.md)
 - [A passing leader's status hid the culprit](B-a-passing-leader-hid-the-culprit.md)
 - [`status` lacked the reason for a late refusal](B-status-lacked-a-late-refusal.md)
 - [A file that was run again called a large step an overflow](B-a-rerun-file-called-a-large-step-an-overflow.md)
