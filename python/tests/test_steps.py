@@ -1,6 +1,7 @@
 """Declared state, and steps that resume by themselves."""
 
 import contextlib
+import gc
 import itertools
 import sys
 import textwrap
@@ -624,11 +625,53 @@ def test_a_call_may_cut_a_loop_short_through_a_wrapper() -> None:
             world.checkpoint()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue: it passes for the end of the map")
-def test_nothing_is_committed_after_a_step_under_map_has_raised_stop_iteration() -> None:
-    with pytest.raises(hashferry.UsageError, match="half done"), hashferry.join("map") as world:
-        list(map(lambda _: next(iter([])), world.steps(5)))
-        world.checkpoint()
+@pytest.mark.parametrize("is_in_function", [False, True])
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "list(map(fail, world.steps(5)))",
+        "list(filter(fail, world.steps(5)))",
+        "for _ in map(fail, world.steps(5)): pass",
+        "[x for x in map(fail, world.steps(5))]",
+        "for _ in enumerate(map(fail, zip(world.steps(5), 'abcde'))): pass",
+        "list(itertools.starmap(fail, enumerate(world.steps(5))))",
+        "list(map(fail, itertools.islice(world.steps(5), 4)))",
+        "results = map(fail, world.steps(5)); list(results)",
+        "results = map(fail, world.steps(5)); gc.collect(); list(results); del results",
+        "results = map(fail, itertools.chain(world.steps(5))); gc.collect(); list(results); del results",
+        "steps = iter(world.steps(5)); next(steps); list(map(fail, steps)); del steps",
+    ],
+)
+def test_nothing_is_committed_after_a_step_under_map_has_raised_stop_iteration(loop, is_in_function) -> None:
+    names = {"fail": lambda *_: next(iter([])), "itertools": itertools, "gc": gc}
+    with contextlib.suppress(hashferry.UsageError), hashferry.join("map") as world:
+        with pytest.raises(hashferry.UsageError, match="half done"):
+            run_as_program(f"{loop}\nworld.checkpoint()", is_in_function, world=world, **names)
+
+
+def test_a_loop_under_map_may_run_out_break_or_be_stopped() -> None:
+    def work(step):
+        return world.once(lambda: step)
+
+    with hashferry.join("map") as world:
+        other = map(work, range(3))
+        # Enough for the interpreter to specialise the loops.
+        for _ in world.steps(30):
+            assert list(map(work, world.steps(2))) == [0, 1]
+            for step in map(work, world.steps()):
+                world.checkpoint()
+                if step == 1:
+                    break
+            assert any(map(work, steps := world.steps()))
+            steps.stop()
+            for _ in itertools.takewhile(lambda step: step < 2, world.steps()):
+                pass
+            for _ in zip(world.steps(), map(abs, [1]), strict=False):
+                pass
+            results = map(work, world.steps(2))
+            while next(results, None) is not None:
+                world.checkpoint()
+        assert next(other) == 0
 
 
 @pytest.mark.xfail(
