@@ -15,7 +15,8 @@ from typing import NamedTuple
 
 from hashferry._wrappers import Wrappers
 
-_RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_GENERATORS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
+_RESUMABLE = _GENERATORS | inspect.CO_COROUTINE
 _NEVER_GO_ON = ("RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE")
 _SETUPS = ("SETUP_FINALLY", "SETUP_WITH")
 _ALWAYS_JUMP = ("JUMP_FORWARD", "JUMP_ABSOLUTE", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT")
@@ -74,7 +75,10 @@ def drop_may_be_break(request: Request) -> bool:
     identity, code, offset = request.askers[0]
     frame = sys._getframe(1)
     if _outside_of_loop(code, offset) is not None:
-        return not (request.is_mapped and frame.f_lasti in _own_offsets(code, offset))
+        if request.is_mapped and frame.f_lasti in _own_offsets(code, offset):
+            return False
+        # A generator is closed when its driver's step has raised.
+        return frame.f_lasti not in _after_closing(code, offset)
     if request.is_mapped:
         return False
     return id(frame) == identity and frame.f_code is code and frame.f_lasti not in _after_later_handlers(code, offset)
@@ -164,6 +168,17 @@ class _Flow:
             return self.instructions[at].opname == "POP_BLOCK"
         return all(end <= at for _, end, target in self.handlers if target == handler)
 
+    def selective_catches(self) -> Iterator[int]:
+        """Where an exception goes once an `except` has matched its type, or a `with` is asked whether to swallow it."""
+        for at, one in self.instructions.items():
+            if one.opname == "WITH_EXCEPT_START":
+                yield at
+            elif one.opname in ("CHECK_EXC_MATCH", "JUMP_IF_NOT_EXC_MATCH"):
+                jump = at
+                while "JUMP" not in self.instructions[jump].opname:
+                    jump = self.ends[jump]
+                yield self.ends[jump]
+
     def reach(self, starts: list[int], barred: Container[int]) -> frozenset[int]:
         """The offsets that can follow without passing any that is barred."""
         reached = set()
@@ -242,6 +257,21 @@ def _after_handlers(code: CodeType, offset: int, asked: frozenset[int], is_plain
     if handlers and is_plain_next and flow.asker_ends_block(handlers[0]):
         return flow.reach(handlers[1:], [*calls, handlers[0]])
     return flow.reach(handlers, calls)
+
+
+@functools.lru_cache(256)
+def _after_closing(code: CodeType, offset: int) -> frozenset[int]:
+    """The offsets to which `GeneratorExit` at a `yield` can lead, before the `for` at `offset` asks again."""
+    if not code.co_flags & _GENERATORS:
+        return frozenset()
+    flow = _Flow(code, offset)
+    barred = [flow.asker.offset]
+    body = flow.reach([flow.ends[flow.asker.offset]], barred)
+    yields = [at for at, one in flow.instructions.items() if at in body and one.opname.startswith("YIELD_")]
+    # Unless it is named, only a bare `except` or a `finally` can catch it.
+    if {"GeneratorExit", "BaseException"}.isdisjoint(code.co_names):
+        barred += flow.selective_catches()
+    return flow.reach([handler for at in yields for handler in flow.handlers_around(at)], barred)
 
 
 @functools.lru_cache(256)

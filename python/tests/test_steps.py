@@ -684,3 +684,92 @@ def test_a_zip_may_cut_the_loop_of_a_comprehension_short() -> None:
     with hashferry.join("comprehension") as world:
         assert [step for step, _ in zip(world.steps(), "ab", strict=False)] == [0, 1]
         world.checkpoint()
+
+
+def return_when_closed(steps):
+    for step in steps:
+        try:
+            yield step
+        except GeneratorExit:
+            return
+
+
+def break_when_closed(steps):
+    for step in steps:
+        with contextlib.suppress(GeneratorExit):
+            yield step
+            continue
+        break
+
+
+def return_on_anything(steps):
+    for step in steps:
+        try:
+            yield from [step]
+        except BaseException:
+            return
+
+
+def break_in_a_bare_except(steps):
+    for step in steps:
+        try:
+            with contextlib.nullcontext():
+                yield step
+        except IndexError:
+            raise
+        except:  # noqa: E722
+            break
+
+
+@pytest.mark.parametrize("wrap", [return_when_closed, break_when_closed, return_on_anything, break_in_a_bare_except])
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "for step in wrap(world.steps(5)): {}[step]",
+        "sum({}[step] for step in wrap(world.steps(5)))",
+        "list(map({}.__getitem__, wrap(world.steps(5))))",
+    ],
+)
+def test_a_generator_that_catches_its_closing_does_not_end_its_loop(wrap, loop) -> None:
+    text = f"with contextlib.suppress(KeyError):\n    {loop}\nworld.checkpoint()"
+    with contextlib.suppress(hashferry.UsageError), hashferry.join("closed") as world:
+        with pytest.raises(hashferry.UsageError, match="half done"):
+            run_as_program(text, True, world=world, wrap=wrap)
+
+
+def test_a_generator_may_break_after_a_block_around_its_yield() -> None:
+    def timed(steps):
+        for step in steps:
+            with contextlib.nullcontext():
+                yield step
+            if step == 1:
+                break
+
+    def tidy(steps):
+        for step in steps:
+            try:
+                yield step
+            except GeneratorExit:
+                print("closed")
+                raise
+            if step == 1:
+                break
+
+    def until_it_fails(steps):
+        for step in steps:
+            try:
+                yield [0, 1][step]
+            except IndexError:
+                return
+
+    with hashferry.join("generators") as world:
+        # Enough for the interpreter to specialise the loops.
+        for _ in world.steps(30):
+            for wrap in (timed, tidy, until_it_fails):
+                for _ in wrap(world.steps()):
+                    world.checkpoint()
+                assert list(wrap(world.steps())) == [0, 1]
+                assert sum(step for step in wrap(world.steps())) == 1
+                loop = wrap(world.steps())
+                assert [next(loop), next(loop), next(loop, None)] == [0, 1, None]
+                world.checkpoint()

@@ -1,0 +1,21 @@
+# A generator that caught its closing passed for a `break`
+
+**Found by** a model that wrote none of the code, testing how loops of steps are left. It was seen once, and another model traced it.
+
+**How it showed.** A generator had `try: yield step` and `except GeneratorExit: return` within its `for` over the steps. Its driver's step raised, a handler made a checkpoint, and the loop was committed as finished.
+A `break` there, or a bare `except`, did the same.
+
+**Cause.** Python sets the driver's exception aside while it closes the generator. That then leaves its `for` by a real `return`, with no exception in flight.
+
+**Fix.** A generator's drop is no `break` at a place to which `GeneratorExit` can lead from a `yield` of that loop. If the generator names that or `BaseException`, all handlers count. Otherwise a bare `except` and a `finally` do.
+
+**What failed.** A first rule counted all handlers, unless the driver stood where it had last asked. It refused a generator with a `with` around its `yield` that two calls of `next` drove, and missed a driver
+such as `list(map(...))`, which stands there as it raises.
+
+**Cost.** If its driver leaves such a generator by `break`, the loop needs `stop()`, as with any other generator.
+
+**Tests.** The twelve cases of `test_a_generator_that_catches_its_closing_does_not_end_its_loop` fail without the fix. `test_a_generator_may_break_after_a_block_around_its_yield` has what must stay allowed.
+Both were run on Python 3.10 to 3.14.
+
+**What is left.** A step may handle its own exceptions. So a generator declares its step complete if it swallows its closing and asks for the next step, which Python reports as an error. So it does if it swallows that
+under another name, or through a context manager that swallows everything, and then leaves its loop.
