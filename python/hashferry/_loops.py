@@ -95,8 +95,8 @@ def has_left(request: Request) -> bool:
         if number < len(request.askers) and (outside := _outside_of_loop(code, offset)) is not None:
             return now is None or now in outside
         if now != offset:
-            # Any call but `next` goes on asking, so it has returned because the map seemed to have run out.
-            if request.is_mapped and number == 0 and "next" not in code.co_names:
+            # The call may have returned only because the map seemed to have run out.
+            if request.is_mapped and number == 0:
                 return True
             asked = frozenset(at for other, at in request.places if other is code)
             after = _after_handlers(code, offset, asked, request.is_plain_next and number == 0)

@@ -637,6 +637,7 @@ def test_a_call_may_cut_a_loop_short_through_a_wrapper() -> None:
         "list(itertools.starmap(fail, enumerate(world.steps(5))))",
         "list(map(fail, itertools.islice(world.steps(5), 4)))",
         "results = map(fail, world.steps(5)); list(results)",
+        "results = map(fail, world.steps(5)); next(results, None)",
         "results = map(fail, world.steps(5)); gc.collect(); list(results); del results",
         "results = map(fail, itertools.chain(world.steps(5))); gc.collect(); list(results); del results",
         "steps = iter(world.steps(5)); next(steps); list(map(fail, steps)); del steps",
@@ -669,8 +670,8 @@ def test_a_loop_under_map_may_run_out_break_or_be_stopped() -> None:
             for _ in zip(world.steps(), map(abs, [1]), strict=False):
                 pass
             results = map(work, world.steps(2))
-            while next(results, None) is not None:
-                world.checkpoint()
+            assert [next(results), next(results), next(results, None)] == [0, 1, None]
+            world.checkpoint()
         assert next(other) == 0
 
 
