@@ -8,9 +8,10 @@ asked for, since an exception may have led to what follows that.
 import dis
 import functools
 import inspect
+import itertools
 import sys
 from collections.abc import Container, Iterator
-from types import CodeType, FrameType
+from types import CodeType, FrameType, GetSetDescriptorType, MemberDescriptorType, WrapperDescriptorType
 from typing import NamedTuple
 
 from hashferry._wrappers import Wrappers
@@ -38,7 +39,7 @@ class Request(NamedTuple):
     # If that has no `for`: its callers, and all places from which this loop has been asked.
     callers: list[Asker]
     places: frozenset[tuple[CodeType, int]]
-    # The loop or its iterator was given to `next`, so that call did none of the step's work.
+    # The loop or its iterator was given to `next`, so that call did none of the step's work, and nor does a setter.
     is_plain_next: bool
     # A wrapper such as `map` calls a function for the step, whose `StopIteration` would pass for the wrapper's end.
     is_mapped: bool
@@ -48,6 +49,7 @@ def request(last: Request | None, iterator: object | None, wrappers: Wrappers | 
     """Where the program stands as it asks for a step, from an iterator of the loop or else from the loop itself."""
     askers, frame = [], sys._getframe(1)
     is_plain_next = iterator is None or _is_given_to_next(iterator, frame)
+    is_plain_next = is_plain_next and _is_plainly_stored(frame)
     is_mapped = wrappers is not None and wrappers.is_mapped(iterator, frame)
     while True:
         askers.append((id(frame), code := frame.f_code, frame.f_lasti))
@@ -116,6 +118,23 @@ def _is_given_to_next(iterator: object, frame: FrameType) -> bool:
     return value is iterator and _loaded(function, frame) is next
 
 
+def _is_plainly_stored(frame: FrameType) -> bool:
+    """Whether no setter of the program's runs between the frame's call and the end of its block."""
+    if frame.f_code.co_code[frame.f_lasti] == _FOR_ITER or not (stores := _stores_after(frame.f_code, frame.f_lasti)):
+        return True
+    for load, name in stores:
+        # To look at a function's variables would change what its `locals()` has returned.
+        if load.opname in _LOCAL_LOADS and {"locals", "vars"} & set(frame.f_code.co_names):
+            continue
+        kind = type(_loaded(load, frame))
+        if not isinstance(kind.__setattr__, WrapperDescriptorType):
+            return False
+        setter = inspect.getattr_static(kind, name, None)
+        if hasattr(type(setter), "__set__") and not isinstance(setter, MemberDescriptorType | GetSetDescriptorType):
+            return False
+    return True
+
+
 def _loaded(load: dis.Instruction, frame: FrameType) -> object:
     if load.opname in _GLOBAL_LOADS:
         scopes = [frame.f_locals] if load.opname == "LOAD_NAME" else []
@@ -158,12 +177,17 @@ class _Flow:
             around.append(offset := inner[0])
         return around
 
-    def asker_ends_block(self, handler: int) -> bool:
-        """Whether nothing that could fail follows the asker's call in the handler's block."""
+    def after_asker(self) -> list[dis.Instruction]:
+        """The assignments that follow the asker's call, and then one more instruction."""
         at = self.ends[self.asker.offset]
-        at = self.ends[at] if self.asker.opname == "PRECALL" else at
-        while self.instructions[at].opname in _CANNOT_FAIL + _SETTING_AN_ATTRIBUTE:
-            at = self.ends[at]
+        after = [self.instructions[self.ends[at] if self.asker.opname == "PRECALL" else at]]
+        while after[-1].opname in _CANNOT_FAIL + _SETTING_AN_ATTRIBUTE:
+            after.append(self.instructions[self.ends[after[-1].offset]])
+        return after
+
+    def asker_ends_block(self, handler: int) -> bool:
+        """Whether nothing but an assignment follows the asker's call in the handler's block."""
+        at = self.after_asker()[-1].offset
         if self.setups:
             return self.instructions[at].opname == "POP_BLOCK"
         return all(end <= at for _, end, target in self.handlers if target == handler)
@@ -238,6 +262,16 @@ def _loads_for_next(code: CodeType, offset: int) -> list[dis.Instruction]:
     if any(one.is_jump_target for at, one in flow.instructions.items() if before[-2].offset < at <= call.offset):
         return []
     return [*before[-2:], *attributes]
+
+
+@functools.lru_cache(256)
+def _stores_after(code: CodeType, offset: int) -> list[tuple[dis.Instruction, str]]:
+    """The load of `a` and the name `b`, if a block ends at `offset` with an assignment such as `a.b = f()`."""
+    flow = _Flow(code, offset)
+    if not ((handlers := flow.handlers_around(offset)) and flow.asker_ends_block(handlers[0])):
+        return []
+    pairs = itertools.pairwise(flow.after_asker())
+    return [(load, store.argval) for load, store in pairs if store.opname == "STORE_ATTR"]
 
 
 @functools.lru_cache(256)

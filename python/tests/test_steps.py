@@ -466,6 +466,14 @@ def run_as_program(text: str, is_in_function: bool, **names: object) -> None:
     exec(text, {"contextlib": contextlib, "types": types, **names})
 
 
+def check_is_refused(text: str, is_in_function: bool, **names: object) -> None:
+    """The program itself must be refused, and not only the end of its world."""
+    with contextlib.suppress(hashferry.UsageError), hashferry.join("refused") as world:
+        names["world"] = world
+        with pytest.raises(hashferry.UsageError, match="half done"):
+            run_as_program(text, is_in_function, **names)
+
+
 @pytest.mark.parametrize("is_in_function", [False, True])
 @pytest.mark.parametrize("block", ENDS_OF_BLOCKS.values(), ids=ENDS_OF_BLOCKS)
 def test_the_steps_of_a_loops_iterator_may_hold_sections(block: str, is_in_function: bool) -> None:
@@ -645,9 +653,7 @@ def test_a_call_may_cut_a_loop_short_through_a_wrapper() -> None:
 )
 def test_nothing_is_committed_after_a_step_under_map_has_raised_stop_iteration(loop, is_in_function) -> None:
     names = {"fail": lambda *_: next(iter([])), "itertools": itertools, "gc": gc}
-    with contextlib.suppress(hashferry.UsageError), hashferry.join("map") as world:
-        with pytest.raises(hashferry.UsageError, match="half done"):
-            run_as_program(f"{loop}\nworld.checkpoint()", is_in_function, world=world, **names)
+    check_is_refused(f"{loop}\nworld.checkpoint()", is_in_function, **names)
 
 
 def test_a_loop_under_map_may_run_out_break_or_be_stopped() -> None:
@@ -663,7 +669,8 @@ def test_a_loop_under_map_may_run_out_break_or_be_stopped() -> None:
                 world.checkpoint()
                 if step == 1:
                     break
-            assert any(map(work, steps := world.steps()))
+            steps = world.steps()
+            assert any(map(work, steps))
             steps.stop()
             for _ in itertools.takewhile(lambda step: step < 2, world.steps()):
                 pass
@@ -733,9 +740,7 @@ def break_in_a_bare_except(steps):
 )
 def test_a_generator_that_catches_its_closing_does_not_end_its_loop(wrap, loop) -> None:
     text = f"with contextlib.suppress(KeyError):\n    {loop}\nworld.checkpoint()"
-    with contextlib.suppress(hashferry.UsageError), hashferry.join("closed") as world:
-        with pytest.raises(hashferry.UsageError, match="half done"):
-            run_as_program(text, True, world=world, wrap=wrap)
+    check_is_refused(text, True, wrap=wrap)
 
 
 def test_a_generator_may_break_after_a_block_around_its_yield() -> None:
@@ -774,3 +779,44 @@ def test_a_generator_may_break_after_a_block_around_its_yield() -> None:
                 loop = wrap(world.steps())
                 assert [next(loop), next(loop), next(loop, None)] == [0, 1, None]
                 world.checkpoint()
+
+
+class WithProperty:
+    step = property(fset=lambda _, step: {}[step])
+
+
+class WithSetattr:
+    def __setattr__(self, name, step):
+        raise KeyError(step)
+
+
+class WithSlots:
+    __slots__ = ("step",)
+
+
+@pytest.mark.parametrize("is_in_function", [False, True])
+@pytest.mark.parametrize("kind", [WithProperty, WithSetattr])
+@pytest.mark.parametrize("steps", ["world.steps(5)", "iter(world.steps(5))"])
+@pytest.mark.parametrize("ask", ["solver.step = next(steps)", "for solver.step in steps: pass"])
+def test_nothing_is_committed_after_a_setter_has_raised(ask, steps, kind, is_in_function) -> None:
+    text = f"solver, steps = kind(), {steps}\nwith contextlib.suppress(KeyError):\n    {ask}\nworld.checkpoint()"
+    check_is_refused(text, is_in_function, kind=kind)
+
+
+def test_a_block_may_end_by_storing_its_step_in_a_plain_attribute() -> None:
+    with hashferry.join("attributes") as world:
+        slots, variable, steps = WithSlots(), hashferry.Variable(world, "step", 0), world.steps(2)
+        with contextlib.nullcontext():
+            slots.step = next(steps)
+        world.checkpoint()
+        with contextlib.nullcontext():
+            variable.value = next(steps)
+        world.checkpoint()
+        next(steps, None)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue: its variables are not looked at")
+def test_nothing_is_committed_after_a_setter_has_raised_in_a_function_that_calls_locals() -> None:
+    text = "solver, steps = kind(), world.steps(5)\nlocals()\n"
+    text += "with contextlib.suppress(KeyError):\n    solver.step = next(steps)\nworld.checkpoint()"
+    check_is_refused(text, True, kind=WithProperty)
