@@ -1,12 +1,16 @@
-# A resumed array does not own its elements
+# A resumed array did not own its elements
 
-This bug is open, and no fix has been tried. `94b79f1` has it too.
+**Found by** a model that wrote none of the code, testing Python solvers. `94b79f1` has it too.
 
-**Found by** a model that wrote none of the code, testing Python solvers.
-
-**How it shows.** After a resume, `variable.value.resize(...)` raises numpy's `ValueError` if the array has over 1,000 bytes. No answer is wrong.
+**How it showed.** After a resume, `variable.value.resize(...)` raised numpy's `ValueError` if the array had over 1,000 bytes. No answer was wrong.
 
 **Cause.** numpy leaves such an array in the bytes that it was unpickled from. An [earlier fix](W3-resuming-swaps-a-variables-object.md) was tested only on a smaller one.
-Copying would add the array's size to a restore's peak, outside the budget, and would miss arrays within other objects.
 
-**Test.** `test_a_resumed_array_owns_its_elements` is expected to fail.
+**Fix.** A variable's array is copied as it is read back.
+
+**Cost.** That copy's time. The library's own copy of the pickle is now freed first, which makes room for it.
+
+**Tests.** `test_a_resumed_array_owns_its_elements` and `test_a_resumed_array_keeps_its_order_and_type` fail without the fix.
+
+**What is left.** An array within another object still cannot be resized in place. To replace it would miss other references to it, and to give it new memory in place would leave dangling any view that a
+`__setstate__` has made. Neither was built. `test_an_array_within_a_resumed_object_owns_its_elements` is expected to fail.

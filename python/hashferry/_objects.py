@@ -12,6 +12,8 @@ import pickle
 import sys
 import weakref
 
+import numpy as np
+
 from hashferry._digest import digest
 from hashferry._native import UsageError
 from hashferry._pieces import ROOT, Pieces, can_reach, checksum, generators, held, pieces, within
@@ -65,6 +67,13 @@ class Holders:
             holder.end()
         if self.mistake is not None:
             raise UsageError(self.mistake)
+
+
+def _unpickled(pickled: bytes) -> object:
+    """numpy leaves a long array in the bytes that it was read from, where it cannot be resized."""
+    value = pickle.loads(pickled)
+    is_view = type(value) is np.ndarray and not value.flags.owndata and value.flags.writeable
+    return value.copy(order="K") if is_view else value
 
 
 class _Bounded:
@@ -149,7 +158,7 @@ class Holder:
             kept = {*map(id, pieces(self.value).values())}
             self.read_back[-1] = {path: one for path, one in self.read_back[-1].items() if id(one) in kept}
         self.value, self.paths, self.watches = None, paths, []
-        self.value = pickle.loads(pickled)
+        self.value = _unpickled(pickled)
         if self.before_rewind and digest(self.before_rewind[0]) == digest(self.value):
             self.value = self.before_rewind[0]
         self.before_rewind = []
@@ -162,7 +171,7 @@ class Holder:
         self.before_rewind = self.before_rewind or [self.value]
         if digest(earlier) != digest(self.value):
             # Under the copy's protocol an array would not own its elements.
-            self.value = pickle.loads(pickle.dumps(earlier))
+            self.value = _unpickled(pickle.dumps(earlier))
         # A variable that the commit no longer has never arrives.
         self._watch_stale_names()
         self.read_back.append(pieces(self.value))

@@ -60,7 +60,12 @@ impl Object {
     }
 
     fn put_back(&self, (pickled, paths): (Pickled, Paths)) {
-        in_python(|py| self.holder.call_method1(py, "restore", (PyBytes::new(py, &pickled.0), paths)).map(drop));
+        in_python(|py| {
+            let bytes = PyBytes::new(py, &pickled.0);
+            // This makes room for the copy of an array.
+            drop(pickled);
+            self.holder.call_method1(py, "restore", (bytes, paths)).map(drop)
+        });
     }
 }
 

@@ -127,9 +127,24 @@ def test_a_result_may_be_copied_back_before_a_section() -> None:
     check_resumes(2, "the_result_is_copied_back_before_a_section")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: numpy leaves it in the pickle's bytes")
 def test_a_resumed_array_owns_its_elements() -> None:
     check_resumes(1, "a_longer_array_is_trimmed")
+
+
+def test_a_resumed_array_keeps_its_order_and_type() -> None:
+    array = np.asfortranarray(np.arange(600, dtype=np.float32).reshape(20, 30))
+    holder = Holders(0).declare("array", None)
+    holder.restore(pickle.dumps(array), paths=[])
+    read = holder.get()
+    assert (read.strides, read.dtype, read.tolist()) == (array.strides, array.dtype, array.tolist())
+    assert read.flags.owndata
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a known issue: numpy leaves it in the pickle's bytes")
+def test_an_array_within_a_resumed_object_owns_its_elements() -> None:
+    holder = Holders(0).declare("found", None)
+    holder.restore(pickle.dumps({"array": np.zeros(200)}), paths=[])
+    holder.get()["array"].resize(199, refcheck=False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a large variable's last value is lost")
