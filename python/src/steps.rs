@@ -3,8 +3,6 @@
 //! Python does not tell an iterator why its loop was left. So each `for` gets an iterator of its own, which looks at how
 //! it is dropped. A step that is not known to have ended well is never committed.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use hashferry::{Section, World};
@@ -25,6 +23,8 @@ const ROUND_AFTER_BREAK: &str = "a round was run after a `break`, between steps,
 const ABANDONED: &str = "a loop was left by an exception, or in another way that may leave its step half done; \
                          if the step was complete, end the loop with its `stop()`. With no `for`, a step ends with \
                          the `try` or `with` block in which it was asked for";
+const OUTLIVED: &str = "a loop began within a step of another, which may be half done, and was ended with that step \
+                        before it had run; end the other loop first, with its `stop()`";
 
 /// A section that has begun.
 pub struct OpenSection {
@@ -32,8 +32,7 @@ pub struct OpenSection {
     left: Option<Left>,
     /// The rounds that had been run when a `break` left it.
     rounds_at_break: u64,
-    /// What followed that `break` has ended it.
-    is_cut_short: Arc<AtomicBool>,
+    cut_short: Arc<OnceLock<CutShort>>,
     /// Where the program stood when it asked for the step that is under way.
     request: Option<Py<PyAny>>,
 }
@@ -52,6 +51,15 @@ impl OpenSection {
 enum Left {
     ByBreak,
     Somehow,
+}
+
+/// How a loop was ended while the program could still ask it for steps.
+#[derive(Clone, Copy)]
+enum CutShort {
+    /// By what followed its `break`.
+    AfterBreak,
+    /// With the step in which it had begun.
+    BeforeFirstStep,
 }
 
 impl Session {
@@ -80,7 +88,7 @@ impl Session {
     /// A loop that has a name outlives its `break`, and another `for` may go on with it until this is called.
     pub fn end_broken_loops(&mut self, py: Python<'_>) -> PyResult<()> {
         while let Some(open) = self.open_sections.last().filter(|open| open.left == Some(Left::ByBreak)) {
-            open.is_cut_short.store(true, Relaxed);
+            let _ = open.cut_short.set(CutShort::AfterBreak);
             self.end_left_loop(py)?;
         }
         Ok(())
@@ -95,7 +103,7 @@ impl Session {
             number: self.sections_begun,
             left: None,
             rounds_at_break: 0,
-            is_cut_short: Arc::default(),
+            cut_short: Arc::default(),
             request: None,
         });
         Ok(self.sections_begun)
@@ -130,6 +138,9 @@ impl Session {
             _ => open.request.is_some().then_some(ABANDONED),
         });
         self.broken_step = self.broken_step.or(mistake);
+        if let Some(open) = self.open_sections.last().filter(|open| open.request.is_none()) {
+            let _ = open.cut_short.set(CutShort::BeforeFirstStep);
+        }
         self.end_section(py, Vec::new()).map(drop)
     }
 
@@ -158,7 +169,7 @@ impl Session {
 pub struct PySteps {
     world: Py<PyWorld>,
     number: u64,
-    is_cut_short: Arc<AtomicBool>,
+    cut_short: Arc<OnceLock<CutShort>>,
 }
 
 #[pymethods]
@@ -187,12 +198,17 @@ impl PySteps {
 impl PySteps {
     /// `iterator` is the one that was asked, unless the loop itself was.
     fn next(&self, py: Python<'_>, iterator: Option<&Bound<'_, StepsInLoop>>) -> PyResult<Option<u64>> {
+        let cut_short = self.cut_short.get();
         ensure!(
-            !self.is_cut_short.load(Relaxed),
+            !matches!(cut_short, Some(CutShort::AfterBreak)),
             UsageError,
             "this loop cannot go on, since a section or a declaration has followed its `break`; begin another"
         );
         let mut session = self.world.get().session()?;
+        if let Some(CutShort::BeforeFirstStep) = cut_short {
+            session.broken_step.get_or_insert(OUTLIVED);
+            return Err(UsageError::new_err(OUTLIVED));
+        }
         if !session.return_to(py, self.number)? {
             return Ok(None);
         }
@@ -337,8 +353,8 @@ impl PyWorld {
     fn steps(this: &Bound<'_, Self>, count: Option<u64>) -> PyResult<PySteps> {
         let mut session = this.get().session()?;
         let number = session.begin_section(this.py(), Section::Steps(count.unwrap_or(u64::MAX)))?;
-        let is_cut_short = session.open_section(number).expect("it has just begun").is_cut_short.clone();
-        Ok(PySteps { world: this.clone().unbind(), number, is_cut_short })
+        let cut_short = session.open_section(number).expect("it has just begun").cut_short.clone();
+        Ok(PySteps { world: this.clone().unbind(), number, cut_short })
     }
 
     fn once<'py>(&self, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {

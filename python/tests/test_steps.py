@@ -820,3 +820,43 @@ def test_nothing_is_committed_after_a_setter_has_raised_in_a_function_that_calls
     text = "solver, steps = kind(), world.steps(5)\nlocals()\n"
     text += "with contextlib.suppress(KeyError):\n    solver.step = next(steps)\nworld.checkpoint()"
     check_is_refused(text, True, kind=WithProperty)
+
+
+@pytest.mark.parametrize("is_in_function", [False, True])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "steps = iter(world.steps())\nnext(steps)\nsteps = iter(world.steps(5))\nlist(steps)",
+        "for _ in world.steps():\n    inner = world.steps(5)\n    break\nlist(inner)",
+        "inner = []\nfor _ in world.steps(2):\n    list(inner)\n    inner = world.steps(5)",
+        "outer = world.steps()\nnext(outer)\ninner = world.steps(5)\nouter.stop()\nlist(inner)",
+    ],
+)
+def test_a_loop_that_has_ended_before_its_first_step_does_not_pass_for_empty(text, is_in_function) -> None:
+    check_is_refused(text, is_in_function)
+
+
+def test_nothing_is_committed_after_a_retry_has_replaced_the_loop_that_raised() -> None:
+    def solve():
+        solver.steps = iter(world.steps(5))
+        while (step := next(solver.steps, None)) is not None:
+            {}[step]
+
+    with contextlib.suppress(hashferry.UsageError), hashferry.join("retry") as world:
+        solver = types.SimpleNamespace()
+        for _ in range(2):
+            with contextlib.suppress(KeyError, hashferry.UsageError):
+                solve()
+        with pytest.raises(hashferry.UsageError, match="half done"):
+            world.checkpoint()
+
+
+def test_a_loop_may_end_before_its_first_step() -> None:
+    with hashferry.join("unused") as world:
+        for _ in world.steps(2):
+            unused = world.steps(5)
+        stopped = world.steps(5)
+        stopped.stop()
+        assert list(stopped) == []
+        del unused
+        world.checkpoint()
