@@ -11,5 +11,5 @@ exception, it committed the half-done step too.
 
 **Cost.** None for a program that was right.
 
-**Tests.** The eight cases of `test_a_loop_that_has_ended_before_its_first_step_does_not_pass_for_empty` fail without the fix, as does `test_nothing_is_committed_after_a_retry_has_replaced_the_loop_that_raised`.
+**Tests.** The eight cases of `test_a_loop_that_has_ended_before_its_first_step_does_not_pass_for_empty` fail without the fix. So does `test_nothing_is_committed_after_a_retry_has_replaced_the_loop_that_raised`, on Python 3.10 and 3.12 to 3.14.
 `test_a_loop_may_end_before_its_first_step` has what must stay allowed.

@@ -150,8 +150,9 @@ def _loaded(load: dis.Instruction, frame: FrameType) -> object:
 
 
 def _running_frames() -> Iterator[FrameType]:
-    for top in sys._current_frames().values():
-        frame: FrameType | None = top
+    # One of them is this function's own. If that were still held at its end, the cycle would keep its callers.
+    frame: FrameType | None
+    for frame in sys._current_frames().values():
         while frame is not None:
             yield frame
             frame = frame.f_back

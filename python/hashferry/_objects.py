@@ -235,7 +235,8 @@ class Holder:
 
     def _held(self, some: Pieces) -> Pieces:
         others = [self.given or {}, self.followed, *self.read_back]
-        identities = held([some, *others], vars(self), self.before_rewind)
+        # In Python 3.13 the attributes are the object's referents, and not its dictionary's.
+        identities = held([some, *others], self, vars(self), self.before_rewind)
         return {path: one for path, one in some.items() if id(one) in identities}
 
     def _paths(self) -> Paths:
