@@ -58,7 +58,10 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [An exception in a Python step is committed as a finished loop](W2-an-exception-passes-for-a-break.md)
 - [Dropping a loop that had raised passed for a `break`](W2-dropping-a-loop-that-had-raised-passed-for-a-break.md)
 - [Dropping an iterator that `next` had asked passed for a `break`](W2-a-drop-after-next-passed-for-a-break.md)
-- [A step under `map` that raises `StopIteration` is committed as the loop's end](W2-stop-iteration-under-map-ends-the-loop.md)
+- [A step under `map` that raised `StopIteration` was committed as the loop's end](W2-stop-iteration-under-map-ends-the-loop.md)
+- [A generator that caught its closing passed for a `break`](W2-a-closed-generator-passed-for-a-break.md)
+- [A step was committed half done after a setter had raised](W2-a-setter-raised-after-next.md)
+- [A second loop ran no step](W2-a-second-loop-ran-no-step.md)
 - [A section is refused after a comprehension whose loop `zip` has cut short](W2-a-comprehension-over-zip-is-refused.md)
 - [A section was refused after a block that ends with the `next` of `iter(steps)`](W2-the-next-of-a-loops-iterator-was-refused.md)
 - [A variable that had been freed showed its first value](W3-a-freed-variable-showed-its-first-value.md)
@@ -67,7 +70,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A `break` from a named loop lost a freed variable](W3-a-named-loop-copied-variables-too-late.md)
 - [A freed variable with many named rows lost a change](W3-a-full-copy-dropped-the-watch-on-its-root.md)
 - [A result that is copied back before a section is refused after a resume](W3-a-copy-back-before-a-section-is-refused.md)
-- [A resumed array does not own its elements](W3-a-resumed-array-does-not-own-its-elements.md)
+- [A resumed array did not own its elements](W3-a-resumed-array-does-not-own-its-elements.md)
 - [A build reached a Python variable unseen](W4-a-build-reached-a-variable-indirectly.md)
 - [A value that is read between steps differs after a resume](W3-a-look-between-steps-sees-the-commit.md)
 - [A skipped step neither returns nor moves another iterator](W3-a-skipped-step-moves-nothing-else.md)
@@ -258,6 +261,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A module that was generated at once passed for the user's](B-a-module-generated-at-once-passed-for-the-users.md)
 - [A launch after a library had moved was sometimes refused](B-an-accepted-move-is-sometimes-refused.md)
 - [An idle generator bars a result from being copied back](B-an-idle-generator-bars-a-copy-back.md)
+- [Python 3.12 and 3.13 kept a function's variables alive, and miscounted names](B-a-look-at-the-frames-kept-variables-alive.md)
 - [A refusal said that a host differed from itself](B-a-host-differed-from-itself.md)
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
