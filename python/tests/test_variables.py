@@ -327,7 +327,7 @@ def test_a_resize_is_refused_only_if_a_build_reads_changed_state_by_an_earlier_n
 
 
 INDIRECT = """
-import sys, numpy as np, hashferry, settings
+import json, sys, numpy as np, hashferry, settings
 with hashferry.join("indirect") as world:
     weights = hashferry.Variable(world, "weights", np.ones(4, [("x", "f8")]))
     row, settings.weights = weights.value[0], weights.value
@@ -337,19 +337,55 @@ with hashferry.join("indirect") as world:
         from settings import weights
         return weights["x"].sum()
 
-    world.build({"row": lambda: row["x"], "windows": lambda: windows.sum(), "import": by_import}[sys.argv[1]])
+    builds = {
+        "row": lambda: row["x"],
+        "windows": lambda: windows.sum(),
+        "import": by_import,
+        "globals": lambda: globals()["row"]["x"],
+        "eval": lambda: eval("windows.sum()"),
+        "getattr": lambda: getattr(settings, "weights")["x"].sum(),
+        "modules": lambda: sys.modules["settings"].weights["x"].sum(),
+        "library": lambda: np.sum([1]) + len(json.dumps([1])),
+    }
+    world.build(builds[sys.argv[1]])
     world.once(lambda: weights.value.fill(5))
     world.checkpoint()
 """
 
 
-@pytest.mark.parametrize("read", ["row", "windows", "import"])
+@pytest.mark.parametrize("read", ["row", "windows", "import", "globals", "eval", "getattr", "modules"])
 def test_a_resize_is_refused_if_a_build_reaches_changed_state_indirectly(read: str, tmp_path: Path) -> None:
     (tmp_path / "settings.py").touch()
     (tmp_path / "solver.py").write_text(INDIRECT)
     run_ranks(f"-n 2 --dir {tmp_path}/state", tmp_path / "solver.py", read).check_returncode()
     resized = run_ranks(f"-n 3 --resize --dir {tmp_path}/state", tmp_path / "solver.py", read)
     assert (resized.returncode, 'may have read "weights' in resized.stderr) == (2, True), resized
+
+
+def test_a_build_may_call_a_library_that_works_out_names(tmp_path: Path) -> None:
+    (tmp_path / "settings.py").touch()
+    (tmp_path / "solver.py").write_text(INDIRECT)
+    for options in ["-n 2", "-n 3 --resize"]:
+        ended = run_ranks(f"{options} --dir {tmp_path}/state", tmp_path / "solver.py", "library")
+        assert ended.returncode == 0, ended.stderr
+
+
+WORKED_OUT = """
+import numpy as np, hashferry
+from numpy import linalg, ones
+with hashferry.join("worked out") as world:
+    weights = hashferry.Variable(world, "weights", ones(4))
+    print(world.build(lambda: getattr(weights, "value").sum()))
+    world.once(lambda: weights.value.fill(5))
+    world.checkpoint()
+"""
+
+
+def test_a_build_may_work_out_names_if_none_leads_to_changed_state(tmp_path: Path) -> None:
+    (tmp_path / "solver.py").write_text(WORKED_OUT)
+    for options in ["-n 2", "-n 3 --resize"]:
+        ended = run_ranks(f"{options} --dir {tmp_path}/state", tmp_path / "solver.py")
+        assert (ended.returncode, ended.stdout.split()[-1:]) == (0, ["4.0"]), ended.stderr
 
 
 UNREAD = """
