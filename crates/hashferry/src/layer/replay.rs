@@ -10,7 +10,7 @@ use super::list::EndList;
 use super::{Entries, Layer, record};
 use crate::error::require;
 use crate::limits::BLOCK;
-use crate::memory::Budget;
+use crate::memory::{Budget, Reservation};
 use crate::round::{Direction, Route, Value, ValueKind};
 use crate::{Result, World};
 
@@ -18,6 +18,7 @@ use crate::{Result, World};
 pub(crate) struct ReplayScratch {
     route: Route,
     notes: Vec<Vec<u32>>,
+    notes_charge: Reservation,
     /// For the sources and the targets.
     blocks: [Blocks; 2],
     /// The narrowest value that any layer has carried, which is the fair size to weigh metadata against.
@@ -29,6 +30,7 @@ impl ReplayScratch {
         Self {
             route: Route::new(rank, budget),
             notes: Vec::new(),
+            notes_charge: budget.empty("a wave's held writes"),
             blocks: [Blocks::new(), Blocks::new()],
             least_value_bytes: None,
         }
@@ -115,9 +117,13 @@ impl World {
         require!(width > 0, "a value needs a width of at least 1");
         self.arena.check_has(layer)?;
         let (round, size) = (self.next_round()?, self.size());
-        let ReplayScratch { route, notes, least_value_bytes, .. } = &mut self.replay;
+        let ReplayScratch { route, notes, notes_charge, least_value_bytes, .. } = &mut self.replay;
         self.arena.go_to(layer);
         let lists = record::read(self.arena.record(layer)?, size, route, notes)?;
+        let notes_bytes = notes.iter().map(|list| (size_of::<u32>() * list.capacity()) as u64).sum();
+        if notes_bytes != notes_charge.bytes() {
+            notes_charge.resize(notes_bytes)?;
+        }
         *least_value_bytes = Some(kind.bytes.min(least_value_bytes.unwrap_or(usize::MAX)));
         self.mover.prepare(route, direction, kind, round, layer.0)?;
         Ok(Unfinished {

@@ -137,8 +137,12 @@ impl WaveBuilder {
         let Deferrer { needed, crowded, applied_slots, buckets, .. } = &self.deferrer;
         let Conflicts { blocked, held, .. } = &self.conflicts;
         let (still_held, newly_held) = held.split_at(held.partition_point(|&write| (write as usize) < were_held));
-        let mut staying = still_held.iter().peekable();
-        let released: Vec<u32> = (0..were_held as u32).filter(|write| staying.next_if_eq(&write).is_none()).collect();
+        let (mut staying, leaving) = (still_held.iter().peekable(), were_held - still_held.len());
+        // A hot key's writes can make these lists far longer than the wave.
+        let mut charge = world.budget().empty("a wave's held writes");
+        charge.resize((size_of::<u32>() * (newly_held.len() + 2 * leaving)) as u64)?;
+        let mut released = Vec::with_capacity(leaving);
+        released.extend((0..were_held as u32).filter(|write| staying.next_if_eq(&write).is_none()));
         let exceptions = Exceptions {
             blocked,
             held: &newly_held.iter().map(|write| write - were_held as u32).collect::<Vec<_>>(),

@@ -46,6 +46,30 @@ fn replay(world: &mut World, layers: impl IntoIterator<Item = Layer>) -> Result<
     Ok(values)
 }
 
+/// Key 1's send is blocked, so its owner holds all later writes to it, and the next wave releases them.
+#[test]
+fn a_replay_charges_the_budget_for_its_lists_of_held_writes() {
+    const WRITES: usize = 200_000;
+    local::run(1, |world| {
+        let (mut table, mut waves) =
+            (Table::new(world.budget(), 1), WaveBuilder::restore(world, 1, Deferral::default())?);
+        table.insert(&[0, 1, 2], &mut buffer(world))?;
+        waves.add(0, &[0], &[hash(1)], &[1])?;
+        waves.add(1, &[1], &[hash(2)], &[2])?;
+        waves.add(2, &vec![0; WRITES], &vec![hash(1); WRITES], &vec![1; WRITES])?;
+        let mut layers = Vec::new();
+        while !waves.is_drained(world)? {
+            layers.push(waves.retain(world, RoundKind::Open(Combine::No), |keys, slots| table.find(keys, slots))?);
+        }
+        let before_bytes = world.budget().used_bytes();
+        replay(world, layers)?;
+        let more_bytes = world.budget().used_bytes() - before_bytes;
+        assert!(more_bytes >= 12 * WRITES as u64, "only {more_bytes} bytes are charged");
+        Ok(())
+    })
+    .unwrap();
+}
+
 #[track_caller]
 fn assert_refused(words: &str, solver: impl Fn(&mut World) -> Result<()> + Sync) {
     for size in [1, 2, 3] {
