@@ -72,39 +72,37 @@ impl Server {
             }
             Err(broken) => return self.give_up(&broken),
         };
-        // A recalled answer that names an operator, and the recalled refusals after it. Unless a later recalled answer
-        // replaces that operator, the point is asked again to put it in place, and gets the new reply.
+        // A recalled answer that names an operator, and the replies after it that took no work and are no answers. Unless a
+        // later recalled answer replaces that operator, the line is asked again to put it in place, and gets the new reply.
         let mut held: Vec<(Line, pauli::Reply)> = Vec::new();
         loop {
             let line = lines.next().filter(|_| self.takes_line()).transpose()?;
-            let is_kept = self.replies().kept.is_some();
-            let point = line.as_ref().filter(|_| is_kept).and_then(|line| dialogue.name_point(&line.text));
-            let recalled = point.and_then(|point| self.recall(point));
-            let next = line.as_ref().map(|line| &line.text[..]);
-            if let Some((line, reply)) = held.first_mut().filter(|_| recalled.is_none()) {
-                match dialogue.reply(&line.text, next) {
-                    Ok(new) => *reply = new,
-                    Err(broken) => return self.give_up(&broken),
+            let (is_kept, next) = (self.replies().kept.is_some(), line.as_ref().map(|line| &line.text[..]));
+            let recalled =
+                next.filter(|_| is_kept).and_then(|line| self.recall_line(&mut dialogue, line, !held.is_empty()));
+            let has_moved = recalled.is_none() && held.iter().any(|(_, reply)| matches!(reply, pauli::Reply::Place(_)));
+            if let Some((line, reply)) = held.first_mut()
+                && let pauli::Reply::Found(steps, Found { operator: Some(name), .. }) = *reply
+            {
+                match recalled {
+                    Some(pauli::Reply::Found(..)) => dialogue.skip_operator(&line.text, steps, name),
+                    Some(_) => {}
+                    None => match dialogue.repeat(&line.text, steps, has_moved, next) {
+                        Ok(new) => *reply = new,
+                        Err(broken) => return self.give_up(&broken),
+                    },
                 }
             }
-            if let (Some(pauli::Reply::Found(..)), Some((line, pauli::Reply::Found(steps, found)))) =
-                (&recalled, held.first())
-            {
-                found.operator.into_iter().for_each(|name| dialogue.skip_operator(&line.text, *steps, name));
-            }
-            if !matches!(recalled, Some(pauli::Reply::TooLarge(_))) {
+            if matches!(recalled, None | Some(pauli::Reply::Found(..))) {
                 held.drain(..).for_each(|(line, reply)| self.deliver(reply, line.ticket));
             }
             let Some(line) = line else { break };
             match recalled {
                 Some(reply @ pauli::Reply::Found(_, Found { operator: Some(_), .. })) => held.push((line, reply)),
-                Some(reply) if !held.is_empty() => held.push((line, reply)),
+                Some(reply) if !held.is_empty() => held.push((Line { text: Vec::new(), ..line }, reply)),
                 Some(reply) => self.deliver(reply, line.ticket),
                 None => match self.reply(&mut dialogue, &line.text, lines.peek().map(|next| &next.text[..])) {
-                    Ok(reply) => {
-                        point.iter().for_each(|(_, name)| self.keep(*name, &reply));
-                        self.deliver(reply, line.ticket);
-                    }
+                    Ok(reply) => self.deliver(reply, line.ticket),
                     Err(broken) => return self.give_up(&broken),
                 },
             }
@@ -120,23 +118,34 @@ impl Server {
         Ok(())
     }
 
-    /// The commits hold the steps that were added, and the launcher keeps the refusals of those that did not fit.
-    fn reply(&self, dialogue: &mut Dialogue<'_>, line: &[u8], next: Option<&[u8]>) -> Result<pauli::Reply, Broken> {
-        let is_kept = self.replies().kept.is_some();
-        let Some((name, is_new)) = is_kept.then(|| dialogue.name_step(line)).flatten() else {
-            return dialogue.reply(line, next);
-        };
-        match self.recall((0, name)) {
-            Some(refusal @ pauli::Reply::TooLarge(_)) if is_new => {
-                dialogue.skip_step();
-                Ok(refusal)
-            }
-            _ => dialogue.reply(line, next).inspect(|reply| {
-                if is_new && matches!(reply, pauli::Reply::TooLarge(_)) {
-                    self.keep(name, reply);
-                }
-            }),
+    /// Takes a line whose reply needs no work of the ranks. One that gets no answer may need an operator written
+    /// first, unless the last answer `is_held` back.
+    fn recall_line(&self, dialogue: &mut Dialogue<'_>, line: &[u8], is_held: bool) -> Option<pauli::Reply> {
+        if let Some(point) = dialogue.name_point(line) {
+            return self.recall(point);
         }
+        // The commits hold the steps that were added, and the launcher keeps the refusals of those that did not fit.
+        if let Some((name, is_new)) = dialogue.name_step(line)
+            && let (Some(refusal @ pauli::Reply::TooLarge(_)), true) = (self.recall((0, name)), is_new)
+        {
+            dialogue.skip_step();
+            return Some(refusal);
+        }
+        dialogue.pass_step(line).or_else(|| is_held.then(|| dialogue.pass_idle_line(line))?)
+    }
+
+    /// Asks the ranks, and keeps what their commits may not.
+    fn reply(&self, dialogue: &mut Dialogue<'_>, line: &[u8], next: Option<&[u8]>) -> Result<pauli::Reply, Broken> {
+        if self.replies().kept.is_none() {
+            return dialogue.reply(line, next);
+        }
+        let (point, step) = (dialogue.name_point(line), dialogue.name_step(line));
+        let reply = dialogue.reply(line, next)?;
+        match (point, step, &reply) {
+            (Some((_, name)), ..) | (_, Some((name, true)), pauli::Reply::TooLarge(_)) => self.keep(name, &reply),
+            _ => {}
+        }
+        Ok(reply)
     }
 
     fn deliver(&self, reply: pauli::Reply, ticket: Ticket) {

@@ -264,11 +264,22 @@ fn a_kept_point_s_operator_is_not_made_again_before_a_repeated_step() {
     assert_a_rerun_makes_few_operators(&grow(1, 0.01));
 }
 
-/// See `journal/bugs/H-refused-steps-keep-a-file-from-ending.md`.
 #[test]
-#[should_panic = "operators were made again"]
-fn known_issue_nor_before_a_line_that_says_where_to_go_on_from() {
+fn nor_before_a_line_that_says_where_to_go_on_from() {
     assert_a_rerun_makes_few_operators(&json!({"steps": 0}));
+}
+
+#[test]
+fn nor_that_of_a_step_before_one_that_did_not_fit() {
+    let scratch = ring(json!({"gradient": false, "operator": {"folder": "out", "above": 1e-3}}));
+    let (small, large) = (grow(1, 0.01), grow(9, 0.8));
+    let triples: String = (1..=4).map(|steps| format!("{small}\n{large}\n{}\n", json!({"steps": steps}))).collect();
+    scratch.write("lines", triples);
+    let solve = format!("solve job.json -n 2 --points lines --dir state {BUDGET}");
+    let [first, again] = [(); 2].map(|()| scratch.run(&solve).expect(1, &["4 of 12 lines"]));
+    assert!(first.stdout.lines().skip(1).step_by(3).eq(again.stdout.lines().skip(1).step_by(3)), "{first:?} {again:?}");
+    assert!(again.stdout.lines().nth(10).unwrap().contains(&written_operator(&scratch)));
+    assert!(again.stderr.matches("committed round").count() <= 2, "operators were made again: {}", again.stderr);
 }
 
 #[test]

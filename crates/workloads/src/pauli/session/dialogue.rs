@@ -135,7 +135,7 @@ impl<'a> Dialogue<'a> {
         }
         let steps = dialogue.grown.count();
         let known = dialogue.notes.answer(dialogue.question(steps, &point)).cloned();
-        match dialogue.answer(steps, &point, None) {
+        match dialogue.answer(steps, &point, false) {
             Ok(found) => Ok((dialogue, Standing { steps, found, warning: None })),
             // Each step has fitted by itself, and the job must stay within reach.
             Err(Stop::Broken(Broken::TooLarge(cause))) if steps > 0 => {
@@ -171,6 +171,10 @@ impl<'a> Dialogue<'a> {
     /// `next` is the line after this one, if that has come already.
     pub fn reply(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Broken> {
         let reply = if is_object(line) { self.change_place(line, next) } else { self.evaluate(line, next) };
+        self.conclude(reply)
+    }
+
+    fn conclude(&mut self, reply: Result<Reply, Stop>) -> Result<Reply, Broken> {
         let reply = match reply {
             Ok(reply) => reply,
             Err(Stop::Refused(error)) => Reply::Refusal(error),
@@ -183,11 +187,50 @@ impl<'a> Dialogue<'a> {
         Ok(reply)
     }
 
-    /// Notes that a point has been given an earlier launch's answer, whose operator the next answer is to replace.
-    pub fn skip_operator(&mut self, line: &[u8], steps: usize, name: OperatorName) {
-        if let Ok(point) = self.grown.job().parse_point(line) {
-            self.operator = Operator::Skipped(steps, point, name);
+    /// Takes a line that repeats the folder's next step, if that has an operator, and leaves the operator as it is.
+    /// The reply may be given only after [`skip_operator`](Self::skip_operator), or else by [`repeat`](Self::repeat).
+    pub fn pass_step(&mut self, line: &[u8]) -> Option<Reply> {
+        let Place::After(steps) = self.place else { return None };
+        let known = self.notes.answer(Question { steps: steps + 1, point: None })?.clone();
+        let step = self.grown.job().parse_step(line).ok().filter(|_| known.operator.is_some())?;
+        let is_repeat = steps < self.grown.count() && self.grown.step(steps + 1) == &step;
+        (is_repeat && self.dropped_before(&step) == Ok(None)).then(|| {
+            (self.maker.line, self.place) = (self.maker.line + 1, Place::After(steps + 1));
+            Reply::Found(steps + 1, known)
+        })
+    }
+
+    /// Takes a sound `steps` line, or a step that the folder has grown on without, and leaves the operator as it is.
+    pub fn pass_idle_line(&mut self, line: &[u8]) -> Option<Reply> {
+        if let Ok(step) = self.grown.job().parse_step(line) {
+            return self.dropped_before(&step).ok()?.inspect(|_| self.maker.line += 1);
         }
+        let steps = PauliJob::parse_step_count(line).ok()??;
+        (steps <= self.steps_within_reach() as u64).then(|| self.go_to(steps).ok())?
+    }
+
+    /// Notes that a line has been given an earlier launch's answer, whose operator the next answer is to replace.
+    pub fn skip_operator(&mut self, line: &[u8], steps: usize, name: OperatorName) {
+        self.operator = Operator::Skipped(steps, self.point_of(line), name);
+    }
+
+    /// Answers such a line after all, which puts its operator in place. `has_moved` says that a `steps` line has
+    /// been passed since, and `next` is the first line that has not been.
+    pub fn repeat(&mut self, line: &[u8], steps: usize, has_moved: bool, next: Option<&[u8]>) -> Result<Reply, Broken> {
+        let is_replaced = self.place.of_point().is_ok_and(|steps| self.is_replaced_by(steps, next));
+        let reply = self.answer(steps, &self.point_of(line), is_replaced);
+        if is_object(line) && matches!(reply, Err(Stop::Broken(Broken::TooLarge(_)))) {
+            self.maker.follows_lack = true;
+            if !has_moved {
+                self.note_lack(steps - 1);
+            }
+        }
+        self.conclude(reply.map(|found| Reply::Found(steps, found)))
+    }
+
+    /// For a line that has had an answer. A step is answered at the job's own point.
+    fn point_of(&self, line: &[u8]) -> Vec<f64> {
+        self.grown.job().parse_point(line).unwrap_or_else(|_| self.grown.job().parameters.clone())
     }
 
     /// Whether the last answer names an operator that is not in its folder.
@@ -254,10 +297,14 @@ impl<'a> Dialogue<'a> {
         Err(error.into())
     }
 
-    fn go_to(&mut self, steps: u64) -> Result<Reply, Stop> {
-        // Steps that later lines of this file have made were not there when this line was first read.
+    /// Steps that later lines of this file have made were not there when this line was first read.
+    fn steps_within_reach(&self) -> usize {
         let is_later = |&mark: &u64| self.input.maker(mark).is_some_and(|maker| maker.line > self.maker.line);
-        let count = self.marks.iter().position(is_later).unwrap_or(self.grown.count());
+        self.marks.iter().position(is_later).unwrap_or(self.grown.count())
+    }
+
+    fn go_to(&mut self, steps: u64) -> Result<Reply, Stop> {
+        let count = self.steps_within_reach();
         if steps > count as u64 {
             let why = format!("the job cannot go on from {steps} steps, since it has grown by {count}");
             self.place = Place::Unknown(why.clone());
@@ -274,12 +321,13 @@ impl<'a> Dialogue<'a> {
         if point != self.grown.job().parameters && self.grown.steps().take(steps).any(overflows) {
             return Err("a parameter times its gate's scale overflows a 64-bit float".to_owned().into());
         }
-        Ok(Reply::Found(steps, self.answer(steps, &point, next)?))
+        Ok(Reply::Found(steps, self.answer(steps, &point, self.is_replaced_by(steps, next))?))
     }
 
     fn grow(&mut self, step: Step, next: Option<&[u8]>) -> Result<Reply, Stop> {
+        let dropped = self.dropped_before(&step);
         self.maker.line += 1;
-        if let Some(reply) = self.dropped_before(&step)? {
+        if let Some(reply) = dropped? {
             return Ok(reply);
         }
         let number = self.place.of_step(&self.grown, &step).inspect_err(|why| {
@@ -294,12 +342,12 @@ impl<'a> Dialogue<'a> {
         reply
     }
 
-    /// The reply to a step, if a later line of this very file has made the step in its place.
+    /// The reply to the next `grow` line, if a later line of this very file has made the step in its place.
     fn dropped_before(&self, step: &Step) -> Result<Option<Reply>, String> {
         let Place::After(steps) = self.place else { return Ok(None) };
         let is_later = |maker: &Maker| match maker.line {
             0 => self.grown.step(steps + 1) != step,
-            line => line > self.maker.line,
+            line => line > self.maker.line + 1,
         };
         let maker = self.marks.get(steps).and_then(|&mark| self.input.maker(mark));
         let Some(maker) = maker.filter(is_later) else { return Ok(None) };
@@ -319,7 +367,7 @@ impl<'a> Dialogue<'a> {
             self.maker.follows_lack = false;
             found
         } else {
-            self.answer(number, &point, next)?
+            self.answer(number, &point, self.is_replaced_by(number, next))?
         };
         self.place = Place::After(number);
         Ok(Reply::Found(number, found))
@@ -330,13 +378,12 @@ impl<'a> Dialogue<'a> {
     }
 
     /// An answer that was recorded is given again, whatever P is now. Only its operator may have to be made anew.
-    fn answer(&mut self, steps: usize, point: &[f64], next: Option<&[u8]>) -> Result<Found, Stop> {
+    fn answer(&mut self, steps: usize, point: &[f64], is_replaced: bool) -> Result<Found, Stop> {
         let Some(known) = self.notes.answer(self.question(steps, point)).cloned() else {
             return self.find(steps, point);
         };
         let Some(name) = known.operator else { return Ok(known) };
-        // The next answer would replace this one's operator before anyone had read it.
-        if next.is_some_and(|next| self.is_known(steps, next)) {
+        if is_replaced {
             self.operator = Operator::Skipped(steps, point.to_vec(), name);
             return Ok(known);
         }
@@ -355,6 +402,11 @@ impl<'a> Dialogue<'a> {
         }
         self.operator = Operator::InPlace;
         Ok(Some(name))
+    }
+
+    /// Whether the next answer would replace an operator before anyone had read it.
+    fn is_replaced_by(&self, steps: usize, next: Option<&[u8]>) -> bool {
+        next.is_some_and(|next| self.is_known(steps, next))
     }
 
     /// Whether `line` has a recorded answer, if it comes after step `steps`.
