@@ -15,7 +15,7 @@
 
 **Cost.** None on a roomy disk. On a tight one, cuts and points go one at a time: small jobs that commit every round, on just the disk that they ask for and with
 each sync delayed by 20 ms, took two to three times as long. `plan` asks for up to a third more for a `pauli` job with a gradient.
-The ledger, the index and 256 KiB of garbage a machine are still not in its figure, which matters only for a job of a few megabytes.
+A job of a few megabytes [needed more](B4-a-tiny-job-filled-its-disk.md).
 
 **Tests.** `crates/cli/tests/end_to_end/faults/small_disks.rs`.
 

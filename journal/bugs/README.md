@@ -205,6 +205,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A propagator's move can outgrow the budget](B2-a-move-can-outgrow-the-budget.md)
 - [A journal took the room of the job's own build](B2-a-journal-took-the-room-of-the-jobs-own-build.md)
 - [An accepted job filled the disk that `plan` asked for](B4-an-accepted-job-filled-its-disk.md)
+- [A tiny job filled the disk that `plan` asked for](B4-a-tiny-job-filled-its-disk.md)
 - [A take-over filled the disk](B4-a-take-over-filled-the-disk.md)
 - [`plan` asked each host for the mean of their disks](B4-plan-asked-for-the-mean-disk.md)
 - [The command did not build with Rust 1.89](B5-the-command-does-not-build-with-rust-1-89.md)

@@ -38,6 +38,13 @@ pub const RANGES_IN_A_NAME: usize = 8;
 /// The last commit is deleted only once the next one is whole.
 pub const COMMITS_ON_DISK: u64 = 2;
 
+/// The least disk for a machine's folder. However small its commits are, it has a ledger, 256 KiB each of garbage and
+/// of index before a tidy-up, and that tidy-up's copies.
+pub const LEAST_FOLDER_BYTES: u64 = 1 << 20;
+
+/// The same under `--commit-every`, which adds a journal and the cuts in flight. Small jobs have taken up to 2.3 MiB.
+pub const LEAST_JOURNALLED_FOLDER_BYTES: u64 = 4 << 20;
+
 /// How often `--points -` checks that somebody still reads its output.
 pub const DRIVER_CHECK: Duration = Duration::from_millis(500);
 

@@ -119,6 +119,13 @@ impl Setting {
 
     /// What the state folder may grow to, on the fullest host's disk or on the shared one.
     pub(super) fn disk_bytes(&self, need: &Prediction) -> u64 {
+        let folders = if self.copies == 0 { 0 } else { u64::from(self.machines / self.disks) };
+        let least_bytes =
+            if self.has_journal { limits::LEAST_JOURNALLED_FOLDER_BYTES } else { limits::LEAST_FOLDER_BYTES };
+        self.commits_bytes(need).max(folders * least_bytes)
+    }
+
+    fn commits_bytes(&self, need: &Prediction) -> u64 {
         let all_bytes = need.disk_bytes.saturating_mul(limits::COMMITS_ON_DISK);
         if self.disks == 1 {
             return all_bytes.saturating_mul(self.copies);

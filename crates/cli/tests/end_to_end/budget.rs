@@ -142,8 +142,9 @@ fn a_refusal_advises_nothing_that_the_launch_rules_out() {
 #[test]
 fn plan_asks_each_host_for_the_disk_of_the_fullest() {
     let scratch = Scratch::new();
-    let asked_bytes =
-        |options: &str| scratch.json(&format!("plan scatter.json {options}"))["disk_bytes"].as_f64().unwrap();
+    // Large enough for its commits to decide, and not the least that any folder is given.
+    scratch.vary("scatter.json", "job.json", json!({"terms": 300_000}));
+    let asked_bytes = |options: &str| scratch.json(&format!("plan job.json {options}"))["disk_bytes"].as_f64().unwrap();
     // The processes, the hosts, and the most ranks that one of them keeps.
     for (processes, hosts, kept) in [(12, 3, 12), (12, 4, 6), (10, 5, 6), (9, 4, 5)] {
         let whole_bytes = asked_bytes(&format!("-n {processes}"));

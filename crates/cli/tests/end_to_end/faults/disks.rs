@@ -110,8 +110,9 @@ fn a_job_that_commits_every_few_rounds_finishes_on_the_disk_that_it_asks_for() {
 #[test]
 fn a_job_whose_size_is_a_formula_also_asks_for_more_disk_when_it_commits_every_few_rounds() {
     let scratch = scratch();
-    let asked_bytes =
-        |options| scratch.json(&format!("plan scatter.json -n 3 {options}"))["disk_bytes"].as_u64().unwrap();
+    // Large enough for its commits to decide, and not the least that any folder is given.
+    scratch.vary("scatter.json", "job.json", json!({"terms": 300_000}));
+    let asked_bytes = |options| scratch.json(&format!("plan job.json -n 3 {options}"))["disk_bytes"].as_u64().unwrap();
     assert_eq!(asked_bytes("--commit-every 20"), 2 * asked_bytes(""));
 }
 

@@ -42,6 +42,12 @@ fn a_journal_gives_way_to_an_image_before_it_fills_the_disk() {
 }
 
 #[test]
+fn a_tiny_job_has_room_for_its_index_and_its_garbage() {
+    commit_often([100, 4, 400], 16, "true");
+    commit_often([4000, 4, 300], 2, "true");
+}
+
+#[test]
 fn points_share_a_pass_only_if_the_disk_could_hold_a_cut_of_it() {
     let scratch = Scratch::new();
     let Some(mounts) = Namespace::new(&scratch) else { return };
