@@ -1,5 +1,6 @@
 //! A deadline for work on a folder that no agent's loop watches, as when a launch first reads and locks it.
 
+use std::io::{self, Read};
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,7 +9,10 @@ use std::time::Duration;
 
 use crate::bounds::disk_patience;
 use crate::stderr::say;
-use crate::{Error, ErrorKind, mailbox};
+use crate::{Error, ErrorKind, Launch, Pace, mailbox};
+
+/// The most that is read between two signs of life. Even a slow disk gives it in a moment.
+const PIECE_BYTES: usize = 256 << 10;
 
 static SIGNS_OF_LIFE: AtomicU64 = AtomicU64::new(0);
 
@@ -39,9 +43,34 @@ impl DiskWatch {
         mailbox::spawn("disk-watch", watch).ok().map(|()| Self { _ends_it: sender })
     }
 
+    /// Over the launch's state folder, or wherever its default one may go.
+    pub fn over_folder(launch: &Launch) -> Option<Self> {
+        let default = (launch.pace != Pace::Never).then_some("the temporary folder".as_ref());
+        Self::over(launch.dir.as_deref().or(default), launch.timeout)
+    }
+
+    /// While a solver's program and inputs are hashed.
+    pub fn over_sources(timeout: Duration) -> Option<Self> {
+        Self::over(Some("the solver's program or inputs".as_ref()), timeout)
+    }
+
+    /// For a file that may be long. Each piece that arrives shows that its disk still answers.
+    pub fn noting_life(file: impl Read) -> impl Read {
+        NotingLife(file)
+    }
+
     /// The disk has answered, though the work is not over.
     pub(crate) fn note_life() {
         SIGNS_OF_LIFE.fetch_add(1, Relaxed);
+    }
+}
+
+struct NotingLife<R>(R);
+
+impl<R: Read> Read for NotingLife<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let piece = buffer.len().min(PIECE_BYTES);
+        self.0.read(&mut buffer[..piece]).inspect(|_| DiskWatch::note_life())
     }
 }
 

@@ -45,6 +45,7 @@ impl Room {
             Placement::Hosts(hosts) => (1, hosts.names.len()),
         };
         let copies = u64::from(launch.pace != Pace::Never) << u8::from(machines > 1 && !launch.shared_storage);
+        let _watch = crate::DiskWatch::over_folder(launch);
         Self::measure(agents, copies, launch.dir.as_deref())
     }
 }

@@ -4,8 +4,10 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::time::Duration;
 
 use bytesize::ByteSize;
+use hashferry_agent::DiskWatch;
 use hashferry_workloads::{Job, job};
 
 use crate::error::{Error, Result, usage};
@@ -18,6 +20,12 @@ pub fn open(path: &Path) -> Result<File> {
     file.map_err(|error| unreadable(path, &error))
 }
 
+/// While it lives, a disk that hangs under this file is named. A pipe or a terminal may take as long as it likes.
+pub fn watch(path: &Path, timeout: Duration) -> Option<DiskWatch> {
+    let watch = DiskWatch::over(Some(path).filter(|path| !is_standard(path)), timeout)?;
+    path.is_file().then_some(watch)
+}
+
 /// Whether this is one of the names of standard input.
 pub fn is_standard(path: &Path) -> bool {
     ["-", "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"].map(Path::new).contains(&path)
@@ -27,21 +35,26 @@ pub fn unreadable(path: &Path, error: &io::Error) -> Error {
     usage(format!("cannot read {}: {error}", path.display()))
 }
 
-fn read(path: &Path, most_bytes: u64) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    open(path)?.take(most_bytes + 1).read_to_end(&mut bytes).map_err(|error| unreadable(path, &error))?;
+fn read(path: &Path, most_bytes: u64, timeout: Option<Duration>) -> Result<Vec<u8>> {
+    let (mut bytes, _watch) = (Vec::new(), timeout.and_then(|timeout| watch(path, timeout)));
+    DiskWatch::noting_life(open(path)?)
+        .take(most_bytes + 1)
+        .read_to_end(&mut bytes)
+        .map_err(|error| unreadable(path, &error))?;
     if bytes.len() as u64 > most_bytes {
         return Err(usage(format!("{} is longer than the limit of {}", path.display(), ByteSize(most_bytes))));
     }
     Ok(bytes)
 }
 
-pub fn job(path: &Path) -> Result<Job> {
-    Job::parse(&read(path, job::limits::FILE_BYTES)?).map_err(|error| usage(format!("{}: {error}", path.display())))
+/// A launch gives its `timeout`, after which a disk that hangs is named.
+pub fn job(path: &Path, timeout: Option<Duration>) -> Result<Job> {
+    Job::parse(&read(path, job::limits::FILE_BYTES, timeout)?)
+        .map_err(|error| usage(format!("{}: {error}", path.display())))
 }
 
 /// A short file, without its byte-order mark.
-pub fn small_file(path: &Path) -> Result<Vec<u8>> {
-    let bytes = read(path, limits::SMALL_FILE_BYTES)?;
+pub fn small_file(path: &Path, timeout: Duration) -> Result<Vec<u8>> {
+    let bytes = read(path, limits::SMALL_FILE_BYTES, Some(timeout))?;
     Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).into())
 }

@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::sync::mpsc::Receiver;
+use std::time::Duration;
 
 use hashferry_agent::{DefaultFolder, Event, Launch, OWN_PROGRAM, Outcome, Pace, Placement};
 use rustix::process::{Signal, getpid, kill_process};
@@ -11,6 +12,7 @@ use crate::args::Options;
 use crate::cluster::Cluster;
 use crate::display::{self, Monitor};
 use crate::error::{Error, ErrorKind, Result, failed, usage};
+use crate::input;
 
 /// This binary, in one of its hidden roles.
 pub fn own_command(role: &str) -> Vec<OsString> {
@@ -19,7 +21,15 @@ pub fn own_command(role: &str) -> Vec<OsString> {
 
 /// Call it first: reading a job or finding the hosts can take long, and a batch system's warning may come meanwhile.
 pub fn heed_signals() -> Result<()> {
-    hashferry_agent::exit_on_early_signals().map_err(|error| failed(format!("cannot handle signals: {error}")))
+    hashferry_agent::exit_on_early_signals().map_err(|error| failed(format!("cannot handle signals: {error}")))?;
+    // Watching the first file takes a thread.
+    hashferry_agent::prepare_for_limits();
+    Ok(())
+}
+
+/// `--timeout`, or its default.
+pub fn timeout(options: &Options) -> Duration {
+    options.commits.timeout.unwrap_or(Launch::TIMEOUT)
 }
 
 /// A launch, and this host's part in telling the user about it.
@@ -37,7 +47,7 @@ impl Launcher {
         let launch = Launch {
             dir: commits.dir.clone(),
             memory_bytes: options.memory,
-            timeout: commits.timeout.unwrap_or(defaults.timeout),
+            timeout: timeout(options),
             max_restarts: commits.max_restarts.unwrap_or(defaults.max_restarts),
             pace: if commits.no_commit {
                 Pace::Never
@@ -56,6 +66,7 @@ impl Launcher {
         let machine = if let Placement::Hosts(hosts) = &launch.placement { hosts.machine } else { 0 };
         // A mistake in the path should not show only when the job is over.
         if let (Some(path), 0) = (&launch.trace, machine) {
+            let _watch = input::watch(path, launch.timeout);
             hashferry_agent::check_trace_file(path)
                 .map_err(|error| usage(format!("cannot write the trace to {}: {error}", path.display())))?;
         }

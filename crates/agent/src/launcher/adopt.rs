@@ -74,10 +74,11 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, AgentAddress)> {
 
 fn launch(Adoption { settings, identity, hosts, machine_of, .. }: &Adoption) -> Launch {
     let defaults = Launch::new(Vec::new(), machine_of.len() as u32, *identity);
+    let timeout = settings.timeout.unwrap_or(defaults.timeout);
     Launch {
         dir: settings.dir.clone(),
         memory_bytes: settings.memory_bytes,
-        timeout: settings.timeout.unwrap_or(defaults.timeout),
+        timeout,
         max_restarts: 0,
         pace: if settings.no_commit {
             Pace::Never
@@ -91,6 +92,7 @@ fn launch(Adoption { settings, identity, hosts, machine_of, .. }: &Adoption) -> 
         sources: if settings.no_commit && hosts.len() == 1 {
             Sources::default()
         } else {
+            let _watch = DiskWatch::over_sources(timeout);
             Sources::of_process(parent_id())
         },
         accept_changes: settings.accept_changes,

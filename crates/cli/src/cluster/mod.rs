@@ -39,7 +39,7 @@ impl<'a> Cluster<'a> {
         let names = if let Some(list) = &given.hosts {
             names::from_list(list).map_err(|cause| usage(format!("--hosts: {cause}")))?
         } else if let Some(path) = &given.hostfile {
-            let text = String::from_utf8(input::small_file(path)?);
+            let text = String::from_utf8(input::small_file(path, launch::timeout(options))?);
             let text = text.map_err(|_| "the text is not UTF-8; save it in that encoding".to_string());
             let file = text.and_then(|text| host_file::read(&text));
             let file = file.map_err(|cause| usage(format!("{}: {cause}", path.display())))?;
@@ -170,7 +170,7 @@ impl<'a> Cluster<'a> {
 
     fn secret(&self) -> Result<Secret> {
         let (source, bytes) = match (&self.options.cluster.secret_file, std::env::var_os(SECRET_VARIABLE)) {
-            (Some(path), _) => (path.display().to_string(), input::small_file(path)?),
+            (Some(path), _) => (path.display().to_string(), input::small_file(path, launch::timeout(self.options))?),
             (None, Some(text)) => (SECRET_VARIABLE.into(), text.into_vec()),
             (None, None) => {
                 return Err(usage(format!(

@@ -33,7 +33,7 @@ struct Part<'a> {
 }
 
 pub fn plan(Plan { job, count, options }: &Plan) -> Result<()> {
-    let job = input::job(job)?;
+    let job = input::job(job, None)?;
     let setting = Setting::new(&job, options, &Cluster::new(options)?);
     let fit = count_and_judge(&job, &setting, &SavedCount::new(&job, count.as_deref(), options), options)?;
     let prediction = &fit.prediction;

@@ -57,13 +57,16 @@ impl Server {
         if input::is_standard(&path) {
             cluster.check_has_input()?;
         }
+        let watch = input::watch(&path, launch.timeout);
         let (file, server, (answer_sender, answers)) = (input::open(&path)?, Self::default(), mpsc::channel());
         let mut replies = Replies { is_reading: true, ..Replies::default() };
         match job.additions.method {
             Method::Afresh => replies.dialogue = Some(answer_sender),
             _ => replies.unannounced = Some(job.parameters.clone()),
         }
-        if launch.pace != Pace::Never && file.metadata().is_ok_and(|it| it.is_file()) {
+        let is_file = file.metadata().is_ok_and(|it| it.is_file());
+        drop(watch);
+        if launch.pace != Pace::Never && is_file {
             replies.kept = Some(kept_answers(whole_job, launch));
         }
         *server.replies() = replies;

@@ -26,7 +26,7 @@ impl Report for Solved {
 
 pub fn reference(arguments: &Reference) -> Result<()> {
     let launched = Instant::now();
-    let job = input::job(&arguments.job)?;
+    let job = input::job(&arguments.job, None)?;
     let (loading, free_bytes) = (launched.elapsed().as_secs_f64(), hashferry_agent::free_memory_bytes());
     let solved = hashferry_workloads::reference::solve(&job, free_bytes).map_err(|error| {
         let (need, free) = (ByteSize(error.need_bytes), ByteSize(free_bytes));

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Instant;
 
-use hashferry_agent::{Outcome, Sources};
+use hashferry_agent::{DiskWatch, Outcome, Sources};
 use serde::Serialize;
 
 use crate::args::{Options, Run};
@@ -41,6 +41,7 @@ pub fn run(Run { command, accept_changes, options }: &Run) -> Result<()> {
     let mut launcher = Launcher::new(options, &cluster, command.clone(), identity(command))?;
     // With no commit to resume, hosts must still agree with each other.
     if !options.commits.no_commit || cluster.hosts() > 1 {
+        let _watch = DiskWatch::over_sources(launcher.launch.timeout);
         (launcher.launch.sources, launcher.launch.accept_changes) = (Sources::of_command(command), *accept_changes);
     }
     let finished = launcher.run(None, |_| Ok(()))?;

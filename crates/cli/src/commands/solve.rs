@@ -35,11 +35,11 @@ impl Report for Solved {
 
 pub fn solve(arguments: &Solve) -> Result<()> {
     let (launched, options) = (Instant::now(), &arguments.options);
-    let job = input::job(&arguments.job)?;
+    let job = input::job(&arguments.job, Some(launch::timeout(options)))?;
     let cluster = Cluster::new(options)?;
     let mut launcher = Launcher::new(options, &cluster, launch::own_command(RANK_ROLE), job.fingerprint())?;
     let mode = Mode { serve: arguments.points.is_some(), ..Mode::default() };
-    let watch = DiskWatch::over(launcher.launch.dir.as_deref(), launcher.launch.timeout);
+    let watch = DiskWatch::over_folder(&launcher.launch);
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
     let setting = Setting::new(&job, options, &cluster);
     drop(watch);

@@ -57,11 +57,12 @@ impl SavedCount {
     pub fn load(&self) -> Result<Option<Count>> {
         let _watch = DiskWatch::over(self.dir.as_deref().or(self.named.as_deref()), self.timeout);
         let named = self.named.as_deref().filter(|path| path.exists());
-        let named_bytes = named.map(input::small_file).transpose()?.unwrap_or_default();
+        let named_bytes = named.map(|path| input::small_file(path, self.timeout)).transpose()?.unwrap_or_default();
         if let Some(path) = named.filter(|_| !may_be_replaced(&named_bytes)) {
             return Err(usage(format!("--count {} is not a file of counts; name a new file", path.display())));
         }
-        let in_folder = || self.decode(&input::small_file(&self.dir.as_ref()?.join(NAME_IN_FOLDER)).ok()?);
+        let in_folder =
+            || self.decode(&input::small_file(&self.dir.as_ref()?.join(NAME_IN_FOLDER), self.timeout).ok()?);
         Ok(self.decode(&named_bytes).or_else(in_folder))
     }
 
@@ -88,7 +89,7 @@ impl SavedCount {
     fn save(&self, path: &Path, count: &Count) {
         let (bytes, _watch) = (self.encode(count), DiskWatch::over(Some(path), self.timeout));
         let write = || -> io::Result<()> {
-            match path.try_exists()?.then(|| input::small_file(path)) {
+            match path.try_exists()?.then(|| input::small_file(path, self.timeout)) {
                 Some(Ok(old)) if old == bytes => return Ok(()),
                 Some(old) if !old.as_ref().is_ok_and(|old| may_be_replaced(old)) => {
                     return Err(io::Error::other("another file has that name"));

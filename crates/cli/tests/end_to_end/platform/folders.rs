@@ -1,6 +1,7 @@
 //! State folders that hang, are full, are open to others, or hold files of the user's, and what `status` says of them.
 
 use std::fs::{self, Permissions};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 
 use super::seccomp::{Calls, fail_calls};
@@ -16,6 +17,53 @@ fn a_disk_that_hangs_at_the_launch_is_named() {
     let made = scratch.program("sh").args(["-c", "mkdir -p state/machine-0 && mkfifo state/machine-0/ledger"]).status();
     assert!(made.unwrap().success());
     scratch.start(&format!("{JOB} --timeout 200ms")).wait_for_log("the disk of state has not answered");
+}
+
+/// Whoever opens the file waits until this is dropped, as on a file server that has stopped.
+#[allow(unsafe_code)]
+fn hold_up(scratch: &Scratch, name: &str) -> Option<fs::File> {
+    let file = fs::File::open(scratch.path(name)).unwrap();
+    // SAFETY: plain calls on an open file. With no owner, it gets no signal when another opens it.
+    let control = |command, value: i32| unsafe { libc::fcntl(file.as_raw_fd(), command, value) } == 0;
+    (control(libc::F_SETLEASE, libc::F_WRLCK) && control(libc::F_SETOWN, 0)).then_some(file)
+}
+
+#[test]
+fn so_is_one_that_hangs_under_a_file_that_the_launch_reads() {
+    let cases = [
+        ("job.json", "solve job.json -n 2 --dir state".to_owned(), "job.json"),
+        ("hosts", format!("{JOB} --hostfile hosts"), "hosts"),
+        ("empty", format!("{JOB} --points empty"), "empty"),
+        ("empty", format!("{JOB} --trace empty"), "empty"),
+        (
+            "empty",
+            format!("run -n 1 --dir state -- env INPUT=empty {}", example("collatz")),
+            "the solver's program or inputs",
+        ),
+    ];
+    for (file, command, name) in cases {
+        let scratch = Scratch::new();
+        // A lease needs a file that nobody has open, and other tests' children inherit what this process opens.
+        let made = scratch
+            .program("sh")
+            .args(["-c", "touch empty && echo localhost > hosts && cp three-qubits.json job.json"])
+            .status();
+        assert!(made.unwrap().success());
+        let Some(lease) = hold_up(&scratch, file) else { return hashferry_testing::skip("leases on files") };
+        let mut run = scratch.start(&command.replace("--dir", "--timeout 1s --dir"));
+        run.wait_for_log(&format!("the disk of {name} has not answered"));
+        drop(lease);
+        run.finish().expect(0, &[]);
+    }
+}
+
+#[test]
+fn a_job_that_is_slow_to_come_through_a_pipe_is_no_hung_disk() {
+    let scratch = Scratch::new();
+    let slowly = "mkfifo pipe; (sleep 3; cat three-qubits.json > pipe) & true";
+    let run =
+        Running::start(&mut scratch.command_after(slowly, "solve pipe -n 2 --timeout 1s")).finish().expect(0, &[]);
+    assert!(!run.stderr.contains("the disk of pipe"), "{run:?}");
 }
 
 #[test]
