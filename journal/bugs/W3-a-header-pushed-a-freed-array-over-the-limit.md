@@ -13,5 +13,13 @@ The copies for builds had the same limit, so a resize was refused if a build rea
 
 **Tests.** The case `freed_variables_have_16_kib_of_numbers` and the case `2048` of `test_a_resize_is_refused_only_if_a_build_reads_changed_state_by_an_earlier_name` fail without the fix. The finder's program now prints 3.
 
-**What is left.** A larger variable that is freed still shows its first value, with no sign. A refusal was not built: it would also stop for good a program that reads the variable only to hand it to a later step, which is sound.
+**What is left.** A larger variable that is freed still shows its first value, with no sign. [Two attempts](../../experiments/skipped-exits-and-freed-variables) were built, and taken out:
+
+| the program | today | refused if it is read | kept whatever its size |
+| --- | --- | --- | --- |
+| publishes a sum of the freed array | **wrong** | refused | right |
+| makes it the first value of a finer variable | right | refused | right |
+| frees 100 variables of 4 MB in turn | a peak of 41 MiB, and 84 KiB on disk | not run | a peak of 801 MiB, and 386 MiB on disk |
+
+The refusal stops for good a solver in phases, which makes the same calls as the wrong one. The copies grow with all that a program has ever freed, outside the budget, and a charge to the budget would refuse such programs instead.
 `test_a_look_at_a_large_freed_variable_is_right_or_refused` is expected to fail.

@@ -10,10 +10,35 @@ All end with status 0. The manual showed `return` and `zip`, and warned of neith
 
 **Cause.** Where a function stands, and where an iterator stands, are state that nothing declares. C, C++ and Rust have the same hole.
 
-**Why it has no fix.** To reach the `return`, a resumed run would have to run the last step again, which applies it twice. To move the other iterator, it would have to hand out
-steps that are done. What is left is a refusal, and the library cannot tell these programs from sound ones: one that returns the same thing both ways, or one that
-zips the steps with `batches[done.value:]`. Both follow the manual and work. No refusal was built.
+**Why no resume can be right.** Which way a step leaves its loop, and what it returns, are worked out by that step from the state that it found. That state is gone, so the step cannot run again, and the library never sees
+the value. So too for the other iterator: how far a step moves it is up to the step, and the library does not hold it.
+
+**Why no refusal is exact.** Each wrong program has a twin that makes the same calls and writes the same commits, and that the manual promises to resume.
+
+| language | wrong | its sound twin |
+| --- | --- | --- |
+| Python, `return` | publishes what was returned | stores that in a variable between steps, where a resume undoes the change |
+| Python, `else` | sets a plain flag there | sets a variable there |
+| Python, `zip` | pairs the steps with `batches` | pairs them with `batches[done.value:]`, or with a constant, after the same read of `done` |
+| C | calls `hf_end_steps` and returns, or sets a flag | calls `hf_end_steps` after a `break` |
+| Rust, C++ | its closure sets a captured flag or moves a captured iterator | its closure only ends the loop |
+
+In C, C++ and Rust the library sees nothing but those calls. A closure there cannot return from its caller, and a loop has no `else`, so only ordinary undeclared variables are left. In Python the library can also read the code. That shows
+a `return` or an `else`, but not whether its value reaches the result, which is undecidable.
+
+**What was built.** A commit does not say that a loop was left early. [An attempt](../../experiments/skipped-exits-and-freed-variables) made it note a Python loop that was left for another place than its end, and refused to skip that.
+`test-resume` gave:
+
+| the program | today | with the refusal |
+| --- | --- | --- |
+| publishes what was returned | **wrong** | refused |
+| stores it in a variable | right | refused |
+| sets a plain flag in its `else` | **wrong** | refused |
+| sets a variable there | right | refused |
+
+A refused job is lost: the remedy adds a `once`, and a program with other sections cannot resume. The sound two follow the manual of `94b79f1`. To refuse in the first run would stop them with no fault at all. So it was taken out.
+No refusal of `zip` was built.
 
 **What was done.** The manual now says so, and shows the way round: put the function in a `once`, and index by the step. `test-resume` finds both mistakes.
 
-**Tests.** `python/tests/test_skipped_steps.py` has all three as expected failures, and both remedies.
+**Tests.** `python/tests/test_skipped_steps.py` has all three as expected failures, both remedies, and the three sound twins.

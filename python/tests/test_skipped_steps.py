@@ -31,8 +31,29 @@ def add(pairs):
         total.value += batch
     return total.value
 
+def solve_into_a_variable():
+    status.value = solve()
+    world.checkpoint()
+    return status.value
+
+def search_into_a_variable():
+    for step in world.steps(5):
+        if step == 1:
+            break
+    else:
+        status.value = "not found"
+    world.checkpoint()
+    return status.value
+
+def add_the_rest():
+    for _, batch in zip(world.steps(3), batches[len(status.value):]):
+        total.value += batch
+        status.value += "."
+    return total.value
+
 with hashferry.join("skipped") as world:
     total, batches = Variable(world, "total", 0), [1, 10, 100]
+    status = Variable(world, "status", "")
     result = {}
     world.checkpoint()
     world.publish(str(result))
@@ -45,6 +66,9 @@ UNDECLARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a kno
     [
         "world.once(solve)",
         "add((step, batches[step]) for step in world.steps(3))",
+        "solve_into_a_variable()",
+        "search_into_a_variable()",
+        "add_the_rest()",
         pytest.param("solve()", marks=UNDECLARED),
         pytest.param("search()", marks=UNDECLARED),
         pytest.param("add(zip(world.steps(3), batches))", marks=UNDECLARED),
