@@ -7,7 +7,7 @@
 **Cause.** Both slots were read in one call. The two copies in `sources` were too.
 
 **Fix.** Each is read by itself. The slot that is left may be one write behind, so the folder counts as a copy until it has caught up. A copy's ledger is
-replaced, not written in place, which leaves the bad sector behind. If no slot can be read, the job exits with 75.
+replaced, not written in place, which leaves the bad sector behind. If no slot can be read, the job exits with 75. So it does [if too few other folders are sound](L5-an-unread-slot-undid-a-reported-commit.md).
 
 **Cost.** Two more syncs for each of a copied folder's first writes.
 

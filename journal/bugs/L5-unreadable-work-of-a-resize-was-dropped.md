@@ -1,9 +1,9 @@
 # A resize's saved work was dropped if it could not be read
 
-**Found by** a model that read the code, while it fixed [a take-over](B6-a-take-over-dropped-a-resizes-work.md).
+**Found by** a model that read the code, while it fixed [a take-over](B6-a-take-over-dropped-a-resizes-work.md), and by one that wrote none of the code, testing failed reads.
 
 **How it showed.** In the simulation, reads of the files that a resize had made failed with `EIO` on every machine. The job began its build again and deleted those files, though they were whole.
-A failed read of the file `provisional` passed for its absence. The old commit stayed whole, and no answer was wrong. It has not been shown on the real programs.
+A failed read of the file `provisional` passed for its absence. The old commit stayed whole, and no answer was wrong. On the real programs, half a second of `EIO` did it, and so did files without the right to read. Neither does after the fix.
 
 **Cause.** The survey of a provisional commit threw its findings away, so a call that had failed looked like damage. `Provisional::read` dropped its errors too.
 

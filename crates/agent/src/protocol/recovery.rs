@@ -14,7 +14,7 @@ pub enum Ruling {
     Resume(Record),
     /// The absent machines may know better.
     Wait,
-    /// Too many disks are gone to know the newest commit.
+    /// Too many disks are gone, or cannot be read, to know the newest commit.
     Lost(Error),
 }
 
@@ -38,7 +38,16 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     }
     let [sound, copies] = [Worth::Sound, Worth::Copy].map(|worth| census.those(worth).len());
     // Every reported commit is on a majority, so half of the disks are enough to find it.
-    if 2 * sound >= machines || config.accept_loss || config.pace == Pace::Never {
+    if 2 * sound >= machines || config.pace == Pace::Never {
+        return Ruling::Resume(record);
+    }
+    // A call that has failed proves nothing, and the first write would destroy what it did not read.
+    if let Some(what) = name_unread(config, reports) {
+        let remedy = "Launch again once it can be read. If it is beyond repair, replace it with a copy by \
+                      `dd bs=4096 conv=noerror,sync`, which may undo the last commit";
+        return Ruling::Lost(Error::new(ErrorKind::Resumable, format!("{what}. {remedy}")));
+    }
+    if config.accept_loss {
         return Ruling::Resume(record);
     }
     // Nobody is left to ask, and folders may have been moved in good faith. The user is told of the doubt.
@@ -93,7 +102,16 @@ fn say(config: &Config, folders: &[Folder<'_>], [is, are]: [&str; 2], what: &str
 }
 
 fn name_copies(config: &Config, census: &Census<'_>) -> Option<String> {
-    say(config, &census.those(Worth::Copy), ["was", "were"], "copied or put back from a backup")
+    let mut copies = census.those(Worth::Copy);
+    copies.retain(|folder| folder.seat.unread.is_none());
+    say(config, &copies, ["was", "were"], "copied or put back from a backup")
+}
+
+fn name_unread(config: &Config, reports: &[&Report]) -> Option<String> {
+    census::folders(reports).find_map(|Folder { reader, seat }| {
+        let (host, error) = (config.host(reader), seat.unread.as_ref()?);
+        Some(format!("on {host}, a part of a ledger that may hold the last commit could not be read ({error})"))
+    })
 }
 
 fn name_outdated(config: &Config, census: &Census<'_>) -> Option<String> {
@@ -104,7 +122,7 @@ fn name_outdated(config: &Config, census: &Census<'_>) -> Option<String> {
 pub fn why_wait(config: &Config, reports: &[&Report]) -> Option<String> {
     let census = Census::take(config, reports).filter(|census| !census.is_quorum())?;
     let is_trust_enough = census.is_quorum_on_trust() && can_take_over(config, &census);
-    let doubts = [name_outdated(config, &census), name_copies(config, &census)];
+    let doubts = [name_outdated(config, &census), name_copies(config, &census), name_unread(config, reports)];
     let mut why = doubts.into_iter().flatten().collect::<Vec<_>>().join(", and ");
     if why.is_empty() {
         let mut cold = census.those(Worth::Sound);

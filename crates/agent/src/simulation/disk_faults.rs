@@ -46,6 +46,46 @@ fn one_slot_of_a_ledger_is_enough() {
     assert!(world.succeed(None).resumed_from_round >= 8);
 }
 
+/// After a power cut, the other slot may be a commit behind.
+#[test]
+fn a_slot_that_cannot_be_read_undoes_no_commit() {
+    // Whether the first slot is the one ahead changes with each commit.
+    for (machines, unread, more) in (0..4).flat_map(|more| [(1, 1, more), (2, 1, more), (2, 2, more)]) {
+        let mut world = running(machines, |world| world.rng.seed(more));
+        world.commit_more(more);
+        world.black_out();
+        let reported = world.reported_safe_point();
+        (0..unread).for_each(|machine| fail_reads(&world, &format!("job/machine-{machine}/ledger"), 3));
+        let resumed = world.succeed(None).resumed_from_round;
+        assert!(resumed >= reported, "{unread} of {machines} went back from round {reported} to {resumed}");
+    }
+}
+
+#[test]
+fn unread_slots_stop_a_launch_unless_half_of_the_folders_are_sound() {
+    for (machines, unread) in [(1, 1), (2, 2), (3, 1), (3, 2), (3, 3)] {
+        let mut world = stopped(machines, |world| world.config.accept_loss = true);
+        let before = world.files.lock().unwrap().contents();
+        (0..unread).for_each(|machine| fail_reads(&world, &format!("job/machine-{machine}/ledger"), 3));
+        world.boot_all();
+        if 2 * unread > machines {
+            world.fail(ErrorKind::Resumable, &["could not be read", "job/machine-0/ledger"]);
+            assert!(before == world.files.lock().unwrap().contents());
+        } else {
+            world.commit_more(1);
+        }
+        assert!(world.succeed(None).resumed_from_round >= 8 && !world.was_told("is undone"));
+    }
+}
+
+#[test]
+fn nor_does_a_take_over_trust_one() {
+    let mut world = stopped(3, |world| (world.config.take_over, world.config.max_restarts) = (true, 2));
+    fail_reads(&world, "job/machine-0/ledger", 3);
+    [0, 1].into_iter().for_each(|machine| world.boot(machine));
+    world.fail(ErrorKind::Resumable, &["host2", "job/machine-0/ledger"]);
+}
+
 #[test]
 fn accepting_a_loss_keeps_the_newest_cut_that_is_whole() {
     let mut went_back = 0;

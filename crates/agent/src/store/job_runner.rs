@@ -176,6 +176,7 @@ impl JobRunner {
             tenure: ledger.tenure,
             has_caught_up: ledger.caught_up,
             is_copy: ledger.origin == Origin::Copied,
+            unread: ledger.unread.clone(),
             is_warm: machine == self.machine && self.adoption.is_some(),
         };
         let seats: Vec<_> = [(&self.machine, &self.ledger)].into_iter().chain(&self.orphans).map(seat).collect();
@@ -337,6 +338,8 @@ impl JobRunner {
         // If the attempt undoes a reported commit, the user has allowed that.
         ledger.reported = ledger.reported.filter(|reported| !adoption.lineage.bypasses(*reported));
         ledger.lineage = adoption.lineage.clone();
+        // Other folders have stood in for the slot that could not be read.
+        ledger.unread = None;
         // With this record, a folder that has missed the fence would pass for one that has not.
         let is_newcomer = adoption.newcomers.binary_search(&self.machine).is_ok();
         let is_unlisted = ledger.tenure.added_to > adoption.record.machines;

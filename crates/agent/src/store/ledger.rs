@@ -25,6 +25,8 @@ pub struct Ledger {
     writes: u64,
     /// Of the folder that it was read from.
     write_count: WriteCount,
+    /// Why one slot could not be read, if so. That slot may hold a newer record.
+    pub unread: Option<String>,
     /// Older epochs are refused.
     pub promised: Epoch,
     pub record: Option<Record>,
@@ -74,8 +76,10 @@ impl Ledger {
         let newest = whole.into_iter().max_by_key(|ledger| (ledger.writes, ledger.reported));
         match (newest, unread) {
             (None, Some(error)) => Err(error),
-            // The slot that could not be read may be one write ahead, so the other is only as good as a backup.
-            (Some(ledger), Some(_)) => Ok(Some(Self { origin: Origin::Copied, ..ledger })),
+            // The slot that could not be read may be one write ahead, so the other is no better than a backup.
+            (Some(ledger), Some(error)) => {
+                Ok(Some(Self { origin: Origin::Copied, unread: Some(error.to_string()), ..ledger }))
+            }
             (None, None) => Ok(None),
             (Some(ledger), None) => {
                 let write_count = WriteCount::among(&names);
@@ -100,6 +104,7 @@ impl Ledger {
         Some(Self {
             writes,
             write_count: WriteCount::default(),
+            unread: None,
             promised,
             record,
             caught_up,
@@ -221,6 +226,7 @@ mod tests {
         let ledger = Ledger {
             writes: u64::MAX,
             write_count: WriteCount::default(),
+            unread: None,
             promised: epoch(0),
             record: Some(Record { epoch: epoch(0), commit: Some(commit(0)), machines: 1000, fingerprint: [1; 32] }),
             caught_up: true,
