@@ -16,6 +16,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A launch that had lost its folder wrote on](L4-a-launch-that-had-lost-its-folder-wrote-on.md)
 - [Leases let a second launch in, or ended the only one](L4-leases-let-a-second-launch-in.md)
 - [A bad sector in one slot lost the ledger](L5-a-bad-sector-in-one-slot-lost-the-ledger.md)
+- [A slot of the ledger that could not be read undid a reported commit](L5-an-unread-slot-undid-a-reported-commit.md)
 - [A failed read passed for a lost commit](L5-a-failed-read-passed-for-a-lost-commit.md)
 - [A resize's saved work was dropped if it could not be read](L5-unreadable-work-of-a-resize-was-dropped.md)
 - [A reordered host passed over its folder](L5-a-reordered-host-passed-over-its-folder.md)
