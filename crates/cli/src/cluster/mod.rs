@@ -89,6 +89,11 @@ impl<'a> Cluster<'a> {
         self.task.is_some()
     }
 
+    /// Whether every host gets its own copy of one input, which stops for all if one does not read.
+    pub fn copies_input(&self) -> bool {
+        self.task.as_ref().is_some_and(Task::has_copy_of_input)
+    }
+
     /// For the first host, which reads the points. A starter gives its input to its task 0, wherever that is.
     pub fn check_has_input(&self) -> Result<()> {
         let device = |path| std::fs::metadata(path).map(|file| file.rdev()).ok();

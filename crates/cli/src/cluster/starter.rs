@@ -31,6 +31,11 @@ impl Task {
         STARTERS.iter().find_map(task).filter(|task| task.count > 1)
     }
 
+    /// Whether each task gets its own copy of the starter's input. `mpirun` gives it to one.
+    pub fn has_copy_of_input(&self) -> bool {
+        self.starter == SRUN
+    }
+
     /// The same for all tasks. It is empty under a starter that names no launch.
     pub fn launch_name(&self) -> String {
         let variables: &[_] = match self.starter {

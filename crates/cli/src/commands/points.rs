@@ -8,6 +8,7 @@ mod replies;
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -51,7 +52,11 @@ impl Server {
             return Err(usage("the job and the points cannot both come from standard input"));
         }
         let (sender, receiver) = mpsc::sync_channel(0);
+        let cannot_start = |error| hashferry_agent::blame("cannot read the points", &error, ErrorKind::Failed);
         if machine > 0 {
+            if input::is_standard(&path) && cluster.copies_input() {
+                discard_pipe(input::open(Path::new("-"))?).map_err(cannot_start)?;
+            }
             return Ok(Some((Self::default(), receiver)));
         }
         if input::is_standard(&path) {
@@ -70,7 +75,6 @@ impl Server {
             replies.kept = Some(kept_answers(whole_job, launch));
         }
         *server.replies() = replies;
-        let cannot_start = |error| hashferry_agent::blame("cannot read the points", &error, ErrorKind::Failed);
         if path == Path::new("-") {
             spawn("driver", stop_when_driver_dies).map_err(cannot_start)?;
         }
@@ -212,6 +216,14 @@ impl Server {
 fn kept_answers(job: &Job, launch: &Launch) -> KeptAnswers {
     let key = blake3::keyed_hash(&program_key("hashferry answers 1", job), &launch.processes.to_le_bytes());
     KeptAnswers::open(launch.dir.as_deref(), key.into(), launch.timeout)
+}
+
+/// Reads this host's copy of the points to its end. A file or a terminal holds nobody up, and may be the first host's too.
+fn discard_pipe(mut input: File) -> io::Result<()> {
+    if !input.metadata()?.file_type().is_fifo() {
+        return Ok(());
+    }
+    spawn("discard", move || drop(io::copy(&mut input, &mut io::sink())))
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {

@@ -48,6 +48,28 @@ fn a_host_with_no_slots_is_not_waited_for_and_runs_nothing() {
     scratch.run("plan shifts.json -n 2 --hostfile hosts").expect(0, &[]);
 }
 
+/// `tee` is like `srun` in that it stops for all when one does not read.
+#[test]
+fn under_srun_the_hosts_that_need_no_points_hold_none_up() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    scratch.write(
+        "job.json",
+        r#"{"kind": "pauli", "qubits": 1, "observable": [{"pauli": "Z0", "coefficient": 1}],
+        "parameters": [0.5], "gates": [{"pauli": "X0", "parameter": 0}]}"#,
+    );
+    scratch.write("points", format!("[0.25{}]\n", " ".repeat(1 << 16)).repeat(64));
+    assert!(scratch.program("mkfifo").args(["input-0", "input-1"]).status().unwrap().success());
+    let mut tee = scratch.program("sh").args(["-c", "exec tee input-1 < points > input-0"]).spawn().unwrap();
+    let task = |number| {
+        let srun = "export SLURM_STEP_NODELIST='127.0.0.[4-5]' SLURM_STEP_NUM_TASKS=2 SLURM_PROCID=$K SLURM_NODEID=$K";
+        let shell = format!("K={number}; {srun} HASHFERRY_SECRET='{SECRET}'; exec < input-$K");
+        scratch.command_after(&shell, &format!("solve job.json -n 2 --port {port} --points -"))
+    };
+    let first = together((0..2).map(task)).remove(0).expect(0, &[]);
+    assert_eq!(first.stdout.matches("value").count(), 64);
+    assert!(tee.wait().unwrap().success());
+}
+
 #[test]
 fn srun_and_mpirun_number_the_hosts_and_one_of_them_speaks() {
     let scratch = Scratch::new();
