@@ -6,10 +6,12 @@ digest as it is loaded. If nothing saw it being loaded, they are those of a late
 """
 
 import contextlib
+import errno
 import functools
 import gc
 import os
 import re
+import stat
 import sys
 import tempfile
 from types import ModuleType
@@ -42,6 +44,17 @@ def _open_list() -> int:
     return descriptor
 
 
+def _mode(path: str) -> int:
+    """0 if nothing is there. What cannot be looked at passes for a file, so that the agent looks at it."""
+    for _ in range(3):
+        try:
+            return os.stat(path).st_mode
+        except OSError as error:
+            if error.errno in (errno.ENOENT, errno.ENOTDIR):
+                return 0
+    return stat.S_IFREG
+
+
 def _before_chdir(file: str) -> str | None:
     """Where a relative path led when this process started, if its parent is still in that folder."""
     with contextlib.suppress(OSError):
@@ -57,11 +70,11 @@ def _entry(file: str, standard_library: str, paths: dict[str, str], is_loaded: b
     if is_loaded and not _EARLY and not os.path.isabs(file) and not os.path.exists(path):
         path = _before_chdir(file) or path
     # A module in a zip file is known by that.
-    while file.endswith(".py") and not os.path.exists(path):
+    while file.endswith(".py") and not _mode(path):
         path = os.path.dirname(path)
     is_standard = path.startswith(standard_library) and "-packages" + os.sep not in path
     is_own = path.startswith(_OWN_FOLDER) or path == getattr(_EARLY, "__file__", None)
-    if is_standard or is_own or not os.path.isfile(path):
+    if is_standard or is_own or not stat.S_ISREG(_mode(path)):
         return b""
     folders = [os.path.join(_absolute(folder), "") for folder in sys.path if isinstance(folder, str)]
     start = max((len(folder) for folder in folders if path.startswith(folder)), default=0)
@@ -85,6 +98,15 @@ def _is_mapped(path: str) -> bool:
 
 
 def _stamped(name: str, path: str, is_loaded: bool = False) -> bytes:
+    try:
+        stamp = _stamp(path, is_loaded)
+    except OSError:
+        # The agent looks for itself, and stops the job if that fails too.
+        stamp = ""
+    return os.fsencode(f"{name}\0{path}\0{stamp}\0")
+
+
+def _stamp(path: str, is_loaded: bool) -> str:
     noted = is_loaded and _EARLY and _EARLY.as_imported(path)
     stamp, is_as_loaded = noted or (os.stat(path), True)
     doubt = " ?" if is_loaded and not noted and not _is_mapped(path) else ""
@@ -97,7 +119,7 @@ def _stamped(name: str, path: str, is_loaded: bool = False) -> bytes:
     ):
         with open(path, "rb") as file:
             numbers.append(digest([file.read()]))
-    return os.fsencode(f"{name}\0{path}\0{' '.join(map(str, numbers))}{doubt}\0")
+    return " ".join(map(str, numbers)) + doubt
 
 
 @functools.cache
@@ -109,10 +131,14 @@ def list_from_now_on() -> None:
     paths: dict[str, str] = {}
 
     def add(file: object, is_library: bool = False, is_loaded: bool = False) -> None:
-        if not isinstance(file, str) or file in files:
+        if not isinstance(file, str):
             return
-        files.add(file)
         with contextlib.suppress(OSError, ValueError):
+            # A relative name means another file in each folder.
+            place = file if file.startswith((os.sep, "<")) else os.path.join(os.getcwd(), file)
+            if place in files:
+                return
+            files.add(place)
             # The program may have closed the descriptor, and got its number again.
             if os.path.samestat(os.fstat(descriptor), opened):
                 if is_library:

@@ -67,7 +67,12 @@ def _hear(event: str, arguments: tuple[object, ...]) -> None:
         return
     try:
         name = getattr(arguments[0], "co_filename", "<")
-        if not name.startswith("<") and (file := _absolute(name)) not in _seen and os.path.isfile(file):
+        if not name.startswith("<") and (file := _absolute(name)) not in _seen:
+            try:
+                os.stat(file)
+            except OSError as error:
+                if isinstance(error, FileNotFoundError | NotADirectoryError):
+                    return
             _note(file)
             loaded_files.append(file)
     except Exception:

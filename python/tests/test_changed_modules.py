@@ -196,8 +196,13 @@ def test_a_module_that_one_rank_generates_at_once_for_all_machines_blocks_nothin
         f"sleep 0.4; exec {sys.executable} -B solver.py"
     )
     for job in range(4):
-        launches = (command("run", "-n2", "--machines=2", f"--dir=state{job}", "--", "sh", "go.sh") for _ in range(2))
-        assert [one.returncode for one in launches] == [0, 0]
+        words = ["run", "-n2", "--machines=2", f"--dir=state{job}", "--", "sh", "go.sh"]
+        for is_resume in [False, True]:
+            ended = command(*words)
+            assert not (is_resume and ended.returncode == 2 and "early.py" in ended.stderr)
+            # Only that refusal is the known bug.
+            if (ended.returncode, ended.stdout) != (0, "6\n"):
+                pytest.fail(ended.stderr)
 
 
 def test_a_module_that_each_attempt_generates_blocks_nothing_however_the_package_is_found(run_solver):
@@ -263,6 +268,19 @@ def test_a_file_that_is_generated_and_run_by_then_blocks_nothing(generate, run_s
     write_solver(generate + RUNS["run_path"])
     Path("edited").touch()
     assert [run_solver().stdout for _ in range(3)] == ["15\n"] * 3
+
+
+def test_one_relative_name_is_checked_in_each_folder(run_solver) -> None:
+    write_solver(
+        "import hashferry, runpy, early\n"
+        "for case in 'ab':\n    os.chdir(case)\n    runpy.run_path('params.py')\n    os.chdir('..')\n"
+    )
+    for case in "ab":
+        Path(case).mkdir()
+        Path(case, "params.py").write_text("")
+    assert [run_solver().stdout for _ in range(2)] == ["6\n"] * 2
+    Path("b/params.py").write_text("SIZE = 5")
+    assert "b/params.py has changed" in run_solver().stderr
 
 
 def test_a_module_that_is_only_written_again_before_the_join_blocks_nothing(tmp_path, monkeypatch):

@@ -29,7 +29,7 @@ impl Candidates {
         let paths = names::paths_in(&texts.map(OsString::from_vec).collect::<Vec<_>>(), Path::new(""));
         let is_named = |inode| sources.iter().any(|source| source.content.stamp.inode == inode);
         let watched = |path: &OsString| {
-            let inode = Stamp::of(path.as_ref())?.inode;
+            let inode = Stamp::look(path.as_ref()).ok()??.inode;
             Some((inode, (!is_named(inode)).then(|| watch.add(path.as_ref(), true))??))
         };
         Self(paths.iter().filter_map(watched).collect())

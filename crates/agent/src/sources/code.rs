@@ -273,8 +273,7 @@ impl Code {
 
     /// Returns whether the job has written a file again that it had generated.
     pub fn note_rewrites(&mut self) -> bool {
-        let is_rewritten =
-            |file: &CodeFile| Stamp::of(file.path.as_ref()).is_some_and(|now| !now.is_same_data(file.content.stamp));
+        let is_rewritten = |file: &CodeFile| matches!(Stamp::look(file.path.as_ref()), Ok(Some(now)) if !now.is_same_data(file.content.stamp));
         let generated = self.loaded.values_mut().filter(|file| file.maker == Maker::Job && !file.content.is_unknown());
         let rewritten = generated.filter(|file| is_rewritten(file));
         rewritten.map(|file| file.maker = Maker::JobAgain).count() > 0

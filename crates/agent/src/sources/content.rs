@@ -1,12 +1,15 @@
 //! What a file holds, in few enough bytes to keep.
 
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
+
+use super::failure;
 
 /// What shows that a file has been written or replaced, without reading it. Times are in nanoseconds of Unix time.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,15 +23,21 @@ pub struct Stamp {
 
 impl Stamp {
     /// `None` unless it is a regular file. Reading a pipe or a device would take its data from the job.
+    /// A look that fails is [noted](failure::noted), and stops the job.
     pub fn of(path: &Path) -> Option<Self> {
-        let file = fs::metadata(path).ok().filter(fs::Metadata::is_file)?;
+        failure::noted(path, Self::look(path))?
+    }
+
+    /// The same, for a caller that can do without the answer.
+    pub fn look(path: &Path) -> io::Result<Option<Self>> {
+        let file = fs::metadata(path)?;
         let nanos = |seconds, nanos| i128::from(seconds) * 1_000_000_000 + i128::from(nanos);
-        Some(Self {
+        Ok(file.is_file().then(|| Self {
             inode: (file.dev(), file.ino()),
             bytes: file.len(),
             modified: nanos(file.mtime(), file.mtime_nsec()),
             changed: nanos(file.ctime(), file.ctime_nsec()),
-        })
+        }))
     }
 
     /// What the stamp was when its size and its two times were those in `text`.
@@ -82,7 +91,8 @@ impl Content {
         let stamp = Stamp::of(path)?;
         let digest = allowance_bytes.checked_sub(stamp.bytes).and_then(|left_bytes| {
             *allowance_bytes = left_bytes;
-            Some(blake3::Hasher::new().update_reader(File::open(path).ok()?).ok()?.finalize().into())
+            let hash = |file| Ok(blake3::Hasher::new().update_reader(file)?.finalize().into());
+            failure::noted(path, File::open(path).and_then(hash))
         });
         Some(Self { stamp, digest })
     }

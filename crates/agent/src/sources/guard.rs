@@ -18,7 +18,7 @@ use super::named::Named;
 use super::record::{self, Input, Record};
 use super::usage::Usage;
 use super::watch::Touches;
-use super::{Source, Sources, Watch, accepting_flag, names};
+use super::{Source, Sources, Watch, accepting_flag, failure, names};
 use crate::bounds::{MAX_HASHED_BYTES, MAX_NAMED_CHANGES, SOURCE_POLL};
 use crate::lock::is_local_disk;
 use crate::store::{Annex, Folder, Job, Lineage, Standing};
@@ -80,6 +80,8 @@ pub struct Guard {
     is_hashing: bool,
     has_accepted_change: bool,
     next_poll: Instant,
+    /// Once a look at a file has failed, what it knows may be wrong. It then writes nothing, and lets nothing pass.
+    failure: Option<String>,
 }
 
 /// A guard for the disk's thread, and for those that take the ranks' cuts.
@@ -103,7 +105,7 @@ fn has_commit(standing: &Standing) -> bool {
 impl Guard {
     /// Reads the folder's record, and writes nothing.
     pub fn open(settings: GuardSettings<'_>, folder: Folder, standing: &Standing) -> io::Result<Self> {
-        let (sources, mut notices) = (&settings.sources.0, Vec::new());
+        let (sources, mut notices) = (&settings.sources.files, Vec::new());
         let record = if sources.is_empty() { None } else { record::read(&folder, &mut notices)? };
         let state = match record {
             Some(_) => RecordState::Whole,
@@ -168,6 +170,7 @@ impl Guard {
             is_hashing: false,
             has_accepted_change: false,
             next_poll: Instant::now(),
+            failure: settings.sources.failure.clone().or(failure::take()),
             files,
             missing,
             allowance_bytes,
@@ -178,12 +181,23 @@ impl Guard {
         })
     }
 
+    /// What ends the job if a look at a file has failed. It outweighs any verdict, which may rest on that look.
+    fn failed_look(&mut self) -> Option<Error> {
+        self.failure = self.failure.take().or(failure::take());
+        Some(Error::new(ErrorKind::Resumable, format!("on {}, {}", self.host, self.failure.as_ref()?)))
+    }
+
     /// Call before each job of the disk. If it returns a refusal, the job must not be done.
     ///
     /// A promise comes once the ranks have loaded their program, and before the attempt's first write. A survey shows
     /// that there is a commit, also to a machine that was away for it. A seal comes once the cuts of all its
     /// ranks are here, with their `annexes`, and no rank can commit until then.
     pub fn before(&mut self, job: &Job, standing: &Standing, annexes: &[Annex]) -> io::Result<Option<Error>> {
+        let refusal = self.check(job, standing, annexes)?;
+        Ok(self.failed_look().or(refusal))
+    }
+
+    fn check(&mut self, job: &Job, standing: &Standing, annexes: &[Annex]) -> io::Result<Option<Error>> {
         match job {
             Job::Promise { .. } => self.details = Details::default(),
             Job::Adopt(_) | Job::Record(_) | Job::RecordProvisional(_) => self.details.begin_step(),
@@ -369,6 +383,7 @@ impl Guard {
                 self.find_new_code(true);
             }
         });
+        self.failed_look().map_or(Ok(()), Err)?;
         if self.has_new_code && self.is_admitted {
             self.refusal().map_or(Ok(()), Err)?;
             // This may be the launch's last cut.
@@ -419,7 +434,7 @@ impl Guard {
 
     /// What the other machines must agree with, if that has changed since the last call.
     pub fn news(&mut self) -> Option<Digests> {
-        if self.told_version.replace(self.version) == Some(self.version) {
+        if self.failure.is_some() || self.told_version.replace(self.version) == Some(self.version) {
             return None;
         }
         let (files, mut details) =
@@ -514,7 +529,9 @@ impl Guard {
     /// Call often while the job runs. A refusal ends it.
     pub fn look(&mut self) -> io::Result<Option<Error>> {
         self.note(false)?;
-        self.follow_modules(false)
+        let refusal = self.follow_modules(false)?;
+        // Until then, it waits for the next job, when the other machines are there to hear of it.
+        Ok(self.failed_look().filter(|_| self.is_admitted).or(refusal))
     }
 
     /// The same at its end, and it finds at once what other hosts have written.
@@ -637,7 +654,7 @@ impl Guard {
         let first_new_rank = self.earlier_sizes(standing).min().unwrap_or(u32::MAX);
         // A record of version 1 names no ranks, and has fewer files. What is newer than it, its job may have written.
         let old_record = (self.admitted.processes == 0).then(|| self.folder.path.join(record::NAME));
-        let written = old_record.and_then(|path| path.metadata().ok()?.modified().ok());
+        let written = old_record.and_then(|path| failure::noted(&path, path.metadata())?.modified().ok());
         for file in self.files.iter_mut().filter(|file| file.recorded.is_none()) {
             let is_for_new_ranks =
                 !file.ranks.is_empty() && (are_renamed || file.ranks.iter().all(|rank| *rank >= first_new_rank));
@@ -669,6 +686,9 @@ impl Guard {
     }
 
     fn write(&mut self) -> io::Result<()> {
+        if self.failed_look().is_some() {
+            return Ok(());
+        }
         self.is_record_behind = false;
         let inputs = |are_of_ranks| {
             let files = self.files.iter().filter(|file| file.is_of_ranks == are_of_ranks);

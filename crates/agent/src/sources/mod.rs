@@ -11,6 +11,7 @@ mod carried;
 mod code;
 mod content;
 mod details;
+mod failure;
 mod guard;
 mod libraries;
 mod moved;
@@ -36,7 +37,11 @@ use crate::bounds::MAX_HASHED_BYTES;
 
 /// A solver's program and the files that its arguments name, as a launch finds them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Sources(Vec<Source>);
+pub struct Sources {
+    files: Vec<Source>,
+    /// Of a look at one of them, which may therefore be missing.
+    failure: Option<String>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Source {
@@ -63,7 +68,7 @@ impl Sources {
         let mut sources = Self::read(Some(format!("/proc/{pid}/exe").into()), &names::arguments_of(pid));
         // Nobody has watched it so far, so what has been written since it started is taken for its own work.
         let started = names::start_of(pid).unwrap_or_else(SystemTime::now);
-        sources.0.iter_mut().for_each(|source| source.is_output = source.content.stamp.is_after(started));
+        sources.files.iter_mut().for_each(|source| source.is_output = source.content.stamp.is_after(started));
         sources
     }
 
@@ -71,7 +76,8 @@ impl Sources {
         let named = names::paths_in(arguments, Path::new("")).into_iter().map(|name| (Some(name.clone()), name));
         let mut allowance_bytes = MAX_HASHED_BYTES;
         let read = |(name, path)| Source::read(name, path, &mut allowance_bytes);
-        Self(program.map(|path| (None, path.into())).into_iter().chain(named).filter_map(read).collect())
+        let files = program.map(|path| (None, path.into())).into_iter().chain(named).filter_map(read).collect();
+        Self { files, failure: failure::take() }
     }
 }
 

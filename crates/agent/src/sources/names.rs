@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
-use std::fs;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
 use rustix::fs::{Access, access};
+
+use super::failure;
 
 /// The longest name within a folder.
 const MOST_NAME_BYTES: usize = 255;
@@ -21,8 +23,14 @@ pub fn find_program(program: &OsStr) -> Option<PathBuf> {
         return Some(program.into());
     }
     let folders = std::env::var_os("PATH").unwrap_or_else(|| "/bin:/usr/bin".into());
-    let mut paths = std::env::split_paths(&folders).map(|folder| folder.join(program));
-    paths.find(|path| path.is_file() && access(path, Access::EXEC_OK).is_ok())
+    let paths = || std::env::split_paths(&folders).map(|folder| folder.join(program));
+    let is_program = |path: &Path| -> io::Result<bool> {
+        access(path, Access::EXEC_OK)?;
+        Ok(path.metadata()?.is_file())
+    };
+    // Like `execvp`, it passes a folder that fails, if another has the program.
+    let found = paths().find(|path| is_program(path).unwrap_or(false));
+    found.or_else(|| paths().find(|path| failure::noted(path, is_program(path)) == Some(true)))
 }
 
 /// Every part of the arguments that could be a path, seen from `folder`, once each, and scripts first.
@@ -68,7 +76,7 @@ fn starts(text: &[u8]) -> impl Iterator<Item = usize> {
 /// Rules out paths by the names in their folders, each of which it lists once.
 struct Sieve<'a> {
     folder: &'a Path,
-    /// `None` for a folder that may not be listed.
+    /// `None` for a folder that cannot be listed.
     names: HashMap<Vec<u8>, Option<BTreeSet<Vec<u8>>>>,
 }
 
@@ -80,9 +88,12 @@ impl<'a> Sieve<'a> {
     fn may_begin_a_path(&mut self, path: &[u8]) -> bool {
         let (parent, start) = path.split_at(path.iter().rposition(|byte| *byte == b'/').map_or(0, |slash| slash + 1));
         let list = || match fs::read_dir(self.folder.join(".").join(OsStr::from_bytes(parent))) {
-            Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => None,
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied || !failure::shows_absence(&error) => None,
             Err(_) => Some(BTreeSet::new()),
-            Ok(files) => Some(files.flatten().map(|file| file.file_name().into_vec()).chain([b"..".into()]).collect()),
+            Ok(files) => {
+                let names = files.map(|file| Some(file.ok()?.file_name().into_vec()));
+                names.chain([Some(b"..".into())]).collect()
+            }
         };
         let names = self.names.entry(parent.into()).or_insert_with(list);
         names

@@ -3,6 +3,7 @@
 //! The kernel does not say who wrote a file, so the order decides: what the job has read is its input, and what is
 //! written before that is its output.
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Instant;
 
@@ -48,7 +49,11 @@ impl Tracker {
     /// `is_polling` looks at the file though nothing has touched it here, as another host may have.
     pub fn note(&mut self, touched: Touches, is_polling: bool, is_committing: bool, watch: &Watch) {
         let (path, known) = (Path::new(&self.source.path), self.source.content.stamp);
-        let is_changed = || Stamp::of(path).is_none_or(|stamp| !stamp.is_same_data(known));
+        // A look that fails shows no write. At worst, an output is then checked as an input.
+        let is_changed = || match Stamp::look(path) {
+            Ok(stamp) => stamp.is_none_or(|stamp| !stamp.is_same_data(known)),
+            Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory),
+        };
         let is_written = match self.usage {
             Usage::Untouched | Usage::Opened => (touched.altered || touched.read || is_polling) && is_changed(),
             Usage::Read => touched.altered && is_changed() && is_held_by_rank(known.inode),

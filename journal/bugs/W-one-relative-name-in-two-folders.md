@@ -1,0 +1,15 @@
+# Of two files with one relative name, the second was not checked
+
+**Fixed.**
+
+**Found by** a model that wrote none of the code, testing the Python package.
+
+**How it showed.** A solver went into each case's folder and called `runpy.run_path("params.py")`. After an edit to the second file, a resume went on with status 0.
+
+**Cause.** The list of modules left out names that it had seen, before it made them absolute.
+
+**Fix.** A relative name counts once in each working folder.
+
+**Cost.** A call of `getcwd` whenever code with a relative name is run.
+
+**Test.** `test_one_relative_name_is_checked_in_each_folder`, in `python/tests/test_changed_modules.py`, fails without the fix.
