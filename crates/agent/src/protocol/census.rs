@@ -142,8 +142,7 @@ impl<'a> Census<'a> {
 
     /// Whether they would be, on the user's word that none has gone back.
     pub fn is_quorum_on_trust(&self) -> bool {
-        let is_trusted = |Folder { seat, .. }: &Folder<'_>| !has_missed(seat, self.fence) && seat.unread.is_none();
-        let copies = self.those(Worth::Copy).into_iter().filter(is_trusted);
+        let copies = self.those(Worth::Copy).into_iter().filter(|folder| !has_missed(folder.seat, self.fence));
         2 * (self.voters().len() + copies.count()) > usize::from(self.record.machines)
     }
 

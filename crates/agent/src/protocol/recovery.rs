@@ -102,9 +102,7 @@ fn say(config: &Config, folders: &[Folder<'_>], [is, are]: [&str; 2], what: &str
 }
 
 fn name_copies(config: &Config, census: &Census<'_>) -> Option<String> {
-    let mut copies = census.those(Worth::Copy);
-    copies.retain(|folder| folder.seat.unread.is_none());
-    say(config, &copies, ["was", "were"], "copied or put back from a backup")
+    say(config, &census.those(Worth::Copy), ["was", "were"], "copied or put back from a backup")
 }
 
 fn name_unread(config: &Config, reports: &[&Report]) -> Option<String> {

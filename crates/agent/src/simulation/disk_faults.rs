@@ -78,6 +78,21 @@ fn unread_slots_stop_a_launch_unless_half_of_the_folders_are_sound() {
     }
 }
 
+/// The promise has replaced the ledger with the slot that was read, and the record of the other folder has yet to come.
+#[test]
+fn what_is_left_of_such_a_ledger_has_no_vote_until_it_has_caught_up() {
+    let mut world = stopped(2, |_| {});
+    let ledger = |world: &World| world.files.lock().unwrap().contents()[&folder_of(0).join("ledger")].clone();
+    let before = ledger(&world);
+    fail_reads(&world, "job/machine-0/ledger", 3);
+    world.boot_all();
+    assert!(world.run_until(super::world::millis(5000), |world| ledger(world) != before).unwrap());
+    world.black_out();
+    world.destroy(1);
+    world.boot_all();
+    world.fail(ErrorKind::Failed, &["--accept-loss"]);
+}
+
 #[test]
 fn nor_does_a_take_over_trust_one() {
     let mut world = stopped(3, |world| (world.config.take_over, world.config.max_restarts) = (true, 2));

@@ -76,9 +76,9 @@ impl Ledger {
         let newest = whole.into_iter().max_by_key(|ledger| (ledger.writes, ledger.reported));
         match (newest, unread) {
             (None, Some(error)) => Err(error),
-            // The slot that could not be read may be one write ahead, so the other is no better than a backup.
+            // The slot that could not be read may be one write ahead, so the other has no vote until it has caught up.
             (Some(ledger), Some(error)) => {
-                Ok(Some(Self { origin: Origin::Copied, unread: Some(error.to_string()), ..ledger }))
+                Ok(Some(Self { origin: Origin::Copied, caught_up: false, unread: Some(error.to_string()), ..ledger }))
             }
             (None, None) => Ok(None),
             (Some(ledger), None) => {

@@ -52,7 +52,7 @@ pub struct Seat {
     pub tenure: Tenure,
     pub has_caught_up: bool,
     pub is_copy: bool,
-    /// Why a part of the ledger could not be read, which may hold a newer record. It then counts as a copy too.
+    /// Why a part of the ledger could not be read, which may hold a newer record. The folder then has no vote.
     pub unread: Option<String>,
     /// The agent that reads it has itself adopted a record there, so it cannot have gone back unseen.
     pub is_warm: bool,
