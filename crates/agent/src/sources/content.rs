@@ -92,7 +92,7 @@ impl Content {
         let digest = allowance_bytes.checked_sub(stamp.bytes).and_then(|left_bytes| {
             *allowance_bytes = left_bytes;
             let hash = |file| Ok(blake3::Hasher::new().update_reader(file)?.finalize().into());
-            failure::noted(path, File::open(path).and_then(hash))
+            failure::noted(path, File::open(path).map(crate::DiskWatch::noting_life).and_then(hash))
         });
         Some(Self { stamp, digest })
     }
