@@ -543,6 +543,54 @@ with hashferry.join("last rank") as world:
 """
 
 
+def test_a_module_that_only_a_later_rank_of_a_machine_imports_is_checked(tmp_path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(LAST_RANK_IMPORTS)
+    Path("late.py").write_text("FACTOR = 3")
+    assert [launch(processes=3).returncode for _ in range(2)] == [0, 0]
+    Path("late.py").write_text("FACTOR = 4")
+    assert "late.py has changed" in launch(processes=3).stderr
+    assert [launch(*options, processes=3).returncode for options in [["--accept-changes"], []]] == [0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: it is known only by its path")
+def test_so_is_one_that_takes_its_place_from_another_folder(tmp_path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(LAST_RANK_IMPORTS)
+    statuses = []
+    for factor, folder in enumerate(["first", "second"]):
+        Path(folder).mkdir()
+        Path(folder, "late.py").write_text(f"FACTOR = {factor}")
+        monkeypatch.setenv("PYTHONPATH", folder, prepend=":")
+        statuses.append(launch(processes=3).returncode)
+    assert statuses == [0, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: only the first rank's maps are read")
+def test_so_is_a_library_that_only_a_later_rank_loads(tmp_path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(LAST_RANK_IMPORTS)
+    Path("late.py").write_text("import ctypes\nFACTOR = 3\nctypes.CDLL('./model.so')")
+    statuses = []
+    for mark in [b"1", b"2"]:
+        Path("model.so").write_bytes(a_library() + mark)
+        statuses.append(launch(processes=3).returncode)
+    assert statuses == [0, 2]
+
+
+@pytest.mark.parametrize("is_generated", [False, True])
+def test_ranks_may_have_their_own_modules_of_one_name(is_generated, tmp_path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    start = "import os, sys\nfolder = os.environ['HASHFERRY_RANK']\nsys.path.insert(0, folder)\n"
+    generate = "open(f'{folder}/early.py', 'w').write(f'FACTOR = 2 # {os.getpid()}')\n"
+    write_solver(start + generate * is_generated + "import early\n")
+    Path("late.py").write_text("FACTOR = 3")
+    for rank in "0123":
+        Path(rank).mkdir()
+        Path(rank, "early.py").write_text(f"FACTOR = 2 # {rank}")
+    assert [launch(processes=4).stdout for _ in range(3)] == ["6\n"] * 3
+
+
 def test_nothing_that_a_refused_module_has_made_is_committed(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("solver.py").write_text(LAST_RANK_IMPORTS)
