@@ -17,4 +17,4 @@ To let a program catch that and go on, one of these would be needed:
 
 Neither was built. The job keeps its finished evaluations, and more memory resumes it. A driver that wants to go on without a build has `PauliJob.rebuild` and `minimize`.
 
-**Test.** `test_a_move_that_does_not_fit_stops_the_job_and_more_memory_resumes_it` in `python/tests/test_propagator.py`.
+**Test.** `test_a_move_that_does_not_fit_stops_the_job_and_more_memory_resumes_it` in `python/tests/test_propagator.py`. The one after it is expected to fail.

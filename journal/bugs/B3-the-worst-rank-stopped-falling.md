@@ -36,3 +36,5 @@ a quarter, to save half a megabyte. Handing a large block's pairs from one step 
 | the gates of one stage | about 2 KiB for each 32 qubits that they touch, which counts only for strings of thousands of factors |
 | a pool's slopes | 48 bytes for each generator |
 | in a solver of one's own: a `Circuit` that is not in a file, a point and gradient of `evaluate`, and a `PairTape`'s shifts | what the solver has given or asked for on that rank. `Circuit::in_file`, `Point::in_file` and `record` avoid the first two |
+
+No fix was built for these. `known_issue_the_slopes_of_a_pool_fall_with_the_number_of_ranks`, in `shapes.rs`, is expected to fail.

@@ -16,11 +16,11 @@ A model that tested the fix then found that a job's count and the default folder
 
 **Cost.** A short-lived thread at each such place.
 
-**The launch's first calls** were left at first. Now the job file, the host file, the secret, the opening of a file of points or a trace, the solver's program and inputs, and the question
+**The launch's first calls** were left at first. Now the job file, the host file, the secret, a file of points, the opening of a trace, the solver's program and inputs, and the question
 what kind of file system the folder is on all have a watch. A pipe or a terminal has none, since it may take as long as it likes. Each piece of a long file counts as a sign of life.
-`so_is_one_that_hangs_under_a_file_that_the_launch_reads` holds up the opening of five such files with a lease. No test hangs the `statfs`.
+`so_is_one_that_hangs_under_a_file_that_the_launch_reads` holds up the opening of five such files with a lease. The test after it delays a `read` and a `statfs` with `strace`.
 
-**Limit.** A disk that hangs later, while a file of points is being read, is not named. Nor do `plan` and `reference` watch their job file.
+**Limit.** `plan` and `reference`, which launch no job of the user's, do not watch their job file.
 
 **Tests.** `a_disk_that_hangs_at_the_launch_is_named` in `crates/cli/tests/end_to_end/platform/folders.rs`, `the_store_answers_while_a_new_file_hangs` in `crates/agent/src/store/tests.rs`, and
 `a_look_that_hangs_is_seen_and_those_that_return_hide_nothing` in `stall_detector.rs`.

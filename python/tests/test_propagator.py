@@ -131,6 +131,14 @@ def test_a_move_that_does_not_fit_stops_the_job_and_more_memory_resumes_it(tmp_p
     assert [float(word) for word in ample.stdout.split()[-2:]] == pytest.approx([1, np.cos(0.7) ** 22])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a later build has no size at the start")
+def test_a_job_that_has_committed_is_not_stopped_by_a_move(tmp_path: Path) -> None:
+    program = tmp_path / "moving.py"
+    program.write_text(MOVING)
+    short = run_ranks(f"-n 2 --dir {tmp_path}/state --memory 80MiB", program)
+    assert short.returncode == 0 or "committed round" not in short.stderr
+
+
 @pytest.mark.parametrize(("floor", "pairs"), [(None, 1), (0, 0), (1e-5, 0), (0.5, 1)])
 def test_a_small_angle_gets_its_pair_from_the_slope_floor(floor: float | None, pairs: int) -> None:
     with hashferry.join("floor") as world:

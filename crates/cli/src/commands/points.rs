@@ -21,7 +21,7 @@ use hashferry_workloads::pauli::{Asker, Dialogue};
 use hashferry_workloads::{Answer, Job};
 
 use self::kept::KeptAnswers;
-use self::lines::{Line, Lines, Ticket};
+use self::lines::{Line, Lines, Source, Ticket};
 use self::replies::{Place, Reader, Replies, Reply};
 use super::solve::decode;
 use crate::args::Solve;
@@ -79,8 +79,9 @@ impl Server {
             spawn("driver", stop_when_driver_dies).map_err(cannot_start)?;
         }
         let (reader, job) = (server.clone(), job.clone());
+        let source = Source { file, path: path.clone(), timeout: launch.timeout };
         let read = move || {
-            if let Err(error) = reader.serve(file, job, &sender, &answers) {
+            if let Err(error) = reader.serve(source, job, &sender, &answers) {
                 let what = format!("cannot read {}", path.display());
                 reader.replies().broken.get_or_insert(hashferry_agent::blame(&what, &error, ErrorKind::Usage));
             }
@@ -104,18 +105,18 @@ impl Server {
 
     fn serve(
         &self,
-        file: File,
+        source: Source,
         job: PauliJob,
         ranks: &SyncSender<Vec<u8>>,
         answers: &Receiver<Vec<u8>>,
     ) -> io::Result<()> {
-        self.replies().is_file = file.metadata()?.is_file();
+        self.replies().is_file = source.file.metadata()?.is_file();
         if job.additions.method != Method::Afresh {
-            return self.read_points(Lines::new(file)?, &job, ranks);
+            return self.read_points(Lines::new(source)?, &job, ranks);
         }
-        let input = Lines::survey(&file)?;
+        let input = Lines::survey(&source)?;
         let mut ask = |request| ranks.send(request).ok().and_then(|()| answers.recv().ok());
-        self.converse(Lines::new(file)?.read_ahead()?, (job, input), &mut ask)
+        self.converse(Lines::new(source)?.read_ahead()?, (job, input), &mut ask)
     }
 
     fn read_points(&self, lines: Lines, job: &PauliJob, ranks: &SyncSender<Vec<u8>>) -> io::Result<()> {

@@ -2,8 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
 
+use hashferry_agent::DiskWatch;
 use hashferry_workloads::job::limits::FILE_BYTES;
 use hashferry_workloads::pauli::Input;
 
@@ -26,6 +29,24 @@ pub struct Ticket {
     _share: Option<Share>,
 }
 
+/// Each read of a regular file takes a thread to watch it, so it reads this much.
+const WATCHED_READ_BYTES: usize = 256 << 10;
+
+/// What the lines come from.
+pub struct Source {
+    pub file: File,
+    pub path: PathBuf,
+    /// After which a disk that hangs is named.
+    pub timeout: Duration,
+}
+
+impl Read for Source {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let _watch = DiskWatch::over(Some(&self.path), self.timeout);
+        DiskWatch::noting_life(&self.file).read(buffer)
+    }
+}
+
 pub struct Lines {
     input: BufReader<Box<dyn Read + Send>>,
     /// Unless they come from a regular file.
@@ -34,21 +55,27 @@ pub struct Lines {
 }
 
 impl Lines {
-    pub fn new(input: File) -> io::Result<Self> {
-        if input.metadata()?.is_file() {
-            return Ok(Self { input: BufReader::new(Box::new(input)), feed: None, count: 0 });
+    pub fn new(source: Source) -> io::Result<Self> {
+        if source.file.metadata()?.is_file() {
+            return Ok(Self {
+                input: BufReader::with_capacity(WATCHED_READ_BYTES, Box::new(source)),
+                feed: None,
+                count: 0,
+            });
         }
-        let feed = Feed::start(input)?;
+        let feed = Feed::start(source.file)?;
         Ok(Self { input: BufReader::new(Box::new(feed.clone())), feed: Some(feed), count: 0 })
     }
 
     /// Reads a regular file through, and goes back. A line that cannot be read is met again in its turn.
-    pub fn survey(mut file: &File) -> io::Result<Input> {
+    pub fn survey(source: &Source) -> io::Result<Input> {
+        let mut file = &source.file;
         if !file.metadata()?.is_file() {
             return Ok(Input::default());
         }
         let start = file.stream_position()?;
-        let input = Input::of_file(Self::new(file.try_clone()?)?.map_while(|line| Some(line.ok()?.text)));
+        let copy = Source { file: file.try_clone()?, path: source.path.clone(), timeout: source.timeout };
+        let input = Input::of_file(Self::new(copy)?.map_while(|line| Some(line.ok()?.text)));
         file.seek(SeekFrom::Start(start)).map(|_| input)
     }
 

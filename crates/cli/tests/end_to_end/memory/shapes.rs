@@ -136,6 +136,17 @@ fn no_rank_holds_the_pool() {
     assert!(found.iter().zip(right).all(|(found, right)| (found - right).abs() < 1e-12));
 }
 
+/// See `journal/bugs/B3-the-worst-rank-stopped-falling.md`.
+#[test]
+#[should_panic = "the slopes do not fall"]
+fn known_issue_the_slopes_of_a_pool_fall_with_the_number_of_ranks() {
+    let mut job = doubling(4);
+    (job["qubits"], job["gradient"], job["preparation"]) = (10.into(), false.into(), json!([]));
+    job["pool"] = vec![json!([{"pauli": "Y0 Z9", "coefficient": 1.0}]); 100_000].into();
+    let [few, many] = [2, 8].map(|processes| bytes_over_the_floor(&job, processes));
+    assert!(many < few / 2, "the slopes do not fall: {few} bytes, and then {many}");
+}
+
 /// What the worst rank holds beyond that of a job with next to nothing.
 fn bytes_over_the_floor(job: &Value, processes: u64) -> u64 {
     let [own, floor] =

@@ -58,6 +58,27 @@ fn so_is_one_that_hangs_under_a_file_that_the_launch_reads() {
 }
 
 #[test]
+fn so_is_one_that_hangs_as_the_points_are_read_or_its_kind_is_asked() {
+    let scratch = Scratch::new();
+    if !scratch.program("sh").args(["-c", "strace -o /dev/null true"]).output().unwrap().status.success() {
+        return hashferry_testing::skip("a disk that hangs, which needs strace");
+    }
+    scratch.write("points", "");
+    fs::create_dir(scratch.path("state")).unwrap();
+    let run = format!("run -n 1 --dir state --timeout 1s -- {}", example("collatz"));
+    let solve = "solve three-qubits.json -n 2 --timeout 1s --points points".to_owned();
+    for (call, name, command) in [("read", "points", solve), ("statfs", "state", run)] {
+        let delay = format!("-P $PWD/{name} -e trace={call} -e inject={call}:delay_enter=4s:when=1");
+        let mut command = scratch.command_after(&format!("set -- strace -f -o /dev/null {delay} \"$@\""), &command);
+        let mut run = Running::start(&mut command);
+        run.wait_for_log(&format!("the disk of {name} has not answered"));
+        // No agent has begun to watch the folder yet.
+        assert!(call == "read" || !run.stderr().contains("started"), "{}", run.stderr());
+        run.finish().expect(0, &[]);
+    }
+}
+
+#[test]
 fn a_job_that_is_slow_to_come_through_a_pipe_is_no_hung_disk() {
     let scratch = Scratch::new();
     let slowly = "mkfifo pipe; (sleep 3; cat three-qubits.json > pipe) & true";
