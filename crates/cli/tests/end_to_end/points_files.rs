@@ -64,3 +64,20 @@ fn a_job_with_no_gradient_keeps_more_answers_than_its_commits_hold_and_ends_with
     assert!(again.stdout == whole.stdout && operator() == last_operator);
     assert!(again.stderr.matches("committed round").count() <= 3, "{}", again.stderr);
 }
+
+#[test]
+fn a_file_that_could_not_be_read_through_makes_no_steps() {
+    let scratch = Scratch::new();
+    if !scratch.program("sh").args(["-c", "strace -o /dev/null true"]).output().unwrap().status.success() {
+        return hashferry_testing::skip("a read that fails, which needs strace");
+    }
+    scratch.vary("three-qubits.json", "job.json", serde_json::json!({"gradient": false, "preparation": []}));
+    scratch.write("lines", "{\"grow\": [{\"pauli\": \"X0\", \"angle\": 0.3}]}\n");
+    let solve = "solve job.json -n 2 --dir state --points lines";
+    // The second read is the one that would find the end. The count is for each thread.
+    let fault = "set -- strace -f -o /dev/null -P $PWD/lines -e trace=read -e inject=read:error=EIO:when=2 \"$@\"";
+    let failed = crate::support::Running::start(&mut scratch.command_after(fault, solve)).finish();
+    assert!(failed.status != Some(0) && failed.stderr.contains("cannot read lines"), "{failed:?}");
+    assert!(!failed.stdout.contains("value"), "{failed:?}");
+    assert!(scratch.run(solve).expect(0, &[]).stdout.contains("\"steps\":1"));
+}

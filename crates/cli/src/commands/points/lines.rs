@@ -67,7 +67,8 @@ impl Lines {
         Ok(Self { input: BufReader::new(Box::new(feed.clone())), feed: Some(feed), count: 0 })
     }
 
-    /// Reads a regular file through, and goes back. A line that cannot be read is met again in its turn.
+    /// Reads a regular file through, and goes back. A line that is too long is met again in its turn. A read that
+    /// fails may work the next time, and the file would then have made its steps under the name of a part of it.
     pub fn survey(source: &Source) -> io::Result<Input> {
         let mut file = &source.file;
         if !file.metadata()?.is_file() {
@@ -75,8 +76,13 @@ impl Lines {
         }
         let start = file.stream_position()?;
         let copy = Source { file: file.try_clone()?, path: source.path.clone(), timeout: source.timeout };
-        let input = Input::of_file(Self::new(copy)?.map_while(|line| Some(line.ok()?.text)));
-        file.seek(SeekFrom::Start(start)).map(|_| input)
+        let mut failure = None;
+        let lines = Self::new(copy)?.map_while(|line| line.map_err(|error| failure = Some(error)).ok());
+        let input = Input::of_file(lines.map(|line| line.text));
+        match failure {
+            Some(error) if error.raw_os_error().is_some() => Err(error),
+            _ => file.seek(SeekFrom::Start(start)).map(|_| input),
+        }
     }
 
     /// Reads on in a thread of its own.
