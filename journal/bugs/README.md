@@ -148,6 +148,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [One host's bad setting left the other MPI ranks waiting](H3-one-mpi-hosts-bad-setting.md)
 - [A point went to a machine that had woken, and was never answered](H4-a-point-goes-to-a-woken-machine.md)
 - [The launcher read far less than 16 MiB of points ahead, or far more](H4-the-launcher-stops-reading-points.md)
+- [Points under `srun` stopped for good](H-points-under-srun-hung.md)
+- [One failed read disowned a file of points](H-a-failed-read-disowned-a-file-of-points.md)
 - [A full disk stayed full of the job's own garbage](H5-a-full-disk-stayed-full-of-garbage.md)
 - [A stop filled the disk that `plan` asked for](H5-stops-filled-the-disk.md)
 - [A launch on fewer hosts filled the disk, and so did the way back](H5-fewer-hosts-filled-the-disk.md)
