@@ -68,10 +68,13 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     // A leader that was taken over writes once more when it wakes. A launch that has no attempt yet has the epoch 0.
     let epoch = files.iter().map(|(_, file)| file.status.epoch).max().unwrap_or(0);
     files.retain(|(_, file)| [0, epoch].contains(&file.status.epoch));
-    let newest = files.into_iter().max_by_key(|(modified, _)| *modified);
     // A power cut may empty the status file, and a launch that was killed never brought it up to date.
     let ledgers = || folders.iter().filter_map(ledger_of).map(|ledger| (ledger.record, ledger.reported));
     let (record, reported) = ledgers().fold((None, None), |all, one| (one.0.max(all.0), one.1.max(all.1)));
+    // An end from before the last commit is that of an earlier launch.
+    let committed = record.and_then(|record| record.commit).map_or(0, |commit| commit.epoch.counter);
+    files.retain(|(_, file)| !(has_ended(file) && (1..committed).contains(&file.status.epoch)));
+    let newest = files.into_iter().max_by_key(|(modified, _)| *modified);
     let status = newest.map(|(_, file)| file.status).or(record.map(|record| Status::stopped(0, record.machines)));
     let mut status = status.ok_or_else(|| unknown(format!("{} holds no job", dir.display())))?;
 

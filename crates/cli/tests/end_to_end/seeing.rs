@@ -90,6 +90,21 @@ fn status_says_finished_whichever_agent_is_killed_as_the_job_ends() {
     }
 }
 
+/// An earlier leader's file stays in its folder, and a power cut may empty the last leader's.
+#[test]
+fn status_believes_no_file_from_before_the_last_commit() {
+    let scratch = Scratch::new();
+    scratch.json("solve three-qubits.json -n 2 --dir state");
+    let old = std::fs::read(scratch.path("state/machine-0/status.json")).unwrap();
+    let mut run = scratch.start("solve three-qubits.json -n 3 --dir state --resize --points -");
+    run.next_json();
+    run.launcher().signal(Signal::TERM);
+    run.finish().expect(75, &[]);
+    scratch.write("state/machine-0/status.json", old);
+    let status = scratch.json("status --dir state");
+    assert_eq!((&status["state"], &status["processes"]), (&json!("stopped"), &json!(3)));
+}
+
 /// The frozen host still holds its folder, as does a new launch that has yet to write its status.
 #[test]
 #[should_panic = "status says"]
