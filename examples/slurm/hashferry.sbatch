@@ -46,7 +46,15 @@ is_stuck_in_points() {
     [[ -f $log ]] && (($(grep -c 'error: .* would be evaluated again' "$log") >= 2))
 }
 
+# A launch on a finished folder answers a file of points from its start.
+has_finished_points() {
+    local now
+    now=$(seen)
+    [[ " $*" == *' --points'* && $now == *'"state":"finished"'* && $now != "$seen_before" ]]
+}
+
 round_before=$(committed_round)
+seen_before=$(seen)
 
 # Each node's one task starts that node's ranks, so it needs all of the cores. No task may be killed because another
 # has ended: they all have to finish the last commit.
@@ -58,6 +66,8 @@ srun --ntasks-per-node=1 --whole --cpu-bind=none --kill-on-bad-exit=0 --wait=0 \
 # have finished, the next allocation only prints the result.
 if ((status != 75 && status <= 128)); then
     exit "$status"
+elif ((status > 128)) && has_finished_points "$@"; then
+    echo "not requeueing: the job has finished its points; the status is that of a launcher that was killed" >&2
 elif ((${SLURM_RESTART_COUNT:-0} >= most_requeues)); then
     echo "not requeueing: the limit of $most_requeues requeues is reached; the state is in $dir" >&2
 elif [[ -d $dir ]] && ! has_room; then

@@ -78,10 +78,19 @@ impl Disk for RealDisk {
     }
 
     fn sync_parents(&self, folder: &Path) -> io::Result<()> {
-        let folder = folder.canonicalize()?;
+        let folder = match folder.canonicalize() {
+            // The working folder may lie below one that this user cannot search.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Path::new(".").join(folder),
+            whole => whole?,
+        };
         let device = folder.metadata()?.dev();
-        let is_on_device = |parent: &&Path| parent.metadata().is_ok_and(|parent| parent.dev() == device);
-        folder.ancestors().skip(1).take_while(is_on_device).try_for_each(Self::sync_if_allowed)
+        for parent in folder.ancestors().skip(1).filter(|parent| !parent.as_os_str().is_empty()) {
+            if parent.metadata()?.dev() != device {
+                break;
+            }
+            Self::sync_if_allowed(parent)?;
+        }
+        Ok(())
     }
 }
 

@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 
 use rustix::process::Signal;
@@ -177,19 +178,17 @@ fn a_default_folder_that_can_only_be_in_memory_is_announced() {
         .expect(0, &["commits are held in memory, in ", "/over/hashferry-"]);
 }
 
+const SLURM_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/slurm/hashferry.sbatch");
+const SLURM_VARIABLES: [(&str, &str); 3] = [("SLURM_JOB_ID", "7"), ("SLURM_SUBMIT_DIR", "."), ("HASHFERRY", BINARY)];
+
 #[test]
 fn the_slurm_script_requeues_only_a_job_that_another_allocation_can_help() {
-    let (scratch, script) =
-        (Scratch::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/slurm/hashferry.sbatch"));
+    let scratch = Scratch::new();
     let requeues = |status| {
         let scontrol = "if [ $1 = show ]; then echo '   StdErr=log'; else echo \"$@\"; fi";
         let stand_ins = format!("srun() {{ return {status}; }}; scontrol() {{ {scontrol}; }}; . \"$0\" solve");
         let mut command = scratch.program("bash");
-        command.args(["-c", &stand_ins, script]).envs([
-            ("SLURM_JOB_ID", "7"),
-            ("SLURM_SUBMIT_DIR", "."),
-            ("HASHFERRY", BINARY),
-        ]);
+        command.args(["-c", &stand_ins, SLURM_SCRIPT]).envs(SLURM_VARIABLES);
         Running::start(&mut command).finish().expect(status, &[]).stdout == "requeue 7\n"
     };
     assert_eq!([0, 1, 3, 75, 137].map(requeues), [false, false, false, true, true]);
@@ -206,4 +205,34 @@ fn the_slurm_script_requeues_only_a_job_that_another_allocation_can_help() {
         scratch.write("log", log.repeat(allocations));
         assert_eq!(requeues(75), is_requeued);
     }
+}
+
+/// `srun` gives 137 if one launcher was killed, even if the others went on to the end.
+#[test]
+fn the_slurm_script_does_not_have_a_finished_file_of_points_answered_again() {
+    let scratch = Scratch::new();
+    scratch.write("points", "[0.1, 0.2]\n");
+    let requeues = |srun: &str, options: &str| {
+        let stand_ins =
+            format!("srun() {{ {srun}; return 137; }}; scontrol() {{ echo \"$@\"; }}; . \"$0\" solve {options}");
+        let mut command = scratch.program("bash");
+        command.args(["-c", &stand_ins, SLURM_SCRIPT]).envs(SLURM_VARIABLES);
+        Running::start(&mut command).finish().expect(137, &[]).stdout.ends_with("requeue 7\n")
+    };
+    let finishing = "\"$HASHFERRY\" solve three-qubits.json -n 2 --points points --dir hashferry-7";
+    assert!(!requeues(finishing, "--points points"));
+    assert!(requeues(":", "--points points"), "it was an earlier allocation that finished");
+    assert!(requeues(finishing, ""), "a result may be yet to print");
+}
+
+/// As after `sudo -u`.
+#[test]
+fn a_working_folder_below_one_that_may_not_be_searched_takes_commits() {
+    let scratch = Scratch::new();
+    let as_user = "set -- setpriv --bounding-set=-dac_override,-dac_read_search \"$@\"";
+    let shell = "exec < three-qubits.json; mkdir -p home/work; cd home/work; chmod 0 ..";
+    let shell = format!("{shell}; [ $(id -u) != 0 ] || {as_user}");
+    let finished = Running::start(&mut scratch.command_after(&shell, "solve - -n 2 --dir state")).finish();
+    std::fs::set_permissions(scratch.path("home"), PermissionsExt::from_mode(0o700)).unwrap();
+    finished.expect(0, &["committed round"]);
 }
