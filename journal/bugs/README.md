@@ -203,6 +203,9 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The allowance for code was outgrown](B1-the-allowance-for-code-was-outgrown.md)
 - [A later line, or a later point of its own, stopped a committed job for memory](B2-a-later-line-stopped-a-committed-job.md)
 - [A repeated string made a laid-out observable pass for a moved one](B-a-repeated-string-refused-a-layout.md)
+- [A folder below a private one passed for a failed disk](B-a-private-parent-passed-for-a-failed-disk.md)
+- [The Slurm script had a finished file of points answered again](B-the-slurm-script-answered-a-file-again.md)
+- [`status` showed an earlier launch's end](B-status-showed-an-earlier-launchs-end.md)
 - [An agent outweighs a lone rank](B3-an-agent-outweighs-a-lone-rank.md)
 - [Quiet ranks paid for every spread, and the figures hid it](B3-quiet-ranks-paid-for-spreads.md)
 - [The worst rank of a `pauli` job stopped falling with P](B3-the-worst-rank-stopped-falling.md)
