@@ -33,8 +33,7 @@ def add(pairs):
 
 def solve_into_a_variable():
     status.value = solve()
-    world.checkpoint()
-    return status.value
+    return status
 
 def search_into_a_variable():
     for step in world.steps(5):
@@ -42,8 +41,7 @@ def search_into_a_variable():
             break
     else:
         status.value = "not found"
-    world.checkpoint()
-    return status.value
+    return status
 
 def add_the_rest():
     for _, batch in zip(world.steps(3), batches[len(status.value):]):
@@ -56,7 +54,7 @@ with hashferry.join("skipped") as world:
     status = Variable(world, "status", "")
     result = {}
     world.checkpoint()
-    world.publish(str(result))
+    world.publish(str(status.value if result is status else result))
 """
 UNDECLARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: this is undeclared state")
 
