@@ -172,6 +172,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [The launcher aborted under a roomy `ulimit -v`](H8-the-launcher-aborts-under-a-roomy-ulimit-v.md)
 - [The launcher was killed for an answer that `plan` left out](H8-the-launcher-is-killed-for-a-large-answer.md)
 - [The Python driver hung or failed with forks, threads and closed streams](H9-the-driver-hung-with-forks-threads-and-closed-streams.md)
+- [conda-forge's Python could not start a job from a dictionary](H-condas-python-could-not-start-a-job.md)
 - [An exception beside a thread that was blocked in a call restarted the job](H9-an-exception-beside-a-blocked-thread-was-a-crash.md)
 - [An accepted change could not pass a journal](H-an-accepted-change-could-not-pass-a-journal.md)
 - [The end of a rank's `with` block hung or crashed](H9-the-end-of-a-ranks-with-block-hung-or-crashed.md)

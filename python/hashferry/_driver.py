@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import json
 import os
+import tempfile
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -235,7 +236,7 @@ def launch(
     if not isinstance(job, Mapping):
         return Launcher([*arguments, "--", os.fspath(job)], [], note, expected)
     # A file with no name leaves nothing behind, however this process ends.
-    with open(above_standard_streams(os.memfd_create("job.json")), "w", encoding="utf-8") as file:
+    with open(above_standard_streams(nameless_file()), "w", encoding="utf-8") as file:
         file.write(job_text(job))
         file.flush()
         path = f"/dev/fd/{file.fileno()}"
@@ -243,6 +244,14 @@ def launch(
             return Launcher([*arguments, path], [file.fileno()], note, expected)
         except InputError as error:
             raise InputError(str(error).replace(path, "the job")) from None
+
+
+def nameless_file() -> int:
+    """Some builds of Python, such as conda-forge's, lack `memfd_create`."""
+    if hasattr(os, "memfd_create"):
+        return os.memfd_create("job.json")
+    with tempfile.TemporaryFile() as file:
+        return os.dup(file.fileno())
 
 
 def job_text(job: Mapping[str, Any]) -> str:

@@ -36,6 +36,15 @@ def temporary_folders(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
     return tmp_path / "temporary"
 
 
+def test_a_job_needs_no_memfd_create(monkeypatch: pytest.MonkeyPatch, tmp_path: Path, temporary_folders: Path) -> None:
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    # The second resumes the folder.
+    for _ in range(2):
+        with PauliJob(COSINE_JOB, 2, dir=tmp_path / "state") as job:
+            assert job([0.25])[0] == pytest.approx(np.cos(0.25))
+    assert not list(temporary_folders.iterdir())
+
+
 def test_answers_match_the_reference_and_come_from_native_ranks() -> None:
     reference = json.loads(command("reference", RING_JOB, "--json").stdout)
     with PauliJob(RING_JOB, 3) as job:
