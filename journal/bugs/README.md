@@ -207,6 +207,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A folder below a private one passed for a failed disk](B-a-private-parent-passed-for-a-failed-disk.md)
 - [The Slurm script had a finished file of points answered again](B-the-slurm-script-answered-a-file-again.md)
 - [`status` showed an earlier launch's end](B-status-showed-an-earlier-launchs-end.md)
+- [The README's test command failed without root](B-the-tests-failed-without-root.md)
 - [An agent outweighs a lone rank](B3-an-agent-outweighs-a-lone-rank.md)
 - [Quiet ranks paid for every spread, and the figures hid it](B3-quiet-ranks-paid-for-spreads.md)
 - [The worst rank of a `pauli` job stopped falling with P](B3-the-worst-rank-stopped-falling.md)

@@ -296,7 +296,7 @@ fn a_full_disk_is_named_and_the_job_resumes_once_there_is_room() {
     for _ in 0..8 {
         mounts.start(command).finish().expect(75, &["out/terms-", "No space left on device", "to resume"]);
     }
-    mounts.run("! ls out/*.npy && mount -o remount,size=64m out");
+    mounts.run("! ls out/*.npy && mount --options-mode=ignore -o remount,size=64m out");
     assert_eq!(mounts.start(command).finish().json()["evaluations"], whole["evaluations"]);
     assert!(files(&scratch, mounts.path("out").to_str().unwrap()) == right);
 

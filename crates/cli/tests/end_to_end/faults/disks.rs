@@ -223,7 +223,8 @@ fn assert_a_take_over_waits_for_disk(options: &str) {
     let mut hosts: Vec<_> = (0..5).map(start).collect();
     hosts.iter_mut().for_each(|host| host.wait_for_log("resumed"));
     // No room is left for the ranks of another machine.
-    mounts.run("for k in 0 1 2 3 4; do mount -o remount,size=$(($(du -sk disk-$k | cut -f1) + 64))k disk-$k; done");
+    let shrink = "mount --options-mode=ignore -o remount,size=$(($(du -sk disk-$k | cut -f1) + 64))k disk-$k";
+    mounts.run(&format!("for k in 0 1 2 3 4; do {shrink}; done"));
     hosts.pop();
     hosts[0].wait_for_log("the others cannot take over: too little disk");
 }
