@@ -1,8 +1,8 @@
 //! Jobs that a majority can carry on, though two machines are cut apart or failures have mounted up.
 
-use super::rules::running;
+use super::rules::{running, stopped};
 use super::world::{TIMEOUT, World, millis};
-use crate::Pace;
+use crate::{ErrorKind, Pace};
 
 impl World {
     fn cut_apart(&mut self, one: u16, other: u16) {
@@ -86,4 +86,45 @@ fn a_host_that_is_restarted_beside_a_cut_carries_the_job_again() {
         world.boot(between);
         assert!(world.verdict().unwrap().is_ok(), "{one} and {other}");
     }
+}
+
+#[test]
+fn a_spare_that_is_cut_from_its_source_is_the_end_that_is_left_out() {
+    for (spare, other) in [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)] {
+        let mut world = stopped(3, |world| world.config.max_restarts = 4);
+        world.destroy(spare);
+        world.cut_apart(spare, other);
+        world.boot_all();
+        assert!(world.verdict().unwrap().is_ok(), "spare {spare} and {other}");
+    }
+}
+
+/// The added host has no vote before it has its ranks, and the others may not go on without one that has.
+fn cut_from_an_added_host() -> World {
+    let mut world = stopped(4, |world| world.config.max_restarts = 10);
+    world.set_machines(5);
+    world.cut_apart(2, 4);
+    world.events.clear();
+    world.boot_all();
+    world
+}
+
+#[test]
+fn a_job_that_needs_both_ends_of_a_cut_waits_for_it_to_heal() {
+    let mut world = cut_from_an_added_host();
+    world.wait(8 * TIMEOUT).unwrap();
+    assert!(world.endings.is_empty() && world.restarts_told(0).len() <= 2, "{:?}", world.endings);
+    world.cuts.clear();
+    assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
+}
+
+#[test]
+fn and_names_the_cut_if_it_does_not() {
+    cut_from_an_added_host().fail(ErrorKind::Resumable, &["giving up waiting", "cannot reach each other"]);
+}
+
+#[test]
+#[should_panic = "giving up waiting"]
+fn known_issue_the_old_hosts_go_on_without_an_added_one_that_cannot_fetch_its_ranks() {
+    cut_from_an_added_host().verdict().unwrap().unwrap();
 }

@@ -5,6 +5,7 @@ mod stop;
 mod summary;
 mod survey;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -262,13 +263,7 @@ impl Leader {
             };
         }
         let suspect = self.directive.setback.as_ref().map(|setback| setback.culprit.machine);
-        let all_heard = here.clone();
-        let mut cut_off = self.leave_out_for_cuts(&mut here, suspect);
-        // A majority may lack only the warmth that an attempt of all would give it, before that meets the cut.
-        let can_resume = |reports: &[&Report]| matches!(recovery::rule(config, reports), Ruling::Resume(_));
-        if !cut_off.is_empty() && config.is_majority(here.len()) && !can_resume(&here) && can_resume(&all_heard) {
-            (here, cut_off) = (all_heard, Vec::new());
-        }
+        let cut_off = self.choose_members(&mut here, suspect);
         let machines: Vec<_> = here.iter().map(|report| report.from.machine).collect();
         let away: Vec<_> = (0..config.machines()).filter(|machine| machines.binary_search(machine).is_err()).collect();
         let limit = self.directive.patience(config);
@@ -280,7 +275,7 @@ impl Leader {
                 (has_settled || was_missed) && self.membership.silence(*machine, now) >= limit
             }
         };
-        let too_few = self.too_few.iter().rfind(|(tried, _)| here.iter().all(|report| tried.contains(&report.from)));
+        let too_few = self.why_too_few(&here);
         let has_waited = away.iter().all(is_given_up);
         if has_waited && let Err(error) = strangers::check(config, &here) {
             return Turn::End(Err(error));
@@ -303,7 +298,7 @@ impl Leader {
         if !has_settled || !is_beat {
             return Turn::Stay;
         }
-        let why = too_few.map(|(_, why)| why.clone()).or_else(|| recovery::why_wait(config, &here));
+        let why = too_few.cloned().or_else(|| recovery::why_wait(config, &here));
         let mut culprit = self.first_away(&away, why.as_ref());
         // Each timeout spent waiting stands for a restart that is not made.
         let patience = config.timeout.saturating_mul(self.restarts_left().saturating_add(1));
@@ -326,6 +321,41 @@ impl Leader {
         }
         self.directive.waiting = Some(culprit);
         Turn::Stay
+    }
+
+    fn why_too_few(&self, here: &[&Report]) -> Option<&String> {
+        let group = self.too_few.iter().rfind(|(tried, _)| here.iter().all(|report| tried.contains(&report.from)));
+        group.map(|(_, why)| why)
+    }
+
+    /// Leaves out machines for cuts, and returns them. If the rest lack the votes to resume, it looks for a better choice.
+    fn choose_members(&self, here: &mut Vec<&Report>, suspect: Option<u16>) -> Vec<u16> {
+        let (config, all_heard) = (&*self.config, here.clone());
+        let cut_off = self.leave_out_for_cuts(here, suspect);
+        let can_resume = |reports: &[&Report]| matches!(recovery::rule(config, reports), Ruling::Resume(_));
+        if cut_off.is_empty() || !config.is_majority(here.len()) || can_resume(here) {
+            return cut_off;
+        }
+        let cuts = blame::cuts(&all_heard);
+        let mut ends: BTreeSet<_> = cuts.iter().flat_map(|&(one, other, _)| [one, other]).collect();
+        let is_one_pair = ends.len() == 2;
+        ends.retain(|end| !cut_off.contains(end) && Some(*end) != config.reader);
+        if let Some(other_end) = ends.pop_first().filter(|_| is_one_pair) {
+            let rest: Vec<_> = all_heard.iter().copied().filter(|report| report.from.machine != other_end).collect();
+            if can_resume(&rest) && self.why_too_few(&rest).is_none() {
+                *here = rest;
+                return vec![other_end];
+            }
+        }
+        // A majority may lack only the warmth that an attempt of all would give it, before that meets the cut. But a cut
+        // that has lasted a timeout ends it just then, so to try again would only use up the restarts.
+        let is_warm = |report: &&Report| report.standing.seats.iter().any(|seat| seat.is_warm);
+        let is_futile = all_heard.iter().all(is_warm) && cuts.iter().any(|&(.., silence)| silence >= config.timeout);
+        if is_futile || !can_resume(&all_heard) {
+            return cut_off;
+        }
+        *here = all_heard;
+        Vec::new()
     }
 
     /// Removes machines until the rest all reach each other, and returns them. If the job could not do without one end
