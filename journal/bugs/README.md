@@ -184,6 +184,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Hosts renamed one folder from under each other](H-hosts-raced-to-rename-a-folder.md)
 - [A host that died before the first commit on a longer list stopped the job](H-an-added-host-that-died-stopped-the-job.md)
 - [A host that was restarted beside a cut stopped the job](H-a-restarted-host-beside-a-cut-stopped-the-job.md)
+- [A cut beside a new host used up the restarts](H-a-cut-beside-a-new-host-used-up-the-restarts.md)
 - [Old outputs that differed between hosts refused a new job](H-old-outputs-refused-a-new-job.md)
 - [A change that was undone barred every new host](H-an-undone-change-barred-new-hosts.md)
 - [A host that got its folder back was never tried again](H-a-host-with-its-folder-back-was-not-tried.md)
