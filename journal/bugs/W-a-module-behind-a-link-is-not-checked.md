@@ -1,6 +1,6 @@
 # A module whose path had `..` after a link was not checked
 
-**Fixed.**
+**Fixed** for edits.
 
 **Found by** a model that wrote none of the code, trying to break the check of modules.
 
@@ -10,6 +10,8 @@
 
 **Fix.** The part up to the last `..` is resolved, if folding it would lead to another folder. Every other path is recorded as before, with its links, so that a link that is turned still shows.
 The same goes for the folders of `sys.path`, which give a module its name, and for the package's own folder. The Rust code folds no path: `std::path::absolute` keeps `..`.
+
+**Still open.** A module that is loaded by such a path, from outside `sys.path`, is named by where the path leads. If the link is turned, the other tree's passes for a new module. No fix was built, and the file's last test is the expected failure.
 
 **Cost.** Two calls of `realpath` for each path with `..`.
 

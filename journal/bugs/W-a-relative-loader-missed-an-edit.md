@@ -1,6 +1,6 @@
 # A module that was loaded by a relative path was not checked
 
-**Fixed**, but for one case with the package only on `PYTHONPATH`.
+**Fixed**, but not with the package only on `PYTHONPATH`.
 
 **Found by** a model that wrote none of the code, testing [the check of modules that are loaded by their paths](W-an-edited-module-passed-for-generated.md).
 
@@ -10,8 +10,9 @@
 
 **Fix.** The hook makes the path absolute as the module is loaded. It costs nothing.
 
-The hook needs the package to be installed. With it only on `PYTHONPATH`, a relative path that leads nowhere is looked up in the folder of the parent process, where the rank started. That only adds files to the check.
+The hook needs the package to be installed. With it only on `PYTHONPATH`, such a module is still missed, since nothing keeps a process's earlier folders.
 
-**Still open.** There, a module that was loaded in any other folder is missed, and so is one whose path also leads to a file in the new folder. Nothing keeps a process's earlier folders.
+**A failed attempt.** A relative path that led nowhere was looked up in the folder of the parent process. That caught the simple case. But after a wrapper's `cd` it took an unrelated file for the module, and refused a sound job,
+as a model that had not written it found. It was undone, and `test_a_namesake_in_the_launch_folder_is_not_taken_for_a_module` keeps that case.
 
-**Tests.** `test_a_module_that_is_loaded_by_a_relative_path_is_checked_after_a_change_of_folder` in `python/tests/test_changed_modules.py` fails without either part of the fix. Its last case is an expected failure.
+**Tests.** `test_a_module_that_is_loaded_by_a_relative_path_is_checked_after_a_change_of_folder` in `python/tests/test_changed_modules.py` fails without the fix. Its cases on `PYTHONPATH` are expected failures.

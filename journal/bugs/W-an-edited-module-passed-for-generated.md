@@ -27,10 +27,11 @@ that stages its modules with `tar` or `rsync -a`, and stop the comparison of suc
 There, each rank also walks the collector's objects once. A resumed job that for the first time rebuilds, with other bytes, code that it had found ready needs `--accept-changes`.
 
 **What stays.** With the package only on `PYTHONPATH`, a file with an older time, as from `mv`, can still replace a loaded module unseen before that import. And a file that `runpy.run_path` or `exec` has run by then
-leaves no module to list. No code of the package has run by then, so nothing can have seen either. Text that is given to `exec` with no file's name is data, like any file that no argument names.
+leaves no module to list. That holds for the installed package too, and for a zip application. Text that is given to `exec` with no file's name is data, like any file that no argument names.
 
-**A later fix.** The installed package missed those files too. Its `.pth` file now also adds an audit hook, which notes them by the rule that holds after the import. The hook cannot be removed, so every audited call,
-such as `id`, costs about 0.15 µs more in a Python process under `run` or MPI. `test_a_file_that_is_run_before_the_package_is_imported_is_checked` fails without it.
+**A failed attempt.** The `.pth` file was made to add an audit hook that noted such files. It caught the edit, and was undone when a model that had not written it found four new bugs. The hook swallowed an exception from
+a signal handler, and slowed `eval` from 0.2 to 8 µs, even in MPI programs that never import `hashferry`. A file that the job ran and then wrote barred a resume. Ranks' own `params.0.py` and `params.1.py` got one name, so like hosts were refused.
+And a run file [took a module's name](W-a-run-file-took-a-modules-name.md). It also missed a zip application, and a file that `find_spec` had found. `python/tests/test_early_hook.py` keeps the four cases.
 
 **Tests.** In `python/tests/test_changed_modules.py`, `test_one_edit_before_the_package_is_imported_is_refused_however_both_are_loaded` and the two after it fail without the fix. The four that follow hold generated code
-to its promise, and two expected failures show what stays. `a_module_in_doubt_is_refused_though_it_is_written_once_more` is in `crates/agent/src/sources/code.rs`.
+to its promise, and the expected failures show what stays. `a_module_in_doubt_is_refused_though_it_is_written_once_more` is in `crates/agent/src/sources/code.rs`.

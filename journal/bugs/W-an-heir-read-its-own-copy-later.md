@@ -12,9 +12,12 @@
 An unread file now passes if it has the annex's inode number and a later time. `test_a_ranks_own_result_in_a_shared_folder_stops_no_take_over`, in `python/tests/test_old_checkouts.py`, fails without that.
 
 That rule had a hole. Hosts that were made from one image share the numbers of inodes, so an heir's copy that was edited in place passed too. On a file system that only one kernel can mount,
-the file must now also be on the same device in the same boot. The annex mixes the boot's name into the device's number, which nothing else reads, so its format stays.
-`so_it_is_if_hosts_from_one_image_number_their_files_alike`, in `crates/cli/tests/end_to_end/moved_inputs.rs`, gives each host its own tmpfs, and fails without that. Its hosts have one kernel, so only a unit test in
-`crates/agent/src/sources/content.rs` covers the boot. An heir that itself exports the shared folder now needs `--accept-changes` after such a rewrite.
+the other machine must now also have this host's name, or have seen the same device in the same boot. The annex carries digests of both in place of the device's number, which nothing else reads, so its format stays.
+At first only the boot and the device counted. A model that tested that found that a reboot then made a rank's own result stop a take-over.
+`so_it_is_if_hosts_from_one_image_number_their_files_alike`, in `crates/cli/tests/end_to_end/moved_inputs.rs`, gives each host its own tmpfs and name, and fails without the rule. A unit test in
+`crates/agent/src/sources/content.rs` covers the reboot. After such a rewrite, `--accept-changes` is now needed by an heir that itself exports the shared folder, and by containers with different names after a reboot.
+
+**Still open.** The edited copy passes if the two hosts have one name too: `known_issue_it_passes_if_they_have_one_name_too`. They then look like one host that has rebooted.
 
 **Cost.** Old outputs that differ between the two hosts now stop a take-over even if nobody has read them, which widens that open bug. Removing the heir's, or `--accept-changes`, carries on.
 

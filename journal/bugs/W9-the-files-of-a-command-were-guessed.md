@@ -33,7 +33,7 @@ have started is taken for generated. `sources` has version 2, and version 1 is r
 
 Nothing that is left at `hashferry`'s import tells an edit from a generated file. The time of access is moved by other ranks, an editor gives a new time of birth, and `-B` leaves no `.pyc` to ask.
 At first the finder asked all other finders, and recursed without end with a hook that did the same. It now asks only Python's own and those of editable installs, and finds nothing itself.
-An audit hook would see more than a finder, but cannot be removed, and slows every MPI program of the environment a little. One [was added later](W-an-edited-module-passed-for-generated.md).
+An audit hook would see more than a finder, but cannot be removed, and slows every MPI program of the environment a little. One [was tried later, and undone](W-an-edited-module-passed-for-generated.md).
 
 **Cost.** Each launch hashes that code once on each host. With numpy and `scipy.optimize`, a launch of about 1 s took 0.1 to 0.2 s more, in an unoptimised build, and `sources` had 163 KB. Upgrading a package that a solver imports now needs `--accept-changes`.
 

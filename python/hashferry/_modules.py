@@ -55,20 +55,9 @@ def _mode(path: str) -> int:
     return stat.S_IFREG
 
 
-def _before_chdir(file: str) -> str | None:
-    """Where a relative path led when this process started, if its parent is still in that folder."""
-    with contextlib.suppress(OSError):
-        path = _absolute(os.path.join(os.readlink(f"/proc/{os.getppid()}/cwd"), file))
-        if os.path.isfile(path):
-            return path
-    return None
-
-
 def _entry(file: str, standard_library: str, paths: dict[str, str], is_loaded: bool) -> bytes:
     """Nothing for a file of Python or of hashferry, which may be upgraded under a job."""
     path = _absolute(file)
-    if is_loaded and not _EARLY and not os.path.isabs(file) and not os.path.exists(path):
-        path = _before_chdir(file) or path
     # A module in a zip file is known by that.
     while file.endswith(".py") and not _mode(path):
         path = os.path.dirname(path)
@@ -81,6 +70,9 @@ def _entry(file: str, standard_library: str, paths: dict[str, str], is_loaded: b
     # Two folders of the search path may each have given a module of one name.
     # The name stays when a module becomes a package or an extension.
     name = re.sub(r"(/__init__)?\.[^/]*$", "", path[start:])
+    # Another kind of file, as `runpy.run_path` may run, must leave that name to the module.
+    if not file.endswith((".py", ".pyc", ".so")):
+        name += os.path.splitext(file)[1]
     name = name if paths.setdefault(name, path) == path else path
     return _stamped(name, path, is_loaded)
 

@@ -19,7 +19,6 @@ _STANDARD_LIBRARY = os.path.dirname(os.__file__) + os.sep
 _seen: dict[str, tuple[os.stat_result, int | None]] = {}
 # A module that is loaded by its path need not be in `sys.modules`.
 loaded_files: list[str] = []
-_is_stopped = False
 
 
 def _absolute(path: str | os.PathLike[str]) -> str:
@@ -61,24 +60,6 @@ def _get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
     return super(SourceFileLoader, self).get_code(fullname)
 
 
-def _hear(event: str, arguments: tuple[object, ...]) -> None:
-    """A file that `runpy.run_path` or `exec` runs leaves no module, and only an audit hook sees it."""
-    if event != "exec" or _is_stopped:
-        return
-    try:
-        name = getattr(arguments[0], "co_filename", "<")
-        if not name.startswith("<") and (file := _absolute(name)) not in _seen:
-            try:
-                os.stat(file)
-            except OSError as error:
-                if isinstance(error, FileNotFoundError | NotADirectoryError):
-                    return
-            _note(file)
-            loaded_files.append(file)
-    except Exception:
-        pass
-
-
 class _Watcher:
     """A finder that finds nothing, so every import goes as it would without it."""
 
@@ -98,9 +79,6 @@ class _Watcher:
 
 
 def stop() -> None:
-    # An audit hook cannot be removed.
-    global _is_stopped
-    _is_stopped = True
     sys.meta_path[:] = [finder for finder in sys.meta_path if not isinstance(finder, _Watcher)]
     if vars(SourceFileLoader).get("get_code") is _get_code:
         del SourceFileLoader.get_code
@@ -114,13 +92,19 @@ def as_imported(path: str) -> tuple[os.stat_result, bool] | None:
     return stamp, content is not None and content == _look(path)[1]
 
 
-# The script is read next, and other `.pth` files have just loaded their modules.
-_modules = [module for module in sys.modules.values() if type(module) is type(sys)]
-for _path in [*sys.argv[:1], *(vars(module).get("__file__") for module in _modules)]:
-    if isinstance(_path, str):
-        _note(_path)
+def _note_loaded() -> None:
+    """The script is read next, and other `.pth` files have just loaded their modules.
+
+    No module may be kept. Python would tear it down in another order, and leave the program's open files unfinished.
+    """
+    modules = [module for module in sys.modules.values() if type(module) is type(sys)]
+    for path in [*sys.argv[:1], *(vars(module).get("__file__") for module in modules)]:
+        if isinstance(path, str):
+            _note(path)
+
+
+_note_loaded()
 if "get_code" not in vars(SourceFileLoader):
     SourceFileLoader.get_code = _get_code  # type: ignore[method-assign, assignment]
 if PathFinder in sys.meta_path:
     sys.meta_path.insert(sys.meta_path.index(PathFinder), _Watcher())
-sys.addaudithook(_hear)

@@ -146,7 +146,7 @@ LEADS_NOWHERE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a 
     [
         ("installed", "."),
         ("installed", "in"),
-        ("on PYTHONPATH", "."),
+        pytest.param("on PYTHONPATH", ".", marks=LEADS_NOWHERE),
         pytest.param("on PYTHONPATH", "in", marks=LEADS_NOWHERE),
     ],
     indirect=["run_solver"],
@@ -247,17 +247,29 @@ def test_an_older_file_that_replaces_a_module_before_the_package_is_imported_is_
 RUNS = {
     "run_path": "import runpy, types\nearly = types.SimpleNamespace(**runpy.run_path('early.py'))\n",
     "exec": "early = type(os)('early')\nexec(compile(open('early.py').read(), 'early.py', 'exec'), vars(early))\n",
+    "found first": "import importlib.util, runpy, types\nimportlib.util.find_spec('early')\n"
+    "early = types.SimpleNamespace(**runpy.run_path('early.py'))\n",
 }
-NO_MODULE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: no module is left of it")
 
 
-@pytest.mark.parametrize("run_solver", ["installed", pytest.param("on PYTHONPATH", marks=NO_MODULE)], indirect=True)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: no module is left of it")
 @pytest.mark.parametrize("run", RUNS.values(), ids=RUNS)
 def test_a_file_that_is_run_before_the_package_is_imported_is_checked(run, run_solver):
     write_solver(run)
     assert [run_solver().stdout for _ in range(2)] == ["6\n"] * 2
     Path("early.py").write_text("FACTOR = 5")
     assert run_solver().returncode == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: no module is left of it")
+def test_so_is_a_zip_application(run_solver) -> None:
+    write_solver(RUNS["run_path"].replace("early.py", "early.pyz"))
+    statuses = []
+    for factor in [2, 5]:
+        with zipfile.ZipFile("early.pyz", "w") as archive:
+            archive.writestr("__main__.py", f"FACTOR = {factor}")
+        statuses.append(run_solver().returncode)
+    assert statuses == [0, 2]
 
 
 @pytest.mark.parametrize("run_solver", ["installed"], indirect=True)

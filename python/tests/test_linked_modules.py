@@ -55,3 +55,18 @@ def test_a_module_that_is_generated_once_blocks_nothing() -> None:
     generate = "if not os.path.exists('real/model.py'):\n    open('real/model.py', 'w').write('VALUE = 1')\n"
     Path("solver.py").write_text(SOLVER.format(generate + "import model, hashferry"))
     assert [launch("link/..") for _ in range(2)] == [0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: it passes for a new module")
+def test_a_module_that_is_loaded_by_such_a_path_is_refused_once_the_link_is_turned() -> None:
+    load = "model = importlib.machinery.SourceFileLoader('model', 'link/../lib/model.py').load_module()"
+    Path("solver.py").write_text(SOLVER.format(f"import importlib.machinery, hashferry\n{load}"))
+    statuses = []
+    for value, tree in enumerate(["one", "two"]):
+        for part in ["bin", "lib"]:
+            Path(tree, part).mkdir(parents=True)
+        Path(tree, "lib/model.py").write_text(f"VALUE = {value}")
+        Path("link").unlink()
+        Path("link").symlink_to(f"{tree}/bin")
+        statuses.append(launch("real"))
+    assert statuses == [0, 2]

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::carried::Mismatch;
 use super::content::{Content, Stamp};
+use super::failure::noted;
 use super::libraries::{LibraryNames, from_here, is_users};
 use crate::system;
 
@@ -104,7 +105,12 @@ pub struct Loader {
 impl Loader {
     pub fn of(pid: u32) -> Self {
         let process = PathBuf::from(format!("/proc/{pid}"));
-        Self { modules: find_list(&process).and_then(|link| File::open(link).ok()), pid, process, ..Self::default() }
+        Self {
+            modules: find_list(&process).and_then(|link| noted(&link, File::open(&link))),
+            pid,
+            process,
+            ..Self::default()
+        }
     }
 
     /// Whether it has more or less code mapped than at the last call. Its maps take far longer to read.
@@ -115,8 +121,11 @@ impl Loader {
 
     /// The modules that it has listed since the last call, and the libraries that it has listed or now has mapped.
     pub fn new_code(&mut self, reads_maps: bool, recorded: &CodeFiles) -> Vec<(OsString, LoadedPath)> {
-        let maps = if reads_maps { fs::read(self.process.join("maps")).unwrap_or_default() } else { Vec::new() };
-        let _ = self.modules.as_ref().map(|mut list| list.read_to_end(&mut self.rest));
+        let maps = reads_maps.then(|| self.process.join("maps"));
+        let maps = maps.and_then(|path| noted(&path, fs::read(&path))).unwrap_or_default();
+        if let Some(mut list) = self.modules.as_ref() {
+            noted(MODULE_LIST.as_ref(), list.read_to_end(&mut self.rest));
+        }
         let listed = take_entries(&mut self.rest).into_iter().filter(|(_, path)| self.is_seen_alike(path));
         let (mut libraries, mut files): (Vec<_>, Vec<_>) = listed.partition(|(name, _)| name.is_empty());
         if self.mapped.is_empty() && reads_maps {
@@ -149,7 +158,7 @@ fn is_list(link: &Path) -> bool {
 }
 
 fn find_list(process: &Path) -> Option<PathBuf> {
-    fs::read_dir(process.join("fd")).ok()?.flatten().map(|link| link.path()).find(|link| is_list(link))
+    noted(process, fs::read_dir(process.join("fd")))?.flatten().map(|link| link.path()).find(|link| is_list(link))
 }
 
 /// The modules of a rank that is not its machine's first. The agent has no descriptor to keep for it.
@@ -169,11 +178,11 @@ impl ModuleList {
     pub fn read(&mut self) -> Vec<LoadedPath> {
         // The program may have closed it, and got its number again.
         if is_list(&self.link)
-            && let Ok(mut list) = File::open(&self.link)
+            && let Some(mut list) = noted(&self.link, File::open(&self.link))
             && list.seek(SeekFrom::Start(self.read_bytes)).is_ok()
         {
             let old_bytes = self.loader.rest.len();
-            let _ = list.read_to_end(&mut self.loader.rest);
+            noted(&self.link, list.read_to_end(&mut self.loader.rest));
             self.read_bytes += (self.loader.rest.len() - old_bytes) as u64;
         }
         let entries = take_entries(&mut self.loader.rest);

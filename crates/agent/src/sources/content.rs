@@ -53,19 +53,22 @@ impl Stamp {
     }
 
     /// The stamp as other machines are told it. Hosts that were made from one image number their devices and inodes
-    /// alike, so the device's number is mixed with the kernel's name for this boot.
+    /// alike. So in place of the device, one half is a digest of the host's name, and the other of this boot's device.
     pub fn for_others(self) -> Self {
-        static BOOT: LazyLock<u64> = LazyLock::new(|| {
-            let name = fs::read("/proc/sys/kernel/random/boot_id").ok();
-            name.and_then(|name| blake3::hash(&name).as_bytes().first_chunk().copied()).map_or(0, u64::from_le_bytes)
+        static DIGESTS: LazyLock<[u64; 2]> = LazyLock::new(|| {
+            let read = |name| fs::read(Path::new("/proc/sys/kernel").join(name)).unwrap_or_default();
+            let fold = |folded: u64, byte: &u8| folded << 8 | u64::from(*byte);
+            ["hostname", "random/boot_id"].map(|name| blake3::hash(&read(name)).as_bytes()[..4].iter().fold(0, fold))
         });
-        Self { inode: (self.inode.0 ^ *BOOT, self.inode.1), ..self }
+        let ([host, boot], device) = (*DIGESTS, self.inode.0);
+        Self { inode: (host << 32 | u64::from((boot ^ device ^ device >> 32) as u32), self.inode.1), ..self }
     }
 
     /// Whether it is the file that another machine has `told` of, written since. Hosts that share a file give its device
-    /// different numbers, but only machines under one kernel can share one that `is_local`.
+    /// different numbers. One that `is_local` is shared only within a host, which may have rebooted, or by its containers.
     pub fn is_rewrite_of(self, told: Self, is_local: bool) -> bool {
-        let is_same_disk = !is_local || self.for_others().inode.0 == told.inode.0;
+        let difference = self.for_others().inode.0 ^ told.inode.0;
+        let is_same_disk = !is_local || difference >> 32 == 0 || difference as u32 == 0;
         is_same_disk && self.inode.1 == told.inode.1 && self.modified > told.modified
     }
 
@@ -176,11 +179,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn equal_numbers_under_another_kernel_show_one_file_only_on_a_shared_disk() {
+    fn equal_numbers_on_another_host_show_one_file_only_on_a_shared_disk() {
         let old = Stamp { inode: (8, 12), bytes: 1, modified: 1, changed: 1 };
-        let (new, of_another_kernel) = (Stamp { modified: 2, ..old }, old);
-        assert!(new.is_rewrite_of(old.for_others(), true) && !old.is_rewrite_of(old.for_others(), true));
-        assert!(new.is_rewrite_of(of_another_kernel, false) && !new.is_rewrite_of(of_another_kernel, true));
+        let (new, own) = (Stamp { modified: 2, ..old }, old.for_others());
+        let [rebooted, container, other] =
+            [1, 1 << 32, 1 << 32 | 1].map(|bits| Stamp { inode: (own.inode.0 ^ bits, 12), ..own });
+        assert_eq!(
+            [own, rebooted, container, other].map(|told| new.is_rewrite_of(told, true)),
+            [true, true, true, false]
+        );
+        assert!(new.is_rewrite_of(other, false) && !old.is_rewrite_of(own, true));
     }
 
     #[test]

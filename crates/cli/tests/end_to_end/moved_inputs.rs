@@ -254,6 +254,16 @@ fn so_it_is_if_the_first_host_is_known_not_to_have_read_its_own() {
 
 #[test]
 fn so_it_is_if_hosts_from_one_image_number_their_files_alike() {
+    take_over_on_hosts_from_one_image("${PWD##*/}", 2, "part-2 is not the file that its rank had");
+}
+
+/// It should be refused too. A test that may be left out cannot be marked to panic, so this fails once it is.
+#[test]
+fn known_issue_it_passes_if_they_have_one_name_too() {
+    take_over_on_hosts_from_one_image("image", 0, RESUMED);
+}
+
+fn take_over_on_hosts_from_one_image(name: &str, status: i32, text: &str) {
     let cluster = Cluster::new(&format!("{}\n{PARTS}", LATE_READINGS[0]).replace("part-", "disk/part-"), "collatz");
     let Some(namespace) = Namespace::new(&cluster.scratch) else { return };
     namespace.run("for disk in host-0/disk host-1/disk host-2/disk; do mkdir $disk; mount -t tmpfs none $disk; done");
@@ -263,14 +273,18 @@ fn so_it_is_if_hosts_from_one_image_number_their_files_alike() {
         return hashferry_testing::skip("disks with the same numbers of inodes, which need Linux 5.9");
     }
     let expect = |hosts: &[u8], options, status, text| {
-        let hosts = cluster.start_with(hosts, options, |shell, command| namespace.start_after(shell, command));
+        let rename = format!("set -- unshare --uts sh -c 'hostname {name} && exec \"$@\"' sh \"$@\"");
+        let hosts = cluster
+            .start_with(hosts, options, |shell, command| namespace.start_after(&format!("{shell}; {rename}"), command));
         hosts.into_iter().for_each(|host| drop(host.finish().expect(status, &[text])));
     };
     expect(EVERYONE, "", 0, "started");
     namespace.run("touch resumed; for host in 0 1; do echo 2 > host-$host/disk/part-2; done");
-    expect(&[0, 1], "--take-over", 2, "part-2 is not the file that its rank had");
-    namespace.run("for host in 0 1; do echo 1 > host-$host/disk/part-2; done");
-    expect(&[0, 1], "--take-over", 0, RESUMED);
+    expect(&[0, 1], "--take-over", status, text);
+    if status != 0 {
+        namespace.run("for host in 0 1; do echo 1 > host-$host/disk/part-2; done");
+        expect(&[0, 1], "--take-over", 0, RESUMED);
+    }
 }
 
 #[test]
