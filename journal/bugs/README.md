@@ -106,6 +106,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A module whose path had `..` after a link was not checked](W-a-module-behind-a-link-is-not-checked.md)
 - [Of two files with one relative name, the second was not checked](W-one-relative-name-in-two-folders.md)
 - [A module that only a later rank of a machine imported was not checked](W-a-later-ranks-module-was-not-checked.md)
+- [A file that was run took a module's name](W-a-run-file-took-a-modules-name.md)
+- [The start-up hook cut a program's open files short](W-the-hook-cut-output-short.md)
 - [One failed `stat` left an input or a program unchecked for good](W-a-failed-stat-unchecked-a-file.md)
 - [What a refused module had computed was committed](W-a-refused-module-was-committed.md)
 - [A moved rank read its heir's other copy of an input](W-an-heir-read-its-own-copy-later.md)
