@@ -14,6 +14,7 @@ skipped too.
 
 An answer that came just before a `steps` line or a refused step at first still had its operator made again, since the manual promises that it is there until the next answer. Now such an answer, of a point or a step, is held back
 with the replies after it that take no work. If the next answer is a known one too, it replaces that operator at once. Otherwise the operator is made first, and the held replies are printed after that. A bad line still has it made.
+At first a line that could not be read dropped the held replies, as a model that wrote none of the code found. It now ends the input after them.
 
 About 60 random files were each launched three times, in budgets of 10 and 30 MiB, with and without this. The files on disk always had the last answer's operator, unless the job said otherwise, and reruns made a quarter fewer commits. The replies differed in four files,
 all after the budget had shrunk: a known answer was given where making its operator had been refused.

@@ -75,8 +75,11 @@ impl Server {
         // A recalled answer that names an operator, and the replies after it that took no work and are no answers. Unless a
         // later recalled answer replaces that operator, the line is asked again to put it in place, and gets the new reply.
         let mut held: Vec<(Line, pauli::Reply)> = Vec::new();
+        let mut unread = None;
         loop {
-            let line = lines.next().filter(|_| self.takes_line()).transpose()?;
+            // A line that cannot be read ends the input, after the held replies.
+            let line = lines.next().filter(|_| self.takes_line());
+            let line = line.and_then(|line| line.map_err(|error| unread = Some(error)).ok());
             let (is_kept, next) = (self.replies().kept.is_some(), line.as_ref().map(|line| &line.text[..]));
             let recalled =
                 next.filter(|_| is_kept).and_then(|line| self.recall_line(&mut dialogue, line, !held.is_empty()));
@@ -107,6 +110,7 @@ impl Server {
                 },
             }
         }
+        unread.map_or(Ok(()), Err)?;
         self.replies().lacks_step = dialogue.lacks_step();
         if dialogue.lacks_operator() {
             let why = "the operator that the last answer names could not be made again; give a larger --memory";

@@ -283,6 +283,18 @@ fn nor_that_of_a_step_before_one_that_did_not_fit() {
 }
 
 #[test]
+fn repeated_replies_and_their_operator_are_not_lost_to_a_line_that_cannot_be_read() {
+    let scratch = ring(json!({"gradient": false, "operator": {"folder": "out", "above": 1e-3}}));
+    scratch.write("lines", format!("{}\n{}\n{}\n", grow(1, 0.01), grow(1, 0.02), json!({"steps": 2})));
+    // The last line is longer than any may be.
+    std::fs::File::options().write(true).open(scratch.path("lines")).unwrap().set_len(129 << 20).unwrap();
+    let solve = "solve job.json -n 2 --points lines --dir state";
+    let [first, again] = [(); 2].map(|()| scratch.run(solve).expect(2, &["line 4 is longer"]));
+    assert_eq!([&first, &again].map(|run| run.stdout.lines().count()), [4, 4], "{again:?}");
+    assert!(again.stdout.lines().nth(2).unwrap().contains(&written_operator(&scratch)));
+}
+
+#[test]
 fn a_grown_job_whose_operator_no_longer_fits_still_serves() {
     let scratch = ring(json!({"gradient": false, "gates": [], "operator": {"folder": "out", "above": 1e-3}}));
     let lines = [json!({"steps": 0}), json!(SMALL)];
