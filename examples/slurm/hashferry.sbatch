@@ -50,7 +50,7 @@ is_stuck_in_points() {
 has_finished_points() {
     local now
     now=$(seen)
-    [[ " $*" == *' --points'* && $now == *'"state":"finished"'* && $now != "$seen_before" ]]
+    [[ $1 == solve && " $*" == *' --points'* && $now == *'"state":"finished"'* && $now != "$seen_before" ]]
 }
 
 round_before=$(committed_round)

@@ -12,4 +12,6 @@ But the kept answers go once their file has ended.
 **Cost.** Slurm lists that job as failed, with 137, since `srun` hides the other statuses. The script says so.
 A wrapper that notes each task's own status was weighed and not built: the time limit's signal would go to the wrapper.
 
+The first fix also took a solver's own `--points`, under `run`, for the launcher's. A second model found that.
+
 **Test.** `the_slurm_script_does_not_have_a_finished_file_of_points_answered_again`, in `crates/cli/tests/end_to_end/launchers.rs`.

@@ -213,16 +213,16 @@ fn the_slurm_script_does_not_have_a_finished_file_of_points_answered_again() {
     let scratch = Scratch::new();
     scratch.write("points", "[0.1, 0.2]\n");
     let requeues = |srun: &str, options: &str| {
-        let stand_ins =
-            format!("srun() {{ {srun}; return 137; }}; scontrol() {{ echo \"$@\"; }}; . \"$0\" solve {options}");
+        let stand_ins = format!("srun() {{ {srun}; return 137; }}; scontrol() {{ echo \"$@\"; }}; . \"$0\" {options}");
         let mut command = scratch.program("bash");
         command.args(["-c", &stand_ins, SLURM_SCRIPT]).envs(SLURM_VARIABLES);
         Running::start(&mut command).finish().expect(137, &[]).stdout.ends_with("requeue 7\n")
     };
     let finishing = "\"$HASHFERRY\" solve three-qubits.json -n 2 --points points --dir hashferry-7";
-    assert!(!requeues(finishing, "--points points"));
-    assert!(requeues(":", "--points points"), "it was an earlier allocation that finished");
-    assert!(requeues(finishing, ""), "a result may be yet to print");
+    assert!(!requeues(finishing, "solve --points points"));
+    assert!(requeues(":", "solve --points points"), "it was an earlier allocation that finished");
+    assert!(requeues(finishing, "solve"), "a result may be yet to print");
+    assert!(requeues(finishing, "run -- solver --points 100"), "that option is the solver's");
 }
 
 /// As after `sudo -u`.

@@ -113,7 +113,8 @@ fn a_folder_that_others_can_write_is_refused() {
         scratch.run(JOB).expect(2, &[&format!("{name} can be written by other users")]);
         set_mode(name, closed);
     }
-    if std::os::unix::fs::chown(scratch.path("state/machine-0"), Some(65534), None).is_ok() {
+    let other_user = rustix::process::geteuid().as_raw() ^ 1;
+    if std::os::unix::fs::chown(scratch.path("state/machine-0"), Some(other_user), None).is_ok() {
         scratch.run(JOB).expect(2, &["state/machine-0 belongs to another user"]);
     }
 }
