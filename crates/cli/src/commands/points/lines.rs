@@ -30,7 +30,7 @@ pub struct Ticket {
 }
 
 /// Each read of a regular file takes a thread to watch it, so it reads this much.
-const WATCHED_READ_BYTES: usize = 256 << 10;
+const WATCHED_READ_BYTES: usize = 64 << 10;
 
 /// What the lines come from.
 pub struct Source {
