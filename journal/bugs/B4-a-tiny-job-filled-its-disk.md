@@ -14,3 +14,5 @@ up to 1.25 MiB more for each machine, and 2.3 MiB at most in all. Those that ask
 **What failed.** Adding 2 MiB to every figure also mended it, but gave the tests of large jobs more room than they have now.
 
 **Tests.** `a_tiny_job_has_room_for_its_index_and_its_garbage`, in `crates/cli/tests/end_to_end/faults/small_disks.rs`. Two tests of the ratios between figures of `plan` now take a job with ten times the terms, and assert the same.
+A second model found those as strict, but saw that the floor had loosened `a_job_asks_for_the_disk_of_every_cut_that_it_cannot_leave_out`, whose disk followed `plan`.
+That now has its old disk of 1.2 MB, and checks that the build asks for more than the floor.

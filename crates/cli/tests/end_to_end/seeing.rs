@@ -99,6 +99,8 @@ fn status_believes_no_file_from_before_the_last_commit() {
     let mut run = scratch.start("solve three-qubits.json -n 3 --dir state --resize --points -");
     run.next_json();
     run.launcher().signal(Signal::TERM);
+    // The end of its input would finish the job.
+    eventually("the stop", || run.has_ended().then_some(()));
     run.finish().expect(75, &[]);
     scratch.write("state/machine-0/status.json", old);
     let status = scratch.json("status --dir state");

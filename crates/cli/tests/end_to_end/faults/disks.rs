@@ -89,8 +89,11 @@ fn a_job_asks_for_the_disk_of_every_cut_that_it_cannot_leave_out() {
     let asked_bytes = |job: &str| scratch.json(&format!("plan {job} -n 2"))["disk_bytes"].as_u64().unwrap();
     let (plan_bytes, terms_bytes) = (asked_bytes("job.json --count count"), asked_bytes("afresh.json"));
     assert!(2 * plan_bytes < terms_bytes && terms_bytes <= asked_bytes("checked.json"), "{plan_bytes}, {terms_bytes}");
+    // It is the build that needs the room, since any folder is given 4 MiB at this pace.
+    assert!(asked_bytes("job.json --count count --commit-every 1") > 4 << 20);
 
-    mounts.run(&format!("mkdir state && mount -t tmpfs -o size={} small state", 2 * plan_bytes));
+    // Twice what the plan's commits take.
+    mounts.run("mkdir state && mount -t tmpfs -o size=1200000 small state");
     let solve = |options: &str| mounts.start(&format!("solve job.json -n 2 --count count {options}")).finish();
     solve("--dir state/often --commit-every 1").expect(3, &["too little disk"]);
     solve("--dir state/paced").expect(0, &[]);
