@@ -7,7 +7,7 @@ use super::disk::MemoryDisk;
 use super::ranks::LAST_OF_A_TRIAL;
 use super::rules::stopped;
 use super::world::{World, millis};
-use crate::store::{Folder, JobRunner};
+use crate::store::{Folder, Job, JobRunner};
 use crate::{ErrorKind, Event};
 
 /// The rounds of the provisional commits that have been announced, and those at which attempts have started.
@@ -117,6 +117,54 @@ fn a_trial_survives_the_loss_of_the_only_machine_that_noted_its_newest_commit() 
     }
 }
 
+/// The same on shared storage, after that machine alone has sealed its store, and so dropped its ranks of the commit before.
+/// The others' disks are slow, and the power fails again before they have opened theirs.
+fn with_a_lone_seal(seed: u64) -> (World, u16, u64) {
+    let (mut world, ahead, saved) = with_a_lone_note(seed, true);
+    world.boot_all();
+    let is_opening = |world: &World, machine: u16| {
+        let mut jobs = world.agents[usize::from(machine)].iter().flat_map(|agent| &agent.jobs);
+        jobs.any(|(_, job)| matches!(job, Job::Open { .. }))
+    };
+    let mut quick: Vec<_> = world.all().filter(|machine| *machine != ahead).collect();
+    while !quick.is_empty() {
+        let is_any_opening = |world: &World| quick.iter().any(|machine| is_opening(world, *machine));
+        assert!(world.run_until(millis(20_000), is_any_opening).unwrap());
+        let machine = quick.remove(quick.iter().position(|machine| is_opening(&world, *machine)).unwrap());
+        world.hang_disk(machine, millis(1000));
+    }
+    let is_sealed = |world: &World| world.agents[usize::from(ahead)].as_ref().unwrap().runner.is_sealed();
+    assert!(world.run_until(millis(500), is_sealed).unwrap());
+    world.black_out();
+    world.events.clear();
+    (world, ahead, saved)
+}
+
+#[test]
+fn a_take_over_waits_for_the_machine_that_alone_has_sealed() {
+    for seed in 0..48 {
+        let (mut world, ahead, saved) = with_a_lone_seal(seed);
+        world.config.take_over = true;
+        world.all().filter(|machine| *machine != ahead).for_each(|machine| world.boot(machine));
+        world.wait(millis(20_000)).unwrap();
+        assert!(rounds(&world, true).next().is_none(), "seed {seed}");
+        assert!(format!("{:?}", world.events).contains("no other machine holds"), "seed {seed}");
+        assert!(world.succeed(None).resumed_from_round >= saved && !world.was_told("resizing from"), "seed {seed}");
+    }
+}
+
+/// An heir does not read the file `provisional` of a folder that it inherits.
+#[test]
+#[should_panic = "began again"]
+fn known_issue_a_launch_without_that_machine_in_its_list_begins_the_resize_again() {
+    for seed in 0..48 {
+        let (mut world, _, saved) = with_a_lone_seal(seed);
+        world.set_machines(2);
+        let resumed = world.succeed(None).resumed_from_round;
+        assert!(resumed >= saved && !world.was_told("resizing from"), "seed {seed} began again");
+    }
+}
+
 /// The same, after the others have gone on from the commit before, and dropped their ranks of the one that it names.
 fn with_a_dropped_note(seed: u64, shared_storage: bool) -> (World, u16, u64) {
     let (mut world, ahead, saved) = with_a_lone_note(seed, shared_storage);
@@ -135,6 +183,19 @@ fn a_trial_survives_the_return_of_that_machine() {
         let (mut world, _, saved) = with_a_dropped_note(seed, seed >= 24);
         let resumed = world.succeed(None).resumed_from_round;
         assert!(resumed >= saved && !world.was_told("resizing from"), "seed {seed} began again");
+    }
+}
+
+#[test]
+fn a_trial_survives_a_move_to_one_machine_beside_a_dropped_note() {
+    for seed in 0..48 {
+        let (mut world, ahead, saved) = with_a_dropped_note(seed, true);
+        // Only its own file is read.
+        if ahead != 0 {
+            world.set_machines(1);
+            let resumed = world.succeed(None).resumed_from_round;
+            assert!(resumed >= saved && !world.was_told("resizing from"), "seed {seed} began again");
+        }
     }
 }
 
