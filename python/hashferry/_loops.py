@@ -14,8 +14,6 @@ from collections.abc import Container, Iterator
 from types import CodeType, FrameType, GetSetDescriptorType, MemberDescriptorType, WrapperDescriptorType
 from typing import NamedTuple
 
-from hashferry._wrappers import Wrappers
-
 _GENERATORS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 _RESUMABLE = _GENERATORS | inspect.CO_COROUTINE
 _NEVER_GO_ON = ("RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE")
@@ -41,30 +39,27 @@ class Request(NamedTuple):
     places: frozenset[tuple[CodeType, int]]
     # The loop or its iterator was given to `next`, so that call did none of the step's work, and nor does a setter.
     is_plain_next: bool
-    # A wrapper such as `map` calls a function for the step, whose `StopIteration` would pass for the wrapper's end.
-    is_mapped: bool
 
 
-def request(last: Request | None, iterator: object | None, wrappers: Wrappers | None) -> Request:
+def request(last: Request | None, iterator: object | None) -> Request:
     """Where the program stands as it asks for a step, from an iterator of the loop or else from the loop itself."""
     askers, frame = [], sys._getframe(1)
     is_plain_next = iterator is None or _is_given_to_next(iterator, frame)
     is_plain_next = is_plain_next and _is_plainly_stored(frame)
-    is_mapped = wrappers is not None and wrappers.is_mapped(iterator, frame)
     while True:
         askers.append((id(frame), code := frame.f_code, frame.f_lasti))
         if frame.f_back is None or not (code.co_flags & inspect.CO_GENERATOR or code.co_name == "__next__"):
             break
         frame = frame.f_back
     if code.co_code[frame.f_lasti] == _FOR_ITER:
-        return Request(askers, [], last.places if last else frozenset(), is_plain_next, is_mapped)
+        return Request(askers, [], last.places if last else frozenset(), is_plain_next)
     callers = []
     # The frames of an event loop come and go while a coroutine waits.
     while frame.f_back is not None and not frame.f_code.co_flags & inspect.CO_COROUTINE:
         frame = frame.f_back
         callers.append((id(frame), frame.f_code, frame.f_lasti))
     places = frozenset((code, offset) for _, code, offset in askers + callers)
-    return Request(askers, callers, places | last.places if last else places, is_plain_next, is_mapped)
+    return Request(askers, callers, places | last.places if last else places, is_plain_next)
 
 
 def running_code() -> CodeType:
@@ -77,12 +72,8 @@ def drop_may_be_break(request: Request) -> bool:
     identity, code, offset = request.askers[0]
     frame = sys._getframe(1)
     if _outside_of_loop(code, offset) is not None:
-        if request.is_mapped and frame.f_lasti in _own_offsets(code, offset):
-            return False
         # A generator is closed when its driver's step has raised.
         return frame.f_lasti not in _after_closing(code, offset)
-    if request.is_mapped:
-        return False
     return id(frame) == identity and frame.f_code is code and frame.f_lasti not in _after_later_handlers(code, offset)
 
 
@@ -97,9 +88,6 @@ def has_left(request: Request) -> bool:
         if number < len(request.askers) and (outside := _outside_of_loop(code, offset)) is not None:
             return now is None or now in outside
         if now != offset:
-            # The call may have returned only because the map seemed to have run out.
-            if request.is_mapped and number == 0:
-                return True
             asked = frozenset(at for other, at in request.places if other is code)
             after = _after_handlers(code, offset, asked, request.is_plain_next and number == 0)
             if now in after or (now is None and any(at in after for at in _returns(code))):
@@ -227,18 +215,11 @@ def _outside_of_loop(code: CodeType, offset: int) -> frozenset[int] | None:
     if flow.asker.opname != "FOR_ITER":
         return None
     # A generator does its step's work while its driver stands at the `for` itself.
-    return flow.reach([0], [flow.ends[flow.asker.offset]]).difference(_own_offsets(code, offset))
-
-
-@functools.lru_cache(256)
-def _own_offsets(code: CodeType, offset: int) -> list[int]:
-    """Those at which the `for` at `offset` asks for a step, or drops an iterator that has run out."""
-    flow = _Flow(code, offset)
     own = [*range(offset, flow.ends[flow.asker.offset])]
     # Python 3.14 drops an iterator that has run out just after the loop.
     if flow.instructions[end := flow.asker.argval].opname == "END_FOR":
         own += [flow.ends[end]] if flow.instructions[flow.ends[end]].opname == "POP_ITER" else []
-    return own
+    return flow.reach([0], [flow.ends[flow.asker.offset]]).difference(own)
 
 
 @functools.lru_cache(256)

@@ -174,11 +174,8 @@ pub struct PySteps {
 
 #[pymethods]
 impl PySteps {
-    fn __iter__(this: Py<Self>, py: Python<'_>) -> PyResult<StepsInLoop> {
-        static WRAPPERS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        let wrappers = WRAPPERS.import(py, "hashferry._wrappers", "Wrappers")?.call0()?.unbind();
-        wrappers.call_method0(py, intern!(py, "note_iter"))?;
-        Ok(StepsInLoop { steps: this, caller: OnceLock::new(), request: Mutex::default(), wrappers })
+    fn __iter__(this: Py<Self>) -> StepsInLoop {
+        StepsInLoop { steps: this, caller: OnceLock::new(), request: Mutex::default() }
     }
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<u64>> {
@@ -217,8 +214,7 @@ impl PySteps {
             session.end_section(py, Vec::new())?;
         } else if let Some(open) = session.open_section(self.number) {
             static REQUEST: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-            let wrappers = iterator.map(|iterator| &iterator.get().wrappers);
-            let request = REQUEST.import(py, LOOPS, "request")?.call1((&open.request, iterator, wrappers))?;
+            let request = REQUEST.import(py, LOOPS, "request")?.call1((&open.request, iterator))?;
             if let Some(iterator) = iterator {
                 *iterator.get().request.lock().unwrap_or_else(PoisonError::into_inner) = Some(request.clone().unbind());
             }
@@ -250,15 +246,12 @@ pub struct StepsInLoop {
     caller: OnceLock<Py<PyAny>>,
     /// Where the program stood when it last got a step from this iterator. A loop can have several.
     request: Mutex<Option<Py<PyAny>>>,
-    /// The `Wrappers` of `_wrappers.py`.
-    wrappers: Py<PyAny>,
 }
 
 #[pymethods]
 impl StepsInLoop {
-    fn __iter__(this: Py<Self>, py: Python<'_>) -> PyResult<Py<Self>> {
-        this.get().wrappers.call_method0(py, intern!(py, "note_iter"))?;
-        Ok(this)
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
     }
 
     fn __next__(this: &Bound<'_, Self>) -> PyResult<Option<u64>> {
