@@ -26,6 +26,9 @@ _LOCAL_LOADS = ("LOAD_FAST", "LOAD_FAST_BORROW", "LOAD_FAST_CHECK", "LOAD_DEREF"
 _GLOBAL_LOADS = ("LOAD_GLOBAL", "LOAD_NAME")
 _CONSTANT_LOADS = ("LOAD_CONST", "LOAD_SMALL_INT")
 _PREPARING_A_CALL = ("EXTENDED_ARG", "PRECALL", "PUSH_NULL")
+_TYPES = ("LOAD_", "BUILD_TUPLE", "EXTENDED_ARG")
+# The interpreter's own handlers for `yield from`, `await` and `async for`, which let `GeneratorExit` through.
+_ENDS_OF_ITERATION = ("CLEANUP_THROW", "END_ASYNC_FOR")
 
 # A frame's identity, code and offset. Holding the frame itself would keep its variables alive.
 Asker = tuple[int, CodeType, int]
@@ -150,7 +153,7 @@ class _Flow:
     """The ways through some code, as seen from the instruction at an offset."""
 
     def __init__(self, code: CodeType, offset: int) -> None:
-        bytecode = dis.Bytecode(code)
+        self.code, bytecode = code, dis.Bytecode(code)
         self.instructions = {one.offset: one for one in bytecode}
         self.ends = dict(zip(self.instructions, [*list(self.instructions)[1:], len(code.co_code)], strict=True))
         self.asker = next(one for one in bytecode if self.ends[one.offset] > offset and one.opname != "EXTENDED_ARG")
@@ -181,16 +184,19 @@ class _Flow:
             return self.instructions[at].opname == "POP_BLOCK"
         return all(end <= at for _, end, target in self.handlers if target == handler)
 
-    def selective_catches(self) -> Iterator[int]:
-        """Where an exception goes once an `except` has matched its type, or a `with` is asked whether to swallow it."""
-        for at, one in self.instructions.items():
-            if one.opname == "WITH_EXCEPT_START":
-                yield at
+    def catches_of_other_types(self, names: Container[str]) -> Iterator[int]:
+        """Where an exception goes to be swallowed by an `except` of a type, or a `with`, that has none of the names."""
+        ordered = list(self.instructions.values())
+        loads = [one.offset for one in ordered if one.opname.startswith("LOAD_") and one.opname != "LOAD_CONST"]
+        named = {at for at in loads if self.instructions[at].argval in names}
+        lines = {at: line for start, end, line in self.code.co_lines() for at in range(start, end, 2)}
+        for number, one in enumerate(ordered):
+            if one.opname == "WITH_EXCEPT_START" and all(lines[at] != lines[one.offset] for at in named):
+                yield one.offset
             elif one.opname in ("CHECK_EXC_MATCH", "JUMP_IF_NOT_EXC_MATCH"):
-                jump = at
-                while "JUMP" not in self.instructions[jump].opname:
-                    jump = self.ends[jump]
-                yield self.ends[jump]
+                types = itertools.takewhile(lambda load: load.opname.startswith(_TYPES), reversed(ordered[:number]))
+                if named.isdisjoint(load.offset for load in types):
+                    yield self.ends[next(jump.offset for jump in ordered[number:] if "JUMP" in jump.opname)]
 
     def reach(self, starts: list[int], barred: Container[int]) -> frozenset[int]:
         """The offsets that can follow without passing any that is barred."""
@@ -284,10 +290,9 @@ def _after_closing(code: CodeType, offset: int) -> frozenset[int]:
     barred = [flow.asker.offset]
     body = flow.reach([flow.ends[flow.asker.offset]], barred)
     yields = [at for at, one in flow.instructions.items() if at in body and one.opname.startswith("YIELD_")]
-    # Unless it is named, only a bare `except` or a `finally` can catch it.
-    if {"GeneratorExit", "BaseException"}.isdisjoint(code.co_names):
-        barred += flow.selective_catches()
-    return flow.reach([handler for at in yields for handler in flow.handlers_around(at)], barred)
+    barred += flow.catches_of_other_types(("GeneratorExit", "BaseException"))
+    handlers = [handler for at in yields for handler in flow.handlers_around(at)]
+    return flow.reach([at for at in handlers if flow.instructions[at].opname not in _ENDS_OF_ITERATION], barred)
 
 
 @functools.lru_cache(256)

@@ -1,5 +1,6 @@
 """Declared state, and steps that resume by themselves."""
 
+import asyncio
 import contextlib
 import gc
 import itertools
@@ -766,7 +767,67 @@ def break_in_a_bare_except(steps):
             break
 
 
-@pytest.mark.parametrize("wrap", [return_when_closed, break_when_closed, return_on_anything, break_in_a_bare_except])
+def return_on_one_of_several(steps):
+    for step in steps:
+        try:
+            yield from [step]
+        except (
+            KeyboardInterrupt,
+            GeneratorExit,
+        ):
+            return
+
+
+def return_under_another_name(steps, closing=GeneratorExit):
+    for step in steps:
+        try:
+            yield step
+        except closing:
+            return
+
+
+class Swallowing(contextlib.AbstractContextManager):
+    def __exit__(self, *_):
+        return True
+
+
+def break_after_swallowing(steps):
+    for step in steps:
+        with Swallowing():
+            yield step
+            continue
+        break
+
+
+def go_on_when_closed(steps):
+    is_closed = False
+    for step in steps:
+        if is_closed:
+            continue
+        try:
+            yield step
+        except GeneratorExit:
+            is_closed = True
+
+
+PASSES_FOR_HANDLED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a known issue: the step seems to have handled its own exception"
+)
+
+
+@pytest.mark.parametrize(
+    "wrap",
+    [
+        return_when_closed,
+        break_when_closed,
+        return_on_anything,
+        break_in_a_bare_except,
+        return_on_one_of_several,
+        pytest.param(return_under_another_name, marks=PASSES_FOR_HANDLED),
+        pytest.param(break_after_swallowing, marks=PASSES_FOR_HANDLED),
+        pytest.param(go_on_when_closed, marks=PASSES_FOR_HANDLED),
+    ],
+)
 @pytest.mark.parametrize(
     "loop",
     [
@@ -816,6 +877,97 @@ def test_a_generator_may_break_after_a_block_around_its_yield() -> None:
                 loop = wrap(world.steps())
                 assert [next(loop), next(loop), next(loop, None)] == [0, 1, None]
                 world.checkpoint()
+
+
+def break_after_yield_from(steps):
+    for step in steps:
+        yield from [step]
+        if step == 1:
+            break
+
+
+def break_within_a_handler_of_its_closing(steps):
+    try:
+        for step in steps:
+            with np.errstate(all="ignore"):
+                yield step
+            if step == 1:
+                break
+    except GeneratorExit:
+        print("closed")
+
+
+def break_after_a_handler_of_something_else(steps):
+    try:
+        for step in steps:
+            try:
+                yield step
+            except (IndexError, KeyError):
+                print("failed")
+            if step == 1:
+                break
+    except BaseException:
+        print("failed")
+        raise
+
+
+def break_after_a_handler_of_anything(steps):
+    for step in steps:
+        with contextlib.suppress(BaseException):
+            yield step
+        if step == 1:
+            break
+
+
+MAY_HAVE_BEEN_CLOSED = pytest.mark.xfail(
+    strict=True, raises=hashferry.UsageError, reason="a known issue: its closing could have led there"
+)
+
+
+@pytest.mark.parametrize(
+    "wrap",
+    [
+        break_after_yield_from,
+        break_within_a_handler_of_its_closing,
+        break_after_a_handler_of_something_else,
+        pytest.param(break_after_a_handler_of_anything, marks=MAY_HAVE_BEEN_CLOSED),
+    ],
+)
+def test_a_generator_that_has_not_been_closed_may_break(wrap) -> None:
+    with hashferry.join("generators") as world:
+        # Enough for the interpreter to specialise the loops.
+        for _ in world.steps(30):
+            assert [step for step in wrap(world.steps(5))] == [0, 1]
+            world.checkpoint()
+
+
+async def break_after_await(steps):
+    for step in steps:
+        await asyncio.sleep(0)
+        yield step
+        if step == 1:
+            break
+
+
+async def break_after_async_for(steps):
+    async def source():
+        yield
+
+    for step in steps:
+        async for _ in source():
+            yield step
+        if step == 1:
+            break
+
+
+@pytest.mark.parametrize("wrap", [break_after_await, break_after_async_for])
+def test_an_asynchronous_generator_may_break(wrap) -> None:
+    async def drive():
+        return [step async for step in wrap(world.steps(5))]
+
+    with hashferry.join("asynchronous") as world:
+        assert asyncio.run(drive()) == [0, 1]
+        world.checkpoint()
 
 
 class WithProperty:
