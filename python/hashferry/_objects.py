@@ -73,7 +73,8 @@ def _unpickled(pickled: bytes) -> object:
     """numpy leaves a long array in the bytes that it was read from, where it cannot be resized."""
     value = pickle.loads(pickled)
     is_view = type(value) is np.ndarray and not value.flags.owndata and value.flags.writeable
-    return value.copy(order="K") if is_view else value
+    # A copy of records would leave their padding unset, and then the ranks' values would seem to differ.
+    return value.copy(order="K") if is_view and value.dtype.names is None else value
 
 
 class _Bounded:

@@ -140,6 +140,45 @@ def test_a_resumed_array_keeps_its_order_and_type() -> None:
     assert read.flags.owndata
 
 
+PADDED = """
+import os, pathlib, sys, numpy as np, hashferry
+with hashferry.join("padded") as world:
+    records = hashferry.Variable(world, "records", np.zeros(500, np.dtype([("flag", "u1"), ("x", "f8")], align=True)))
+    for step in world.steps(6):
+        if step == 3 and not pathlib.Path(sys.argv[1]).exists():
+            os._exit(9)
+        records.value["x"] += world.all_reduce(np.array([1.0]))[0] / world.size
+        world.checkpoint()
+    world.checkpoint()
+    print(records.value["x"].sum())
+"""
+
+
+def test_a_resume_leaves_padded_records_fit_for_a_resize(tmp_path: Path) -> None:
+    (solver := tmp_path / "solver.py").write_text(PADDED)
+    options, mended = f"--max-restarts 0 --dir {tmp_path}/state", tmp_path / "mended"
+    assert run_ranks(f"-n 2 {options}", solver, mended).returncode != 0
+    mended.touch()
+    for size in ["-n 2", "-n 3 --resize"]:
+        ended = run_ranks(f"{size} {options}", solver, mended)
+        assert (ended.returncode, ended.stdout.split()[-1:]) == (0, ["3000.0"]), ended.stderr
+
+
+def test_resumed_records_keep_their_padding() -> None:
+    kind = np.dtype([("flag", "u1"), ("x", "f8")], align=True)
+    data = random.Random(0).randbytes(500 * kind.itemsize)
+    holder = Holders(0).declare("records", None)
+    holder.restore(pickle.dumps(np.frombuffer(bytearray(data), kind)), paths=[])
+    assert holder.get().view(np.uint8).tobytes() == data
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a known issue: numpy leaves it in the pickle's bytes")
+def test_resumed_records_own_their_elements() -> None:
+    holder = Holders(0).declare("records", None)
+    holder.restore(pickle.dumps(np.zeros(200, [("x", "f8")])), paths=[])
+    holder.get().resize(199, refcheck=False)
+
+
 @pytest.mark.xfail(strict=True, raises=ValueError, reason="a known issue: numpy leaves it in the pickle's bytes")
 def test_an_array_within_a_resumed_object_owns_its_elements() -> None:
     holder = Holders(0).declare("found", None)
