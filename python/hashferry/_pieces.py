@@ -13,7 +13,6 @@ import logging
 import pickle
 import random
 import sys
-import sysconfig
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Iterable, Iterator, Set
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType, SimpleNamespace
@@ -27,8 +26,6 @@ _MAPPINGS = {dict, Counter, OrderedDict, defaultdict}
 _SEQUENCES = {list, deque, tuple}
 _GENERATORS = {random.Random, np.random.Generator, np.random.RandomState}
 _PIECES = {np.ndarray, array.array, bytearray, set, SimpleNamespace, *_MAPPINGS, *_SEQUENCES, *_GENERATORS}
-_LOOK_UPS = {"globals", "getattr", "attrgetter", "vars", "__dict__", "__globals__", "f_globals", "eval", "exec"}
-_LOOK_UPS |= {"modules", "import_module", "__import__"}
 
 # How far an object is searched, from its top. Each takes a few hundred bytes meanwhile, outside the budget.
 _MOST_PIECES = 10_000
@@ -149,27 +146,6 @@ def _named(function: FunctionType) -> Iterator[object]:
                 scopes.append((vars(one), attributes))
 
 
-def _is_the_programs(scope: dict[str, Any], build: object) -> bool:
-    """Whether a module's globals belong to the build's own package, or to none that is installed."""
-    package = str(scope.get("__name__")).partition(".")[0]
-    if package in ("__main__", str(getattr(build, "__module__", None)).partition(".")[0]):
-        return True
-    file = str(scope.get("__file__"))
-    is_installed = file.startswith(sysconfig.get_path("stdlib")) or "-packages/" in file
-    return "__file__" in scope and not is_installed and package != "hashferry"
-
-
-def _works_out_names(function: FunctionType) -> bool:
-    return any(not _LOOK_UPS.isdisjoint(code.co_names) for code in _codes(function.__code__))
-
-
-def _globals_of_program(build: object) -> list[object]:
-    # Any access to an attribute would load a lazy module.
-    modules = [module for module in list(sys.modules.values()) if issubclass(type(module), ModuleType)]
-    scopes = [object.__getattribute__(module, "__dict__") for module in modules]
-    return [scope for scope in scopes if _is_the_programs(scope, build)]
-
-
 def _referents(one: object) -> list[object]:
     """A row of a structured array is a view too, and a view's base may be a mere carrier of the array."""
     bases = [one.base] if isinstance(one, np.ndarray | np.void) else []
@@ -181,20 +157,14 @@ def _leads_nowhere(one: object) -> bool:
 
 
 def can_reach(function: object, identities: Set[int]) -> bool:
-    """Whether references lead from a function to any of those objects.
-
-    Only the globals that code mentions count, unless the program's own code may work out a name. Then all of its do.
-    """
-    waiting, seen, has_all_globals = [function], {}, False
+    """Whether references lead from a function to any of those objects. Only the globals that code mentions count."""
+    waiting, seen = [function], {}
     while waiting:
         if id(one := waiting.pop()) in identities:
             return True
         if id(one) not in seen and not (_leads_nowhere(one) or isinstance(one, ModuleType)):
             if isinstance(one, FunctionType):
                 more = [one.__closure__, one.__defaults__, one.__kwdefaults__, vars(one), *_named(one)]
-                if not has_all_globals and _works_out_names(one) and _is_the_programs(one.__globals__, function):
-                    more += [one.__globals__, *_globals_of_program(function)]
-                    has_all_globals = True
             else:
                 more = _referents(one)
             # Most of a large input leads nowhere, and is not worth remembering.
