@@ -59,7 +59,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [An exception in a Python step is committed as a finished loop](W2-an-exception-passes-for-a-break.md)
 - [Dropping a loop that had raised passed for a `break`](W2-dropping-a-loop-that-had-raised-passed-for-a-break.md)
 - [Dropping an iterator that `next` had asked passed for a `break`](W2-a-drop-after-next-passed-for-a-break.md)
-- [A step under `map` that raised `StopIteration` was committed as the loop's end](W2-stop-iteration-under-map-ends-the-loop.md)
+- [A step under `map` that raises `StopIteration` is committed as the loop's end](W2-stop-iteration-under-map-ends-the-loop.md)
 - [A generator that caught its closing passed for a `break`](W2-a-closed-generator-passed-for-a-break.md)
 - [A step was committed half done after a setter had raised](W2-a-setter-raised-after-next.md)
 - [A second loop ran no step](W2-a-second-loop-ran-no-step.md)
