@@ -288,6 +288,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Steps with Clifford gates took the square of the time](N3-steps-with-clifford-gates-took-the-square.md)
 - [Pages disagreed with each other, and with the brief](N4-pages-disagreed.md)
 - [The stated limits, held against the brief](N6-stated-limits.md)
+- [A test of `plan`'s disk took garbage for part of a commit](N5-a-test-took-garbage-for-a-commit.md)
 - [A test's kill came after the phase that it was meant for](N5-a-kill-came-after-its-phase.md)
 - [Four notes on weak tests, and what stands today](N5-four-notes-on-weak-tests.md)
 - [A stop with a hung disk barely kept its limit](N5-a-stop-barely-kept-its-limit.md)
