@@ -21,6 +21,6 @@ formula charges them for a sending end that they lack. Counting the lanes of all
 
 **The account.** The lists of held and released writes, in `wave/builder.rs` and in a replay's notes, were plain vectors that the budget did not see, so a solver of one's own could pass its budget with no sign. Both are now charged.
 Such a solver stops with 3 instead, and must allow for them in what it declares. 466 random synthetic jobs, two thirds of them `zipf`, at P from 1 to 32, all finished in exactly the budget of `plan`.
-`a_replay_charges_the_budget_for_its_lists_of_held_writes`, in `crates/hashferry/tests/library/wave_misuse.rs`, tests the replay's part.
+`a_wave_charges_the_budget_for_its_lists_of_released_writes` and `a_replay_charges_the_budget_for_its_lists_of_held_writes`, in `crates/hashferry/tests/library/wave_misuse.rs`, test the two.
 
 **Test.** `the_prediction_covers_the_writes_that_a_hot_keys_sends_hold_up` in `crates/cli/tests/end_to_end/memory/accepted.rs`.

@@ -70,6 +70,27 @@ fn a_replay_charges_the_budget_for_its_lists_of_held_writes() {
     .unwrap();
 }
 
+/// The second wave releases all those writes. It is left room for the layer that notes them, but not for their lists.
+#[test]
+fn a_wave_charges_the_budget_for_its_lists_of_released_writes() {
+    const WRITES: usize = 200_000;
+    let options = local::Options { memory_bytes: Some(1 << 30), ..local::Options::default() };
+    let outcome = local::run_with(1, options, |world| {
+        let (mut table, mut waves) =
+            (Table::new(world.budget(), 1), WaveBuilder::restore(world, 1, Deferral::default())?);
+        table.insert(&[0, 1, 2], &mut buffer(world))?;
+        waves.add(0, &[0], &[hash(1)], &[1])?;
+        waves.add(1, &[1], &[hash(2)], &[2])?;
+        waves.add(2, &vec![0; WRITES], &vec![hash(1); WRITES], &vec![1; WRITES])?;
+        waves.retain(world, RoundKind::Open(Combine::No), |keys, slots| table.find(keys, slots))?;
+        let budget = world.budget().clone();
+        let _rest = budget.reserve(budget.limit_bytes() - budget.used_bytes() - 7 * WRITES as u64)?;
+        waves.retain(world, RoundKind::Open(Combine::No), |keys, slots| table.find(keys, slots))
+    });
+    let is_refused = matches!(&outcome, Err(Error::Budget(cause)) if cause.contains("a wave's held writes"));
+    assert!(is_refused, "{outcome:?}");
+}
+
 #[track_caller]
 fn assert_refused(words: &str, solver: impl Fn(&mut World) -> Result<()> + Sync) {
     for size in [1, 2, 3] {
