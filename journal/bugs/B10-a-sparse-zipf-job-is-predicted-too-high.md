@@ -22,6 +22,16 @@ In 104 random jobs, the first job went from 1.57 to 1.36, and the range from 1.0
 
 A model that tested it then found a job that was accepted and ran out: 795,449 terms, with 19 sends in each layer, at P = 32. Its layers were still predicted well. But the same count of hot records sizes a wave's
 scratch, where the old excess had mostly covered [a table that was too large](B1-a-hot-keys-writes-swelled-a-waves-table.md). A job that stops is worse than one that is refused.
-That table has since been mended, and the formula has not been tried again. It would need a wide search at exact budgets, long waves included.
+
+**A third attempt, with that table mended.** The same formula was tried in two forms, on 131 sparse jobs at P from 2 to 48. Four were the hard cases of the tests, and the rest were random.
+
+| the real owners size | predicted over real | jobs over 1.5 | the first job |
+| --- | --- | --: | --: |
+| nothing, as today | 1.14 to 2.02 | 16 | 1.57 |
+| the layers | 1.14 to 1.93 | 9 | 1.36 |
+| the layers and a wave's scratch | 1.13 to 1.81 | 6 | 1.36 |
+
+Each job finished in the lower of the two new predictions, the one that had run out included. But neither form closes the bug: six jobs at P = 48 are still refused at one and a half times their peak.
+The second attempt also passed its random jobs, and only a search for bad cases broke it. This one has had no such search, so it was undone.
 
 **Tests.** `tests/known_bugs/memory/prediction_refuses_a_job_that_would_fit.py` is expected to fail. `the_prediction_covers_long_waves_to_hot_keys` in `crates/cli/tests/end_to_end/memory/accepted.rs` has the job that ran out.

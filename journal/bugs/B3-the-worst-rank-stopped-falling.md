@@ -37,4 +37,18 @@ a quarter, to save half a megabyte. Handing a large block's pairs from one step 
 | a pool's slopes | 48 bytes for each generator |
 | in a solver of one's own: a `Circuit` that is not in a file, a point and gradient of `evaluate`, and a `PairTape`'s shifts | what the solver has given or asked for on that rank. `Circuit::in_file`, `Point::in_file` and `record` avoid the first two |
 
-No fix was built for these. `known_issue_the_slopes_of_a_pool_fall_with_the_number_of_ranks`, in `shapes.rs`, is expected to fail.
+**What was tried for them.** Two [patches](../../experiments/whole-on-every-rank) were built and run. One sums a pool's slopes in bands of 4,096 or more, deals each band out as it is made, and hands the answer over in pieces.
+The other ends a stage once its gates test over 128 words. The worst rank in MiB, where a job with next to nothing takes 2.1 to 2.2:
+
+| job | P = 2 | with the patch | P = 8 | with the patch |
+| --- | --: | --: | --: | --: |
+| a pool of 100,000 generators | 5.2 | 3.8 | 4.8 | 3.5 |
+| 64 gates, each on 1,024 qubits of its own | 7.3 | 3.1 | 7.6 | 3.5 |
+| one gate on 65,536 qubits | 7.1 | 6.9 | 7.2 | 7.0 |
+
+Every answer kept its bits. Neither patch closes its case, and both were undone:
+
+- With bands, the pool still takes 1.4 MiB at P = 8, against 1.7 at P = 2. What holds that was not traced. Serving and jobs that write an operator keep the whole list, and each band is another pass over the terms.
+- No stage is shorter than one gate. Shorter stages also take more rounds, and the patch reads each stage's gates twice.
+
+`known_issue_the_slopes_of_a_pool_fall_with_the_number_of_ranks` and `known_issue_the_tables_of_a_very_long_gate_fall_with_the_number_of_ranks`, in `shapes.rs`, are expected to fail.

@@ -32,5 +32,18 @@ Six million records of 32 bytes went through three open rounds, with one rank on
 A relay holds at most one pass of each rank in its row, for the length of that pass. One hot key is held to its owner's window, which is the same at any P, and the other figures fall.
 The last case needs owners that follow from the sender's number, which no hash of a key gives. A machine's share makes no allowance for it, and [memory](../../docs/memory.md#what-a-machine-has) says so.
 
-**Not built.** Ranks could hold back what would meet at one relay only if they knew the routers' grid, and their order of arrival would then depend on the machines. A detour for large bundles would cost
-a hop in every round.
+**What was tried.** [A detour](../../experiments/whole-on-every-rank) first sends each bundle to a random router of its column. It was run in the routers' simulation, with 256 real switches on a grid of 16 by 16,
+where each rank sends one pass of 4,000 bytes:
+
+| owners | whole passes that the fullest router queues | with the detour | MB on all links | with the detour |
+| --- | --: | --: | --: | --: |
+| one shift | 2 | 5 | 2.9 | 4.3 |
+| random | 3 | 4 | 2.8 | 4.2 |
+| a row sends to one column | 15 | 5 | 2.8 | 4.1 |
+
+It cures the skew, and the router's other unit tests pass. But every relayed round then takes three hops for two and half as many bytes again, and the usual owners get fuller relays. The hops' numbers also change on the wire.
+It was undone. Without a detour, two routers have one path between them, and all paths from a row to a column meet in one relay.
+
+**Not built.** Ranks could hold back what would meet at one relay only if they knew the routers' grid, and their order of arrival would then depend on the machines.
+
+**Test.** `known_issue_a_relay_holds_little_when_its_row_sends_to_one_column`, in `crates/router/src/switch/simulation.rs`, is expected to fail.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use zerocopy::IntoBytes;
 
-use super::Switch;
+use super::{Queue, Switch};
 use crate::Placement;
 use crate::wire::{EVERYONE, HEAD_BYTES, Head, Kind, RecordReader, SegmentWriter, TERMS_BYTES};
 
@@ -100,6 +100,8 @@ struct World {
     exchanges: Vec<Exchange>,
     /// Flips one bit in so many of the portions that move, after which nothing is checked but that no switch panics.
     damage_one_in: Option<u32>,
+    /// The most that one router has had waiting for its links.
+    most_queued_bytes: usize,
 }
 
 impl World {
@@ -112,16 +114,22 @@ impl World {
             seats.sort_unstable();
         }
         let placement = Arc::new(Placement::new(seats.into_iter()).with_radices([rng.u32(2..20), rng.u32(2..7)]));
-        let switch = |router| Switch::new(placement.clone(), router, CREDIT_BYTES);
         let exchange = |_| {
             let is_spread = rng.u32(0..spread_one_in) == 0;
             Exchange::random(&mut rng, ranks, is_spread)
         };
+        let exchanges = (0..10).map(exchange).collect();
+        Self::with(rng, placement, exchanges)
+    }
+
+    fn with(rng: Rng, placement: Arc<Placement>, exchanges: Vec<Exchange>) -> Self {
+        let switch = |router| Switch::new(placement.clone(), router, CREDIT_BYTES);
         Self {
-            exchanges: (0..10).map(exchange).collect(),
+            exchanges,
             switches: (0..placement.routers.len() as u32).map(switch).collect(),
-            ranks: super::defaults(ranks as usize),
+            ranks: super::defaults(placement.ranks() as usize),
             damage_one_in: None,
+            most_queued_bytes: 0,
             placement,
             rng,
         }
@@ -155,6 +163,7 @@ impl World {
 
     fn step_link(&mut self, router: usize, link: usize) -> std::io::Result<bool> {
         let outlets = &mut self.switches[router].outlets;
+        self.most_queued_bytes = self.most_queued_bytes.max(outlets.to_links.iter().map(Queue::bytes).sum());
         let (queue, other) = (&mut outlets.to_links[link], outlets.neighbours[link] as usize);
         let mut bytes: Vec<u8> = queue.slices().flatten().take(self.rng.usize(1..600)).copied().collect();
         queue.advance(bytes.len());
@@ -255,6 +264,28 @@ fn nobody_waits_for_ever_for_a_rank_that_has_left() {
         }
         assert!((0..world.ranks.len()).all(|rank| world.has_finished(rank) || world.ranks[rank].has_left));
     }
+}
+
+/// The most that a router queues, in units of what each rank sends and gets. The routers' grid is 16 by 16.
+fn passes_at_the_fullest_router(owner: fn(u32) -> u32) -> usize {
+    const PASS_BYTES: usize = 4000;
+    let placement = Placement::new((0..256).map(|machine| (machine, 0))).with_radices([16, 16]);
+    let pairs = (0..256).map(|from| (from, owner(from))).filter(|(from, to)| from != to);
+    let messages = pairs.map(|(from, to)| (from, to, vec![9; PASS_BYTES])).collect();
+    let mut world = World::with(Rng::with_seed(1), Arc::new(placement), vec![Exchange { is_spread: true, messages }]);
+    world.run().unwrap();
+    assert!((0..256).all(|rank| world.has_finished(rank)));
+    world.most_queued_bytes / PASS_BYTES
+}
+
+/// See `journal/bugs/B3-what-is-whole-on-every-rank.md`.
+#[test]
+#[should_panic = "a relay holds its row's traffic"]
+fn known_issue_a_relay_holds_little_when_its_row_sends_to_one_column() {
+    let shifted = passes_at_the_fullest_router(|from| from ^ 17);
+    assert!(shifted < 8, "{shifted} passes, though no two meet");
+    let transposed = passes_at_the_fullest_router(|from| from % 16 * 16 + from / 16);
+    assert!(transposed < 8, "a relay holds its row's traffic: {transposed} passes");
 }
 
 #[test]
