@@ -147,6 +147,17 @@ fn known_issue_the_slopes_of_a_pool_fall_with_the_number_of_ranks() {
     assert!(many < few / 2, "the slopes do not fall: {few} bytes, and then {many}");
 }
 
+/// See `journal/bugs/B3-the-worst-rank-stopped-falling.md`.
+#[test]
+#[should_panic = "the gate's tables do not fall"]
+fn known_issue_the_tables_of_a_very_long_gate_fall_with_the_number_of_ranks() {
+    let (mut job, factors) = (doubling(4), String::from_iter((0..65_536).map(|qubit| format!("X{qubit} "))));
+    (job["qubits"], job["gates"]) = (65_536.into(), json!([{"pauli": factors, "parameter": 0}]));
+    job["observable"][0]["pauli"] = "Z0".into();
+    let [few, many] = [2, 8].map(|processes| bytes_over_the_floor(&job, processes));
+    assert!(many < (few / 2).max(1 << 20), "the gate's tables do not fall: {few} bytes, and then {many}");
+}
+
 /// What the worst rank holds beyond that of a job with next to nothing.
 fn bytes_over_the_floor(job: &Value, processes: u64) -> u64 {
     let [own, floor] =
