@@ -44,7 +44,7 @@ impl FencedDisk {
 
     /// Where a file may be moved for as long as its folder is this launch's, and no longer.
     fn place_in_bin(&self, file: &Path) -> io::Result<PathBuf> {
-        let bin = file.with_file_name(self.draft_name("bin"));
+        let bin = self.tenure.bin_in(file.parent().unwrap_or(file));
         fs::create_dir(&bin).or_else(|error| if bin.is_dir() { Ok(()) } else { Err(error) })?;
         self.check_beside(file).inspect_err(|_| drop(fs::remove_dir(&bin)))?;
         Ok(bin.join("file"))
@@ -108,9 +108,7 @@ impl Disk for FencedDisk {
             return Ok(unlinkat(&self.tenure.folder, name, AtFlags::empty())?);
         }
         let binned = self.place_in_bin(path)?;
-        let removed = RealDisk.rename(path, &binned).and_then(|()| RealDisk.remove(&binned));
-        let _ = binned.parent().map(fs::remove_dir);
-        removed
+        RealDisk.rename(path, &binned).and_then(|()| RealDisk.remove(&binned))
     }
 
     fn sync_folder(&self, folder: &Path) -> io::Result<()> {
@@ -169,6 +167,21 @@ mod tests {
         fs::write(&index, "new").unwrap();
         assert!(RealDisk.rename(&index, &binned).is_err() && heir.remove(&index).is_err());
         assert_eq!((fs::read(&index).unwrap(), names().len()), (b"new".to_vec(), 2));
+    }
+
+    /// On a full disk no folder can be made.
+    #[test]
+    fn an_heir_has_its_bin_for_as_long_as_its_lease() {
+        let (own, inherited) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let lease = Lease::take(own.path(), &[inherited.path().into()], &[], true).unwrap();
+        let (heir, index) = (FencedDisk::new(lease.tenure.clone()), inherited.path().join("index"));
+        let bin = inherited.path().join(heir.draft_name("bin"));
+        assert!(bin.is_dir());
+        fs::write(&index, "old").unwrap();
+        heir.remove(&index).unwrap();
+        assert!(bin.is_dir());
+        drop(lease);
+        assert_eq!(fs::read_dir(inherited.path()).unwrap().count(), 0);
     }
 
     /// The first launch is suspended just after its checks. A claim that says "local" is void at once to another such.

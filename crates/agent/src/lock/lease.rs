@@ -79,6 +79,8 @@ impl Lease {
         })?;
         let has_broken_any = claim::clear(&[&held, unheld].concat(), &lease.tenure.claims, is_local)?;
         lease.tenure.may_have_old_writer.fetch_or(has_broken_any, SeqCst);
+        // Their files go just after a commit, when the disk is fullest, and a bin takes a block.
+        inherited.iter().for_each(|folder| drop(fs::create_dir(lease.tenure.bin_in(folder))));
         Ok(lease)
     }
 }
@@ -86,11 +88,18 @@ impl Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         self.tenure.is_over.store(true, SeqCst);
+        let inherited = self.tenure.claims[1..].iter().filter_map(|claim| claim.parent());
+        inherited.for_each(|folder| drop(fs::remove_dir(self.tenure.bin_in(folder))));
         self.tenure.claims.iter().for_each(|claim| drop(fs::remove_file(claim)));
     }
 }
 
 impl Tenure {
+    /// Through which the files of an inherited folder are removed. It has a draft's name, so a successor removes it.
+    pub fn bin_in(&self, folder: &Path) -> PathBuf {
+        folder.join(format!("bin.new-{}", self.nonce))
+    }
+
     /// Succeeds if no other launch has yet been let into `folder`, which is this one or one that it inherits.
     /// If one has, the process ends.
     ///
