@@ -1,18 +1,24 @@
 # A launch on fewer hosts filled the disk, and so did the way back
 
-It is **open**.
+It is **open** for a disk that was sized before the move. `plan` now gives the figure for the move itself.
 
 **Found by** a model that wrote none of the code, testing changes of hosts on small disks.
 
 **How it showed.** On shared storage, a job moved from eight hosts to two. It copied the ranks and filled the disk before its first commit. After that the old list filled it too.
 
-**Cause.** Each rank's old place is kept until the next commit, which has no room beside both. A resize likewise keeps the old commit beside the new ones. `plan` counts neither.
+**Cause.** Each rank's old place is kept until the next commit, which has no room beside both. A resize likewise keeps the old commit beside the new ones. `plan` counted neither.
 The commit stays whole, and the job goes on when it is given more room.
 
 **What failed.** A fix was built and taken out again (`Job::Release`, in the commits before `dc388bb`). Once every machine had sealed its store, each dropped the ranks that it did not keep, and the cuts in the folders that it inherited.
 That mended the way back, though the move itself still needed room for a second copy. On local disks the simulation showed that an added host then takes the only copies with it, if the longer list is given up.
 On shared storage it took away a spare copy that had hidden [a deleted file](L-a-resumed-resize-deleted-the-old-commit.md), and a commit was lost. A full disk is the smaller harm, so nothing is dropped before a commit.
 
-**A lead that stands.** An heir removes an inherited file through a bin, which it must make, and a disk with no free block refuses that. The job would then exit with 75 after its commit. This is from the code, and was not reproduced.
+**Fix, in part.** If `--dir` holds the job at another P or number of machines, `plan` adds that folder's size to its figure, and judges the disk by the sum. On a tmpfs that was set to that figure and 64 KiB before
+each launch, five moves between eight hosts and two, and three resizes, all committed. The figure was 55 to 75 MiB, against 36 for a new folder. Local disks were not tried.
 
-**Test.** `tests/known_bugs/operating/fewer_hosts_fill_a_tight_disk.py` shows it.
+**Why a launch is not refused.** After a move or resize that was cut short, the folder already holds some of the new copies, and its size does not say how many. The sum is then too high, and would refuse a folder that can go on.
+So `solve` still tries, even where `plan` says no. That refusal was not built.
+
+**A lead that proved true.** [A full disk had no room for a bin](H5-a-full-disk-had-no-room-for-a-bin.md). That is fixed.
+
+**Test.** `tests/known_bugs/operating/fewer_hosts_fill_a_tight_disk.py` shows it. `plan_counts_a_folder_that_stays_during_a_move_or_resize`, in `crates/cli/tests/end_to_end/budget.rs`, checks the figure.

@@ -34,7 +34,7 @@ struct Part<'a> {
 
 pub fn plan(Plan { job, count, options }: &Plan) -> Result<()> {
     let job = input::job(job, None)?;
-    let setting = Setting::new(&job, options, &Cluster::new(options)?);
+    let setting = Setting::new(&job, options, &Cluster::new(options)?).beside_old_commit(options);
     let fit = count_and_judge(&job, &setting, &SavedCount::new(&job, count.as_deref(), options), options)?;
     let prediction = &fit.prediction;
     if options.json {

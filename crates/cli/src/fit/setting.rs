@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use hashferry::Prediction;
-use hashferry_agent::Room;
+use hashferry_agent::{Room, Status};
 use hashferry_workloads::{Count, Job, Sizer};
 
 use super::launcher::launcher_bytes;
@@ -29,6 +29,8 @@ pub struct Setting {
     disks: u32,
     /// Where they go, and what that disk has for them. If the folder cannot be made, the agent says why.
     disk: Option<(PathBuf, u64)>,
+    /// What the folder holds for another P or number of machines, if that is counted.
+    old_bytes: u64,
 }
 
 impl Setting {
@@ -63,7 +65,17 @@ impl Setting {
             copies,
             disks,
             disk: (copies > 0).then(disk).flatten(),
+            old_bytes: 0,
         }
+    }
+
+    /// Counts a folder of another P or number of machines, which stays beside the new commits until one has replaced it.
+    ///
+    /// Only `plan` does. The folder may already hold some of the new ones, and a launch must not be refused for those.
+    pub fn beside_old_commit(self, options: &Options) -> Self {
+        let stored = options.commits.dir.as_deref().filter(|_| self.copies > 0).map(hashferry_agent::glance);
+        let is_old = |status: &Status| (status.processes, status.machines.into()) != (self.processes, self.machines);
+        Self { old_bytes: stored.and_then(Result::ok).filter(is_old).map_or(0, |status| status.disk_bytes), ..self }
     }
 
     /// A job's need. `--commit-every` adds a journal, and takes more disk.
@@ -122,7 +134,7 @@ impl Setting {
         let folders = if self.copies == 0 { 0 } else { u64::from(self.machines / self.disks) };
         let least_bytes =
             if self.has_journal { limits::LEAST_JOURNALLED_FOLDER_BYTES } else { limits::LEAST_FOLDER_BYTES };
-        self.commits_bytes(need).max(folders * least_bytes)
+        self.commits_bytes(need).max(folders * least_bytes).saturating_add(self.old_bytes)
     }
 
     fn commits_bytes(&self, need: &Prediction) -> u64 {

@@ -153,3 +153,17 @@ fn plan_asks_each_host_for_the_disk_of_the_fullest() {
         assert!((-0.01..1.01).contains(&(ranks - f64::from(kept))), "{ranks} ranks for {hosts} hosts");
     }
 }
+
+#[test]
+fn plan_counts_a_folder_that_stays_during_a_move_or_resize() {
+    let scratch = Scratch::new();
+    scratch.vary("scatter.json", "job.json", json!({"terms": 300_000}));
+    scratch.json("solve job.json -n 4 --machines 4 --shared-storage --dir state");
+    let bytes = |command: &str| scratch.json(command)["disk_bytes"].as_u64().unwrap();
+    let stored = bytes("status --dir state");
+    assert!(stored > 0);
+    for (options, more) in [("-n 4 --machines 4", 0), ("-n 4 --machines 2", stored), ("-n 6 --machines 4", stored)] {
+        let asked = |dir| bytes(&format!("plan job.json {options} --shared-storage --dir {dir}"));
+        assert_eq!(asked("state"), asked("unused") + more, "{options}");
+    }
+}
