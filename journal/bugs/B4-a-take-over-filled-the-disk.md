@@ -12,6 +12,11 @@
 
 **Cost.** A job whose state hardly changes may wait where it would have fitted.
 
-**Limit.** A state that grows after the take-over can still fill the disk, and a disk that machines share is not tested. The last commit stays whole.
+**Still open.** A state that grows after the take-over can fill the disk. Four hosts had the disk that `plan` asks for, and one was killed as the build began. The check passed, since nothing was stored yet, and the job
+ended with 75 at its first large cut, in four runs of five. The last commit stays whole. A disk that machines share is not tested.
+
+**What failed for that.** [A patch](../../experiments/full-disks-and-lone-files) ends a take-over, so that the others wait, once a host has less free disk than its store holds. The disk still filled in five runs of five:
+what is stored says nothing of the next cut. Not built: an agent that meets a full disk in a take-over could start afresh and wait, where it now ends the job.
 
 **Test.** `a_take_over_that_lacks_the_disk_waits` and the one after it, in `crates/cli/tests/end_to_end/faults/disks.rs`.
+`tests/known_bugs/operating/growth_after_a_take_over_fills_a_disk.py` shows what is open.

@@ -20,3 +20,6 @@ A job of a few megabytes [needed more](B4-a-tiny-job-filled-its-disk.md).
 **Tests.** `crates/cli/tests/end_to_end/faults/small_disks.rs`.
 
 **Wrong guess.** Wide passes were taken for the whole cause at the default pace. With one point a pass the disk still filled, and a listing of its files showed the dead cut.
+
+**Seen once since, and not traced.** A first launch of `ising-200k` with 3,000 points, on eight hosts that shared a tmpfs of `plan`'s figure and 64 KiB, met a full disk by the time that SIGTERM had stopped it.
+Its four cores were also compiling and running another job. Nine more such launches did not fill it.

@@ -13,9 +13,15 @@ and no format changes.
 
 **Cost.** One small synced write at the start of such an attempt, on a machine whose file names another commit or none.
 
-**Limit.** Machines do not wait for each other between opening and sealing. On shared storage, a host that alone has the file could seal and die before any other has opened its store. The survivors do not read its file, so the resize's work
-could still be lost then. This follows from the code, and has not been seen.
+**Still open.** Machines do not wait for each other between opening and sealing. On shared storage, a host that alone has the file can seal and die before any other has opened its store. The simulation shows two outcomes.
+With the same list, the others wait for that host, and nothing is lost (48 seeds). With a shorter list, an heir takes its folder but does not read its file, and the resize begins again from the old commit, which is whole.
+This has not been run on the real programs.
+
+**What failed for that.** With [a patch](../../experiments/full-disks-and-lone-files), an heir reports the newest file of all its folders. That mends the case in all 48 seeds, and breaks one that works: a report has room for
+one name, so an inherited name of a commit that has been dropped hides the heir's own, and the resize begins again. A report with several names would change the agents' protocol.
 
 **Wrong guess.** The test first took the next `Started` event for the survivors' attempt, and passed without the fix. It now runs the job to its end, and checks that the resize never began again.
 
 **Tests.** `a_trial_survives_the_loss_of_the_only_machine_that_noted_its_newest_commit`, in `crates/agent/src/simulation/resizes.rs`. It fails without the fix.
+Beside it are `a_take_over_waits_for_the_machine_that_alone_has_sealed`, the expected failure `known_issue_a_launch_without_that_machine_in_its_list_begins_the_resize_again`, and
+`a_trial_survives_a_move_to_one_machine_beside_a_dropped_note`, which the patch breaks.
