@@ -153,6 +153,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Points under `srun` stopped for good](H-points-under-srun-hung.md)
 - [One failed read disowned a file of points](H-a-failed-read-disowned-a-file-of-points.md)
 - [A full disk stayed full of the job's own garbage](H5-a-full-disk-stayed-full-of-garbage.md)
+- [A full disk had no room for the bin through which it would be freed](H5-a-full-disk-had-no-room-for-a-bin.md)
 - [A stop filled the disk that `plan` asked for](H5-stops-filled-the-disk.md)
 - [A launch on fewer hosts filled the disk, and so did the way back](H5-fewer-hosts-filled-the-disk.md)
 - [Another build in the folder broke the job's own budget](H5-another-build-broke-the-budget.md)
