@@ -1,13 +1,9 @@
 //! A resize that is hit before the job is known to fit goes on from its provisional commits, and can still be given up.
 
-use std::path::Path;
-use std::sync::Arc;
-
-use super::disk::MemoryDisk;
 use super::ranks::LAST_OF_A_TRIAL;
 use super::rules::stopped;
 use super::world::{World, millis};
-use crate::store::{Folder, Job, JobRunner};
+use crate::store::Job;
 use crate::{ErrorKind, Event};
 
 /// The rounds of the provisional commits that have been announced, and those at which attempts have started.
@@ -342,11 +338,38 @@ fn a_trial_that_cannot_be_read_is_not_given_up() {
 
 #[test]
 fn nor_is_one_whose_name_cannot_be_read() {
-    let (world, ..) = with_saved_work(1);
-    fail_reads(&world, &["job/machine-0/provisional".into()], u32::MAX);
-    let disk = Arc::new(MemoryDisk { files: world.files.clone(), only: None, fuse: Arc::default() });
-    let opened = JobRunner::open(Folder::new(disk, Path::new("job"), 0, [7; 32]), 0, 1, Arc::default());
-    assert!(opened.is_err_and(|error| error.to_string().contains("machine-0/provisional")));
+    for (machines, unread) in [(1, 1), (2, 2), (3, 2)] {
+        let (mut world, saved, _) = with_saved_work(machines);
+        fail_reads(&world, &names(unread), u32::MAX);
+        world.boot_all();
+        world.fail(ErrorKind::Resumable, &["could not be read", "machine-0/provisional", "by removing"]);
+        fail_reads(&world, &names(unread), 0);
+        assert!(world.succeed(None).resumed_from_round >= saved && !world.was_told("resizing from"));
+    }
+}
+
+fn names(machines: u16) -> Vec<String> {
+    (0..machines).map(|machine| format!("job/machine-{machine}/provisional")).collect()
+}
+
+#[test]
+fn the_other_machines_stand_in_for_a_name_that_cannot_be_read() {
+    for machines in 2..4 {
+        let (mut world, saved, _) = with_saved_work(machines);
+        fail_reads(&world, &names(1), u32::MAX);
+        world.boot_all();
+        assert!(world.verdict().unwrap().unwrap().resumed_from_round >= saved && !world.was_told("resizing from"));
+    }
+}
+
+#[test]
+fn a_launch_at_the_old_p_needs_no_such_name() {
+    let (mut world, ..) = with_saved_work(1);
+    fail_reads(&world, &names(1), u32::MAX);
+    (world.config.processes, world.config.resize) = (world.config.processes - 3, false);
+    world.boot_all();
+    assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
+    assert!(world.files.lock().unwrap().contents().keys().all(|path| !path.ends_with("provisional")));
 }
 
 #[test]

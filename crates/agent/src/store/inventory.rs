@@ -50,6 +50,12 @@ pub struct Unread {
     pub is_limit: bool,
 }
 
+impl From<&io::Error> for Unread {
+    fn from(error: &io::Error) -> Self {
+        Self { what: error.to_string(), is_limit: is_limit(error) }
+    }
+}
+
 impl Findings {
     /// One bad file explains every rank that it spoils, so a few lines say enough.
     const MOST_DAMAGE: usize = 3;
@@ -57,7 +63,7 @@ impl Findings {
     fn note(&mut self, error: &io::Error) {
         let what = error.to_string();
         if !proves_damage(error) {
-            self.unread.get_or_insert(Unread { what, is_limit: is_limit(error) });
+            self.unread.get_or_insert(error.into());
         } else if self.damage.len() < Self::MOST_DAMAGE && !self.damage.contains(&what) {
             self.damage.push(what);
         }

@@ -12,7 +12,7 @@ use super::annex::Annex;
 use super::disk::{Folder, LEDGER};
 use super::garbage;
 use super::index::IndexWriter;
-use super::inventory::Inventory;
+use super::inventory::{Inventory, Unread};
 use super::ledger::Ledger;
 use super::live::{Point, Store};
 use super::origin::Origin;
@@ -73,6 +73,8 @@ pub struct Standing {
     pub promised: u64,
     pub record: Option<Record>,
     pub provisional: Option<Provisional>,
+    /// Why the file that would name it could not be read.
+    pub unread_name: Option<Box<Unread>>,
     /// Its own folder, and those that it has inherited.
     pub seats: Vec<Seat>,
     /// A sign that the job has run before, though this machine has no record of it.
@@ -90,7 +92,7 @@ pub struct JobRunner {
     folder: Folder,
     machine: u16,
     ledger: Ledger,
-    provisional: Option<Provisional>,
+    provisional: Result<Option<Provisional>, Unread>,
     /// The ledgers of the folders left by a launch on more machines, which this machine answers for.
     orphans: BTreeMap<u16, Ledger>,
     /// All such folders. One that has lost its ledger may still hold ranks.
@@ -140,7 +142,7 @@ impl JobRunner {
         let surveyed = Inventory::default();
         Ok((
             Self {
-                provisional: Provisional::read(&folder)?,
+                provisional: Provisional::read(&folder).map_err(|error| Unread::from(&error)),
                 folder,
                 machine,
                 ledger,
@@ -183,7 +185,8 @@ impl JobRunner {
         Standing {
             promised: seats.iter().map(|seat| seat.promised).max().unwrap_or(0),
             record: seats.iter().filter_map(|seat| seat.record).max(),
-            provisional: self.provisional,
+            provisional: self.provisional.as_ref().ok().copied().flatten(),
+            unread_name: self.provisional.clone().err().map(Box::new),
             seats,
             lost_history: self.lost_history.clone(),
         }
@@ -229,7 +232,8 @@ impl JobRunner {
             }
             Job::RecordProvisional(provisional) => {
                 self.check_files()?;
-                self.provisional.insert(provisional).write(&self.folder)?;
+                provisional.write(&self.folder)?;
+                self.provisional = Ok(Some(provisional));
                 Done::Recorded(provisional.new.safe_point)
             }
             Job::Open { processes, provisional } => Done::Opened(self.open_store(epoch, processes, provisional)?),
@@ -241,7 +245,9 @@ impl JobRunner {
                 self.ledger.tenure.added_to = 0;
                 self.ledger.note_reported(commit, &self.folder)?;
                 self.remove_orphans()?;
-                self.provisional.take().map_or(Ok(()), |_| self.folder.remove(PROVISIONAL))?;
+                if std::mem::replace(&mut self.provisional, Ok(None)) != Ok(None) {
+                    self.folder.remove(PROVISIONAL)?;
+                }
                 Done::Settled(commit.safe_point)
             }
             Job::SettleProvisional(commit) => {
@@ -314,10 +320,10 @@ impl JobRunner {
         }
         // Perhaps only one machine has noted it, and the seal drops any other that the file here names.
         if let Some(provisional) = commit.zip(provisional).map(|(old, new)| Provisional { old, new })
-            && self.provisional != Some(provisional)
+            && self.provisional != Ok(Some(provisional))
         {
             provisional.write(&self.folder)?;
-            self.provisional = Some(provisional);
+            self.provisional = Ok(Some(provisional));
         }
         let origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
         let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());

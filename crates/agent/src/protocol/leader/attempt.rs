@@ -378,7 +378,9 @@ impl Attempt {
     ) -> Result<Phase, Turn> {
         match survey::judge(&self.config, &self.layout, commit, works) {
             Judgement::Whole { mut sources, notices } => {
-                match provisional.map(|new| survey::judge_beside(&self.config, &self.layout, commit, new, works)) {
+                let beside =
+                    || provisional.map(|new| survey::judge_beside(&self.config, &self.layout, commit, new, works));
+                match survey::judge_names(&self.config, &self.layout, commit, works).or_else(beside) {
                     Some(Beside::Whole(more)) => {
                         sources.extend(more);
                         self.provisional = provisional;

@@ -4,11 +4,14 @@ use crate::protocol::Config;
 use crate::protocol::layout::Layout;
 use crate::protocol::message::{Report, Work};
 use crate::protocol::recovery;
-use crate::store::{Commit, Findings, Unread, number_beside};
+use crate::store::{Commit, Unread, number_beside};
 use crate::{Error, ErrorKind};
 
 /// How many damaged files a message names.
 const MOST_NAMED: usize = 8;
+
+/// A data file that cannot be read may hold ranks of the old commit too, so it must stay.
+const GIVE_UP: &str = "give that work up by removing the file `provisional` from each machine's folder";
 
 pub enum Judgement {
     /// Each rank is whole on the machine given for it. The notices tell of copies that were passed over.
@@ -39,9 +42,13 @@ pub enum Beside {
 }
 
 /// A call that has failed, with its host.
-fn first_unread(config: &Config, works: &[(&Report, &Work)], pick: fn(&Findings) -> &Option<Unread>) -> Option<Unread> {
+fn first_unread(
+    config: &Config,
+    works: &[(&Report, &Work)],
+    pick: for<'a> fn(&'a Report, &'a Work) -> Option<&'a Unread>,
+) -> Option<Unread> {
     works.iter().find_map(|(report, work)| {
-        let Unread { what, is_limit } = pick(&work.findings).as_ref()?;
+        let Unread { what, is_limit } = pick(report, work)?;
         Some(Unread { what: format!("on {}, {what}", config.host(report.from.machine)), is_limit: *is_limit })
     })
 }
@@ -63,7 +70,7 @@ pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report
     let findings = || works.iter().map(|(report, work)| (config.host(report.from.machine), &work.findings));
     let damage = findings().flat_map(|(host, found)| found.damage.iter().map(move |what| format!("on {host}, {what}")));
     let damage = damage.take(MOST_NAMED);
-    let unread = first_unread(config, works, |findings| &findings.unread);
+    let unread = first_unread(config, works, |_, work| work.findings.unread.as_ref());
     let missing = match recovery::sources(commit, works) {
         Ok(sources) => {
             let troubles = damage.chain(unread.map(|unread| unread.what));
@@ -103,6 +110,22 @@ pub fn named_beside(config: &Config, old: Commit, works: &[(&Report, &Work)]) ->
     known.filter(move |one| one.old == old && one.new.processes == config.processes).map(|one| one.new)
 }
 
+/// What to do if a resize may have saved work whose name is unknown. Every member notes a save before it is reported, so
+/// half of those that have been in the job can speak for the rest.
+pub fn judge_names(config: &Config, layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> Option<Beside> {
+    let unread = first_unread(config, works, |report, _| report.standing.unread_name.as_deref())?;
+    let standings = || works.iter().map(|(report, _)| &report.standing).filter(|standing| standing.record.is_some());
+    let read = standings().filter(|standing| standing.unread_name.is_none()).count();
+    if old.processes == config.processes || 2 * read >= standings().count() {
+        return None;
+    }
+    const WHAT: &str = "the name of the resize's work";
+    Some(match layout.members.len() < config.hosts.len() {
+        true => Beside::Wait(why_wait(WHAT, Some(unread))),
+        false => Beside::End(unreadable(WHAT, unread, GIVE_UP)),
+    })
+}
+
 /// Judges a provisional commit. To go on from any other drops its ranks, so that takes proof that it is gone.
 pub fn judge_beside(
     config: &Config,
@@ -121,15 +144,13 @@ pub fn judge_beside(
         return gone;
     }
     let ranks = format!("{} at round {}", recovery::name_ranks(&missing), provisional.round);
-    let unread = first_unread(config, works, |findings| &findings.unread_provisional);
+    let unread = first_unread(config, works, |_, work| work.findings.unread_provisional.as_ref());
     let is_some_away = layout.members.len() < config.hosts.len();
     // If the members hold none of its ranks, only its name is left.
     if is_some_away && (unread.is_some() || missing.len() < provisional.processes as usize) {
         return Beside::Wait(why_wait(&ranks, unread));
     }
-    // The file that cannot be read may hold ranks of the old commit too, so it must stay.
-    let way_out = "give that work up by removing the file `provisional` from each machine's folder";
-    unread.map_or(gone, |unread| Beside::End(unreadable(&format!("the resize's work of {ranks}"), unread, way_out)))
+    unread.map_or(gone, |unread| Beside::End(unreadable(&format!("the resize's work of {ranks}"), unread, GIVE_UP)))
 }
 
 /// The newest earlier commit that could be whole: one at which some machine has a missing rank, or one of another P,
