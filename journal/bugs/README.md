@@ -278,6 +278,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A launch after a library had moved was sometimes refused](B-an-accepted-move-is-sometimes-refused.md)
 - [An idle generator bars a result from being copied back](B-an-idle-generator-bars-a-copy-back.md)
 - [Python 3.12 and 3.13 kept a function's variables alive, and miscounted names](B-a-look-at-the-frames-kept-variables-alive.md)
+- [Importing the package can break another thread's unfinished tuple](B-importing-breaks-another-threads-tuple.md)
 - [A refusal said that a host differed from itself](B-a-host-differed-from-itself.md)
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
