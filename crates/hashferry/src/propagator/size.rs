@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::{Algebra, Phase, Point, Propagator};
 use crate::{Prediction, Result, Sizes, World};
 
+/// A rank's share of a cut's index, and the ends of its files' blocks.
+const CUT_MARGIN_BYTES: u64 = 64 << 10;
+
 /// The buffers that a rank holds at one time, each of which leaves half of its last page unused.
 const BUFFERS: u64 = 96;
 
@@ -118,9 +121,8 @@ impl<A: Algebra> Propagator<A> {
         // within a propagation afresh are the largest since the build.
         let plan_bytes = world.admission.last_image_bytes;
         let pass_bytes = used_bytes.saturating_sub(plan_bytes);
-        // No cut holds the tables, the block at work, or the ends of pages.
-        let unsaved_bytes =
-            self.tables.bytes() + BLOCK_ITEM_BYTES * progress.largest_block + Prediction::page_ends_bytes(BUFFERS);
+        let saved_bytes = if let Phase::Ready(_, replay) = &self.state.phase { replay.saved_bytes } else { 0 };
+        let unsaved_bytes = pass_bytes.saturating_sub(saved_bytes + CUT_MARGIN_BYTES);
         let garbage_bytes = pass_bytes.min(plan_bytes.saturating_sub(2 * unsaved_bytes));
         let evaluation_cut_bytes = if self.is_built() { pass_bytes + (plan_bytes + garbage_bytes) / 2 } else { 0 };
         let commit_bytes = world.admission.largest_image_bytes.max(evaluation_cut_bytes);

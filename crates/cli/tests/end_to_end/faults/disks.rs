@@ -62,9 +62,7 @@ fn a_first_build_asks_for_the_disk_that_it_uses_and_finishes_on_that() {
     let trace = fs::read_to_string(scratch.path("whole-traces/0")).unwrap();
     let in_evaluation = trace.lines().position(|line| line.contains("replay inputs")).unwrap();
     assert!(rehearse(&scratch, "-n 2", "cut", in_evaluation + 1).is_none());
-    let folder_bytes = scratch.json("status --dir cut")["disk_bytes"].as_u64().unwrap();
-    // The folder has 256 KiB of garbage beside that commit. On a slow machine, timed cuts may have cleared it.
-    let commit_bytes = (folder_bytes + (256 << 10)).min(29_165_396);
+    let commit_bytes = scratch.json("status --dir cut")["disk_bytes"].as_u64().unwrap();
     assert!(asked_bytes <= 2 * commit_bytes, "it asked for {asked_bytes}, and a commit has {commit_bytes}");
     for (folder, options) in [("state/counted", "--count count"), ("state/first", "")] {
         let mut run = mounts.start(&format!("solve job.json -n 2 --dir {folder} --json {options}"));
@@ -74,6 +72,17 @@ fn a_first_build_asks_for_the_disk_that_it_uses_and_finishes_on_that() {
         assert_eq!(result_bits(&run.finish().json()), result_bits(&whole));
         mounts.run(&format!("rm -r {folder}"));
     }
+}
+
+#[test]
+fn more_ranks_ask_for_no_less_disk_for_the_same_terms() {
+    let scratch = scratch();
+    scratch.write("job.json", scratch.run("example ising-1m").stdout);
+    let asked_bytes = |processes: u32| {
+        scratch.json(&format!("plan job.json -n {processes} --count count-{processes}"))["disk_bytes"].as_u64().unwrap()
+    };
+    let [few, many] = [2, 8].map(asked_bytes);
+    assert!(many >= few, "{many} for 8 ranks, and {few} for 2");
 }
 
 #[test]

@@ -77,6 +77,8 @@ pub struct Replay {
     row_bytes: u64,
     /// What it took to restore a pass that was cut, beyond the room of one point.
     pub restored_bytes: u64,
+    /// The most that a cut holds of the arrays of one point's pass.
+    pub saved_bytes: u64,
 }
 
 impl Replay {
@@ -107,13 +109,14 @@ impl Replay {
             }
         }
         let (parameters, mut slopes) = (circuit.parameters(), circuit.parameters());
-        let is_long = parameters > WHOLE_PARAMETERS;
+        let (is_long, mut far_flows) = (parameters > WHOLE_PARAMETERS, 0);
         match &mut scaling {
             _ if !is_long => {}
             Scaling::Counted(_) => slopes = MOST_DISTINCT_ANGLES,
             Scaling::Keyed(keyed) => {
                 slopes = circuit.gate_count().min(BAND_GATES + STAGE_GATES);
-                keyed.far_flows_mut().set_len(summing::most_far_flows(plan))?;
+                far_flows = summing::most_far_flows(plan);
+                keyed.far_flows_mut().set_len(far_flows)?;
             }
         }
         let mut results = Evaluations::new(if is_long { Dealt::new(world) } else { Dealt::whole(world) }, parameters);
@@ -145,6 +148,7 @@ impl Replay {
             widest: 1,
             row_bytes: 8 * held_results as u64,
             restored_bytes: 0,
+            saved_bytes: 8 * (plan.inputs() + 2 * (1 + slopes) + far_flows + held_results) as u64,
         })
     }
 
