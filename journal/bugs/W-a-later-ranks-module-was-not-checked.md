@@ -1,19 +1,21 @@
-# A module that only a later rank of a machine imported was not checked
+# A module that only a later rank of a machine imports is not checked
 
-**Fixed** for edits. Two cases stay **open**.
+**Open.** A fix was built, and undone.
 
-**Found by** a model that checked the journal against the known issues. The manual had it as a limit.
+**Found by** a model that checked the journal against the known issues. The manual has it as a limit.
 
-**How it showed.** Only rank 2 of three on one machine imported a module. After an edit to it, a resume mixed old and new results, with status 0.
+**How it shows.** Only rank 2 of three on one machine imports a module. After an edit to it, a resume mixes old and new results, with status 0. The same holds for a program or a shared library.
 
-**Cause.** The agent read the list of modules of its first rank alone.
+**Cause.** The agent reads the list of modules and the maps of its first rank alone.
 
-**Fix.** At each cut of another rank it reads what that one has listed since, and checks the files that the first has not loaded. They go by their paths, since ranks may have different modules of one name,
-and the order of their cuts must not decide which gets it. The list is opened anew each time, so an agent still needs four descriptors a rank.
+**What failed.** In `4dc8e6e`, the agent read at each cut of another rank what that one had listed since, and recorded the files that the first had not loaded. They went by their paths, since ranks may have different
+modules of one name. That caught an edit. A model that wrote none of the code then found three new bugs:
 
-**Cost.** Five more system calls at each cut of a Python rank. A late import that another rank reaches first is recorded twice, so after a move to another checkout, an edit to the old one can need `--accept-changes` once more.
+- A wrong answer where every rank imports the module. A faster rank recorded another checkout's file by its path. The first rank's module took that name, and was never held against the old checkout's.
+- A generated module was recorded under both names. Later launches renewed only one, and the third was refused.
+- A later rank's generated module barred a restart after a crash, since its list had not been read before it died.
 
-**Still open.** Such a module is missed if one from another folder takes its place. So are a program and shared libraries that only a later rank loads: their maps would have to be read for every rank, and no fix was built.
-The newest entries are also missed if the rank dies between sending its cut and the agent's reading of it, or if its machine is lost before the first rank's next cut carries them.
+**What is left to try.** A mend marked the later ranks' names, kept the first rank from taking them, and ignored changes to their generated files. It passed the three cases, but no tester saw it, so it was dropped with the rest.
 
-**Tests.** `test_a_module_that_only_a_later_rank_of_a_machine_imports_is_checked`, in `python/tests/test_changed_modules.py`, fails without the fix. The two after it are expected failures, and the next guards against false refusals.
+**Tests.** In `python/tests/test_changed_modules.py`, `test_a_module_that_only_a_later_rank_of_a_machine_imports_is_checked` and the two after it are expected failures.
+The next three are the new bugs, and fail with `4dc8e6e`.

@@ -38,6 +38,6 @@ An audit hook would see more than a finder, but cannot be removed, and slows eve
 **Cost.** Each launch hashes that code once on each host. With numpy and `scipy.optimize`, a launch of about 1 s took 0.1 to 0.2 s more, in an unoptimised build, and `sources` had 163 KB. Upgrading a package that a solver imports now needs `--accept-changes`.
 
 **Still unchecked.** Variables, folders, and data files that no argument names, such as the text for `exec(open(name).read())`: its code object names no file, and recording every file that is opened was dropped above.
-They belong in the fingerprint. Modules that only other ranks of a machine import [came later](W-a-later-ranks-module-was-not-checked.md).
+They belong in the fingerprint. Modules that only other ranks of a machine import are [unchecked too](W-a-later-ranks-module-was-not-checked.md).
 
 **Tests.** `python/tests/test_changed_modules.py`, `what_a_wrapper_runs_and_passes_on_is_checked_too` in `crates/cli/tests/end_to_end/changed_input.rs`, and the tests of `crates/agent/src/sources/names.rs` and `code.rs`.

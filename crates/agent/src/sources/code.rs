@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashSet, btree_map};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
-use std::io::{Read, Seek, SeekFrom};
+use std::io::Read;
 use std::ops::Deref;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -159,51 +159,6 @@ fn is_list(link: &Path) -> bool {
 
 fn find_list(process: &Path) -> Option<PathBuf> {
     noted(process, fs::read_dir(process.join("fd")))?.flatten().map(|link| link.path()).find(|link| is_list(link))
-}
-
-/// The modules of a rank that is not its machine's first. The agent has no descriptor to keep for it.
-pub struct ModuleList {
-    loader: Loader,
-    link: PathBuf,
-    read_bytes: u64,
-}
-
-impl ModuleList {
-    pub fn of(pid: u32) -> Option<Self> {
-        let process = PathBuf::from(format!("/proc/{pid}"));
-        Some(Self { link: find_list(&process)?, loader: Loader { pid, process, ..Loader::default() }, read_bytes: 0 })
-    }
-
-    /// Those that it has listed since the last call.
-    pub fn read(&mut self) -> Vec<LoadedPath> {
-        // The program may have closed it, and got its number again.
-        if is_list(&self.link)
-            && let Some(mut list) = noted(&self.link, File::open(&self.link))
-            && list.seek(SeekFrom::Start(self.read_bytes)).is_ok()
-        {
-            let old_bytes = self.loader.rest.len();
-            noted(&self.link, list.read_to_end(&mut self.loader.rest));
-            self.read_bytes += (self.loader.rest.len() - old_bytes) as u64;
-        }
-        let entries = take_entries(&mut self.loader.rest);
-        self.loader.rest.shrink_to_fit();
-        entries.into_iter().filter(|(name, _)| !name.is_empty()).map(|(_, path)| path).collect()
-    }
-
-    /// Of these, the ones that no rank has loaded here so far. Ranks may have different modules of one name, so they go
-    /// by their paths, unless the record has a name for them.
-    pub fn name_new(&self, mut paths: Vec<LoadedPath>, code: &Code) -> Vec<(OsString, LoadedPath)> {
-        let loaded: HashSet<_> = code.loaded.values().map(|file| Path::new(&file.path)).collect();
-        let here = std::env::current_dir().unwrap_or_default();
-        paths.retain(|path| !loaded.contains(path.strip_prefix(&here).unwrap_or(path)));
-        let named = |module: LoadedPath| {
-            let path = from_here(&module);
-            let recorded =
-                code.recorded.iter().find(|(name, file)| file.path == path && !code.loaded.contains_key(*name));
-            (recorded.map_or(path.into(), |(name, _)| name.clone()), module)
-        };
-        paths.into_iter().filter(|path| self.loader.is_seen_alike(path)).map(named).collect()
-    }
 }
 
 /// The files of the lines of `/proc/PID/maps` that may be run.

@@ -10,7 +10,7 @@ use std::time::{Instant, SystemTime};
 use super::agreement::{Digest, Digests, MOST_DIGESTS, MOST_SUPERSEDED, RecordState, Role};
 use super::candidates::Candidates;
 use super::carried::{Carried, Mismatch, Roster};
-use super::code::{Code, CodeFiles, Loader, Maker, ModuleList};
+use super::code::{Code, CodeFiles, Loader, Maker};
 use super::content::{Content, Stamp};
 use super::details::Details;
 use super::moved::MovedInputs;
@@ -51,8 +51,6 @@ pub struct Guard {
     /// That of this machine's first rank, and when the attempt's ranks were started.
     loader: Option<Loader>,
     started: SystemTime,
-    /// Those of its other ranks.
-    module_lists: HashMap<u32, ModuleList>,
     /// When the first attempt's were.
     first_started: Option<SystemTime>,
     next_library_look: Instant,
@@ -154,7 +152,6 @@ impl Guard {
             candidates,
             code: Code::new(code),
             loader: None,
-            module_lists: HashMap::new(),
             next_library_look: Instant::now(),
             started: SystemTime::now(),
             first_started: None,
@@ -263,8 +260,6 @@ impl Guard {
         let (spawned, pids, roster) = self.watch.ranks();
         let started = pids.first().filter(|_| self.is_adopted).and_then(|pid| names::start_of(*pid));
         (self.started, self.loader) = (started.unwrap_or(spawned), pids.first().map(|pid| Loader::of(*pid)));
-        let others = roster.ranks.iter().zip(&pids).skip(1);
-        self.module_lists = others.filter_map(|(rank, pid)| Some((*rank, ModuleList::of(*pid)?))).collect();
         let first_started = *self.first_started.get_or_insert(self.started);
         let known: Vec<_> = self.files.iter().filter_map(|file| Stamp::of(file.tracker.source.path.as_ref())).collect();
         let is_new = |path: &Path| Stamp::of(path).is_some_and(|new| known.iter().all(|old| old.inode != new.inode));
@@ -386,8 +381,6 @@ impl Guard {
             }
             if is_first {
                 self.find_new_code(true);
-            } else {
-                self.find_new_modules_of(rank);
             }
         });
         self.failed_look().map_or(Ok(()), Err)?;
@@ -415,21 +408,6 @@ impl Guard {
         let mut files = loader.new_code(reads_maps, &self.code.recorded);
         self.code.tell_namesakes_apart(&mut files, true);
         if self.code.note_rewrites() || !files.is_empty() {
-            self.code.add(files, self.started, &mut self.allowance_bytes);
-            (self.version, self.has_new_code) = (self.version + 1, true);
-        }
-    }
-
-    /// The same for the modules that another rank of this machine has loaded, and the first has not.
-    fn find_new_modules_of(&mut self, rank: u32) {
-        let list = self.module_lists.get_mut(&rank).filter(|_| self.is_admitted);
-        let Some(paths) = list.map(ModuleList::read).filter(|paths| !paths.is_empty()) else { return };
-        self.find_new_code(false);
-        let mut files = self.module_lists[&rank].name_new(paths, &self.code);
-        // The script is checked as one of the command's files.
-        let named: Vec<_> = self.files.iter().map(|file| file.tracker.source.content.stamp.inode).collect();
-        files.retain(|(_, path)| Stamp::of(path).is_some_and(|stamp| !named.contains(&stamp.inode)));
-        if !files.is_empty() {
             self.code.add(files, self.started, &mut self.allowance_bytes);
             (self.version, self.has_new_code) = (self.version + 1, true);
         }
