@@ -13,3 +13,6 @@
 **Cost.** A call of `getcwd` whenever code with a relative name is run.
 
 **Test.** `test_one_relative_name_is_checked_in_each_folder`, in `python/tests/test_changed_modules.py`, fails without the fix.
+
+**Still open.** A tester of the fix, a model that wrote none of the code, found a needless refusal. Code that was compiled under a name such as `formula` is run again after a `chdir`, and a data file of that name there is checked as its source.
+Nothing tells that from `runpy.run_path`, so the fix stays. `test_a_data_file_that_has_the_name_of_compiled_code_is_not_checked` is an expected failure.

@@ -8,6 +8,7 @@ from __future__ import annotations
 import os
 import sys
 from importlib.machinery import PathFinder, SourceFileLoader
+from stat import S_ISREG
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -37,13 +38,21 @@ def _look(path: str) -> tuple[os.stat_result, int | None]:
         return stamp, hash(file.read())
 
 
+def _is_failed_look(error: Exception) -> bool:
+    """Any other may come from the program's signal handler, as a `TimeoutError` with no number does."""
+    if isinstance(error, OSError):
+        return error.errno is not None
+    return isinstance(error, (ImportError, LookupError, AttributeError, TypeError, ValueError))
+
+
 def _note(path: str) -> None:
     try:
         file = _absolute(path)
-        if os.path.isfile(file):
+        if S_ISREG(os.stat(file).st_mode):
             _seen[file] = _look(file)
-    except Exception:
-        pass
+    except Exception as error:
+        if not _is_failed_look(error):
+            raise
 
 
 def _get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
@@ -52,8 +61,9 @@ def _get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
         # The program may change its folder before these are listed. If that is gone, nothing is loaded from it.
         try:
             file = _absolute(path)
-        except OSError:
-            pass
+        except OSError as error:
+            if not _is_failed_look(error):
+                raise
         else:
             _note(file)
             loaded_files.append(file)
@@ -74,8 +84,9 @@ class _Watcher:
             if spec and spec.has_location:
                 # A module in a zip file is known by that.
                 _note(getattr(spec.loader, "archive", None) or str(spec.origin))
-        except Exception:
-            pass
+        except Exception as error:
+            if not _is_failed_look(error):
+                raise
 
 
 def stop() -> None:

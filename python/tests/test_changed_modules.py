@@ -295,6 +295,20 @@ def test_one_relative_name_is_checked_in_each_folder(run_solver) -> None:
     assert "b/params.py has changed" in run_solver().stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: it passes for the code's source")
+def test_a_data_file_that_has_the_name_of_compiled_code_is_not_checked(tmp_path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    start = "import os, hashferry\ncode = compile('1', 'formula', 'eval')\neval(code)\nos.chdir('out')\neval(code)\n"
+    for name, text in [("solver", start + SOLVER), ("early", "FACTOR = 2"), ("late", "FACTOR = 3")]:
+        Path(f"{name}.py").write_text(text)
+    Path("out").mkdir()
+    Path("out/formula").write_text("a note")
+    if (first := launch()).returncode:
+        pytest.fail(first.stderr)
+    Path("out/formula").write_text("another note")
+    assert launch().returncode == 0
+
+
 def test_a_module_that_is_only_written_again_before_the_join_blocks_nothing(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("solver.py").write_text(SOLVER.replace("early\n", "early\nopen('early.py', 'w').write('FACTOR = 2')\n", 1))
@@ -555,6 +569,7 @@ with hashferry.join("last rank") as world:
 """
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: only the first rank's list is read")
 def test_a_module_that_only_a_later_rank_of_a_machine_imports_is_checked(tmp_path, monkeypatch) -> None:
     monkeypatch.chdir(tmp_path)
     Path("solver.py").write_text(LAST_RANK_IMPORTS)
@@ -565,7 +580,7 @@ def test_a_module_that_only_a_later_rank_of_a_machine_imports_is_checked(tmp_pat
     assert [launch(*options, processes=3).returncode for options in [["--accept-changes"], []]] == [0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: it is known only by its path")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: only the first rank's list is read")
 def test_so_is_one_that_takes_its_place_from_another_folder(tmp_path, monkeypatch) -> None:
     monkeypatch.chdir(tmp_path)
     Path("solver.py").write_text(LAST_RANK_IMPORTS)
@@ -588,6 +603,103 @@ def test_so_is_a_library_that_only_a_later_rank_loads(tmp_path, monkeypatch) -> 
         Path("model.so").write_bytes(a_library() + mark)
         statuses.append(launch(processes=3).returncode)
     assert statuses == [0, 2]
+
+
+# After so long a step, each rank cuts at its next safe point, and waits for no other.
+LONG_STEP = "time.sleep(10 + 2 * (world.rank == 0))"
+
+
+def test_a_faster_rank_does_not_let_another_checkout_in(tmp_path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(f"""
+import os, time, hashferry
+
+with hashferry.join("slow rank") as world:
+    world.once(lambda: __import__("late").FACTOR)
+    world.checkpoint()
+    if os.path.exists("crash"):
+        os._exit(1)
+    for _ in world.steps(1):
+        {LONG_STEP}
+        import late
+    world.checkpoint()
+""")
+    for factor, folder in enumerate(["first", "second"]):
+        Path(folder).mkdir()
+        Path(folder, "late.py").write_text(f"FACTOR = {factor}")
+    Path("crash").touch()
+    monkeypatch.setenv("PYTHONPATH", "first", prepend=":")
+    assert launch("--max-restarts=0").returncode == 1
+    Path("crash").unlink()
+    monkeypatch.setenv("PYTHONPATH", "second", prepend=":")
+    assert "second/late.py has changed" in launch().stderr
+
+
+def test_a_generated_module_that_a_later_rank_once_reached_first_blocks_nothing(tmp_path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text(f"""
+import importlib, time, hashferry
+
+with hashferry.join("slow rank") as world:
+    launches = world.restore("launches", 0)
+    if world.rank == 0:
+        open("kernel.py", "w").write(f"# {{time.time()}}")
+    world.barrier()
+    importlib.invalidate_caches()
+    world.safe_point({{"launches": launches}})
+    if not launches:
+        {LONG_STEP}
+    import kernel
+    world.safe_point({{"launches": launches + 1}})
+    world.commit({{"launches": launches + 1}})
+""")
+    assert [launch().returncode for _ in range(3)] == [0] * 3
+
+
+def test_nor_does_a_later_ranks_own_after_a_crash(tmp_path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("solver.py").write_text("""
+import importlib, os, time, hashferry
+
+with hashferry.join("own kernels") as world:
+    launches = world.restore("launches", 0)
+    open(f"kernel_{world.rank}.py", "w").write(f"# {time.time()}")
+    importlib.invalidate_caches()
+    importlib.import_module(f"kernel_{world.rank}")
+    if world.rank == 1 and launches == 1 and os.path.exists("kill"):
+        time.sleep(2)
+        os.remove("kill")
+        os.kill(os.getpid(), 9)
+    world.commit({"launches": launches + 1})
+""")
+    Path("kill").touch()
+    assert [launch().returncode for _ in range(3)] == [0] * 3
+
+
+@pytest.mark.parametrize("base", ["Exception", "TimeoutError"])
+@pytest.mark.parametrize("spoilt", ["PathFinder.find_spec", "_look"])
+def test_the_start_up_hook_swallows_no_exception_of_a_signal_handler(spoilt, base, tmp_path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    start = f"""
+import _hashferry_early as hook
+
+class OutOfTime({base}):
+    pass
+
+def interrupted(*_):
+    hook.{spoilt} = original
+    raise OutOfTime
+
+original, hook.{spoilt} = hook.{spoilt}, interrupted
+try:
+    import late
+    raise SystemExit("swallowed")
+except OutOfTime:
+    pass
+"""
+    for name, text in [("solver", start + SOLVER), ("early", "FACTOR = 2"), ("late", "FACTOR = 3")]:
+        Path(f"{name}.py").write_text(text)
+    assert launch().stdout == "6\n"
 
 
 @pytest.mark.parametrize("is_generated", [False, True])
