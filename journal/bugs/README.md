@@ -105,10 +105,11 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [An old checkout in a cut replaced a newer record](W-an-old-checkout-replaced-a-newer-record.md)
 - [A module whose path had `..` after a link was not checked](W-a-module-behind-a-link-is-not-checked.md)
 - [Of two files with one relative name, the second was not checked](W-one-relative-name-in-two-folders.md)
-- [A module that only a later rank of a machine imported was not checked](W-a-later-ranks-module-was-not-checked.md)
+- [A module that only a later rank of a machine imports is not checked](W-a-later-ranks-module-was-not-checked.md)
 - [A file that was run took a module's name](W-a-run-file-took-a-modules-name.md)
 - [The start-up hook cut a program's open files short](W-the-hook-cut-output-short.md)
 - [One failed `stat` left an input or a program unchecked for good](W-a-failed-stat-unchecked-a-file.md)
+- [A library below a folder that the user cannot search was not checked](W-a-library-below-a-private-folder-was-unchecked.md)
 - [What a refused module had computed was committed](W-a-refused-module-was-committed.md)
 - [A moved rank read its heir's other copy of an input](W-an-heir-read-its-own-copy-later.md)
 - [Inputs that a resize or an upgrade brought were never checked](W-new-inputs-passed-for-outputs.md)
@@ -195,6 +196,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Sound folders passed for copies](H-sound-folders-passed-for-copies.md)
 - [Refused steps kept a file from ending](H-refused-steps-keep-a-file-from-ending.md)
 - [A program's own round was held against its propagator's journal](H-an-own-round-was-held-against-a-propagators-journal.md)
+- [A failed look at a job's file stops a sound job](H-a-failed-look-stops-a-sound-job.md)
+- [The start-up hook swallowed a signal handler's exception](H-the-hook-swallowed-a-timeout.md)
 
 ## Broken bounds and promises
 

@@ -10,7 +10,7 @@ On a resume, such a failure gave "is gone" and status 2.
 **Cause.** `Stamp::of` took every error for "no such file". At a launch the file was then left out of the record, and passed for one that the job had made. While the job ran, it passed for written.
 A failed read recorded a file without its digest. The Python package dropped a module for any error.
 
-**Fix.** Only an error that says that the path leads nowhere, or may not be followed, is absence. Any other is kept, in `sources/failure.rs`. The guard then writes no record, tells other machines nothing,
+**Fix.** Only an error that says that the path leads nowhere, or may not be followed, is absence. Any other is [tried again](H-a-failed-look-stops-a-sound-job.md), and then kept, in `sources/failure.rs`. The guard then writes no record, tells other machines nothing,
 and ends the job with 75, naming the file. A failed look while a known file is watched counts as no news, so it stops no running job. The search of `PATH` and the listing of folders for a long command follow the same rule,
 as does the reading of a rank's maps and list of modules, though no test makes that fail.
 Python tries a `stat` three times, and lists what it cannot look at for the agent to check.

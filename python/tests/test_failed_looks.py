@@ -1,8 +1,11 @@
 """A call on a job's file may fail, as on a network disk. That does not show that the file is absent."""
 
+import os
 import shutil
+import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -33,8 +36,8 @@ def job(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
         Path(name).write_text("# A")
 
 
-def launch(name: str = "", call: str = "", when: int = 0) -> subprocess.CompletedProcess[str]:
-    """In each thread, the call of this number on the file fails."""
+def launch(name: str = "", call: str = "", when: int | str = 0) -> subprocess.CompletedProcess[str]:
+    """In each thread, the calls of these numbers on the file fail."""
     options = f"-f --seccomp-bpf -o trace --trace={call} --inject={call}:error=ESTALE:when={when}"
     spoil = ["strace", *options.split(), "-P", Path(name).absolute()]
     job = [hashferry.executable(), "run", "-n1", "--dir=state", "--", Path("go").absolute(), Path("input").absolute()]
@@ -42,11 +45,12 @@ def launch(name: str = "", call: str = "", when: int = 0) -> subprocess.Complete
     return subprocess.run(words, capture_output=True, text=True, timeout=100, check=False)
 
 
+@pytest.mark.parametrize("tries", [1, 3])
 @pytest.mark.parametrize("name", ["go", "input", "part-0", "model.py"])
-def test_a_failed_look_leaves_no_file_unchecked(name: str) -> None:
+def test_a_failed_look_leaves_no_file_unchecked(name: str, tries: int) -> None:
     for when in range(1, 6):
         shutil.rmtree("state", ignore_errors=True)
-        first = launch(name, "statx", when)
+        first = launch(name, "statx", f"{when}..{when + tries - 1}")
         assert first.returncode == 0 or (first.returncode == 75 and "Stale file handle" in first.stderr), first.stderr
         assert launch().returncode == 0
         Path(name).write_text(Path(name).read_text() + " # B")
@@ -56,12 +60,88 @@ def test_a_failed_look_leaves_no_file_unchecked(name: str) -> None:
 @pytest.mark.parametrize("name", ["go", "input", "part-0", "model.py"])
 def test_nor_is_it_taken_for_a_change(name: str) -> None:
     assert launch().returncode == 0
-    assert {launch(name, "statx", when).returncode for when in range(1, 4)} <= {0, 75}
+    assert {launch(name, "statx", f"{when}..{when + 2}").returncode for when in range(1, 4)} <= {0, 75}
     assert launch().returncode == 0
 
 
+@pytest.mark.parametrize(("name", "call"), [("input", "statx"), ("model.py", "statx"), ("unread", "read")])
+def test_one_failed_call_stops_no_job(name: str, call: str) -> None:
+    Path("unread").write_text("# A")
+    Path("go").write_text(Path("go").read_text() + " $PWD/unread")
+    assert [launch(name, call, when).returncode for when in [1, 2, 3, 1]] == [0] * 4
+
+
+LATE_REPORT = """
+import os, sys, hashferry
+
+with hashferry.join("looks") as world:
+    world.commit({"launches": world.restore("launches", 0) + 1})
+    import model
+    with open(sys.argv[1], "w") as report:
+        report.write(f"{os.getpid()}")
+    world.commit({"launches": 0})
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue: the stop records nothing, not even the job's writes")
+def test_a_stop_at_a_lasting_failure_remembers_an_output() -> None:
+    Path("solver.py").write_text(LATE_REPORT)
+    if (first := launch("model.py", "statx", "1+")).returncode != 75:
+        pytest.fail(first.stderr)
+    assert launch().returncode == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue: one host's failure is a refusal for the whole job")
+def test_a_lasting_failure_on_one_host_of_three_leaves_the_others_running() -> None:
+    Path("secret").write_text("a secret of this test alone")
+    Path("secret").chmod(0o600)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+    options = f"-n3 --timeout=2s --secret-file=secret --port={port} --hosts=127.0.0.1,127.0.0.2,127.0.0.3".split()
+    solver = [sys.executable, "-B", "solver.py", str(Path("input").absolute())]
+    spoil = ["strace", "-f", "--seccomp-bpf", "-o", "trace", "--trace=statx", "--inject=statx:error=ESTALE", "-P"]
+
+    def statuses(is_failing: bool) -> list[int]:
+        def run(host: int) -> int:
+            job = [hashferry.executable(), "run", *options, f"--dir=host{host}", f"--machine={host}", "--", *solver]
+            words = [*spoil, solver[-1], *job] if is_failing and host == 2 else job
+            return subprocess.run(list(map(str, words)), capture_output=True, timeout=100, check=False).returncode
+
+        with ThreadPoolExecutor(3) as pool:
+            return list(pool.map(run, range(3)))
+
+    assert statuses(is_failing=False) == [0, 0, 0]
+    assert statuses(is_failing=True)[:2] == [0, 0]
+
+
+@pytest.mark.parametrize("library", ["./model.so", "../model.so"])
+def test_a_library_below_a_folder_that_cannot_be_searched_is_checked(
+    library: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    as_user = ["setpriv", "--inh-caps=-all", "--bounding-set=-all"] if os.getuid() == 0 else []
+    if as_user and (not shutil.which("setpriv") or subprocess.run([*as_user, "true"], check=False).returncode):
+        pytest.skip("a private folder, which root sees through without setpriv")
+    maps = Path("/proc/self/maps").read_text().split()
+    content = Path(next(word for word in maps if "/libm.so" in word or "/libm-" in word)).read_bytes()
+    # The command must not name it.
+    monkeypatch.setenv("LIBRARY", library)
+    solver = "import ctypes, os\nctypes.CDLL(os.environ['LIBRARY'])" + SOLVER.replace(", model", "")
+    job = [*as_user, str(hashferry.executable()), "run", "-n1", "--dir=state", "--", sys.executable, "-c", solver]
+    Path("private/project/job").mkdir(parents=True)
+    os.chdir("private/project/job")
+    (tmp_path / "private").chmod(0)
+    try:
+        ends = []
+        for mark in [b"1", b"1", b"2"]:
+            Path(library).write_bytes(content + mark)
+            ends.append(subprocess.run([*job, "/dev/null"], capture_output=True, text=True, timeout=100, check=False))
+    finally:
+        (tmp_path / "private").chmod(0o700)
+    assert [one.returncode for one in ends] == [0, 0, 2] and "model.so has changed" in ends[2].stderr, ends
+
+
 def test_a_file_that_cannot_be_read_is_not_recorded_without_its_bytes() -> None:
-    ended = launch("input", "read", 1)
+    ended = launch("input", "read", "1+")
     assert ended.returncode == 75 and "input could not be checked" in ended.stderr
 
 

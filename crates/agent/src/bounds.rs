@@ -281,6 +281,13 @@ pub const SPAWN_STACK_BYTES: usize = 64 << 10;
 /// their size and time.
 pub const MAX_HASHED_BYTES: u64 = 1 << 30;
 
+/// A read that fails is tried again after each of these. A file server's hiccup is over by then.
+pub const READ_RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(450)];
+
+/// For this long after a look at a job's file has failed in all its tries, others get only one. A dead mount may hold
+/// thousands of modules, and cuts wait for the looks.
+pub const SINGLE_LOOKS_FOR: Duration = Duration::from_secs(30);
+
 /// How often a file that the job has not read is looked at, since writes on other hosts raise no event here.
 pub const SOURCE_POLL: Duration = Duration::from_secs(1);
 

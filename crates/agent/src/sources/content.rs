@@ -30,7 +30,7 @@ impl Stamp {
 
     /// The same, for a caller that can do without the answer.
     pub fn look(path: &Path) -> io::Result<Option<Self>> {
-        let file = fs::metadata(path)?;
+        let file = failure::patiently(path, Path::metadata)?;
         let nanos = |seconds, nanos| i128::from(seconds) * 1_000_000_000 + i128::from(nanos);
         Ok(file.is_file().then(|| Self {
             inode: (file.dev(), file.ino()),
@@ -95,7 +95,8 @@ impl Content {
         let digest = allowance_bytes.checked_sub(stamp.bytes).and_then(|left_bytes| {
             *allowance_bytes = left_bytes;
             let hash = |file| Ok(blake3::Hasher::new().update_reader(file)?.finalize().into());
-            failure::noted(path, File::open(path).map(crate::DiskWatch::noting_life).and_then(hash))
+            let read = |path: &Path| File::open(path).map(crate::DiskWatch::noting_life).and_then(hash);
+            failure::noted(path, failure::patiently(path, read))
         });
         Some(Self { stamp, digest })
     }

@@ -654,7 +654,8 @@ impl Guard {
         let first_new_rank = self.earlier_sizes(standing).min().unwrap_or(u32::MAX);
         // A record of version 1 names no ranks, and has fewer files. What is newer than it, its job may have written.
         let old_record = (self.admitted.processes == 0).then(|| self.folder.path.join(record::NAME));
-        let written = old_record.and_then(|path| failure::noted(&path, path.metadata())?.modified().ok());
+        let written = old_record
+            .and_then(|path| failure::noted(&path, failure::patiently(&path, Path::metadata))?.modified().ok());
         for file in self.files.iter_mut().filter(|file| file.recorded.is_none()) {
             let is_for_new_ranks =
                 !file.ranks.is_empty() && (are_renamed || file.ranks.iter().all(|rank| *rank >= first_new_rank));

@@ -30,7 +30,7 @@ pub fn find_program(program: &OsStr) -> Option<PathBuf> {
     };
     // Like `execvp`, it passes a folder that fails, if another has the program.
     let found = paths().find(|path| is_program(path).unwrap_or(false));
-    found.or_else(|| paths().find(|path| failure::noted(path, is_program(path)) == Some(true)))
+    found.or_else(|| paths().find(|path| failure::noted(path, failure::patiently(path, is_program)) == Some(true)))
 }
 
 /// Every part of the arguments that could be a path, seen from `folder`, once each, and scripts first.

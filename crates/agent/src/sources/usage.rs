@@ -77,3 +77,21 @@ impl Tracker {
         }
     }
 }
+
+#[test]
+#[should_panic = "an output has passed for an input"]
+fn known_issue_a_write_is_seen_though_a_look_at_the_file_has_failed() {
+    let (dir, watch) = (tempfile::tempdir().unwrap(), Watch::new());
+    let [path, aside] = ["count", "aside"].map(|name| dir.path().join(name));
+    std::fs::write(&path, "1").unwrap();
+    let source = Source::read(Some("count".into()), path.clone().into(), &mut 100).unwrap();
+    let mut tracker = Tracker::start(source, Usage::Untouched, &watch);
+    std::fs::write(&path, "22").unwrap();
+    // A link to itself fails every look.
+    std::fs::rename(&path, &aside).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    tracker.note(Touches { opened: true, read: true, altered: true }, false, true, &watch);
+    std::fs::rename(&aside, &path).unwrap();
+    tracker.note(Touches::default(), true, false, &watch);
+    assert_eq!(tracker.usage, Usage::Written, "an output has passed for an input");
+}

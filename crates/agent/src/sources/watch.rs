@@ -60,7 +60,8 @@ impl Watch {
         let reading = WatchFlags::OPEN | WatchFlags::ACCESS | WatchFlags::CLOSE_NOWRITE;
         let altering = WatchFlags::MODIFY | WatchFlags::ATTRIB | WatchFlags::MOVE_SELF | WatchFlags::DELETE_SELF;
         let queue = self.queue.get_or_init(|| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok());
-        inotify::add_watch(queue.as_ref()?, path, if sees_reading { reading | altering } else { altering }).ok()
+        let (queue, events) = (queue.as_ref()?, if sees_reading { reading | altering } else { altering });
+        super::failure::by_either_path(path, |path| Ok(inotify::add_watch(queue, path, events)?)).ok()
     }
 
     pub fn remove(&self, file: i32) {

@@ -67,12 +67,9 @@ pub struct FileTimes {
     pub changed: Duration,
 }
 
-/// A read that fails is tried again after each of these. A file server's hiccup is over by then.
-const READ_RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(450)];
-
 /// Makes a call that only reads, and makes it again if it fails for no lasting reason, as on a busy file server.
 fn patiently<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    for pause in READ_RETRY_PAUSES {
+    for pause in crate::bounds::READ_RETRY_PAUSES {
         match call() {
             Err(error) if !proves_damage(&error) && !is_limit(&error) => std::thread::sleep(pause),
             result => return result,

@@ -1,0 +1,16 @@
+# A library below a folder that the user cannot search was not checked
+
+**Fixed.**
+
+**Found by** a model that wrote none of the code, testing failed calls.
+
+**How it showed.** The working folder lay below a private one, as after `sudo -u`, and the solver found its library by `LD_LIBRARY_PATH=.`. After a rebuild, the resume gave a mix of both libraries, with status 0.
+
+**Cause.** The kernel names a mapped file by its absolute path. A look at that gave `EACCES`, which counts as absence.
+
+**Fix.** A look, a read or a watch that is denied by an absolute path is made again by the relative path from the working folder, which is how the rank got there. Nothing is refused for a denial,
+so a job still runs if its program is execute-only or out of reach.
+
+**Cost.** Two more system calls for each denied path. A file that is out of reach both ways is still unchecked, as when its folder is closed after the rank has loaded it.
+
+**Test.** `test_a_library_below_a_folder_that_cannot_be_searched_is_checked`, in `python/tests/test_failed_looks.py`, fails without the fix.
