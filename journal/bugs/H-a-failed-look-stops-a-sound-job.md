@@ -19,3 +19,8 @@
 **Still open.** A lasting failure does all three. No fix was built: a partial record, or a host that leaves by itself, changes what other hosts rely on.
 
 **Tests.** In `python/tests/test_failed_looks.py`, `test_one_failed_call_stops_no_job` fails without the fix. The two tests of a `lasting_failure` are expected failures, as is the one in `sources/usage.rs`. The older tests there now fail all three tries as well.
+
+**The fix caused a wrong answer, now fixed.** A tester of it, a model that wrote none of the code, replaced a module between a failed read and the next try. On NFS, a replacement is what causes `ESTALE`.
+The record got the new bytes under the old stamp while the rank ran the old ones, and a resume mixed both with status 0. A later try's digest now counts only if the file's inode, size and time of writing are still the same.
+Otherwise the file goes by its old size and time, as a large one does, so a replacement with the same bytes needs `--accept-changes`.
+`test_a_module_that_is_replaced_between_two_tries_does_not_pass_for_the_loaded_one` fails without that.

@@ -5,6 +5,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -69,6 +70,31 @@ def test_one_failed_call_stops_no_job(name: str, call: str) -> None:
     Path("unread").write_text("# A")
     Path("go").write_text(Path("go").read_text() + " $PWD/unread")
     assert [launch(name, call, when).returncode for when in [1, 2, 3, 1]] == [0] * 4
+
+
+def test_a_module_that_is_replaced_between_two_tries_does_not_pass_for_the_loaded_one() -> None:
+    Path("new").write_text("# B")
+    # Only the agent's reads fail.
+    spoil = [
+        "strace",
+        "-f",
+        "-b",
+        "execve",
+        "-o",
+        "trace",
+        "--trace=read",
+        "--inject=read:error=ESTALE:when=1..2",
+        "-P",
+    ]
+    job = [hashferry.executable(), "run", "-n1", "--dir=state", "--", Path("go").absolute(), Path("input").absolute()]
+    with subprocess.Popen(list(map(str, [*spoil, Path("model.py").absolute(), *job]))) as first:
+        while "INJECTED" not in Path("trace").read_text():
+            assert first.poll() is None
+            time.sleep(0.001)
+        Path("new").rename("model.py")
+    assert first.returncode == 0
+    resumed = launch()
+    assert resumed.returncode == 2 and "model.py has" in resumed.stderr, resumed.stderr
 
 
 LATE_REPORT = """

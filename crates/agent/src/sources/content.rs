@@ -95,8 +95,14 @@ impl Content {
         let digest = allowance_bytes.checked_sub(stamp.bytes).and_then(|left_bytes| {
             *allowance_bytes = left_bytes;
             let hash = |file| Ok(blake3::Hasher::new().update_reader(file)?.finalize().into());
-            let read = |path: &Path| File::open(path).map(crate::DiskWatch::noting_life).and_then(hash);
-            failure::noted(path, failure::patiently(path, read))
+            let tries = std::cell::Cell::new(0);
+            let read = |path: &Path| {
+                tries.set(tries.get() + 1);
+                File::open(path).map(crate::DiskWatch::noting_life).and_then(hash)
+            };
+            // A later try may have read the file that has replaced this one.
+            let is_same = || tries.get() == 1 || Stamp::of(path).is_some_and(|now| now.is_same_data(stamp));
+            failure::noted(path, failure::patiently(path, read)).filter(|_| is_same())
         });
         Some(Self { stamp, digest })
     }
