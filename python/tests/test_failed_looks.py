@@ -109,7 +109,9 @@ with hashferry.join("looks") as world:
 """
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue: the stop records nothing, not even the job's writes")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: the stop records nothing, not even the job's writes"
+)
 def test_a_stop_at_a_lasting_failure_remembers_an_output() -> None:
     Path("solver.py").write_text(LATE_REPORT)
     if (first := launch("model.py", "statx", "1+")).returncode != 75:
@@ -117,7 +119,9 @@ def test_a_stop_at_a_lasting_failure_remembers_an_output() -> None:
     assert launch().returncode == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue: one host's failure is a refusal for the whole job")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: one host's failure is a refusal for the whole job"
+)
 def test_a_lasting_failure_on_one_host_of_three_leaves_the_others_running() -> None:
     Path("secret").write_text("a secret of this test alone")
     Path("secret").chmod(0o600)
