@@ -1,6 +1,6 @@
 # A library below a folder that the user cannot search was not checked
 
-**Fixed.**
+**Fixed** for libraries. **Open** for a zip file, and for a folder that is closed later.
 
 **Found by** a model that wrote none of the code, testing failed calls.
 
@@ -14,3 +14,6 @@ so a job still runs if its program is execute-only or out of reach.
 **Cost.** Two more system calls for each denied path. A file that is out of reach both ways is still unchecked, as when its folder is closed after the rank has loaded it.
 
 **Test.** `test_a_library_below_a_folder_that_cannot_be_searched_is_checked`, in `python/tests/test_failed_looks.py`, fails without the fix.
+
+**Still open.** A tester of the fix, a model that wrote none of the code, edited a zip file below such a folder, and the resume went on with status 0. The rank cannot look at the module's absolute path, so it lists that
+and not the archive, and the agent finds no file there. No fix was built. `test_a_zip_file_below_a_folder_that_cannot_be_searched_is_checked` is an expected failure, as is `test_so_is_a_module_whose_folder_is_closed_after_its_import`.

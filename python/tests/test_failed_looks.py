@@ -6,6 +6,8 @@ import socket
 import subprocess
 import sys
 import time
+import zipfile
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -75,17 +77,8 @@ def test_one_failed_call_stops_no_job(name: str, call: str) -> None:
 def test_a_module_that_is_replaced_between_two_tries_does_not_pass_for_the_loaded_one() -> None:
     Path("new").write_text("# B")
     # Only the agent's reads fail.
-    spoil = [
-        "strace",
-        "-f",
-        "-b",
-        "execve",
-        "-o",
-        "trace",
-        "--trace=read",
-        "--inject=read:error=ESTALE:when=1..2",
-        "-P",
-    ]
+    strace = ["strace", "-f", "-b", "execve", "-o", "trace"]
+    spoil = [*strace, "--trace=read", "--inject=read:error=ESTALE:when=1..2", "-P"]
     job = [hashferry.executable(), "run", "-n1", "--dir=state", "--", Path("go").absolute(), Path("input").absolute()]
     with subprocess.Popen(list(map(str, [*spoil, Path("model.py").absolute(), *job]))) as first:
         while "INJECTED" not in Path("trace").read_text():
@@ -95,6 +88,51 @@ def test_a_module_that_is_replaced_between_two_tries_does_not_pass_for_the_loade
     assert first.returncode == 0
     resumed = launch()
     assert resumed.returncode == 2 and "model.py has" in resumed.stderr, resumed.stderr
+
+
+def as_user() -> list[str]:
+    words = ["setpriv", "--inh-caps=-all", "--bounding-set=-all"] if os.getuid() == 0 else []
+    if words and (not shutil.which("setpriv") or subprocess.run([*words, "true"], check=False).returncode):
+        pytest.skip("a private folder, which root sees through without setpriv")
+    return words
+
+
+def launch_from_path(folders: list[Path], *before: str) -> subprocess.CompletedProcess[str]:
+    job = [*before, str(hashferry.executable()), "run", "-n1", "--dir=state", "--", "go", "/dev/null"]
+    environment = {**os.environ, "PATH": ":".join([*map(str, folders), os.environ["PATH"]])}
+    return subprocess.run(job, env=environment, capture_output=True, text=True, timeout=100, check=False)
+
+
+def test_one_failed_look_does_not_pick_a_later_program_of_the_path(tmp_path: Path) -> None:
+    folders = [tmp_path / "first", tmp_path / "second"]
+    for folder in folders:
+        folder.mkdir()
+        shutil.copy("go", folder)
+        (folder / "go").write_text(f"{Path('go').read_text()} # {folder.name}")
+    spoil = ["strace", "-o", "trace", "--trace=statx", "--inject=statx:error=ESTALE:when=1", "-P"]
+    assert launch_from_path(folders, *spoil, str(folders[0] / "go")).returncode == 0
+    assert "INJECTED" in Path("trace").read_text()
+    assert launch_from_path(folders).returncode == 0
+
+
+def test_nor_is_one_picked_that_only_a_relative_path_reaches(tmp_path: Path) -> None:
+    hidden, shown = tmp_path / "private/job", tmp_path / "open"
+    for folder in [hidden, shown]:
+        folder.mkdir(parents=True)
+        shutil.copy("go", folder)
+        (folder / "go").write_text(f"#!/bin/sh\nexec {sys.executable} -B {tmp_path}/solver.py /dev/null")
+    os.chdir(hidden)
+    Path("state").symlink_to(tmp_path / "state")
+    (tmp_path / "state").mkdir()
+    before = as_user()
+    hidden.parent.chmod(0)
+    try:
+        first = launch_from_path([hidden, shown], *before)
+        (shown / "go").write_text((shown / "go").read_text() + " # B")
+        second = launch_from_path([hidden, shown], *before)
+    finally:
+        (tmp_path / "private").chmod(0o700)
+    assert first.returncode == 0 and "go has changed" in second.stderr, (first, second)
 
 
 LATE_REPORT = """
@@ -148,15 +186,12 @@ def test_a_lasting_failure_on_one_host_of_three_leaves_the_others_running() -> N
 def test_a_library_below_a_folder_that_cannot_be_searched_is_checked(
     library: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    as_user = ["setpriv", "--inh-caps=-all", "--bounding-set=-all"] if os.getuid() == 0 else []
-    if as_user and (not shutil.which("setpriv") or subprocess.run([*as_user, "true"], check=False).returncode):
-        pytest.skip("a private folder, which root sees through without setpriv")
     maps = Path("/proc/self/maps").read_text().split()
     content = Path(next(word for word in maps if "/libm.so" in word or "/libm-" in word)).read_bytes()
     # The command must not name it.
     monkeypatch.setenv("LIBRARY", library)
     solver = "import ctypes, os\nctypes.CDLL(os.environ['LIBRARY'])" + SOLVER.replace(", model", "")
-    job = [*as_user, str(hashferry.executable()), "run", "-n1", "--dir=state", "--", sys.executable, "-c", solver]
+    job = [*as_user(), str(hashferry.executable()), "run", "-n1", "--dir=state", "--", sys.executable, "-c", solver]
     Path("private/project/job").mkdir(parents=True)
     os.chdir("private/project/job")
     (tmp_path / "private").chmod(0)
@@ -168,6 +203,53 @@ def test_a_library_below_a_folder_that_cannot_be_searched_is_checked(
     finally:
         (tmp_path / "private").chmod(0o700)
     assert [one.returncode for one in ends] == [0, 0, 2] and "model.so has changed" in ends[2].stderr, ends
+
+
+def launches_around_edits(solver: str, edit: Callable[[int], object], tmp_path: Path) -> int:
+    """The status of a resume after an edit. The solver is in a variable, so the command names none of its files."""
+    job = [*as_user(), str(hashferry.executable()), "run", "-n1", f"--dir={tmp_path}/state", "--", sys.executable]
+    job += ["-Bc", "import os; exec(os.environ['SOLVER'])", "/dev/null"]
+    ends = []
+    for value in [1, 22]:
+        edit(value)
+        time.sleep(0.1)
+        environment = {**os.environ, "SOLVER": solver}
+        ends.append(subprocess.run(job, env=environment, capture_output=True, text=True, timeout=100, check=False))
+    if ends[0].returncode or ends[1].returncode not in (0, 2):
+        pytest.fail(str(ends))
+    return ends[1].returncode
+
+
+OUT_OF_REACH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a denial counts as absence")
+
+
+@pytest.mark.parametrize("mode", [0o700, pytest.param(0, marks=OUT_OF_REACH)])
+def test_a_zip_file_below_a_folder_that_cannot_be_searched_is_checked(mode: int, tmp_path: Path) -> None:
+    def edit(value: int) -> None:
+        with zipfile.ZipFile("lib.zip", "w") as archive:
+            archive.writestr("model.py", f"FACTOR = {value}")
+
+    Path("private/job").mkdir(parents=True)
+    os.chdir("private/job")
+    (tmp_path / "private").chmod(mode)
+    try:
+        assert launches_around_edits("import sys\nsys.path[0] = 'lib.zip'" + SOLVER, edit, tmp_path) == 2
+    finally:
+        (tmp_path / "private").chmod(0o700)
+
+
+@pytest.mark.parametrize("mode", [0o700, pytest.param(0, marks=OUT_OF_REACH)])
+def test_so_is_a_module_whose_folder_is_closed_after_its_import(mode: int, tmp_path: Path) -> None:
+    def edit(value: int) -> None:
+        Path("lib").chmod(0o700)
+        Path("lib/model.py").write_text(f"FACTOR = {value}")
+
+    Path("lib").mkdir()
+    start = f"import sys\nsys.path[0] = 'lib'\nimport hashferry, model\nos.chmod('lib', {mode})"
+    try:
+        assert launches_around_edits(start + SOLVER, edit, tmp_path) == 2
+    finally:
+        Path("lib").chmod(0o700)
 
 
 def test_a_file_that_cannot_be_read_is_not_recorded_without_its_bytes() -> None:

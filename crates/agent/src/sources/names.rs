@@ -28,8 +28,8 @@ pub fn find_program(program: &OsStr) -> Option<PathBuf> {
         access(path, Access::EXEC_OK)?;
         Ok(path.metadata()?.is_file())
     };
-    // Like `execvp`, it passes a folder that fails, if another has the program.
-    let found = paths().find(|path| is_program(path).unwrap_or(false));
+    // Like `execvp`, it passes a folder that fails, if another has the program, and tries no relative path.
+    let found = paths().find(|path| failure::patiently(path, |_| is_program(path)).unwrap_or(false));
     found.or_else(|| paths().find(|path| failure::noted(path, failure::patiently(path, is_program)) == Some(true)))
 }
 
