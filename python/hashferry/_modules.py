@@ -123,9 +123,9 @@ def list_from_now_on() -> None:
     paths: dict[str, str] = {}
 
     def add(file: object, is_library: bool = False, is_loaded: bool = False) -> None:
-        if not isinstance(file, str):
+        if not isinstance(file, str) or file in files:
             return
-        with contextlib.suppress(OSError, ValueError):
+        try:
             # A relative name means another file in each folder.
             place = file if file.startswith((os.sep, "<")) else os.path.join(os.getcwd(), file)
             if place in files:
@@ -137,6 +137,10 @@ def list_from_now_on() -> None:
                     os.write(descriptor, _stamped("", os.path.realpath(file)))
                 else:
                     os.write(descriptor, _entry(file, standard_library, paths, is_loaded))
+        except (OSError, ValueError) as error:
+            # One with no number is not the system's. A signal handler may have raised it.
+            if isinstance(error, OSError) and error.errno is None:
+                raise
 
     def hear(event: str, arguments: tuple[object, ...]) -> None:
         if event == "exec":

@@ -17,6 +17,8 @@ if TYPE_CHECKING:
 
 _MOST_HASHED_BYTES = 1 << 20
 _STANDARD_LIBRARY = os.path.dirname(os.__file__) + os.sep
+# A program may put mocks in their places, which Python's own import does not notice.
+_open, _stat = open, os.stat
 _seen: dict[str, tuple[os.stat_result, int | None]] = {}
 # A module that is loaded by its path need not be in `sys.modules`.
 loaded_files: list[str] = []
@@ -31,10 +33,10 @@ def _absolute(path: str | os.PathLike[str]) -> str:
 
 
 def _look(path: str) -> tuple[os.stat_result, int | None]:
-    stamp = os.stat(path)
+    stamp = _stat(path)
     if stamp.st_size > _MOST_HASHED_BYTES or "-packages" + os.sep in path or path.startswith(_STANDARD_LIBRARY):
         return stamp, None
-    with open(path, "rb") as file:
+    with _open(path, "rb") as file:
         return stamp, hash(file.read())
 
 
@@ -48,7 +50,7 @@ def _is_failed_look(error: Exception) -> bool:
 def _note(path: str) -> None:
     try:
         file = _absolute(path)
-        if S_ISREG(os.stat(file).st_mode):
+        if S_ISREG(_stat(file).st_mode):
             _seen[file] = _look(file)
     except Exception as error:
         if not _is_failed_look(error):

@@ -41,6 +41,25 @@ for _ in range(20):
         pass
 """
 
+# The signal comes just as a hook reads the module.
+INTERRUPTED_IMPORT = """
+import signal, sys
+def alarm(*_):
+    signal.signal(signal.SIGALRM, signal.SIG_IGN)
+    print("raised")
+    raise {error}
+def hear(event, arguments):
+    if event == "open" and str(arguments[0]).endswith("late.py"):
+        if "hashferry" in sys._getframe(1).f_globals["__name__"]:
+            signal.raise_signal(signal.SIGALRM)
+signal.signal(signal.SIGALRM, alarm)
+sys.addaudithook(hear)
+try:
+    import late
+except {error}:
+    print("caught")
+"""
+
 
 @pytest.fixture(autouse=True)
 def folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -67,6 +86,57 @@ def test_a_file_that_is_left_for_python_to_close_is_whole(is_solver: bool) -> No
 def test_an_exception_from_a_signal_handler_is_not_lost() -> None:
     Path("solver.py").write_text(WAITS_FOR_ALARMS)
     run_as_if_under_mpi().check_returncode()
+
+
+@pytest.mark.parametrize("name", ["formula", "<string>"])
+def test_nor_is_it_once_hashferry_is_imported(name: str) -> None:
+    # The first run of the code lists its file, which an alarm may still interrupt.
+    alarms = WAITS_FOR_ALARMS.replace("formula", name).replace("for _ in range(20)", "eval(code)\nfor _ in range(100)")
+    Path("solver.py").write_text(JOB + alarms)
+    ended = launch()
+    assert ended.returncode == 0, ended.stderr
+
+
+@pytest.mark.parametrize("start", ["", "import hashferry"])
+@pytest.mark.parametrize("mocked", ["builtins.open", "os.stat"])
+def test_a_mock_that_raises_fails_no_import(mocked: str, start: str) -> None:
+    Path("late.py").touch()
+    Path("solver.py").write_text(f"""
+{start}
+from unittest import mock
+with mock.patch("{mocked}", side_effect=FileNotFoundError):
+    import late
+""")
+    ended = run_as_if_under_mpi()
+    assert ended.returncode == 0, ended.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: the hook stands in for `get_code`")
+def test_a_traceback_has_no_frame_of_the_hook() -> None:
+    Path("late.py").write_text("not Python at all")
+    Path("solver.py").write_text("import late")
+    assert "_hashferry_early" not in run_as_if_under_mpi().stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: it passes for a failed look")
+@pytest.mark.parametrize(("start", "error"), [("", "ValueError"), ("import hashferry", "TimeoutError")])
+def test_an_exception_from_a_signal_handler_is_not_lost_in_an_import(start: str, error: str) -> None:
+    Path("late.py").touch()
+    Path("solver.py").write_text(start + INTERRUPTED_IMPORT.format(error=error))
+    if "raised" not in (ended := run_as_if_under_mpi()).stdout:
+        pytest.fail(ended.stderr)
+    assert "caught" in ended.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: it passes for listed")
+def test_a_module_is_checked_if_its_first_import_was_interrupted() -> None:
+    Path("late.py").write_text("# A")
+    start = "import hashferry" + INTERRUPTED_IMPORT.format(error="RuntimeError")
+    Path("solver.py").write_text(start + "import late" + JOB)
+    if (first := launch()).returncode or "caught" not in first.stdout:
+        pytest.fail(first.stderr)
+    Path("late.py").write_text("# edited")
+    assert "late.py has changed" in launch().stderr
 
 
 def test_a_file_that_the_job_runs_first_and_then_writes_bars_no_resume() -> None:
