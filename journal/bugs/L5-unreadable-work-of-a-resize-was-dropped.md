@@ -8,7 +8,7 @@ A failed read of the file `provisional` passed for its absence. The old commit s
 **Cause.** The survey of a provisional commit threw its findings away, so a call that had failed looked like damage. `Provisional::read` dropped its errors too.
 
 **Fix.** The rule for a recorded commit holds: only proof counts as a loss. If a rank is missing and a call has failed, the job waits for machines that are away. With none away it exits with 75, or 3 for a limit, and names the file.
-So it does in a resize if most machines cannot read `provisional`. Damage, or a copy that can be read elsewhere, lets the job go on as before.
+So it does in a resize if more machines cannot read `provisional` than [can stand in for them](L5-a-host-that-missed-a-save-stood-in-for-it.md). Damage, or a copy that can be read elsewhere, lets the job go on as before.
 
 **Cost.** A lasting read error now stops such a launch until the user acts. The advice is to remove the `provisional` files, and not the unreadable one, which may hold ranks of the old commit too.
 

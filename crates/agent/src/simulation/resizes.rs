@@ -362,6 +362,84 @@ fn the_other_machines_stand_in_for_a_name_that_cannot_be_read() {
     }
 }
 
+/// Machines 0 and 1 of three have saved a resize's work while machine 2 was away. Returns the round of that too.
+fn with_a_missed_save(seed: u64) -> (World, u64) {
+    let mut world = stopped(3, |world| world.rng.seed(seed));
+    (world.config.processes, world.config.resize, world.config.take_over) = (world.config.processes + 3, true, true);
+    world.events.clear();
+    (0..2).for_each(|machine| world.boot(machine));
+    assert!(world.run_until(millis(60_000), |world| rounds(world, false).next().is_some()).unwrap());
+    let saved = rounds(&world, false).max().unwrap();
+    world.black_out();
+    world.config.take_over = false;
+    world.events.clear();
+    (world, saved)
+}
+
+/// Leaves machine 2 with the newest record, before it has been told the name.
+fn cut_power_as_it_returns(world: &mut World) {
+    world.boot_all();
+    let record = |world: &World| world.agents[2].as_ref().unwrap().runner.standing().record;
+    let before = record(world);
+    assert!(world.run_until(millis(20_000), |world| record(world) != before).unwrap());
+    world.black_out();
+}
+
+#[test]
+fn a_machine_that_missed_the_save_does_not_stand_in() {
+    for seed in 0..16 {
+        let (mut world, saved) = with_a_missed_save(seed);
+        if seed % 2 == 1 {
+            cut_power_as_it_returns(&mut world);
+        }
+        world.destroy(0);
+        fail_reads(&world, &names(2), u32::MAX);
+        world.boot_all();
+        world.fail(ErrorKind::Resumable, &["could not be read", "machine-1/provisional"]);
+        fail_reads(&world, &names(2), 0);
+        assert!(world.succeed(None).resumed_from_round >= saved && !world.was_told("resizing from"), "seed {seed}");
+    }
+}
+
+#[test]
+fn one_that_saw_the_save_stands_in_beside_one_that_missed_it() {
+    let (mut world, saved) = with_a_missed_save(0);
+    fail_reads(&world, &names(1), u32::MAX);
+    world.boot_all();
+    assert!(world.verdict().unwrap().unwrap().resumed_from_round >= saved && !world.was_told("resizing from"));
+}
+
+#[test]
+fn nor_does_one_that_returns_with_an_earlier_name() {
+    let (mut world, first, _) = with_saved_work(3);
+    world.config.take_over = true;
+    (0..2).for_each(|machine| world.boot(machine));
+    assert!(world.run_until(millis(60_000), |world| rounds(world, false).max() > Some(first + 2)).unwrap());
+    let saved = rounds(&world, false).max().unwrap();
+    world.black_out();
+    world.config.take_over = false;
+    cut_power_as_it_returns(&mut world);
+    world.destroy(0);
+    fail_reads(&world, &names(2), u32::MAX);
+    world.events.clear();
+    world.boot_all();
+    world.fail(ErrorKind::Resumable, &["could not be read", "machine-1/provisional"]);
+    fail_reads(&world, &names(2), 0);
+    assert!(world.succeed(None).resumed_from_round >= saved && !world.was_told("resizing from"));
+}
+
+/// A failed listing leaves an agent in the same doubt about a file that is not there.
+#[test]
+fn an_unread_name_that_is_not_there_does_not_fail_the_commit() {
+    let (mut world, ..) = with_saved_work(1);
+    fail_reads(&world, &names(1), u32::MAX);
+    (world.config.processes, world.config.resize) = (world.config.processes - 3, false);
+    world.boot_all();
+    world.files.lock().unwrap().purge(&names(1)[0]);
+    assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
+    assert_eq!(rounds(&world, true).count(), 1, "the job was started again");
+}
+
 #[test]
 fn a_launch_at_the_old_p_needs_no_such_name() {
     let (mut world, ..) = with_saved_work(1);

@@ -245,8 +245,12 @@ impl JobRunner {
                 self.ledger.tenure.added_to = 0;
                 self.ledger.note_reported(commit, &self.folder)?;
                 self.remove_orphans()?;
-                if std::mem::replace(&mut self.provisional, Ok(None)) != Ok(None) {
-                    self.folder.remove(PROVISIONAL)?;
+                // After a failed listing, the file may never have been there.
+                if std::mem::replace(&mut self.provisional, Ok(None)) != Ok(None)
+                    && let Err(error) = self.folder.remove(PROVISIONAL)
+                    && error.kind() != io::ErrorKind::NotFound
+                {
+                    return Err(error);
                 }
                 Done::Settled(commit.safe_point)
             }

@@ -111,12 +111,19 @@ pub fn named_beside(config: &Config, old: Commit, works: &[(&Report, &Work)]) ->
 }
 
 /// What to do if a resize may have saved work whose name is unknown. Every member notes a save before it is reported, so
-/// half of those that have been in the job can speak for the rest.
+/// those that have noted one of the newest attempt can speak for as many others. Any other may have been away.
 pub fn judge_names(config: &Config, layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> Option<Beside> {
     let unread = first_unread(config, works, |report, _| report.standing.unread_name.as_deref())?;
-    let standings = || works.iter().map(|(report, _)| &report.standing).filter(|standing| standing.record.is_some());
-    let read = standings().filter(|standing| standing.unread_name.is_none()).count();
-    if old.processes == config.processes || 2 * read >= standings().count() {
+    let standings = || works.iter().map(|(report, _)| &report.standing);
+    let newest = standings().filter_map(|standing| standing.record).max()?.epoch;
+    let witnesses = standings().filter(|standing| {
+        // An attempt writes its record before the name, so the record serves only if none has followed the old commit's.
+        let has_nothing_to_miss = standing.record.is_some_and(|record| record.epoch == newest) && newest == old.epoch;
+        let has_newest_name = standing.provisional.is_some_and(|provisional| provisional.new.epoch == newest);
+        standing.unread_name.is_none() && (has_newest_name || has_nothing_to_miss)
+    });
+    let in_doubt = standings().filter(|standing| standing.record.is_some() && standing.unread_name.is_some());
+    if old.processes == config.processes || witnesses.count() >= in_doubt.count() {
         return None;
     }
     const WHAT: &str = "the name of the resize's work";
