@@ -1,8 +1,8 @@
 //! Jobs that a majority can carry on, though two machines are cut apart or failures have mounted up.
 
 use super::rules::{running, stopped};
-use super::world::{TIMEOUT, World, millis};
-use crate::{ErrorKind, Pace};
+use super::world::{Due, TIMEOUT, World, millis};
+use crate::{ErrorKind, Fault, Pace};
 
 impl World {
     fn cut_apart(&mut self, one: u16, other: u16) {
@@ -127,4 +127,39 @@ fn and_names_the_cut_if_it_does_not() {
 #[should_panic = "giving up waiting"]
 fn known_issue_the_old_hosts_go_on_without_an_added_one_that_cannot_fetch_its_ranks() {
     cut_from_an_added_host().verdict().unwrap().unwrap();
+}
+
+#[test]
+#[should_panic = "giving up waiting"]
+fn known_issue_a_longer_list_goes_on_despite_a_cut_between_old_hosts() {
+    let mut world = stopped(3, |world| world.config.max_restarts = 10);
+    world.set_machines(4);
+    world.cut_apart(0, 2);
+    world.boot_all();
+    world.verdict().unwrap().unwrap();
+}
+
+/// Whom the restarts name, and for what, after a reset connection has made machine 1 take the leader for dead.
+fn blamed_for_a_reset(seed: u64) -> Vec<(u16, Fault)> {
+    let mut world = running(3, |world| world.rng.seed(seed));
+    let leader = world.agent(0).unwrap().ident;
+    world.cut_apart(0, 1);
+    world.soon(1, Due::Gone(leader));
+    world.wait(TIMEOUT).unwrap();
+    let told = world.all().flat_map(|listener| world.restarts_told(listener));
+    told.map(|(_, culprit)| (culprit.machine, culprit.fault)).collect()
+}
+
+#[test]
+fn a_cut_that_resets_connections_is_blamed_on_one_of_its_ends() {
+    for seed in 0..16 {
+        let blamed = blamed_for_a_reset(seed);
+        assert!(!blamed.is_empty() && blamed.iter().all(|(machine, _)| *machine != 2), "seed {seed}: {blamed:?}");
+    }
+}
+
+#[test]
+#[should_panic = "called dead"]
+fn known_issue_that_end_is_not_called_dead() {
+    assert!(blamed_for_a_reset(0).iter().all(|(_, fault)| *fault != Fault::Dead), "a living machine was called dead");
 }

@@ -244,8 +244,9 @@ impl Attempt {
         let Some(mut setback) = leaver.setback.clone().filter(|setback| setback.count >= count) else {
             return Some(Turn::Regroup);
         };
-        // If one machine alone missed this leader, it was that machine that was cut off.
+        // If one machine alone missed this leader, it was that machine that was cut off. News of a death spreads to all.
         if setback.culprit.machine == config.machine
+            && setback.culprit.fault != Fault::Dead
             && directive.waiting.is_none()
             && membership.woke < Some(self.began)
         {
