@@ -9,9 +9,14 @@ On an idle machine the folder is 0.26 MB larger, which had hidden that. At P = 8
 
 **Fix.** The replay says how many bytes its arrays have. A rank adds 64 KiB to each cut.
 
+A model that wrote none of the code then filled the disk of a job with 161,700 terms in its observable, by killing a rank at the start, in 12 of 48 launches. The guess had
+happened to leave room for the cut that a restart makes at the first safe point. `plan` now counts that cut, and none of 52 launches with up to 280,840 terms filled the disk.
+With 447,580 it [still fills](B4-a-stop-cuts-a-build-whatever-the-disk.md), as it did before.
+
 **Cost.** `plan` asks for up to 10% more disk for some `pauli` jobs, and 6% less for `ising-10m` at P = 8.
 
 **Wrong guesses.** The test was first blamed, and changed to allow for the garbage that timed cuts clear. That was up to 0.9% looser, and was undone: the test is as it was.
 The 0.26 MB seem also not to be garbage but holes in data files: `du` gives less than `status`.
 
 **Tests.** That one, and `more_ranks_ask_for_no_less_disk_for_the_same_terms`, in `crates/cli/tests/end_to_end/faults/disks.rs`. The old binary's figures, above, fail the second.
+`a_wide_observable_asks_for_the_disk_of_its_first_safe_point_beside_the_plan` fails without the count of the first cut.

@@ -23,3 +23,5 @@ And once a generator named that exception anywhere, it counted every `with` and 
 
 **What is left.** A step may handle its own exceptions. So a generator declares its step complete if it swallows its closing and asks for the next step, which Python reports as an error. So it does if it swallows that
 under another name, or through a context manager that swallows everything, and then leaves its loop. Those three are expected failures of the first test.
+
+A later tester found that a `break` is also refused after a `yield` under `except*`, whatever it catches. No fix was built. `test_so_may_one_whose_yield_is_under_a_handler_of_groups` is expected to fail.

@@ -941,6 +941,25 @@ def test_a_generator_that_has_not_been_closed_may_break(wrap) -> None:
             world.checkpoint()
 
 
+BREAK_AFTER_A_GROUP = """
+def wrap(steps):
+    for step in steps:
+        try:
+            yield step
+        except* ValueError:
+            pass
+        if step == 1:
+            break
+"""
+
+if sys.version_info >= (3, 11):
+
+    @MAY_HAVE_BEEN_CLOSED
+    def test_so_may_one_whose_yield_is_under_a_handler_of_groups() -> None:
+        exec(BREAK_AFTER_A_GROUP, names := {})
+        test_a_generator_that_has_not_been_closed_may_break(names["wrap"])
+
+
 async def break_after_await(steps):
     for step in steps:
         await asyncio.sleep(0)

@@ -23,6 +23,7 @@ SLOW = {
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",
     "minimize_doubts_a_true_minimum",
+    "stops_within_a_build_fill_the_disk",
 }
 
 

@@ -94,6 +94,8 @@ pub struct Propagator<A> {
     built_at: u64,
     /// The most that a safe point has named while a trial was building.
     build_image_bytes: u64,
+    /// That of a new job's first safe point, where a restart may cut before the ranks have shown that they build.
+    first_image_bytes: Option<u64>,
     /// The most that this attempt had charged when it finished a build, less the results of propagations.
     bare_build_bytes: u64,
     /// Since when the progress's seconds have not been brought up to date.
@@ -133,6 +135,7 @@ impl<A: Algebra> Propagator<A> {
             searched_for_blind_spots: None,
             built_at: 0,
             build_image_bytes: 0,
+            first_image_bytes: None,
             bare_build_bytes: 0,
             clock,
             evaluations: [0; 2],
@@ -236,7 +239,9 @@ impl<A: Algebra> Propagator<A> {
     fn pass_in_build(&mut self, world: &mut World, work: f64) -> Result<()> {
         world.show_building(!self.is_built());
         if !self.is_built() {
-            return self.pass(world, work);
+            self.pass(world, work)?;
+            self.first_image_bytes.get_or_insert(if world.is_resumed() { 0 } else { world.admission.last_image_bytes });
+            return Ok(());
         }
         self.show(world, work);
         self.build_image_bytes = std::mem::take(&mut world.admission.largest_image_bytes);

@@ -125,7 +125,8 @@ impl<A: Algebra> Propagator<A> {
         let unsaved_bytes = pass_bytes.saturating_sub(saved_bytes + CUT_MARGIN_BYTES);
         let garbage_bytes = pass_bytes.min(plan_bytes.saturating_sub(2 * unsaved_bytes));
         let evaluation_cut_bytes = if self.is_built() { pass_bytes + (plan_bytes + garbage_bytes) / 2 } else { 0 };
-        let commit_bytes = world.admission.largest_image_bytes.max(evaluation_cut_bytes);
+        let first_cut_bytes = self.first_image_bytes.map_or(0, |bytes| (bytes + plan_bytes + saved_bytes) / 2);
+        let commit_bytes = world.admission.largest_image_bytes.max(evaluation_cut_bytes).max(first_cut_bytes);
         let mut most = [own_bytes, progress.largest_block];
         let mut sums = [own_bytes, commit_bytes, self.build_image_bytes];
         world.all_reduce(&mut most, u64::max)?;

@@ -85,6 +85,23 @@ fn more_ranks_ask_for_no_less_disk_for_the_same_terms() {
     assert!(many >= few, "{many} for 8 ranks, and {few} for 2");
 }
 
+/// A restart may cut there, before the ranks have shown that they build.
+#[test]
+fn a_wide_observable_asks_for_the_disk_of_its_first_safe_point_beside_the_plan() {
+    let scratch = scratch();
+    let triples = (0..100).flat_map(|a| (0..a).flat_map(move |b| (0..b).map(move |c| format!("Z{a} Z{b} Z{c}"))));
+    let observable: Vec<_> = triples.map(|pauli| json!({"pauli": pauli, "coefficient": 1.0})).collect();
+    let gates: Vec<_> = (0..20).map(|gate| json!({"pauli": format!("X{}", gate % 10 * 10), "parameter": 0})).collect();
+    let job = json!({"kind": "pauli", "qubits": 100, "observable": observable, "gates": gates, "parameters": [0.4]});
+    scratch.write("job.json", job.to_string());
+    let bytes = |command: &str| scratch.json(command)["disk_bytes"].as_u64().unwrap();
+    assert!(rehearse(&scratch, "-n 1", "first", 1).is_none() && rehearse(&scratch, "-n 1", "whole", 0).is_some());
+    let (asked_bytes, first_bytes) = (bytes("plan job.json -n 1 --count count"), bytes("status --dir first"));
+    // A cut within an evaluation has the plan, and a number for each term.
+    let last_bytes = bytes("status --dir whole") + 8 * observable.len() as u64;
+    assert!(asked_bytes >= first_bytes + last_bytes, "{asked_bytes} for {first_bytes} and {last_bytes}");
+}
+
 #[test]
 fn a_job_asks_for_the_disk_of_every_cut_that_it_cannot_leave_out() {
     let scratch = scratch();
@@ -100,13 +117,15 @@ fn a_job_asks_for_the_disk_of_every_cut_that_it_cannot_leave_out() {
     let asked_bytes = |job: &str| scratch.json(&format!("plan {job} -n 2"))["disk_bytes"].as_u64().unwrap();
     let (plan_bytes, terms_bytes) = (asked_bytes("job.json --count count"), asked_bytes("afresh.json"));
     assert!(2 * plan_bytes < terms_bytes && terms_bytes <= asked_bytes("checked.json"), "{plan_bytes}, {terms_bytes}");
-    // It is the build that needs the room, since any folder is given 4 MiB at this pace.
+    // It is the build that needs the room, and not the 4 MiB that any folder is given at this pace.
     assert!(asked_bytes("job.json --count count --commit-every 1") > 4 << 20);
 
     // Twice what the plan's commits take.
     mounts.run("mkdir state && mount -t tmpfs -o size=1200000 small state");
     let solve = |options: &str| mounts.start(&format!("solve job.json -n 2 --count count {options}")).finish();
-    solve("--dir state/often --commit-every 1").expect(3, &["too little disk"]);
+    let refused = solve("--dir state/often --commit-every 1").expect(3, &["too little disk", " MiB in "]);
+    let need = refused.stderr.split("commits need ").nth(1).unwrap().split(' ').next().unwrap();
+    assert!(need.parse::<f64>().unwrap() > 4.0, "{refused:?}");
     solve("--dir state/paced").expect(0, &[]);
 }
 

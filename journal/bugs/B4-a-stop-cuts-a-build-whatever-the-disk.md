@@ -1,0 +1,15 @@
+# A stop or a restart cuts a build whatever the disk
+
+**Open.** No fix was built.
+
+**Found by** a model that wrote none of the code, testing jobs on just the disk that `plan` asks for.
+
+**How it showed.** Two SIGTERMs within the build of `ising-1m` at P = 2 filled that disk, and so did the next two launches. A rank that was killed at the start of a job with 447,580 terms in its observable did the same.
+94b79f1 has both. With eight machines, one SIGTERM left a folder beside which each launch was refused: "commits need 79.2 MiB", of 79.2 MiB. The commit stays whole in each case, and more disk resumes it.
+
+**Cause, from reading.** `plan` leaves out a build's cuts, which the pace skips where they do not fit. But `Pacer::step` obeys a stop whatever `lacks_disk` says, and keeps an order that it placed before the ranks
+showed that they build. The refusal credits the folder with the lengths of its files, and not with their blocks.
+
+**What could be tried.** A stop that lacks the disk could go without its cut, which would give up the work that it promises to save. The refusal could count blocks.
+
+**Test.** `tests/known_bugs/operating/stops_within_a_build_fill_the_disk.py` shows the stops and the refusal. It is a race.
