@@ -227,6 +227,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [An accepted job filled the disk that `plan` asked for](B4-an-accepted-job-filled-its-disk.md)
 - [A tiny job filled the disk that `plan` asked for](B4-a-tiny-job-filled-its-disk.md)
 - [`plan` guessed the size of a cut within an evaluation](B4-plan-guessed-the-size-of-a-cut.md)
+- [A stop or a restart cuts a build whatever the disk](B4-a-stop-cuts-a-build-whatever-the-disk.md)
 - [A take-over filled the disk](B4-a-take-over-filled-the-disk.md)
 - [`plan` asked each host for the mean of their disks](B4-plan-asked-for-the-mean-disk.md)
 - [The command did not build with Rust 1.89](B5-the-command-does-not-build-with-rust-1-89.md)

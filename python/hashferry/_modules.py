@@ -122,21 +122,28 @@ def list_from_now_on() -> None:
     files: set[str] = set()
     paths: dict[str, str] = {}
 
-    def add(file: object, is_library: bool = False, is_loaded: bool = False) -> None:
-        if not isinstance(file, str) or file in files:
-            return
+    def write(file: str, place: str, is_library: bool, is_loaded: bool) -> None:
+        files.add(place)
         try:
-            # A relative name means another file in each folder.
-            place = file if file.startswith((os.sep, "<")) else os.path.join(os.getcwd(), file)
-            if place in files:
-                return
-            files.add(place)
             # The program may have closed the descriptor, and got its number again.
             if os.path.samestat(os.fstat(descriptor), opened):
                 if is_library:
                     os.write(descriptor, _stamped("", os.path.realpath(file)))
                 else:
                     os.write(descriptor, _entry(file, standard_library, paths, is_loaded))
+        except BaseException:
+            # A signal handler may have ended the import, which the program can try again.
+            files.discard(place)
+            raise
+
+    def add(file: object, is_library: bool = False, is_loaded: bool = False) -> None:
+        if not isinstance(file, str) or file in files:
+            return
+        try:
+            # A relative name means another file in each folder.
+            place = file if file.startswith((os.sep, "<")) else os.path.join(os.getcwd(), file)
+            if place not in files:
+                write(file, place, is_library, is_loaded)
         except (OSError, ValueError) as error:
             # One with no number is not the system's. A signal handler may have raised it.
             if isinstance(error, OSError) and error.errno is None:

@@ -128,12 +128,15 @@ def test_an_exception_from_a_signal_handler_is_not_lost_in_an_import(start: str,
     assert "caught" in ended.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: it passes for listed")
-def test_a_module_is_checked_if_its_first_import_was_interrupted() -> None:
+GOES_UNLISTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: its import goes on")
+
+
+@pytest.mark.parametrize("error", ["RuntimeError", pytest.param("ValueError", marks=GOES_UNLISTED)])
+def test_a_module_is_checked_if_its_first_import_was_interrupted(error: str) -> None:
     Path("late.py").write_text("# A")
-    start = "import hashferry" + INTERRUPTED_IMPORT.format(error="RuntimeError")
+    start = "import hashferry" + INTERRUPTED_IMPORT.format(error=error)
     Path("solver.py").write_text(start + "import late" + JOB)
-    if (first := launch()).returncode or "caught" not in first.stdout:
+    if (first := launch()).returncode or ("caught" if error == "RuntimeError" else "raised") not in first.stdout:
         pytest.fail(first.stderr)
     Path("late.py").write_text("# edited")
     assert "late.py has changed" in launch().stderr
