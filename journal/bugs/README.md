@@ -19,6 +19,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A slot of the ledger that could not be read undid a reported commit](L5-an-unread-slot-undid-a-reported-commit.md)
 - [A failed read passed for a lost commit](L5-a-failed-read-passed-for-a-lost-commit.md)
 - [A resize's saved work was dropped if it could not be read](L5-unreadable-work-of-a-resize-was-dropped.md)
+- [A host that missed a resize's save stood in for it](L5-a-host-that-missed-a-save-stood-in-for-it.md)
 - [A reordered host passed over its folder](L5-a-reordered-host-passed-over-its-folder.md)
 - [`--accept-loss` went back too far](L5-accept-loss-went-back-too-far.md)
 - [An inherited folder without a ledger was passed over](L5-an-inherited-folder-without-a-ledger-was-passed-over.md)
@@ -190,6 +191,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A host that died before the first commit on a longer list stopped the job](H-an-added-host-that-died-stopped-the-job.md)
 - [A host that was restarted beside a cut stopped the job](H-a-restarted-host-beside-a-cut-stopped-the-job.md)
 - [A cut beside a new host used up the restarts](H-a-cut-beside-a-new-host-used-up-the-restarts.md)
+- [A longer list waits for a cut between old hosts](H-a-longer-list-waits-for-a-cut-between-old-hosts.md)
+- [A failed listing restarted the job at its first commit](H-a-failed-listing-restarted-the-job.md)
 - [Old outputs that differed between hosts refused a new job](H-old-outputs-refused-a-new-job.md)
 - [A change that was undone barred every new host](H-an-undone-change-barred-new-hosts.md)
 - [A host that got its folder back was never tried again](H-a-host-with-its-folder-back-was-not-tried.md)
@@ -261,6 +264,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A host that was short of memory was called absent](B12-a-short-host-was-called-absent.md)
 - [Errors named the leader's folder on other hosts](B12-errors-named-the-leaders-folder.md)
 - [A host that was cut off called the others absent](B12-a-cut-off-host-called-the-others-absent.md)
+- [A cut that reset connections was blamed on a third host](B12-a-reset-cut-blamed-a-third-host.md)
 - [A take-over came later than the promised 4 s](B-a-take-over-came-late.md)
 - [A sick disk gave status 2, and a new start was not announced](B12-a-sick-disk-and-a-silent-new-start.md)
 - [A resumed rank was named in round 0](B12-a-resumed-rank-is-named-in-round-0.md)
