@@ -112,6 +112,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [One failed `stat` left an input or a program unchecked for good](W-a-failed-stat-unchecked-a-file.md)
 - [A library below a folder that the user cannot search was not checked](W-a-library-below-a-private-folder-was-unchecked.md)
 - [A module whose import a signal handler has interrupted is not checked](W-an-interrupted-import-is-not-checked.md)
+- [A module that is replaced by its like before the join is not noticed](W-a-module-replaced-by-its-like.md)
 - [What a refused module had computed was committed](W-a-refused-module-was-committed.md)
 - [A moved rank read its heir's other copy of an input](W-an-heir-read-its-own-copy-later.md)
 - [Inputs that a resize or an upgrade brought were never checked](W-new-inputs-passed-for-outputs.md)
@@ -202,6 +203,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A program's own round was held against its propagator's journal](H-an-own-round-was-held-against-a-propagators-journal.md)
 - [A failed look at a job's file stops a sound job](H-a-failed-look-stops-a-sound-job.md)
 - [The start-up hook swallowed a signal handler's exception](H-the-hook-swallowed-a-timeout.md)
+- [An import under a mock hung or failed](H-an-import-under-a-mock.md)
 - [One failed look picked another program of `PATH`](H-a-failed-look-picked-another-program.md)
 
 ## Broken bounds and promises

@@ -59,7 +59,7 @@ def _entry(file: str, standard_library: str, paths: dict[str, str], is_loaded: b
     """Nothing for a file of Python or of hashferry, which may be upgraded under a job."""
     path = _absolute(file)
     # A module in a zip file is known by that.
-    while file.endswith(".py") and not _mode(path):
+    while file.endswith(".py") and not _mode(path) and os.path.dirname(path) != path:
         path = os.path.dirname(path)
     is_standard = path.startswith(standard_library) and "-packages" + os.sep not in path
     is_own = path.startswith(_OWN_FOLDER) or path == getattr(_EARLY, "__file__", None)

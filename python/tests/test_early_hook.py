@@ -4,6 +4,7 @@ import gzip
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -109,6 +110,37 @@ with mock.patch("{mocked}", side_effect=FileNotFoundError):
 """)
     ended = run_as_if_under_mpi()
     assert ended.returncode == 0, ended.stderr
+
+
+FAILS_THE_IMPORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: it may be a handler's")
+
+
+@pytest.mark.parametrize(
+    "patch",
+    [
+        "'os.stat', side_effect=FileNotFoundError(2, 'gone')",
+        pytest.param("'os.write', side_effect=OSError('full')", marks=FAILS_THE_IMPORT),
+    ],
+)
+def test_nor_does_one_in_a_rank_that_lists_its_modules(patch: str) -> None:
+    Path("late.py").touch()
+    start = "import hashferry, signal\nfrom unittest import mock\nsignal.alarm(20)\n"
+    Path("solver.py").write_text(f"{start}with mock.patch({patch}):\n    import late\nsignal.alarm(0){JOB}")
+    ended = command("run", "-n1", "--max-restarts=0", "--dir=state", "--", sys.executable, "-B", "solver.py")
+    assert ended.returncode == 0, ended.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: its size and time are the same")
+def test_a_module_that_is_replaced_by_its_like_before_the_join_is_noticed() -> None:
+    for name, text in [("model.py", "VALUE = 1"), ("new", "VALUE = 2")]:
+        Path(name).write_text(text)
+        os.utime(name, (1e9, 1e9))
+    replace = "import hashferry, model, os\nif os.path.exists('new'):\n    os.rename('new', 'model.py')"
+    Path("solver.py").write_text(replace + JOB)
+    time.sleep(0.2)
+    if (first := launch()).returncode:
+        pytest.fail(first.stderr)
+    assert launch().returncode == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: the hook stands in for `get_code`")
