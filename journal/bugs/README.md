@@ -216,6 +216,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Two tapes that record in one loop never free their layers](B1-two-tapes-never-free-their-layers.md)
 - [Wide records flooded their owner](B1-wide-records-flooded-their-owner.md)
 - [The allowance for code was outgrown](B1-the-allowance-for-code-was-outgrown.md)
+- [A build with no link-time optimisation outgrew its plan](B1-a-build-without-lto-outgrew-its-plan.md)
 - [A later line, or a later point of its own, stopped a committed job for memory](B2-a-later-line-stopped-a-committed-job.md)
 - [A repeated string made a laid-out observable pass for a moved one](B-a-repeated-string-refused-a-layout.md)
 - [A folder below a private one passed for a failed disk](B-a-private-parent-passed-for-a-failed-disk.md)

@@ -2,10 +2,11 @@
 
 use std::sync::LazyLock;
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use super::seccomp::{Calls, fail_calls};
-use crate::support::{Running, Scratch};
+use crate::support::{Running, Scratch, committed_round};
 
 /// Tests of the smallest sizes hold only where this is so, which is from Linux 6.7. Elsewhere they say so.
 pub fn code_is_mapped_by_page() -> bool {
@@ -43,4 +44,22 @@ fn a_job_keeps_to_the_planned_budget_on_a_kernel_that_maps_code_in_blocks() {
         let peak = result["peak_rss_bytes"]["max"].as_u64().unwrap();
         assert!(peak <= budget, "{job} took {peak} of {budget}");
     }
+}
+
+/// A job that resumes, keeps a journal and propagates afresh on several machines runs much of the program.
+#[test]
+fn so_does_one_that_runs_much_of_the_code() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", include_str!("much_code.json"));
+    let job = "job.json -n 7 --machines 3 --commit-every 5 --count count";
+    let budget = scratch.json(&format!("plan {job}"))["peak_rss_bytes"].as_u64().unwrap();
+    let mut run = scratch.start(&format!("solve {job} --dir state"));
+    run.wait_for("a commit in the build", |run| {
+        run.stderr().lines().filter_map(committed_round).find(|round| *round >= 20)
+    });
+    run.launcher().signal(Signal::TERM);
+    run.finish();
+    let result = scratch.json(&format!("solve {job} --dir state --memory {budget}"));
+    let peak = result["exact_peak_rss_bytes"]["max"].as_u64().unwrap();
+    assert!(peak <= budget, "it took {peak} of {budget}");
 }
