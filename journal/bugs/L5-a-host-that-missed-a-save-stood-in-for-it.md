@@ -12,6 +12,9 @@ There must be as many such hosts as hosts in doubt. The rule accepts no launch t
 
 **Cost.** Such a launch waits for hosts that are away, or exits with 75 and names the file. So does a resize whose last attempt saved nothing, if even one host cannot read `provisional` or list its folder. Nothing is destroyed.
 
+A model that wrote none of the code then saw such a stop in mid-run, on a sound disk: a listing had failed at the launch, and a rank was killed before the first save. An agent reads the name only as it opens its folder.
+No fix was built. `known_issue_the_others_stand_in_after_an_attempt_that_saved_nothing` shows the stop at a launch; the one in mid-run has no test.
+
 **What failed.** It was not enough to ask for the newest record and any name. An attempt writes its record before the name, so a host that returned with an earlier name, and lost power between the two, still stood in.
 The simulation showed that loss.
 

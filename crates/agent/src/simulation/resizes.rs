@@ -441,6 +441,20 @@ fn an_unread_name_that_is_not_there_does_not_fail_the_commit() {
 }
 
 #[test]
+#[should_panic = "no machine stood in"]
+fn known_issue_the_others_stand_in_after_an_attempt_that_saved_nothing() {
+    let (mut world, ..) = with_saved_work(1);
+    world.events.clear();
+    world.boot_all();
+    assert!(world.run_until(millis(20_000), |world| rounds(world, true).next().is_some()).unwrap());
+    world.black_out();
+    fail_reads(&world, &names(1), u32::MAX);
+    world.boot_all();
+    let verdict = world.verdict().unwrap();
+    assert!(verdict.is_ok(), "no machine stood in: {:?}", verdict.err());
+}
+
+#[test]
 fn a_launch_at_the_old_p_needs_no_such_name() {
     let (mut world, ..) = with_saved_work(1);
     fail_reads(&world, &names(1), u32::MAX);
