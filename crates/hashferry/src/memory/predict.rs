@@ -15,8 +15,7 @@ use crate::limits::{
 };
 
 /// The code, stack and fixed tables of a statically linked rank, whose code is mapped a page at a time.
-/// It allows for a build with no link-time optimisation, which runs about 0.6 MiB more code.
-const PROCESS_BYTES: u64 = 2112 << 10;
+const PROCESS_BYTES: u64 = 1920 << 10;
 
 /// What a kernel maps besides, if it cannot map code a page at a time. That varies with how the program was linked.
 const UNUSED_CODE_BYTES: u64 = 2816 << 10;

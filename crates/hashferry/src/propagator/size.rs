@@ -17,6 +17,9 @@ const BUFFERS: u64 = 96;
 /// A resumed rank reads its state back in another order, and a commit has checksums. Both fit in one part in so many.
 const RESUME_PARTS: u64 = 64;
 
+/// What a propagator may run beyond the code of a bare rank, in a build with no link-time optimisation.
+const CODE_BYTES: u64 = 192 << 10;
+
 /// What a visit or a pair takes while its block is at work.
 const BLOCK_ITEM_BYTES: u64 = 64;
 
@@ -45,7 +48,7 @@ impl Size {
     /// The need of the worst of so many processes. That of the default size is the least that any job has.
     pub fn need(&self, processes: u32) -> Prediction {
         let bytes = if self.is_exact_at(processes) { self.fullest_bytes } else { self.estimated_bytes(processes) };
-        let mut need = Sizes::default().predict(processes);
+        let mut need = Sizes { fixed_bytes: CODE_BYTES, ..Sizes::default() }.predict(processes);
         need.parts.retain(|part| part.1 > 0);
         need.parts.extend((bytes > 0).then(|| ("terms and stages".to_owned(), bytes + bytes / RESUME_PARTS)));
         Prediction { disk_bytes: self.commit_bytes, ..need }
