@@ -45,3 +45,21 @@ This holds `6411d30` against `94b79f1` with the same commands, three runs of eac
 | after | | 1.09 (1.07 to 1.11) | 0.83 (0.82 to 0.84) | 6.91 | 0.08 |
 
 The evaluation of `ising-10m` at P = 48 takes two fifths longer, for the reason above. Its launch on a finished folder takes 30 ms longer. The other times are within each other's ranges.
+
+## The last commit
+
+This holds `f78e3eb` against `94b79f1` in the same way. The machine's cores were contended in every run, so the times tell less than those above.
+
+| job | P, machines | build, s | first evaluation, s | worst rank, MB | again, s |
+| --- | --- | --- | --- | --- | --- |
+| `ising-91m`, before | 512, 32 | 21.2 (20.6 to 24.2) | 2.68 (2.33 to 3.21) | 11.32 | 0.88 (0.65 to 1.26) |
+| after | | 20.9 (17.4 to 21.9) | 2.53 (2.51 to 2.57) | 11.43 | 0.96 (0.74 to 1.27) |
+| `ising-10m`, before | 48, 12 | 2.10 (2.07 to 2.71) | 0.32 (0.26 to 0.39) | 14.92 | 0.17 (0.15 to 0.18) |
+| after | | 2.16 (2.06 to 2.48) | 0.36 (0.28 to 0.47) | 15.00 | 0.18 (0.17 to 0.20) |
+| `zipf-9m`, before | 128, 8 | 1.31 (1.22 to 1.78) | 0.92 (0.84 to 1.43) | 7.12 | 0.08 (0.07 to 0.09) |
+| after | | 1.49 (1.22 to 2.18) | 1.37 (1.16 to 2.25) | 6.93 | 0.17 (0.13 to 0.21) |
+
+Only the second launch of `zipf-9m` is outside the earlier range, by 90 ms in the median. Its evaluation's median is half as long again, but the ranges overlap. An earlier comparison, of `c0f2dd4`, had one
+quiet run of each: that evaluation took 0.83 and 0.86 s, and that of `ising-10m` 0.18 and 0.25 s.
+
+Through eight kills of ranks, agents and the whole job, `ising-91m` at P = 512 on 32 machines gave the bits of an undisturbed run, within 2e-14 of the known answer.

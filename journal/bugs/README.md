@@ -234,6 +234,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A tiny job filled the disk that `plan` asked for](B4-a-tiny-job-filled-its-disk.md)
 - [`plan` guessed the size of a cut within an evaluation](B4-plan-guessed-the-size-of-a-cut.md)
 - [A stop or a restart cuts a build whatever the disk](B4-a-stop-cuts-a-build-whatever-the-disk.md)
+- [An upgrade on a full disk needs two launches](B4-an-upgrade-on-a-full-disk-needs-two-launches.md)
 - [A take-over filled the disk](B4-a-take-over-filled-the-disk.md)
 - [`plan` asked each host for the mean of their disks](B4-plan-asked-for-the-mean-disk.md)
 - [The command did not build with Rust 1.89](B5-the-command-does-not-build-with-rust-1-89.md)
@@ -304,6 +305,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Steps with Clifford gates took the square of the time](N3-steps-with-clifford-gates-took-the-square.md)
 - [Pages disagreed with each other, and with the brief](N4-pages-disagreed.md)
 - [The stated limits, held against the brief](N6-stated-limits.md)
+- [Trials and tests failed on a starved machine](N5-failures-on-a-starved-machine.md)
 - [A test's kill came after the phase that it was meant for](N5-a-kill-came-after-its-phase.md)
 - [Four notes on weak tests, and what stands today](N5-four-notes-on-weak-tests.md)
 - [A stop with a hung disk barely kept its limit](N5-a-stop-barely-kept-its-limit.md)
