@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use hashferry_agent::DiskWatch;
+use hashferry_agent::{Blocking, DiskWatch};
 use hashferry_workloads::{Job, job};
 
 use crate::error::{Error, Result, usage};
@@ -37,7 +37,7 @@ pub fn unreadable(path: &Path, error: &io::Error) -> Error {
 
 fn read(path: &Path, most_bytes: u64, timeout: Option<Duration>) -> Result<Vec<u8>> {
     let (mut bytes, _watch) = (Vec::new(), timeout.and_then(|timeout| watch(path, timeout)));
-    DiskWatch::noting_life(open(path)?)
+    DiskWatch::noting_life(Blocking(open(path)?))
         .take(most_bytes + 1)
         .read_to_end(&mut bytes)
         .map_err(|error| unreadable(path, &error))?;

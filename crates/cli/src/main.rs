@@ -10,9 +10,11 @@ mod input;
 mod launch;
 mod limits;
 
+use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
+use hashferry_agent::write_whole;
 
 use args::Command;
 
@@ -34,7 +36,7 @@ fn main() -> ExitCode {
 #[cold]
 #[inline(never)]
 fn command_line() -> ExitCode {
-    let done = match args::Arguments::parse().command {
+    let done = match args::Arguments::try_parse().unwrap_or_else(|reply| exit_with(&reply)).command {
         Command::Solve(arguments) => launch::heed_signals().and_then(|()| commands::solve(&arguments)),
         Command::Run(arguments) => launch::heed_signals().and_then(|()| commands::run(&arguments)),
         Command::TestResume(arguments) => commands::test_resume(&arguments),
@@ -50,4 +52,11 @@ fn command_line() -> ExitCode {
             error.exit_status().into()
         }
     }
+}
+
+/// Prints help, or a mistake in the command line. Clap's own way loses them if a full pipe does not block.
+fn exit_with(reply: &clap::Error) -> ! {
+    let text = reply.to_string().into_bytes();
+    let _ = if reply.use_stderr() { write_whole(io::stderr(), &text) } else { write_whole(io::stdout(), &text) };
+    std::process::exit(reply.exit_code())
 }

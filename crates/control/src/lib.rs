@@ -10,6 +10,7 @@ mod exposure;
 mod message;
 mod secret;
 mod shared;
+mod streams;
 pub mod trace;
 pub mod wire;
 
@@ -20,6 +21,7 @@ pub use exposure::{Exposure, MAX_EXPOSURE};
 pub use message::{Budgets, Cut, Edit, Failure, Requests, Resume, Sizing, Stats, ToAgent, ToRank, Welcome};
 pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
+pub use streams::{Blocking, make_durable, write_whole};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
 pub const PROTOCOL_VERSION: u32 = 8;

@@ -83,7 +83,7 @@ pub fn run(fingerprint: impl AsRef<[u8]>, solver: impl FnOnce(&mut World) -> Res
         Ok(()) => return ExitCode::SUCCESS,
         // The launcher says it once, in place of every rank.
         Err(Error::Aborted(_)) => {}
-        Err(error) => eprintln!("error: {error}"),
+        Err(error) => drop(hashferry_control::write_whole(std::io::stderr(), format!("error: {error}\n").as_bytes())),
     }
     ExitCode::FAILURE
 }

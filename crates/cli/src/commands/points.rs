@@ -14,7 +14,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
-use hashferry_agent::{Event, Launch, Pace};
+use hashferry_agent::{Blocking, Event, Launch, Pace};
 use hashferry_workloads::answer::{self, Outcome};
 use hashferry_workloads::job::{Method, PauliJob};
 use hashferry_workloads::pauli::{Asker, Dialogue};
@@ -220,11 +220,11 @@ fn kept_answers(job: &Job, launch: &Launch) -> KeptAnswers {
 }
 
 /// Reads this host's copy of the points to its end. A file or a terminal holds nobody up, and may be the first host's too.
-fn discard_pipe(mut input: File) -> io::Result<()> {
+fn discard_pipe(input: File) -> io::Result<()> {
     if !input.metadata()?.file_type().is_fifo() {
         return Ok(());
     }
-    spawn("discard", move || drop(io::copy(&mut input, &mut io::sink())))
+    spawn("discard", move || drop(io::copy(&mut Blocking(input), &mut io::sink())))
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {

@@ -18,6 +18,7 @@ mod launch_mistakes;
 mod launchers;
 mod memory;
 mod moved_inputs;
+mod non_blocking;
 mod operator_files;
 mod output;
 mod own_propagator;

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 
-use rustix::event::{PollFd, PollFlags, poll};
+use hashferry_agent::Blocking;
 
 use crate::limits::READ_AHEAD_BYTES;
 
@@ -43,19 +43,13 @@ impl Feed {
         Share(self.clone(), bytes)
     }
 
-    fn fill(&self, mut pipe: &File) -> io::Result<()> {
+    fn fill(&self, pipe: &File) -> io::Result<()> {
         let mut buffer = vec![0; BLOCK_BYTES];
         loop {
             drop(self.wait_until(|state| state.held_bytes < READ_AHEAD_BYTES || state.is_awaited));
-            let bytes = match pipe.read(&mut buffer) {
-                Ok(0) => return Ok(()),
-                Ok(count) => &buffer[..count],
-                // The driver may have left its pipe so that it does not block.
-                Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) => {
-                    let _ = poll(&mut [PollFd::new(pipe, PollFlags::IN)], None);
-                    continue;
-                }
-                Err(error) => return Err(error),
+            let bytes = match Blocking(pipe).read(&mut buffer)? {
+                0 => return Ok(()),
+                count => &buffer[..count],
             };
             self.change(|state| {
                 (state.held_bytes, state.is_awaited) = (state.held_bytes + bytes.len(), false);
