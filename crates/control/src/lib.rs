@@ -7,6 +7,7 @@ mod address_space;
 mod adopt;
 mod board;
 mod exposure;
+pub mod mapping;
 mod message;
 mod secret;
 mod shared;

@@ -4,11 +4,12 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
-use std::ptr::{self, NonNull};
+use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+
+use crate::mapping::{map_shared, unmap};
 
 /// A zeroed file with no path, which vanishes with its last user.
 pub fn memory_file(name: &str, bytes: u64) -> io::Result<File> {
@@ -31,11 +32,7 @@ unsafe impl Sync for SharedMemory {}
 impl SharedMemory {
     /// Maps `bytes` from `offset`, which is a multiple of the page size.
     pub fn map(file: impl AsFd, offset: u64, bytes: usize) -> io::Result<Self> {
-        // SAFETY: the kernel picks the address, so no existing memory is replaced.
-        let start = unsafe {
-            mmap(ptr::null_mut(), bytes, ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED, file, offset)?
-        };
-        Ok(Self { start: NonNull::new(start.cast()).expect("mmap gives no null mapping"), bytes })
+        Ok(Self { start: map_shared(file.as_fd(), offset, bytes)?, bytes })
     }
 
     /// The 64-bit word at a byte offset.
@@ -63,6 +60,6 @@ impl SharedMemory {
 impl Drop for SharedMemory {
     fn drop(&mut self) {
         // SAFETY: this is the whole mapping, and no borrow of it outlives `self`.
-        let _ = unsafe { munmap(self.start.as_ptr().cast(), self.bytes) };
+        unsafe { unmap(self.start, self.bytes) };
     }
 }

@@ -6,7 +6,7 @@ use std::io;
 use std::ptr::{self, NonNull};
 use std::slice;
 
-use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap, munmap};
+use hashferry_control::mapping::{Advice, advise, map_private, remap, unmap};
 
 use super::{Plain, peak};
 
@@ -41,14 +41,11 @@ impl Pages {
         if bytes < self.bytes {
             peak::before_unmapping();
         }
-        // SAFETY: `&mut self` rules out borrows of the old mapping, and the kernel picks a free address.
-        let start = unsafe {
-            match self.bytes {
-                0 => mmap_anonymous(ptr::null_mut(), bytes, ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE)?,
-                old => mremap(self.start.as_ptr().cast(), old, bytes, MremapFlags::MAYMOVE)?,
-            }
+        self.start = match self.bytes {
+            0 => map_private(bytes)?,
+            // SAFETY: this is the whole mapping, and `&mut self` rules out borrows of it.
+            old => unsafe { remap(self.start, old, bytes) }?,
         };
-        self.start = NonNull::new(start.cast()).expect("mmap gives no null mapping");
         self.bytes = bytes;
         Ok(())
     }
@@ -58,14 +55,14 @@ impl Pages {
         assert!(offset <= self.bytes);
         peak::before_unmapping();
         // SAFETY: the range lies in the mapping, and `&mut self` rules out borrows of it.
-        Ok(unsafe { madvise(self.start.as_ptr().add(offset).cast(), self.bytes - offset, Advice::LinuxDontNeed) }?)
+        unsafe { advise(self.start.add(offset), self.bytes - offset, Advice::Discard) }
     }
 
     /// Asks for huge pages, or for none. A kernel without them refuses, which changes nothing.
     pub fn advise_huge(&mut self, huge: bool) {
-        let advice = if huge { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage };
+        let advice = if huge { Advice::Huge } else { Advice::NotHuge };
         // SAFETY: this advice leaves the contents alone.
-        let _ = unsafe { madvise(self.start.as_ptr().cast(), self.bytes, advice) };
+        let _ = unsafe { advise(self.start, self.bytes, advice) };
     }
 
     #[inline]
@@ -94,7 +91,60 @@ impl Drop for Pages {
         if self.bytes > 0 {
             peak::before_unmapping();
             // SAFETY: this is the whole mapping, and no borrow of it outlives `self`.
-            let _ = unsafe { munmap(self.start.as_ptr().cast(), self.bytes) };
+            unsafe { unmap(self.start, self.bytes) };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::ffi::{c_int, c_void};
+
+    use hashferry_control::{SharedMemory, memory_file};
+
+    use super::*;
+
+    thread_local! {
+        /// The last call that a hook has seen, and its range.
+        static SEEN: Cell<Option<(&'static str, usize, usize)>> = const { Cell::new(None) };
+    }
+
+    /// Takes the place of a function of the C library in this test program, as the hooks of an MPI library do.
+    macro_rules! hook {
+        ($name:ident($($more:ident: $type:ty),*) -> $result:ty, $call:ident) => {
+            #[unsafe(no_mangle)]
+            unsafe extern "C" fn $name(start: *mut c_void, bytes: usize, $($more: $type),*) -> $result {
+                SEEN.set(Some((stringify!($name), start.addr(), bytes)));
+                // SAFETY: this is the call that the caller has asked for.
+                unsafe { libc::syscall(libc::$call, start, bytes, $($more),*) as $result }
+            }
+        };
+    }
+
+    hook!(munmap() -> c_int, SYS_munmap);
+    hook!(madvise(advice: c_int) -> c_int, SYS_madvise);
+    hook!(mremap(new_bytes: usize, flags: c_int, new_start: *mut c_void) -> *mut c_void, SYS_mremap);
+
+    #[test]
+    fn hooks_in_the_c_library_see_every_page_go() {
+        const BYTES: usize = 1 << 20;
+        let mut pages = Pages::none();
+        pages.resize(BYTES).unwrap();
+        for new_bytes in [64 * BYTES, 3 * BYTES] {
+            let (start, bytes) = (pages.start.addr().get(), pages.bytes);
+            pages.resize(new_bytes).unwrap();
+            assert_eq!(SEEN.take(), Some(("mremap", start, bytes)));
+        }
+        let start = pages.start.addr().get();
+        pages.discard_from(BYTES).unwrap();
+        assert_eq!(SEEN.take(), Some(("madvise", start + BYTES, 2 * BYTES)));
+        drop(pages);
+        assert_eq!(SEEN.take(), Some(("munmap", start, 3 * BYTES)));
+
+        let shared = SharedMemory::map(memory_file("test", BYTES as u64).unwrap(), 0, BYTES).unwrap();
+        let start = shared.as_ptr().addr();
+        drop(shared);
+        assert_eq!(SEEN.take(), Some(("munmap", start, BYTES)));
     }
 }
