@@ -50,6 +50,7 @@ mod world;
 
 #[doc(hidden)]
 pub use agent::Alarm;
+pub use commit::drafts::Drafts;
 pub use commit::{Save, Saved, Untyped};
 pub use error::{Error, Result};
 pub use hashferry_control::{Settings, Stats};

@@ -8,6 +8,7 @@ mod blocks;
 mod by_stream;
 mod contents;
 mod cut;
+pub(crate) mod drafts;
 mod forecast;
 mod image;
 mod inherit;

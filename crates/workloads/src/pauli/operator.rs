@@ -2,17 +2,14 @@
 //!
 //! Each header ends with a stamp that names the whole operator, so a reader can tell whether files belong together.
 
-mod drafts;
-
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use hashferry::{Error, OwnTerms, Result, World};
+use hashferry::{Drafts, Error, OwnTerms, Result, World};
 use serde::{Deserialize, Serialize};
 
-use self::drafts::{Drafts, unwritable};
 use super::strings::{Basis, Strings};
 use crate::job::Operator;
 
@@ -46,6 +43,12 @@ pub struct Draft {
 
 fn file_name(world: &World) -> String {
     format!("{PREFIX}{}-of-{}.npy", world.rank(), world.size())
+}
+
+/// Whether a name is `terms-RANK-of-P.npy`.
+fn is_operator_file(name: &str) -> bool {
+    let numbers = name.strip_prefix(PREFIX).and_then(|rest| rest.strip_suffix(".npy")?.split_once("-of-"));
+    numbers.is_some_and(|(rank, size)| rank.parse::<u32>().is_ok() && size.parse::<u32>().is_ok())
 }
 
 /// A comment after the header's dictionary, which may have no other keys.
@@ -85,12 +88,19 @@ impl Draft {
         let mut name = [self.digest];
         world.all_reduce(&mut name, u64::wrapping_add)?;
         let sealed = self.file.write_all_at(stamp(name[0]).as_bytes(), STAMP_START).and_then(|()| self.file.sync_all());
-        sealed.map(|()| name[0]).map_err(|error| unwritable(&self.path, &error))
+        sealed.map(|()| name[0]).map_err(|error| Drafts::unwritable(&self.path, &error))
     }
 
     /// Replaces the folder's operator, durably. All ranks must call it, after a commit that follows [`seal`](Self::seal).
     pub fn install(self, world: &mut World) -> Result<()> {
-        self.drafts.install(world)
+        self.drafts.install(world, &file_name(world), is_operator_file)
+    }
+}
+
+/// The drafts' folder stays, since a rank that missed it would blame that, and not what made this one give up.
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let _ = std::fs::remove_file(self.drafts.path().join(self.path.file_name().unwrap_or_default()));
     }
 }
 
@@ -101,15 +111,15 @@ impl OperatorFiles {
 
     /// Fails before the work does, if it can.
     pub fn make_folder(&self) -> Result<()> {
-        drafts::make_folder(self.folder())
+        Drafts::make_folder(self.folder())
     }
 
     /// Whether every rank has its file of that operator in place, whole and there to stay. All ranks must call it.
     pub fn are_of(&self, world: &mut World, name: OperatorName) -> Result<bool> {
         let own_name = file_name(world);
-        drafts::end_earlier_writings(world, self.folder(), &own_name)?;
+        Drafts::end_earlier(world, self.folder(), PREFIX)?;
         // The attempt that put it there may have ended before it synced the folder.
-        let own = drafts::sync(self.folder()).and_then(|()| stamped_digest(&self.folder().join(own_name), name));
+        let own = Drafts::sync_folder(self.folder()).and_then(|()| stamped_digest(&self.folder().join(own_name), name));
         let mut sums = own.ok().flatten().map_or([1, 0], |digest| [0, digest]);
         world.all_reduce(&mut sums, u64::wrapping_add)?;
         Ok(sums == [0, name])
@@ -118,15 +128,15 @@ impl OperatorFiles {
     /// An empty one. All ranks must call it.
     pub fn draft(&self, world: &mut World) -> Result<Draft> {
         let name = file_name(world);
-        let drafts = Drafts::open(world, self.folder(), &name)?;
-        let (file, path) = (File::create(drafts.own_path()), self.folder().join(name));
-        Ok(Draft { file: file.map_err(|error| unwritable(&path, &error))?, drafts, path, digest: 0 })
+        let drafts = Drafts::open(world, self.folder(), PREFIX)?;
+        let (file, path) = (File::create(drafts.path().join(&name)), self.folder().join(name));
+        Ok(Draft { file: file.map_err(|error| Drafts::unwritable(&path, &error))?, drafts, path, digest: 0 })
     }
 
     pub fn fill(&self, draft: &mut Draft, algebra: &Strings, terms: OwnTerms<'_>, bar: f64) -> Result<()> {
         let mut hasher = hasher_for(&draft.path);
         match self.write(&draft.file, &mut hasher, algebra, terms, bar) {
-            Err(Error::Io(error)) => return Err(unwritable(&draft.path, &error)),
+            Err(Error::Io(error)) => return Err(Drafts::unwritable(&draft.path, &error)),
             written => written?,
         }
         draft.digest = digest(&hasher);
