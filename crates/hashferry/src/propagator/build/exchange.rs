@@ -116,7 +116,7 @@ impl Exchange {
         notices: std::ops::Range<usize>,
         has_more: bool,
     ) -> Result<bool> {
-        measure(self, cargo, &cargo.mail.unsent[notices.clone()]);
+        measure(self, cargo, &cargo.mail.unsent.notices[notices.clone()]);
         let is_lean = is_lean(world.size());
         let mut post = world.post(&mut self.cursors, has_more)?;
         let awaited = cargo.mail.asked.len();
@@ -135,9 +135,9 @@ impl Exchange {
             Awaited::new(&cargo.mail.asked[..awaited], cargo.packing, &mut self.counts, &mut self.answers)?;
         let goes_on = if cargo.mail.unsent.is_empty() {
             // The notices' memory is idle until the blocks run, and about as large as what arrives.
-            cargo.mail.unsent.trade(&mut self.room);
+            cargo.mail.unsent.notices.trade(&mut self.room);
             let goes_on = post.send_into(&mut self.room, |source, lane| read_lane(cargo, &mut answers, source, lane));
-            cargo.mail.unsent.trade(&mut self.room);
+            cargo.mail.unsent.notices.trade(&mut self.room);
             goes_on?
         } else {
             post.send(|source, lane| read_lane(cargo, &mut answers, source, lane))?
@@ -215,9 +215,10 @@ fn write_mail(
 
     let (start, mut count) = (mail.asked.len(), 0);
     let asked = mail.asked.extend_by(notices.len())?;
-    for &notice in &mail.unsent[notices] {
-        let rank = packing.owner(notice);
-        packing.write(notice, &mut frame[cursors[rank] as usize..][..packing.notice_bytes()]);
+    let tails = mail.unsent.tails.get(notices.clone()).unwrap_or_default();
+    for (number, &notice) in mail.unsent.notices[notices].iter().enumerate() {
+        let (rank, tail) = (packing.owner(notice), tails.get(number).copied().unwrap_or_default());
+        packing.write(notice, tail, &mut frame[cursors[rank] as usize..][..packing.notice_bytes()]);
         cursors[rank] += packing.notice_bytes() as u32;
         asked[count] = rank as u32;
         count += usize::from(notice.asks());
@@ -283,6 +284,7 @@ mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
+    use super::super::fingerprint::Width;
     use super::super::first_order::FirstOrder;
     use super::*;
 
@@ -290,7 +292,8 @@ mod tests {
     fn read(lane: &[u8], words: usize, answer_bytes: usize) -> Result<usize> {
         let budget = Budget::unlimited();
         let (terms, arrivals) = (&mut Terms::new(&budget, words, false), &mut Arrivals::new(&budget));
-        let (mail, links, packing) = (&mut Mail::new(&budget), &mut Links::new(&budget), Packing::new(3, 1 << 20));
+        let (mail, links, packing) =
+            (&mut Mail::new(&budget, Width::Wide), &mut Links::new(&budget), Packing::new(3, 1 << 20, Width::Wide));
         arrivals.start(terms, 10_000, true)?;
         let mut answers = Awaited { ends: &[answer_bytes as u32], bytes: &mut vec![0; answer_bytes], arrived_bytes: 0 };
         read_lane(&mut Cargo { terms, mail, links, arrivals, packing, dealing: None }, &mut answers, 0, lane)?;
@@ -309,7 +312,7 @@ mod tests {
             keys in vec((any::<u64>(), 0..64u32), 0..6),
             damage in vec(any::<(usize, u8)>(), 1..4),
         ) {
-            let (mut terms, packing) = (Terms::new(&Budget::unlimited(), words, false), Packing::new(3, 1 << 20));
+            let (mut terms, packing) = (Terms::new(&Budget::unlimited(), words, false), Packing::new(3, 1 << 20, Width::Wide));
             let (answer_bytes, mut lane) = (answers * packing.visit_bytes, vec![notices]);
             lane.extend((0..answer_bytes + usize::from(notices) * packing.notice_bytes()).map(|byte| (37 * byte) as u8));
             for &(bits, shift) in &keys {

@@ -3,13 +3,42 @@
 //! No value depends on an answer. So notices ride with the next stage's terms, and their answers with the pass after.
 //! A term has at most one notice in a stage's passes, so their order does not matter.
 
-use super::notice::{Filing, Notice, Packing};
+use super::fingerprint::{Tail, Width};
+use super::notice::{Delivered, Filing, Notice, Packing};
 use super::zeros::{LOOKUPS, Zeros};
 use crate::propagator::data::bits::{Five, to_five};
 use crate::{Budget, Buffer, Result, Save, World};
 
+pub struct Unsent {
+    pub width: Width,
+    pub notices: Buffer<Notice>,
+    /// One for each notice, or none if fingerprints are narrow.
+    pub tails: Buffer<Tail>,
+}
+
+impl Unsent {
+    pub fn len(&self) -> usize {
+        self.notices.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.notices.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.notices.clear();
+        self.tails.clear();
+    }
+
+    #[inline(always)]
+    pub fn extend_by(&mut self, count: usize) -> Result<(&mut [Notice], &mut [Tail])> {
+        let tails = if self.width == Width::Wide { count } else { 0 };
+        Ok((self.notices.extend_by(count)?, self.tails.extend_by(tails)?))
+    }
+}
+
 pub struct Mail {
-    pub unsent: Buffer<Notice>,
+    pub unsent: Unsent,
     /// The rank that was sent each question of the last pass.
     pub asked: Buffer<u32>,
     /// The answers to the questions that came in the last pass, and for each rank that asked, itself and how many.
@@ -17,28 +46,33 @@ pub struct Mail {
     pub askers: Buffer<[u32; 2]>,
     pub zeros: Zeros,
     /// Notices that have arrived, and wait for more to be looked up with.
-    inbox: Vec<Notice>,
+    inbox: Vec<Delivered>,
 }
 
 impl Mail {
-    pub fn new(budget: &Budget) -> Self {
-        let (unsent, asked, owed) = (Buffer::new(budget), Buffer::new(budget), Buffer::new(budget));
-        Self { unsent, asked, owed, askers: Buffer::new(budget), zeros: Zeros::new(budget), inbox: Vec::new() }
+    pub fn new(budget: &Budget, width: Width) -> Self {
+        let unsent = Unsent { width, notices: Buffer::new(budget), tails: Buffer::new(budget) };
+        let (asked, owed) = (Buffer::new(budget), Buffer::new(budget));
+        Self { unsent, asked, owed, askers: Buffer::new(budget), zeros: Zeros::new(budget, width), inbox: Vec::new() }
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {
+        let width = world.saved().optional_value("width of fingerprints")?.unwrap_or_default();
+        let tails = if width == Width::Wide { world.restore("unsent tails")? } else { Buffer::new(world.budget()) };
         Ok(Self {
-            unsent: world.restore("unsent notices")?,
+            unsent: Unsent { width, notices: world.restore("unsent notices")?, tails },
             asked: world.restore("asked ranks")?,
             owed: world.restore("owed answers")?,
             askers: world.restore("asking ranks")?,
-            zeros: Zeros::restore(world)?,
+            zeros: Zeros::restore(world, width)?,
             inbox: Vec::new(),
         })
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.rewrite("unsent notices", &self.unsent)
+        save.value("width of fingerprints", &self.unsent.width)
+            .rewrite("unsent notices", &self.unsent.notices)
+            .rewrite("unsent tails", &self.unsent.tails)
             .rewrite("asked ranks", &self.asked)
             .rewrite("owed answers", &self.owed)
             .rewrite("asking ranks", &self.askers);
@@ -46,13 +80,15 @@ impl Mail {
     }
 
     pub fn free_spare(&mut self) {
-        self.unsent.trim();
+        self.unsent.notices.trim();
+        self.unsent.tails.trim();
         self.asked.trim();
         self.owed.trim();
     }
 
     pub fn age(&mut self) {
-        self.unsent.age();
+        self.unsent.notices.age();
+        self.unsent.tails.age();
         self.asked.age();
         self.owed.age();
     }

@@ -50,7 +50,7 @@ use serde::{Deserialize, Serialize};
 use self::arrivals::Arrivals;
 use self::asking::Asking;
 use self::exchange::{Cargo, Exchange};
-use self::fingerprint::Fingerprint;
+use self::fingerprint::{Fingerprint, Width};
 use self::gates::Gates;
 use self::lens::Lens;
 pub use self::live::OwnTerms;
@@ -190,7 +190,10 @@ impl Build {
             start: 0,
             links_start,
         })?;
-        Ok(Self { has_heavy_term, ..Self::new(world, Position::START, terms, Mail::new(world.budget()), record)? })
+        Ok(Self {
+            has_heavy_term,
+            ..Self::new(world, Position::START, terms, Mail::new(world.budget(), Width::Narrow), record)?
+        })
     }
 
     /// `None` unless the last commit was cut in the build.
@@ -206,7 +209,7 @@ impl Build {
     pub fn restore_afresh(world: &mut World, words: usize) -> Result<Option<Self>> {
         let Some((position, terms)) = released::restore(world, words)? else { return Self::restore(world, words) };
         let record = Record::restore_outline(world)?;
-        Self::new(world, position, terms, Mail::new(world.budget()), record).map(Some)
+        Self::new(world, position, terms, Mail::new(world.budget(), Width::Narrow), record).map(Some)
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
@@ -297,6 +300,23 @@ impl Build {
             self.confirm(world, setting, extent, start, [&own, &all], bounds)?;
         }
         self.free_scratch(world, bounds);
+        self.widen_fingerprints(world, setting, algebra)
+    }
+
+    /// Once there are too many terms for narrow ones. Those that have been filed have no keys, so the build then starts again.
+    fn widen_fingerprints(&mut self, world: &mut World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<()> {
+        let needed = Width::needed(self.position.survey.map_or(0, |survey| survey.terms), self.terms.words);
+        if needed == Width::Narrow || self.mail.unsent.width == Width::Wide {
+            return Ok(());
+        }
+        if self.position.files_zeros {
+            world.notify("the build has so many terms that it starts again, with wider fingerprints")?;
+            // The old build is freed before the new one takes memory.
+            self.mail = Mail::new(world.budget(), needed);
+            self.record = Record::new(world);
+            *self = Self::start(world, setting, algebra)?;
+        }
+        self.mail = Mail::new(world.budget(), needed);
         Ok(())
     }
 
@@ -365,12 +385,13 @@ impl Build {
         if is_alone {
             exchange.sweep.finish_alone(&mut self.terms, &rules, algebra, &mut self.mail.unsent)?;
         } else {
+            let packing = Packing::new(world.size(), self.position.largest_visit, self.mail.unsent.width);
             let mut cargo = Cargo {
                 terms: &mut self.terms,
                 mail: &mut self.mail,
                 links: &mut self.record.links,
                 arrivals,
-                packing: Packing::new(world.size(), self.position.largest_visit),
+                packing,
                 dealing: survey.dealing.as_ref(),
             };
             let pass_bytes = limits::pass_bytes(survey.terms / u64::from(world.size()));
@@ -454,12 +475,13 @@ impl Build {
         let Self { position, mut terms, mut mail, mut record, scratch, .. } = self;
         let Scratch { mut exchange, mut arrivals, .. } = { scratch };
         if let Some(survey) = position.survey.filter(|survey| survey.has_mail) {
+            let packing = Packing::new(world.size(), position.largest_visit, mail.unsent.width);
             let mut cargo = Cargo {
                 terms: &mut terms,
                 mail: &mut mail,
                 links: &mut record.links,
                 arrivals: &mut arrivals,
-                packing: Packing::new(world.size(), position.largest_visit),
+                packing,
                 dealing: None,
             };
             // The second run brings the answers to the first one's last pass.

@@ -2,19 +2,33 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::fingerprint::{Fingerprint, HIGH_BITS};
+use super::fingerprint::{Fingerprint, HIGH_BITS, Tail, Width};
 use crate::propagator::data::bits::{low_bits, width_of};
 
 /// In the low word: the sender wants the term's latest visit.
 const ASKS: u64 = 0x80;
 
-/// A scrambled fingerprint, and a [`Filing`] above it. Between ranks, and at its owner, it lacks the bits that picked
-/// that owner.
+/// A scrambled narrow fingerprint, and a [`Filing`] above it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Notice {
     pub low: u64,
     pub high: u64,
+}
+
+/// A notice at its owner. It lacks the bits that picked that owner, and has the fingerprint's tail, or zeros.
+#[derive(Clone, Copy, Default)]
+pub struct Delivered {
+    pub low: u64,
+    pub high: u64,
+    pub tail: Tail,
+}
+
+impl Delivered {
+    #[inline(always)]
+    pub fn asks(self) -> bool {
+        self.low & ASKS != 0
+    }
 }
 
 /// The latest visit of a term that is 0, above a bit for whether the term is worth anything.
@@ -60,6 +74,7 @@ impl Notice {
 #[derive(Clone, Copy)]
 pub struct Packing {
     processes: u64,
+    pub width: Width,
     /// Those of the fingerprint that are left in the high word.
     pub print_bits: u32,
     pub high_bytes: usize,
@@ -68,11 +83,12 @@ pub struct Packing {
 }
 
 impl Packing {
-    pub fn new(processes: u32, largest_visit: u64) -> Self {
+    pub fn new(processes: u32, largest_visit: u64, width: Width) -> Self {
         let (print_bits, visit_bits) = (HIGH_BITS - processes.ilog2(), width_of(largest_visit | 1));
         let (high_bytes, visit_bytes) = ((print_bits + 1 + visit_bits).div_ceil(8), visit_bits.div_ceil(8));
         Self {
             processes: processes.into(),
+            width,
             print_bits,
             high_bytes: high_bytes as usize,
             visit_bits,
@@ -82,7 +98,7 @@ impl Packing {
 
     #[inline(always)]
     pub fn notice_bytes(self) -> usize {
-        8 + self.high_bytes
+        8 + self.width.tail_bytes() + self.high_bytes
     }
 
     #[inline(always)]
@@ -92,18 +108,19 @@ impl Packing {
 
     /// Fills `bytes` with a notice for its owner.
     #[inline(always)]
-    pub fn write(self, notice: Notice, bytes: &mut [u8]) {
+    pub fn write(self, notice: Notice, tail: Tail, bytes: &mut [u8]) {
         // An owner's fingerprints are P apart in this product, so its lowest bits tell none of them apart.
         let product = ((notice.high & low_bits(HIGH_BITS)) * self.processes) & low_bits(HIGH_BITS);
         let high = notice.high >> HIGH_BITS << self.print_bits | product >> (HIGH_BITS - self.print_bits);
         write_ending(high, self.high_bytes, bytes);
         bytes[..8].copy_from_slice(&notice.low.to_le_bytes());
+        self.width.write(tail, &mut bytes[8..]);
     }
 
     #[inline(always)]
-    pub fn read(self, bytes: &[u8]) -> Notice {
+    pub fn read(self, bytes: &[u8]) -> Delivered {
         let low = u64::from_le_bytes(*bytes.first_chunk().expect("a notice has a low word"));
-        Notice { low, high: read_ending(self.high_bytes, bytes) }
+        Delivered { low, high: read_ending(self.high_bytes, bytes), tail: self.width.read(&bytes[8..]) }
     }
 }
 
@@ -125,12 +142,16 @@ mod tests {
 
     #[test]
     fn an_owner_tells_neighbouring_fingerprints_apart_and_gets_the_whole_visit() {
-        for (processes, visit) in [(1, low_bits(VISIT_BITS)), (3, 1), (511, 77_777), (512, 1 << 30), (65_535, 9)] {
-            let (packing, filing) = (Packing::new(processes, visit), Filing::new(visit, true));
+        let sizes = [(1, low_bits(VISIT_BITS)), (3, 1), (511, 77_777), (512, 1 << 30), (65_535, 9)];
+        for ((processes, visit), width) in
+            sizes.into_iter().flat_map(|size| [(size, Width::Narrow), (size, Width::Wide)])
+        {
+            let (packing, filing) = (Packing::new(processes, visit, width), Filing::new(visit, true));
             let arrived = |print: u64| {
-                let (notice, mut bytes) = (Notice { low: !print, high: filing.0 << HIGH_BITS | print }, [0; 16]);
-                packing.write(notice, &mut bytes[..packing.notice_bytes()]);
-                let Notice { low, high } = packing.read(&bytes[..packing.notice_bytes()]);
+                let (notice, mut bytes) = (Notice { low: !print, high: filing.0 << HIGH_BITS | print }, [0; 19]);
+                packing.write(notice, [1, 2, 3], &mut bytes[..packing.notice_bytes()]);
+                let Delivered { low, high, tail } = packing.read(&bytes[..packing.notice_bytes()]);
+                assert_eq!(tail == [1, 2, 3], width == Width::Wide);
                 assert_eq!((low, high >> packing.print_bits), (!print, filing.0));
                 (packing.owner(notice), high & low_bits(packing.print_bits))
             };

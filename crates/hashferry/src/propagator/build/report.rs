@@ -6,8 +6,10 @@ use multiversion::multiversion;
 
 use super::arrivals::Arrival;
 use super::block::{Block, NONE};
+use super::fingerprint::tail_of_key;
 use super::gates::Gates;
 use super::lens::Numbers;
+use super::mail::Unsent;
 use super::notice::{Filing, Notice};
 use super::row::{self, SETTLED};
 use super::terms::Terms;
@@ -31,7 +33,7 @@ pub enum Keeping {
 pub struct Sink<'a> {
     pub terms: &'a mut Terms,
     pub record: &'a mut Record,
-    pub notices: &'a mut Buffer<Notice>,
+    pub notices: &'a mut Unsent,
     pub ids: Ids,
     pub keeping: Keeping,
     /// In this stage so far.
@@ -140,9 +142,12 @@ fn report<'a, 'b>(
         if reporter.listed.len() < made.len() {
             algebra.worth(&keys[made.start * words..], &mut reporter.worths)?;
         }
-        for ((notice, term), &worth) in
-            sink.notices.extend_by(made.len())?.iter_mut().zip(made.clone()).zip(reporter.worths.iter())
-        {
+        let (notices, tails) = sink.notices.extend_by(made.len())?;
+        // A cell has no room for its tail.
+        for (tail, key) in tails.iter_mut().zip(keys[made.start * words..].chunks_exact(words)) {
+            *tail = tail_of_key(gates.maps, key);
+        }
+        for ((notice, term), &worth) in notices.iter_mut().zip(made.clone()).zip(reporter.worths.iter()) {
             let filing =
                 select_unpredictable(numbers(term).is_zero(has_first_orders), Filing::new(id(term), worth != 0.0).0, 0);
             *notice = Notice::new(cells[term].print(), true, Filing(filing));

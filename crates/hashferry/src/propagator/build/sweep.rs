@@ -7,9 +7,10 @@ use multiversion::multiversion;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::asking::Asking;
-use super::fingerprint::Fingerprint;
+use super::fingerprint::{Fingerprint, Tail, tail};
 use super::lens::Lens;
 use super::losses::loss;
+use super::mail::Unsent;
 use super::notice::{Filing, Notice};
 use super::planes::Planes;
 use super::row::{self, SETTLED};
@@ -127,7 +128,7 @@ impl Sweep {
         terms: &mut Terms,
         rules: &Rules<'_>,
         algebra: &mut dyn Algebra,
-        notices: &mut Buffer<Notice>,
+        notices: &mut Unsent,
     ) -> Result<()> {
         let mut seen = Seen::EMPTY;
         while !self.is_done() {
@@ -143,7 +144,7 @@ impl Sweep {
         terms: &mut Terms,
         rules: &Rules<'_>,
         algebra: &mut dyn Algebra,
-        outputs: (&mut Seen, &mut Buffer<Notice>),
+        outputs: (&mut Seen, &mut Unsent),
     ) -> Result<()> {
         if self.rows > 0 {
             sweep_batch(self, terms, rules, algebra, outputs)?;
@@ -163,7 +164,7 @@ impl Sweep {
         terms: &Terms,
         fate: Fate<'_>,
         algebra: &mut dyn Algebra,
-        (seen, notices): (&Seen, &mut Buffer<Notice>),
+        (seen, notices): (&Seen, &mut Unsent),
         is_small: &mut [bool; BATCH],
     ) -> Result<()> {
         let (bin, words, key_at) = (&terms.bins[self.bins - 1], terms.words, terms.key_at);
@@ -231,13 +232,15 @@ fn file(
     maps: &KeyMaps,
     listed: (&[u32; BATCH], &[u8]),
     worths: &[f64],
-    notices: &mut [Notice],
+    outputs: (&mut [Notice], &mut [Tail]),
 ) {
     let (images_of, (rows, entries)) = (maps.of_packed(), listed);
+    let (notices, mut tails) = (outputs.0, outputs.1.iter_mut());
     for ((notice, &entry), &worth) in notices.iter_mut().zip(entries).zip(worths) {
         let row = bin.from(rows[usize::from(entry)]);
-        *notice =
-            Notice::new(Fingerprint::of(images_of(&row[key_at..])), false, Filing::new(row::visit(row), worth != 0.0));
+        let images = images_of(&row[key_at..]);
+        *notice = Notice::new(Fingerprint::of(images), false, Filing::new(row::visit(row), worth != 0.0));
+        tails.next().into_iter().for_each(|own| *own = tail(images));
     }
 }
 
@@ -286,7 +289,7 @@ fn sweep_batch<'a>(
     terms: &mut Terms,
     rules: &Rules<'a>,
     algebra: &mut dyn Algebra,
-    outputs: (&mut Seen, &mut Buffer<Notice>),
+    outputs: (&mut Seen, &mut Unsent),
 ) -> Result<()> {
     let ((seen, notices), Rules { lens, fate, asking, are_most_acted }) = (outputs, *rules);
     let least_kept = match fate {

@@ -9,7 +9,8 @@ use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use wide::u8x16;
 
-use super::notice::{Filing, Notice, Packing, read_ending, write_ending};
+use super::fingerprint::Width;
+use super::notice::{Delivered, Filing, Packing, read_ending, write_ending};
 use crate::propagator::data::bits::low_bits;
 use crate::{Budget, Buffer, Result, Save, World, prefetch};
 
@@ -22,7 +23,7 @@ const WINDOW: usize = 32;
 /// In a tag. A vacant slot's is 0.
 const TAKEN: u8 = 0x80;
 
-/// An entry starts with the bytes of a notice's low word that the tag lacks.
+/// An entry starts with the bytes of a notice's low word that the tag lacks. Any tail follows, and then the high word.
 const LOW_BYTES: usize = 7;
 
 /// The table grows when nine slots in ten are taken, by a sixth. A slot takes 14 or 15 bytes, and growing moves each
@@ -45,6 +46,9 @@ struct Shape {
     filed: usize,
     print_bits: u32,
     high_bytes: usize,
+    /// A commit holds it once, for all of the mail.
+    #[serde(skip)]
+    width: Width,
 }
 
 pub struct Zeros {
@@ -63,31 +67,32 @@ struct Slots<'a> {
 impl Shape {
     #[inline(always)]
     fn entry_bytes(self) -> usize {
-        LOW_BYTES + self.high_bytes
+        LOW_BYTES + self.width.tail_bytes() + self.high_bytes
     }
 
     #[inline(always)]
-    fn first_slot(self, notice: Notice) -> usize {
+    fn first_slot(self, notice: Delivered) -> usize {
         ((u128::from(notice.low) * self.slots as u128) >> 64) as usize
     }
 
     #[inline(always)]
-    fn filing(self, notice: Notice) -> Filing {
+    fn filing(self, notice: Delivered) -> Filing {
         Filing(notice.high >> self.print_bits)
     }
 
     #[inline(always)]
-    fn read(self, tag: u8, entries: &[u8], slot: usize) -> Notice {
+    fn read(self, tag: u8, entries: &[u8], slot: usize) -> Delivered {
         let entry = &entries[slot * self.entry_bytes()..][..self.entry_bytes()];
         let low = u64::from_le_bytes(*entry.first_chunk().expect("an entry has eight bytes")) << 8 | u64::from(tag);
-        Notice { low, high: read_ending(self.high_bytes, entry) }
+        Delivered { low, high: read_ending(self.high_bytes, entry), tail: self.width.read(&entry[LOW_BYTES..]) }
     }
 
     #[inline(always)]
-    fn write(self, notice: Notice, entries: &mut [u8], slot: usize) {
+    fn write(self, notice: Delivered, entries: &mut [u8], slot: usize) {
         let entry = &mut entries[slot * self.entry_bytes()..][..self.entry_bytes()];
         write_ending(notice.high, self.high_bytes, entry);
         entry[..8].copy_from_slice(&(notice.low >> 8 | notice.high << 56).to_le_bytes());
+        self.width.write(notice.tail, &mut entry[LOW_BYTES..]);
     }
 }
 
@@ -106,21 +111,23 @@ impl Slots<'_> {
     }
 
     #[inline(always)]
-    fn get(&self, slot: usize) -> Notice {
+    fn get(&self, slot: usize) -> Delivered {
         self.shape.read(self.tags[slot], self.entries, slot)
     }
 
     #[inline(always)]
-    fn set(&mut self, slot: usize, notice: Notice) {
+    fn set(&mut self, slot: usize, notice: Delivered) {
         self.tags[slot] = notice.low as u8;
         self.shape.write(notice, self.entries, slot);
     }
 
     /// Replaces a term's filing, and returns the one before. No slot before this one has the term.
     #[inline(always)]
-    fn swap(&mut self, mut slot: usize, notice: Notice) -> Filing {
+    fn swap(&mut self, mut slot: usize, notice: Delivered) -> Filing {
         let (print, filing) = (low_bits(self.shape.print_bits), self.shape.filing(notice));
-        let is_same = |other: Notice| (other.low ^ notice.low) | (other.high ^ notice.high) & print == 0;
+        let is_same = |other: Delivered| {
+            ((other.low ^ notice.low) | (other.high ^ notice.high) & print == 0) & (other.tail == notice.tail)
+        };
         let mut found = self.get(slot);
         while (found.low as u8 != 0) & !is_same(found) {
             slot = self.next(slot + 1, notice.low as u8);
@@ -129,7 +136,7 @@ impl Slots<'_> {
         let was_taken = found.low as u8 != 0;
         let earlier = Filing(select_unpredictable(was_taken, self.shape.filing(found).0, 0));
         let is_taken = was_taken | (filing != Filing::NONE);
-        self.set(slot, Notice { low: select_unpredictable(is_taken, notice.low, 0), ..notice });
+        self.set(slot, Delivered { low: select_unpredictable(is_taken, notice.low, 0), ..notice });
         self.shape.taken += usize::from(is_taken & !was_taken);
         self.shape.filed =
             self.shape.filed + usize::from(filing != Filing::NONE) - usize::from(earlier != Filing::NONE);
@@ -138,12 +145,12 @@ impl Slots<'_> {
 }
 
 impl Zeros {
-    pub fn new(budget: &Budget) -> Self {
-        Self { shape: Shape::default(), tags: Buffer::new(budget), entries: Buffer::new(budget) }
+    pub fn new(budget: &Budget, width: Width) -> Self {
+        Self { shape: Shape { width, ..Shape::default() }, tags: Buffer::new(budget), entries: Buffer::new(budget) }
     }
 
-    pub fn restore(world: &mut World) -> Result<Self> {
-        let shape = world.restore_value("shape of zeros")?.unwrap_or_default();
+    pub fn restore(world: &mut World, width: Width) -> Result<Self> {
+        let shape = Shape { width, ..world.restore_value("shape of zeros")?.unwrap_or_default() };
         Ok(Self { shape, tags: world.restore("tags of zeros")?, entries: world.restore("entries of zeros")? })
     }
 
@@ -163,7 +170,7 @@ impl Zeros {
     }
 
     /// Applies up to [`LOOKUPS`] notices, and sets the filing that each term had before.
-    pub fn apply(&mut self, packing: Packing, notices: &[Notice], earlier: &mut [Filing]) -> Result<()> {
+    pub fn apply(&mut self, packing: Packing, notices: &[Delivered], earlier: &mut [Filing]) -> Result<()> {
         self.shape.print_bits = packing.print_bits;
         if packing.high_bytes > self.shape.high_bytes {
             self.widen(packing.high_bytes)?;
@@ -216,7 +223,7 @@ impl Zeros {
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn apply<'a>(mut table: Slots<'a>, notices: &[Notice], earlier: &mut [Filing]) -> Shape {
+fn apply<'a>(mut table: Slots<'a>, notices: &[Delivered], earlier: &mut [Filing]) -> Shape {
     let (shape, mut slots) = (table.shape, [0; LOOKUPS]);
     // Each takes two dependent reads of far memory, so all make the first before any makes the second.
     for (slot, &notice) in slots.iter_mut().zip(notices) {
@@ -230,16 +237,16 @@ fn apply<'a>(mut table: Slots<'a>, notices: &[Notice], earlier: &mut [Filing]) -
         prefetch(table.entries, (*slot + 1) * shape.entry_bytes() - 1);
     }
     for ((earlier, &notice), slot) in earlier.iter_mut().zip(notices).zip(slots) {
-        *earlier = table.swap(slot, Notice { low: notice.low | u64::from(TAKEN), ..notice });
+        *earlier = table.swap(slot, Delivered { low: notice.low | u64::from(TAKEN), ..notice });
     }
     table.shape
 }
 
 /// Empties the slots from `start` to `end`. A term whose search would start before them waits in `early`.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn move_up<'a>(mut table: Slots<'a>, start: usize, end: usize, early: &mut Vec<Notice>) {
+fn move_up<'a>(mut table: Slots<'a>, start: usize, end: usize, early: &mut Vec<Delivered>) {
     let (shape, mut count) = (table.shape, early.len());
-    early.resize(count + end - start, Notice::default());
+    early.resize(count + end - start, Delivered::default());
     for slot in start..end {
         let notice = table.get(slot);
         early[count] = notice;
@@ -265,13 +272,14 @@ mod tests {
     use super::*;
     use crate::propagator::data::bits::mix;
 
-    /// Some hashes crowd the table's first slots or its last, and some share all but their high word.
+    /// Some hashes crowd the table's first slots or its last, and some share all but their high word or their tail.
     #[test]
     fn each_notice_gets_the_filing_before_it_as_the_table_grows_and_widens() {
-        for crowd in [0, u64::MAX] {
-            let (mut zeros, mut expected, mut visit) = (Zeros::new(&Budget::unlimited()), BTreeMap::new(), 0);
+        for (crowd, width) in [(0, Width::Narrow), (u64::MAX, Width::Narrow), (0, Width::Wide), (u64::MAX, Width::Wide)]
+        {
+            let (mut zeros, mut expected, mut visit) = (Zeros::new(&Budget::unlimited(), width), BTreeMap::new(), 0);
             for batch in 0..3000u64 {
-                let packing = Packing::new(5, visit + 1000 * batch * batch + 64);
+                let packing = Packing::new(5, visit + 1000 * batch * batch + 64, width);
                 let notices = Vec::from_iter((0..batch % 65).map(|_| {
                     visit += 1;
                     let term = mix(visit) % (20 * batch + 1);
@@ -281,13 +289,20 @@ mod tests {
                     } else {
                         Filing::new(visit + 1000 * batch * batch, true).0
                     };
-                    Notice { low, high: filing << packing.print_bits | (term % 2) }
+                    match width {
+                        Width::Narrow => {
+                            Delivered { low, high: filing << packing.print_bits | (term % 2), tail: [0; 3] }
+                        }
+                        Width::Wide => {
+                            Delivered { low, high: filing << packing.print_bits, tail: [7, 7, term as u8 % 2] }
+                        }
+                    }
                 }));
                 let mut earlier = [Filing::NONE; LOOKUPS];
                 zeros.apply(packing, &notices, &mut earlier).unwrap();
                 for (notice, earlier) in notices.iter().zip(earlier) {
-                    let before =
-                        expected.insert((notice.low | 0x80, notice.high & 1), notice.high >> packing.print_bits);
+                    let before = expected
+                        .insert((notice.low | 0x80, notice.high & 1, notice.tail), notice.high >> packing.print_bits);
                     assert_eq!(earlier.0, before.unwrap_or(0));
                 }
             }
