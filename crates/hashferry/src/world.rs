@@ -213,6 +213,12 @@ impl World {
 
     /// Ends the job with an error, which the launcher shows once. It may kill this process before the call returns.
     pub fn fail(mut self, error: Error) -> Error {
+        self.report_failure(error)
+    }
+
+    /// For a binding: [`fail`](Self::fail) from within a step, which has only borrowed the world.
+    #[doc(hidden)]
+    pub fn report_failure(&mut self, error: Error) -> Error {
         self.is_finished = true;
         self.links.fail(error)
     }
