@@ -164,6 +164,18 @@ fn folders_of_commit_format_4_resume() {
     resume_each("94b79f1", 4, is_of(&["xor", "zipf", "uniform"]), matches_the_reference_and_the_release);
 }
 
+#[test]
+fn folders_of_commit_format_5_resume() {
+    let jobs = ["gathered", "spread", "angles", "zero", "clifford", "majorana", "afresh", "checked"];
+    resume_each("30f970d", 17, is_of(&jobs), matches_the_reference_and_the_release);
+    resume_each("30f970d", 3, is_of(&["xor", "zipf", "uniform"]), matches_the_reference_and_the_release);
+}
+
+#[test]
+fn a_build_with_zeros_filed_under_fingerprints_of_88_bits_resumes() {
+    resume_each("30f970d", 2, is_of(&["wide"]), matches_the_reference_and_the_release);
+}
+
 /// The delays only spread the kills over the launch. The folder must be whole wherever one lands.
 #[test]
 fn folders_stay_whole_if_the_first_launches_after_an_upgrade_are_killed() {
@@ -175,6 +187,7 @@ fn folders_stay_whole_if_the_first_launches_after_an_upgrade_are_killed() {
         ("94b79f1", "gathered-between"),
         ("94b79f1", "gathered-machines-between"),
         ("94b79f1", "gathered-shared-between"),
+        ("30f970d", "gathered-six-between"),
     ] {
         for delay_ms in [2, 5, 10, 20, 40] {
             eprintln!("killing {name} of {release} after {delay_ms} ms");
@@ -223,7 +236,9 @@ fn operator(scratch: &Scratch, folder: &str) -> BTreeMap<Vec<u8>, f64> {
 #[test]
 fn folders_of_a_job_with_an_operator_write_all_of_it() {
     let names = ["operator-propagating", "operator-finished"];
-    for (release, name) in ["752b25e", "94b79f1"].into_iter().flat_map(|release| names.map(|name| (release, name))) {
+    for (release, name) in
+        ["752b25e", "94b79f1", "30f970d"].into_iter().flat_map(|release| names.map(|name| (release, name)))
+    {
         resume_each(
             release,
             1,
@@ -240,13 +255,18 @@ fn folders_of_a_job_with_an_operator_write_all_of_it() {
 
 #[test]
 fn folders_that_have_served_points_or_grown_answer_the_same_lines_again() {
-    let (earlier, later) = (["served", "grown"], ["served", "rebuilt", "grown", "grown-machines"]);
-    for (release, name) in earlier.map(|name| ("752b25e", name)).into_iter().chain(later.map(|name| ("94b79f1", name)))
+    let folders: [(_, &[_]); 3] = [
+        ("752b25e", &["served", "grown"]),
+        ("94b79f1", &["served", "rebuilt", "grown", "grown-machines"]),
+        ("30f970d", &["served", "rebuilt", "grown"]),
+    ];
+    for (release, name) in
+        folders.into_iter().flat_map(|(release, names)| names.iter().map(move |name| (release, *name)))
     {
         let scratch = copy_of(release);
         let stored = &scratch.read_json("served-folders.json")[name];
         let lines: Vec<_> = stored["lines"].as_array().unwrap().iter().map(Value::to_string).collect();
-        // These releases did not note which file made a step.
+        // The steps were made by another file, or by a release that did not note which.
         let start = name.starts_with("grown").then(|| "{\"steps\": 0}".to_owned());
         scratch.write("points", start.iter().chain(&lines).cloned().collect::<Vec<_>>().join("\n"));
         let stdout = scratch.run(&format!("{} --points points --json", solve(name, stored))).expect(0, &[]).stdout;
