@@ -268,9 +268,19 @@ def served(wanted: dict[str, Served], scratch: Path) -> Json:
     return folders
 
 
+def compile_released(path: str, scratch: Path) -> Path:
+    """Builds a program as 30f970d had it, since it has been ported to calls that no release until then had."""
+    folders = ["examples/c", "examples/cpp", "crates/c/tests/programs"]
+    sources = subprocess.check_output(["git", "archive", "30f970d", *folders], cwd=Path(__file__).parents[2])
+    subprocess.run(["tar", "x"], input=sources, cwd=scratch, check=True)
+    compiler = ["c++", "-std=c++20"] if path.endswith(".cpp") else ["cc"]
+    program = scratch / Path(path).stem
+    subprocess.run([*compiler, "-O1", f"-I{INCLUDE}", "-o", program, scratch / path, LIBRARY, "-lm"], check=True)
+    return program
+
+
 def own_solvers(wanted: list[Stopped], scratch: Path) -> Json:
-    source, program = Path(__file__).parents[2] / "crates/c/tests/programs/stored_parts.cpp", scratch / "stored_parts"
-    subprocess.run(["c++", "-std=c++20", "-O1", f"-I{INCLUDE}", "-o", program, source, LIBRARY], check=True)
+    program = compile_released("crates/c/tests/programs/stored_parts.cpp", scratch)
 
     def command(part: str, options: str, state: Path) -> list[str]:
         return [str(BINARY), "run", *options.split(), "--json", "--dir", str(state), "--", str(program), part]
