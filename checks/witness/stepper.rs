@@ -70,22 +70,26 @@ fn main() -> std::process::ExitCode {
     let is_crowded = std::env::args().nth(2).is_some();
     hashferry::run("stepper", |world| {
         let keys = Keys::declare(world, "keys", 1)?;
-        let (values, trail) = (keys.column(world, "values", 1u64)?, Variable::declare(world, "trail", 0u64)?);
+        let (values, trail) = (keys.column(world, "values", 1u64)?, Variable::shared(world, "trail", 0u64)?);
         world.once(|world| keys.insert_own(world, 0..FIRST_KEYS))?;
+        // These steps are marked, so that the folders of releases in which they stood between steps open too.
+        let change_trail = |world: &mut World, change: &dyn Fn(u64) -> u64| {
+            world.new_once(|_| trail.try_write().map(|mut trail| *trail = change(*trail)))
+        };
         world.steps(steps, |world, outer| {
-            // What a `once` found must outlast the steps that change the state, and a change between steps counts once.
+            // What a `once` found must outlast the steps that change the state, and each change counts once.
             let before = world.once(|world| digest(world, &keys, &values))?;
-            trail.update(|trail| *trail = mix(*trail ^ outer));
+            change_trail(world, &|trail| mix(trail ^ outer))?;
             world.steps(INNER_STEPS, |world, inner| scatter(world, &keys, &values, outer * INNER_STEPS + inner))?;
-            trail.update(|trail| *trail = mix(*trail ^ before));
+            change_trail(world, &|trail| mix(trail ^ before))?;
             if is_crowded {
                 let sum = world.once(|world| crowd(world, &keys, &values, outer))?;
-                trail.update(|trail| *trail = trail.wrapping_add(sum));
+                change_trail(world, &|trail| trail.wrapping_add(sum))?;
             }
             Ok(())
         })?;
         world.checkpoint()?;
-        let result = format!("{} {}", trail.get(), digest(world, &keys, &values)?);
+        let result = world.once(|world| Ok(format!("{} {}", trail.get(), digest(world, &keys, &values)?)))?;
         if world.rank() == 0 { world.publish(result.as_bytes()) } else { Ok(()) }
     })
 }

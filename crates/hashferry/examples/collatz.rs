@@ -20,10 +20,13 @@ fn main() -> std::process::ExitCode {
             Ok(())
         })?;
 
-        let mut home = [numbers.table().keys().iter().position(|&key| key == 1).map_or(0, |slot| walkers.read()[slot])];
-        world.reduce(&mut home, |a, b| a + b)?;
+        let home = world.once(|world| {
+            let slot = numbers.table().keys().iter().position(|&key| key == 1);
+            let mut home = [slot.map_or(0, |slot| walkers.read()[slot])];
+            world.all_reduce(&mut home, |a, b| a + b).map(|()| home[0])
+        })?;
         if world.rank() == 0 {
-            println!("{} walkers reach 1 within 100 steps", home[0]);
+            println!("{home} walkers reach 1 within 100 steps");
         }
         Ok(())
     })

@@ -30,10 +30,12 @@ fn main() -> std::process::ExitCode {
         })?;
 
         world.checkpoint()?;
-        let mut hottest = [heat.read().iter().copied().fold(0.0, f64::max)];
-        world.reduce(&mut hottest, f64::max)?;
+        let hottest = world.once(|world| {
+            let mut hottest = [heat.read().iter().copied().fold(0.0, f64::max)];
+            world.all_reduce(&mut hottest, f64::max).map(|()| hottest[0])
+        })?;
         if world.rank() == 0 {
-            world.publish(format!("the hottest node has {}", hottest[0]).as_bytes())?;
+            world.publish(format!("the hottest node has {hottest}").as_bytes())?;
         }
         Ok(())
     })

@@ -127,8 +127,10 @@ fn solve(world: &mut World, pages: u64, iterations: u64) -> Result<()> {
     })?;
 
     world.checkpoint()?;
-    let mut sums = sum_figures(table.table().keys().iter().copied().zip(scores.read().iter().copied()));
-    world.reduce(&mut sums, |a, b| a + b)?;
+    let sums = world.once(|world| {
+        let mut sums = sum_figures(table.table().keys().iter().copied().zip(scores.read().iter().copied()));
+        world.all_reduce(&mut sums, |a, b| a + b).map(|()| sums)
+    })?;
     if world.rank() == 0 {
         world.publish(format!("{sums:?}").as_bytes())?;
     }

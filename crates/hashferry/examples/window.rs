@@ -17,11 +17,14 @@ fn main() -> std::process::ExitCode {
         world.once(|world| keys.insert_own(world, 0..KEYS))?;
         world.steps(cycles, |world, step| cycle(world, &keys, &values, step + 1))?;
 
-        let (table, values) = (keys.table(), values.read());
-        let mut sum = [values.iter().zip(table.keys()).fold(0, |sum: u64, (value, key)| sum.wrapping_add(value ^ key))];
-        world.reduce(&mut sum, u64::wrapping_add)?;
+        let sum = world.once(|world| {
+            let (table, values) = (keys.table(), values.read());
+            let mut sum =
+                [values.iter().zip(table.keys()).fold(0, |sum: u64, (value, key)| sum.wrapping_add(value ^ key))];
+            world.all_reduce(&mut sum, u64::wrapping_add).map(|()| sum[0])
+        })?;
         if world.rank() == 0 {
-            println!("the sum is {}", sum[0]);
+            println!("the sum is {sum}");
         }
         Ok(())
     })

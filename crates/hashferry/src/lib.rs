@@ -67,8 +67,11 @@ pub use propagator::{
 pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Value};
 pub use serving::{Letter, SharedRequests};
 #[doc(hidden)]
-pub use state::Likeness;
-pub use state::{Cells, Column, Declared, Keys, Part, Replicated, Section, Variable};
+pub use state::Section;
+pub use state::{
+    Cells, Column, Declared, Digest, Keys, Kind, LoopEnd, Outcome, Part, Replicated, Single, Source, Summand, Variable,
+    digest_of_bytes,
+};
 pub use table::Table;
 pub use tape::{
     AddOptions, AddTape, Additions, Asks, Idle, Load, PairCounts, PairKernel, PairOptions, PairTape, Pairings, Pairs,

@@ -3,6 +3,8 @@
 //! The index is an array of cache lines, each with 16 words of a fingerprint and a slot. It holds no keys, so it
 //! costs under 6 bytes a key when reserved, and it is rebuilt from the keys, so growing never holds two at once.
 
+use std::sync::{PoisonError, RwLock, RwLockReadGuard};
+
 use crate::error::require;
 use crate::memory::{Budget, Buffer};
 use crate::vector::{matching, prefetch};
@@ -20,6 +22,13 @@ type Line = [u32; 16];
 pub struct Table {
     words: usize,
     keys: Buffer<u64>,
+    /// Threads that search share it, and the first of them builds it.
+    index: RwLock<Index>,
+}
+
+/// Its methods take the table's keys.
+struct Index {
+    words: usize,
     lines: Buffer<Line>,
     /// The low bits of an index word, which hold its slot plus one. Zero is an empty word.
     slot_mask: u32,
@@ -53,13 +62,8 @@ impl Table {
     /// If `words` is 0, or does not divide the buffer's length.
     pub fn from_keys(budget: &Budget, words: usize, keys: Buffer<u64>) -> Self {
         assert!(words > 0 && keys.len().is_multiple_of(words), "{} words are not keys of {words}", keys.len());
-        Self {
-            may_repeat: !keys.is_empty(),
-            words,
-            keys,
-            lines: Buffer::named(budget, "the table's index"),
-            slot_mask: 0,
-        }
+        let lines = Buffer::named(budget, "the table's index");
+        Self { words, index: RwLock::new(Index { words, lines, slot_mask: 0, may_repeat: !keys.is_empty() }), keys }
     }
 
     /// The most that a key costs in a table that grows by itself, index included.
@@ -95,7 +99,7 @@ impl Table {
 
     /// Frees the index. The next search builds it again.
     pub fn drop_index(&mut self) {
-        self.lines.release();
+        own(&mut self.index).lines.release();
     }
 
     /// Frees the index and gives up the keys.
@@ -105,45 +109,26 @@ impl Table {
 
     /// Makes the index large enough for `keys` keys in all.
     pub fn reserve(&mut self, keys: usize) -> Result<()> {
-        let keys = keys.max(self.len()).max(1);
-        require!(keys <= Self::MAX_KEYS, "a process holds at most {} keys; use more processes", Self::MAX_KEYS);
-        if keys <= self.capacity() {
-            return Ok(());
-        }
-        self.lines.release();
-        self.lines.set_len(keys.div_ceil(KEYS_PER_LINE))?;
-        self.slot_mask = u32::MAX >> (self.capacity() as u32).leading_zeros();
-        for first in (0..self.len()).step_by(BATCH) {
-            let end = self.len().min(first + BATCH);
-            let probes = self.probes(&self.keys[first * self.words..end * self.words]);
-            for (slot, probe) in (first..end).zip(probes) {
-                if self.may_repeat && self.search(self.key(slot as u32), probe) != Self::ABSENT {
-                    self.drop_index();
-                    return Err(Error::Usage(format!("the key in slot {slot} is in the table twice")));
-                }
-                self.index(probe, slot as u32);
-            }
-        }
-        self.may_repeat = false;
-        Ok(())
+        own(&mut self.index).reserve(&self.keys, keys)
     }
 
     /// Appends the slot of each key to `slots`. Missing keys are added.
     pub fn insert(&mut self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
         self.check_width(keys)?;
+        let (mut len, index) = (self.len(), own(&mut self.index));
         for batch in keys.chunks(BATCH * self.words) {
-            let most = self.len() + batch.len() / self.words;
-            if most > self.capacity() {
-                self.reserve(most.max(Self::MAX_KEYS.min(self.len() * 3 / 2)))?;
+            let most = len + batch.len() / self.words;
+            if most > index.capacity() {
+                index.reserve(&self.keys, most.max(Self::MAX_KEYS.min(len * 3 / 2)))?;
             }
-            let probes = self.probes(batch);
-            self.prefetch_keys(&probes[..batch.len() / self.words]);
+            let probes = index.probes(batch);
+            index.prefetch_keys(&self.keys, &probes[..batch.len() / self.words]);
             for (key, probe) in batch.chunks_exact(self.words).zip(probes) {
-                let mut slot = self.search(key, probe);
+                let mut slot = index.search(&self.keys, key, probe);
                 if slot == Self::ABSENT {
-                    slot = self.len() as u32;
                     self.keys.extend_from_slice(key)?;
-                    self.index(probe, slot);
+                    (slot, len) = (len as u32, len + 1);
+                    index.add(probe, slot);
                 }
                 slots.push(slot)?;
             }
@@ -151,19 +136,34 @@ impl Table {
         Ok(())
     }
 
-    /// Appends the slot of each key to `slots`, or [`ABSENT`](Self::ABSENT).
-    pub fn find(&mut self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
+    /// Appends the slot of each key to `slots`, or [`ABSENT`](Self::ABSENT). Any number of threads may do so at once.
+    pub fn find(&self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
         self.check_width(keys)?;
-        self.reserve(0)?;
+        let index = self.shared_index()?;
         let slots = slots.extend_by(keys.len() / self.words)?;
         for (batch, slots) in keys.chunks(BATCH * self.words).zip(slots.chunks_mut(BATCH)) {
-            let probes = &self.probes(batch)[..slots.len()];
-            self.prefetch_keys(probes);
+            let probes = &index.probes(batch)[..slots.len()];
+            index.prefetch_keys(&self.keys, probes);
             for ((key, &probe), slot) in batch.chunks_exact(self.words).zip(probes).zip(slots) {
-                *slot = self.search(key, probe);
+                *slot = index.search(&self.keys, key, probe);
             }
         }
         Ok(())
+    }
+
+    fn shared_index(&self) -> Result<RwLockReadGuard<'_, Index>> {
+        let read = || self.index.read().unwrap_or_else(PoisonError::into_inner);
+        if let Some(index) = Some(read()).filter(|index| index.capacity() > 0) {
+            return Ok(index);
+        }
+        self.index.write().unwrap_or_else(PoisonError::into_inner).reserve(&self.keys, 0)?;
+        Ok(read())
+    }
+
+    /// Lets `remove` take out some keys, and close the gaps.
+    pub(crate) fn remove_keys(&mut self, remove: impl FnOnce(&mut Buffer<u64>)) {
+        self.drop_index();
+        remove(&mut self.keys);
     }
 
     /// Gives slot `s` the key that had slot `old_slots[s]`. Keys that are not named are removed.
@@ -182,12 +182,41 @@ impl Table {
         Ok(())
     }
 
-    fn capacity(&self) -> usize {
-        (self.lines.len() * KEYS_PER_LINE).min(Self::MAX_KEYS)
-    }
-
     pub(crate) fn check_width(&self, keys: &[u64]) -> Result<()> {
         require!(keys.len().is_multiple_of(self.words), "{} words are not keys of {} words", keys.len(), self.words);
+        Ok(())
+    }
+}
+
+fn own(index: &mut RwLock<Index>) -> &mut Index {
+    index.get_mut().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Index {
+    fn capacity(&self) -> usize {
+        (self.lines.len() * KEYS_PER_LINE).min(Table::MAX_KEYS)
+    }
+
+    fn reserve(&mut self, keys: &[u64], count: usize) -> Result<()> {
+        let count = count.max(keys.len() / self.words).max(1);
+        require!(count <= Table::MAX_KEYS, "a process holds at most {} keys; use more processes", Table::MAX_KEYS);
+        if count <= self.capacity() {
+            return Ok(());
+        }
+        self.lines.release();
+        self.lines.set_len(count.div_ceil(KEYS_PER_LINE))?;
+        self.slot_mask = u32::MAX >> (self.capacity() as u32).leading_zeros();
+        for (first, batch) in (0usize..).step_by(BATCH).zip(keys.chunks(BATCH * self.words)) {
+            let probes = self.probes(batch);
+            for ((slot, key), probe) in (first..).zip(batch.chunks_exact(self.words)).zip(probes) {
+                if self.may_repeat && self.search(keys, key, probe) != Table::ABSENT {
+                    self.lines.release();
+                    return Err(Error::Usage(format!("the key in slot {slot} is in the table twice")));
+                }
+                self.add(probe, slot as u32);
+            }
+        }
+        self.may_repeat = false;
         Ok(())
     }
 
@@ -216,15 +245,15 @@ impl Table {
         probes
     }
 
-    fn prefetch_keys(&self, probes: &[Probe]) {
+    fn prefetch_keys(&self, keys: &[u64], probes: &[Probe]) {
         for &probe in probes {
             let line = &self.lines[probe.line as usize];
             let matches = self.matches(line, probe);
             let slot = if matches == 0 { 0 } else { self.slot_at(line, matches) };
-            prefetch(&self.keys, slot as usize * self.words);
+            prefetch(keys, slot as usize * self.words);
             // Unless keys divide a cache line evenly, a key may end in the next line.
             if !matches!(self.words, 1 | 2 | 4 | 8) {
-                prefetch(&self.keys, (slot as usize + 1) * self.words - 1);
+                prefetch(keys, (slot as usize + 1) * self.words - 1);
             }
         }
     }
@@ -240,27 +269,27 @@ impl Table {
     }
 
     #[inline]
-    fn search(&self, key: &[u64], probe: Probe) -> u32 {
+    fn search(&self, keys: &[u64], key: &[u64], probe: Probe) -> u32 {
         let mut at = probe.line as usize;
         loop {
             let line = &self.lines[at];
             let mut matches = self.matches(line, probe);
             while matches != 0 {
                 let slot = self.slot_at(line, matches);
-                if self.key(slot).iter().zip(key).all(|(a, b)| a == b) {
+                if keys[slot as usize * self.words..][..self.words].iter().zip(key).all(|(a, b)| a == b) {
                     return slot;
                 }
                 matches &= matches - 1;
             }
             if line[15] == 0 {
-                return Self::ABSENT;
+                return Table::ABSENT;
             }
             at = self.line_after(at);
         }
     }
 
     #[inline]
-    fn index(&mut self, probe: Probe, slot: u32) {
+    fn add(&mut self, probe: Probe, slot: u32) {
         let mut at = probe.line as usize;
         while self.lines[at][15] != 0 {
             at = self.line_after(at);

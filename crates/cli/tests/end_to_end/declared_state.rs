@@ -3,8 +3,6 @@
 mod drawn_programs;
 mod earlier_values;
 
-use hashferry_control::env;
-
 use crate::own_solvers::example;
 use crate::support::{Running, Scratch};
 
@@ -17,7 +15,7 @@ fn stop(scratch: &Scratch, options: &str, solver: &str) {
 #[test]
 fn a_restart_at_every_safe_point_changes_nothing() {
     let scratch = Scratch::new();
-    for (solver, restarts) in [("everything", 20), ("own-place", 4)] {
+    for (solver, restarts) in [("everything", 26), ("own-place", 4)] {
         let finished = scratch.run(&format!("test-resume -n 3 -- {} {solver}", example("stepping"))).expect(0, &[]);
         assert_eq!(finished.stdout, format!("the result is the same after {restarts} restarts\n"));
         assert!(!finished.stderr.contains("differs"), "{}", finished.stderr);
@@ -38,13 +36,8 @@ fn state_moves_to_any_number_of_processes_and_builds_run_again() {
     for (old, new) in [(3, 70), (12, 5), (4, 1), (1, 2)] {
         stop(&scratch, &format!("-n {old} --dir from-{old}"), &solver);
         let kept = "and its state [\"keys\", \"pairs\", \"trail\", \"sums\"]; the layers were built again";
-        let mut resize = scratch.command(&format!("run -n {new} --dir from-{old} --resize -- {solver}"));
-        if old == 1 {
-            // One rank's partial sum would look no different from these values.
-            Running::start(&mut resize).finish().expect(2, &["one process cannot show", env::SHARED_VALUES]);
-            resize.env(env::SHARED_VALUES, "1");
-        }
-        assert_eq!(Running::start(&mut resize).finish().expect(0, &[kept]).stdout, right);
+        let resized = scratch.run(&format!("run -n {new} --dir from-{old} --resize -- {solver}"));
+        assert_eq!(resized.expect(0, &[kept]).stdout, right);
     }
 }
 
@@ -91,11 +84,13 @@ fn what_cannot_move_is_refused_and_the_folder_still_resumes() {
     for (what, reason) in [
         ("array", "\"own\" cannot move to another number of processes"),
         ("variable", "\"variable\" cannot move"),
-        ("result", "the result of a step cannot move"),
         ("layer", "some were retained outside a `build`"),
-        ("stale-build", "made 100 entries makes 101"),
+        ("grown-table", "a `build` reads \"keys\""),
+        ("grown-scratch", "a `build` reads \"other\""),
+        ("changed-column", "a `build` reads \"weights\""),
+        ("changed-input", "a `build` reads \"input\""),
         ("misplaced", "not placed by the hash"),
-        ("freed-input", "may have read \"input\""),
+        ("freed-input", "a `build` reads \"input\""),
         ("layer-a-rank", "retained 2 layers retains 3"),
         ("dropped", "layer 1 of a `build` was dropped"),
     ] {
@@ -107,11 +102,13 @@ fn what_cannot_move_is_refused_and_the_folder_still_resumes() {
 }
 
 #[test]
-fn a_partial_sum_of_a_single_process_is_not_copied_to_others() {
-    let (scratch, solver) = (Scratch::new(), format!("{} partial-sum", example("stepping")));
-    stop(&scratch, "-n 1 --dir state", &solver);
-    scratch.run(&format!("run -n 4 --dir state --resize -- {solver}")).expect(2, &["\"own sum\" cannot move"]);
-    assert_eq!(scratch.run(&format!("run -n 1 --dir state -- {solver}")).expect(0, &[]).stdout.trim(), "4950");
+fn a_resize_keeps_the_totals_of_sums_even_if_their_shares_are_equal() {
+    let (scratch, solver) = (Scratch::new(), format!("{} equal-sums", example("stepping")));
+    for (old, new) in [(1, 4), (2, 3), (6, 2)] {
+        stop(&scratch, &format!("-n {old} --dir from-{old}"), &solver);
+        let resized = scratch.run(&format!("run -n {new} --dir from-{old} --resize -- {solver}"));
+        assert_eq!(resized.expect(0, &[]).stdout.trim(), "242424");
+    }
 }
 
 #[test]
@@ -143,16 +140,8 @@ fn safe_points_without_a_round_are_tested_and_repeated_ones_are_not_taken_for_pr
 }
 
 #[test]
-#[should_panic = "the look differs"]
-fn known_issue_a_look_between_steps_sees_the_state_of_the_commit() {
-    let finished = Scratch::new().run(&format!("test-resume -n 2 -- {} looking", example("stepping")));
-    assert!(finished.status == Some(0), "the look differs: {}", finished.stderr);
-}
-
-#[test]
-fn settings_between_builds_and_before_a_loops_first_step_count_once() {
-    let (scratch, solver) = (Scratch::new(), format!("{} settings", example("stepping")));
-    scratch.run(&format!("test-resume -n 2 -- {solver}")).expect(0, &[]);
-    stop(&scratch, "-n 2 --dir state", &solver);
-    assert_eq!(scratch.run(&format!("run -n 3 --dir state --resize -- {solver}")).expect(0, &[]).stdout.trim(), "114");
+fn a_look_outside_steps_ends_the_first_run_and_is_not_taken_for_a_crash() {
+    let finished = Scratch::new().run(&format!("run -n 2 -- {} looking", example("stepping")));
+    let finished = finished.expect(1, &["\"total\" can be opened only within a step", "Porting a solver"]);
+    assert!(!finished.stderr.contains("restart"), "{}", finished.stderr);
 }

@@ -3,11 +3,12 @@
 //! Its arguments are the seed, and how it makes its layers: `built`, `carried` or `any`. It publishes
 //! a digest that is the same at every P, and one that depends on the order of arrival too.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hashferry::{
-    AddOptions, AddTape, Buffer, Column, Combine, Declared, Direction, Ends, Keys, Layer, Records, Replicated, Result,
-    RoundKind, Sends, Variable, World,
+    AddOptions, AddTape, Asks, Buffer, Column, Combine, Declared, Direction, Ends, Idle, Keys, Layer, LinearHash,
+    PairKernel, PairOptions, PairTape, Pairs, Records, Replicated, Result, RoundKind, Sends, Terms, Variable, World,
 };
 use rustix::process::{Signal, getpid, kill_process};
 
@@ -49,12 +50,16 @@ struct Solver {
     layers: Layers,
     keys: Keys,
     values: Column<u64>,
-    /// Builds read it, so only the first stretch between steps changes it.
+    /// Builds read it, so only the first step changes it.
     weights: Column<u32>,
-    /// A table that grows, and its column.
+    /// Steps read it before they write it.
+    scratch: Column<u64>,
+    /// A table that grows and shrinks, and its column.
     seen: (Keys, Column<u64>),
     total: Variable<u64>,
     counts: Declared<Replicated<u64>>,
+    /// Shares of sums.
+    shares: (Variable<Vec<u64>>, Declared<Replicated<u64>>),
     /// A handle that outlasts its step.
     chosen: Variable<Layer>,
     /// A digest of the order in which records have arrived.
@@ -70,15 +75,20 @@ impl Solver {
         if layers == Layers::Carried {
             keys.carry_layers(world, |_| RoundKind::Open(Combine::No))?;
         }
-        let (seen, counts) = (Keys::declare(world, "seen", 2)?, Replicated::zeroed(world.budget(), 3)?);
+        let (seen, counts) = (Keys::declare(world, "seen", 2)?, Replicated::shared(world.budget(), 3)?);
         let mut tape = |name| AddTape::declare(world, name, AddOptions::default());
         Ok(Self {
             tapes: [tape("first tape")?, tape("second tape")?],
             seen: (seen.clone(), seen.column(world, "visits", 0)?),
-            total: Variable::declare(world, "total", 0)?,
+            total: Variable::shared(world, "total", 0)?,
             counts: Declared::new(world, "counts", counts)?,
-            chosen: Variable::declare(world, "chosen", Layer(0))?,
-            order: Variable::declare(world, "order", 0)?,
+            chosen: Variable::shared(world, "chosen", Layer(0))?,
+            order: Variable::shared(world, "order", 0)?,
+            shares: (
+                Variable::sum(world, "share", vec![0; 2])?,
+                Declared::new(world, "shares", Replicated::sum(world.budget(), 2)?)?,
+            ),
+            scratch: keys.scratch(&[5])?,
             layers,
             keys,
             values,
@@ -90,16 +100,28 @@ impl Solver {
     fn sections(&self, world: &mut World, seed: u64, depth: u64) -> Result<()> {
         let dice = &mut Dice(seed);
         for _ in 0..if depth == 0 { 5 } else { 1 + dice.roll(2) } {
-            (0..dice.roll(3)).try_for_each(|_| self.between_steps(world, dice))?;
-            let (kind, seed) = (dice.roll(8), dice.fork());
+            (0..dice.roll(3)).try_for_each(|_| between_steps(world, dice))?;
+            let (kind, seed) = (dice.roll(11), dice.fork());
             let step = |world: &mut World, number| self.step(world, mix(seed, number), depth + 1);
             match kind {
                 0 | 1 => world.steps(2, step)?,
                 2 => world.steps_while(|world, number| step(world, number).map(|()| number < seed % 2))?,
+                // What a section returns decides what follows it.
                 3 => {
-                    let found = world.once(|world| step(world, 0).map(|()| self.total.get()))?;
-                    self.total.update(|total| *total = mix(*total, found));
+                    let found = world.once(|world| world.steps(1, step).and_then(|()| self.total(world)))?;
+                    world.once(|world| step(world, found))?;
                 }
+                7 => {
+                    let end = world.steps(2, |world, number| {
+                        let total = world.once(|world| step(world, number)).and_then(|()| self.total(world))?;
+                        Ok(if total.is_multiple_of(2) { Break(total) } else { Continue(()) })
+                    })?;
+                    if let Break(found) = end {
+                        return world.once(|world| self.work(world, &mut Dice(found)));
+                    }
+                }
+                8 if self.layers == Layers::Any => self.use_pair_tape(world, seed)?,
+                9 => world.checkpoint().and_then(|()| world.new_once(|world| self.work(world, &mut Dice(seed))))?,
                 4 => self.with_own_state(world, seed, step)?,
                 5 if self.layers == Layers::Any => self.build(world, seed)?,
                 6 if self.layers == Layers::Any => self.use_tapes(world, seed)?,
@@ -111,22 +133,33 @@ impl Solver {
 
     fn step(&self, world: &mut World, seed: u64, depth: u64) -> Result<()> {
         if depth < 2 && seed.is_multiple_of(2) {
-            self.sections(world, seed, depth)?;
+            return self.sections(world, seed, depth);
         }
         (0..2).try_for_each(|number| self.work(world, &mut Dice(mix(seed, number))))
     }
 
+    fn total(&self, world: &mut World) -> Result<u64> {
+        world.once(|_| Ok(self.total.get()))
+    }
+
     /// Anything but a round.
-    fn between_steps(&self, world: &mut World, dice: &mut Dice) -> Result<()> {
+    fn work_locally(&self, world: &mut World, dice: &mut Dice) -> Result<()> {
         let number = dice.fork();
-        match dice.roll(7) {
+        match dice.roll(6) {
             0 => self.values.write().iter_mut().for_each(|value| *value = mix(*value, number)),
             1 => self.counts.write()[number as usize % 3] += 1,
-            2 => world.set_radix(2 + (number % 3) as u32)?,
-            3 => world.drop_layers_from(Layer(2 + number % 8)),
-            4 => world.drop_layers_before(Layer(number % 4)),
-            5 => self.tapes[number as usize % 2].write().clear(world)?,
+            2 => between_steps(world, dice)?,
+            3 => {
+                let is_kept = Vec::from_iter(self.seen.0.table().keys().chunks(2).map(|key| key[0] != number % 7));
+                self.seen.0.retain(&is_kept)?;
+            }
+            4 => self.tapes[number as usize % 2].write().clear(world)?,
             _ => self.add_up(world)?,
+        }
+        for (value, left) in self.values.write().iter_mut().zip(self.scratch.write().iter_mut()) {
+            (*value, *left) = (mix(*value, *left), *value);
+            self.shares.0.update(|shares| shares[*value as usize % 2] += 1);
+            self.shares.1.write()[*left as usize % 2] += *value % 1000;
         }
         Ok(())
     }
@@ -136,8 +169,8 @@ impl Solver {
             kill_process(getpid(), Signal::KILL)?;
         }
         let number = dice.fork();
-        match dice.roll(6) {
-            0 => self.between_steps(world, dice)?,
+        self.work_locally(world, dice)?;
+        match dice.roll(5) {
             1 | 2 if self.layers != Layers::BuiltFirst => self.chosen.set(self.retain(world, number)?),
             3 => {
                 let (table, visits) = &self.seen;
@@ -178,29 +211,59 @@ impl Solver {
             world.drop_layers_from(scaffold);
             self.retain(world, seed)
         })?;
-        self.chosen.set(last);
-        Ok(())
+        world.once(|_| self.chosen.try_write().map(|mut chosen| *chosen = last))
     }
 
     /// Both record in one loop, so that their layers lie between each other's.
     fn use_tapes(&self, world: &mut World, seed: u64) -> Result<()> {
         let resolve = |keys: &[u64], slots: &mut Buffer<u32>| self.keys.find(keys, slots);
         // A drop may have taken layers of theirs.
-        self.tapes.iter().try_for_each(|tape| tape.write().clear(world))?;
+        world.once(|world| self.tapes.iter().try_for_each(|tape| tape.write().clear(world)))?;
         world.steps(2, |world, number| {
             let (slots, keys) = self.targets(mix(seed, number));
             let sends = Sends { slots: &slots, keys: &keys, hashes: &self.keys.hashes(&keys)?, ..Sends::default() };
             self.tapes.iter().try_for_each(|tape| tape.record(world, sends, resolve))
         })?;
         self.tapes.iter().try_for_each(|tape| tape.finish(world, resolve))?;
-        self.tapes[0].write().clear(world)?;
+        world.once(|world| self.tapes[0].write().clear(world))?;
         self.tapes[1].replay(world, Direction::Forward, &self.values, |_, from, to| to.copy_from_slice(from))?;
-        self.tapes[1].write().clear(world)
+        world.once(|world| self.tapes[1].write().clear(world))
+    }
+
+    /// Its sources are a handle, a declared array and closures that read state.
+    fn use_pair_tape(&self, world: &mut World, seed: u64) -> Result<()> {
+        let hash = LinearHash::random(64, seed);
+        let tape =
+            PairTape::declare(world, "pairs", PairOptions { has_idle_terms: false, ..PairOptions::new(hash.clone()) })?;
+        let terms = Keys::declare_with_hash(world, "terms", 1, move |key| hash.hash(key))?;
+        let own = Variable::own(world, "own", 0u64)?;
+        let inputs = Declared::new(world, "inputs", Buffer::<u64>::new(world.budget()))?;
+        let slots = || Ok(Vec::from_iter(0..terms.len() as u32));
+        world.once(|world| terms.insert_own(world, 0..8))?;
+        world.steps(2, |world, layer| {
+            let (slots, keys) = (slots()?, terms.table().keys().to_vec());
+            let asks = Asks { shift: &[1 + mix(seed, layer) % 31], slots: &slots, keys: &keys, tags: &[] };
+            tape.record(world, asks, |keys, slots| terms.insert(keys, slots))?;
+            inputs.write().clear();
+            inputs.write().extend_from_slice(terms.table().keys())
+        })?;
+        tape.compile(world, Terms { keys: &terms, inputs: &slots, outputs: &slots })?;
+        drop(terms);
+        tape.forward(world, &inputs, &mut Shear(&self.total))?;
+        tape.backward(world, &|| Ok(tape.read().outputs().to_vec()), 0, &mut Shear(&self.total))?;
+        world.once(|world| {
+            own.set(tape.read().input_adjoints().iter().fold(0, |all, &adjoint| all ^ mix(adjoint, 1)));
+            tape.try_write().map(|mut tape| tape.clear(world))
+        })?;
+        world.once(|world| {
+            let mut all = [own.get()];
+            world.all_reduce(&mut all, |a, b| a ^ b).map(|()| self.total.update(|total| *total = mix(*total, all[0])))
+        })
     }
 
     /// Each call has a part of the same name, and of a size of its own.
     fn with_own_state(&self, world: &mut World, seed: u64, step: impl Fn(&mut World, u64) -> Result<()>) -> Result<()> {
-        let bins = Replicated::<u64>::zeroed(world.budget(), 1 + seed as usize % 4)?;
+        let bins = Replicated::<u64>::shared(world.budget(), 1 + seed as usize % 4)?;
         let bins = Declared::new(world, "bins", bins)?;
         world.steps(2, |world, number| {
             bins.write()[0] += self.total.get() % 1000;
@@ -217,7 +280,8 @@ impl Solver {
             let keys = table.keys().chunks(table.words()).map(|key| key.iter().copied().fold(0, mix));
             keys.zip(column.iter()).fold(0, |all: u64, (key, &value)| all.wrapping_add(mix(key, value)))
         };
-        let mut sums = [pairs(&self.keys, &self.values), pairs(&self.seen.0, &self.seen.1)];
+        let mut sums = vec![pairs(&self.keys, &self.values), pairs(&self.seen.0, &self.seen.1)];
+        sums.extend(self.shares.0.get().iter().chain(self.shares.1.read().iter()));
         world.all_reduce(&mut sums, u64::wrapping_add)?;
         self.total.update(|total| *total = sums.iter().chain(self.counts.read().iter()).copied().fold(*total, mix));
         Ok(())
@@ -236,24 +300,64 @@ impl Solver {
     }
 }
 
+/// All that may be done there, but for declaring and freeing.
+fn between_steps(world: &mut World, dice: &mut Dice) -> Result<()> {
+    let number = dice.fork();
+    match dice.roll(5) {
+        0 => world.drop_layers_from(Layer(2 + number % 8)),
+        1 => world.drop_layers_before(Layer(number % 4)),
+        2 => world.barrier()?,
+        _ => world.set_radix(2 + (number % 3) as u32)?,
+    }
+    Ok(())
+}
+
+/// Adds a multiple of each term to its partner.
+struct Shear<'a>(&'a Variable<u64>);
+
+impl PairKernel<u64> for Shear<'_> {
+    fn turn(&mut self, _: Pairs<'_>, values: &mut [[u64; 2]]) -> Result<()> {
+        let add = |own: u64, other: u64| own.wrapping_add(other.wrapping_mul(self.0.get()));
+        values.iter_mut().for_each(|pair| *pair = [add(pair[0], pair[1]), add(pair[1], pair[0])]);
+        Ok(())
+    }
+
+    fn turn_back(&mut self, pairs: Pairs<'_>, _: &[[u64; 2]], adjoints: &mut [[u64; 2]], _: &mut [f64]) -> Result<()> {
+        self.turn(pairs, adjoints)
+    }
+
+    fn idle(&mut self, _: Idle<'_>, _: &mut [u64]) -> Result<()> {
+        Ok(())
+    }
+
+    fn idle_back(&mut self, _: Idle<'_>, _: &[u64], _: &mut [u64], _: &mut [f64]) -> Result<()> {
+        Ok(())
+    }
+}
+
 fn solve(world: &mut World, seed: u64, layers: Layers) -> Result<()> {
     let dice = &mut Dice(seed);
     world.drop_layers_from(Layer(1));
     let solver = Solver::declare(world, layers, dice)?;
     world.once(|world| {
         solver.keys.insert_own(world, 0..KEYS)?;
+        solver
+            .weights
+            .write()
+            .iter_mut()
+            .zip(solver.keys.table().keys())
+            .for_each(|(weight, &key)| *weight += key as u32);
         let scaffold = solver.retain(world, 0)?;
         world.drop_layers_from(scaffold);
         Ok(())
     })?;
-    solver.weights.write().iter_mut().zip(solver.keys.table().keys()).for_each(|(weight, &key)| *weight += key as u32);
     if layers != Layers::Carried {
         solver.build(world, seed)?;
     }
     solver.sections(world, dice.fork(), 0)?;
-    solver.add_up(world)?;
+    world.once(|world| solver.add_up(world))?;
     world.checkpoint()?;
-    let digests = format!("{} {}", solver.total.get(), solver.order.get());
+    let digests = world.once(|_| Ok(format!("{} {}", solver.total.get(), solver.order.get())))?;
     if world.rank() == 0 { world.publish(digests.as_bytes()) } else { Ok(()) }
 }
 

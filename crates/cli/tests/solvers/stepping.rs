@@ -1,11 +1,24 @@
 //! Solvers with declared state. The one argument says which. `STOP` in the environment ends one after its first phase.
 
-use hashferry::{Buffer, Combine, Declared, Direction, Ends, Error, Keys, Layer, Result, Section, Variable, World};
+use std::ops::ControlFlow::{Break, Continue};
+
+use hashferry::{Buffer, Combine, Declared, Direction, Ends, Error, Keys, Layer, Replicated, Result, Variable, World};
 
 fn publish(world: &mut World, own: u64) -> Result<()> {
     let mut sum = [own];
     world.reduce(&mut sum, u64::wrapping_add)?;
     if world.rank() == 0 { world.publish(sum[0].to_string().as_bytes()) } else { Ok(()) }
+}
+
+fn publish_state(world: &mut World, own: impl FnOnce() -> u64) -> Result<()> {
+    world.once(|world| publish(world, own()))
+}
+
+fn change(world: &mut World, change: impl FnOnce()) -> Result<()> {
+    world.once(|_| {
+        change();
+        Ok(())
+    })
 }
 
 fn stop_if_asked(world: &mut World) -> Result<()> {
@@ -24,22 +37,22 @@ fn retain_thirds(world: &mut World, keys: &Keys) -> Result<Layer> {
 fn everything(world: &mut World) -> Result<()> {
     let keys = Keys::declare(world, "keys", 2)?;
     let pairs = keys.wide_column(world, "pairs", &[1u64, 2])?;
-    let trail = Variable::declare(world, "trail", Vec::<u64>::new())?;
-    keys.insert_own(world, (0..20).flat_map(|key| [key, 7]))?;
+    let trail = Variable::shared(world, "trail", Vec::<u64>::new())?;
+    world.once(|world| keys.insert_own(world, (0..20).flat_map(|key| [key, 7])))?;
     world.steps(4, |world, _| {
         let next: Vec<u64> =
             keys.table().keys().chunks(2).flat_map(|key| [0, 1].map(|bit| [2 * key[0] + bit, 7])).flatten().collect();
         keys.send(world, &next, Combine::No).map(drop)
     })?;
     let (thirds, own_keys) = world.build(|world| Ok((retain_thirds(world, &keys)?, keys.len())))?;
-    assert_eq!(own_keys, keys.len());
     let sums = keys.column(world, "sums", 0u64)?;
     world.steps_while(|world, sweep| {
         let scale = world.once(|world| {
+            assert_eq!(own_keys, keys.len());
+            sums.write().fill(sweep);
             let mut total = [pairs.read().iter().fold(0, |sum: u64, value| sum.wrapping_add(*value))];
             world.all_reduce(&mut total, u64::wrapping_add).map(|()| total[0] | 1)
         })?;
-        sums.write().fill(sweep);
         world.steps(3, |world, step| {
             let (mut pairs, mut sums) = (pairs.write(), sums.write());
             let replay = world.begin_wide(thirds, Direction::Forward, 2, |from, sent| from.read(2, &pairs, sent))?;
@@ -52,20 +65,22 @@ fn everything(world: &mut World) -> Result<()> {
         if sweep == 1 {
             stop_if_asked(world)?;
         }
-        let mut total = [sums.read().iter().fold(0, |all, sum| all ^ sum)];
-        world.all_reduce(&mut total, |a, b| a ^ b)?;
-        trail.update(|trail| trail.push(total[0]));
-        Ok(trail.get().len() < 3)
+        world.once(|world| {
+            let mut total = [sums.read().iter().fold(0, |all, sum| all ^ sum)];
+            world.all_reduce(&mut total, |a, b| a ^ b)?;
+            trail.update(|trail| trail.push(total[0]));
+            Ok(trail.get().len() < 3)
+        })
     })?;
-    let trail =
-        if world.rank() == 0 { trail.get().iter().fold(0, |all: u64, one| all.rotate_left(9) ^ one) } else { 0 };
-    let own = keys
-        .table()
-        .keys()
-        .iter()
-        .zip(pairs.read().iter())
-        .fold(trail, |all, (key, value)| all.wrapping_add(key ^ value));
-    publish(world, own)
+    let trail = world.once(|_| Ok(trail.get().iter().fold(0, |all: u64, one| all.rotate_left(9) ^ one)))?;
+    let first = if world.rank() == 0 { trail } else { 0 };
+    publish_state(world, || {
+        keys.table()
+            .keys()
+            .iter()
+            .zip(pairs.read().iter())
+            .fold(first, |all, (key, value)| all.wrapping_add(key ^ value))
+    })
 }
 
 /// Counts the keys that have their own squares. A radix is set after the table is declared, and before its column is.
@@ -79,9 +94,10 @@ fn squares(world: &mut World, count: u64, radix: Option<u32>) -> Result<()> {
         Ok(())
     })?;
     stop_if_asked(world)?;
-    let right =
-        keys.table().keys().iter().zip(values.read().iter()).filter(|(key, value)| *key * *key == **value).count();
-    publish(world, right as u64)
+    publish_state(world, || {
+        keys.table().keys().iter().zip(values.read().iter()).filter(|(key, value)| *key * *key == **value).count()
+            as u64
+    })
 }
 
 /// Layers of about 20 MB in all, of which every seventh is empty.
@@ -99,24 +115,30 @@ fn many_layers(world: &mut World) -> Result<()> {
         world.retain(&route, Ends::new(&(0..count as u32).collect::<Vec<_>>()), Ends::new(&targets)).map(drop)
     })?;
     stop_if_asked(world)?;
-    let mut values = values.write();
-    for layer in world.layers() {
-        let replay = world.begin(layer, Direction::Forward, |from, sent| from.read(1, &values, sent))?;
-        replay.finish(|to, arrived| to.add(1, arrived, &mut values))?;
-    }
-    let own =
-        keys.table().keys().iter().zip(values.iter()).fold(0, |all: u64, (key, value)| all.wrapping_add(key ^ value));
-    publish(world, own)
+    world.once(|world| {
+        let mut values = values.write();
+        for layer in world.layers() {
+            let replay = world.begin(layer, Direction::Forward, |from, sent| from.read(1, &values, sent))?;
+            replay.finish(|to, arrived| to.add(1, arrived, &mut values))?;
+        }
+        let own = keys
+            .table()
+            .keys()
+            .iter()
+            .zip(values.iter())
+            .fold(0, |all: u64, (key, value)| all.wrapping_add(key ^ value));
+        publish(world, own)
+    })
 }
 
 fn forget_a_variable(world: &mut World) -> Result<()> {
-    let (total, mut momentum) = (Variable::declare(world, "total", 0u64)?, 0);
+    let (total, mut momentum) = (Variable::shared(world, "total", 0u64)?, 0);
     world.steps(5, |_, step| {
         momentum += step;
         total.set(total.get() + momentum);
         Ok(())
     })?;
-    publish(world, total.get())
+    publish_state(world, || total.get())
 }
 
 fn keep_own_place(world: &mut World) -> Result<()> {
@@ -172,123 +194,61 @@ fn keep_own_place_on_one_rank(world: &mut World) -> Result<()> {
     publish(world, 1)
 }
 
-/// Each build reads a variable that is set just before it. The loop that follows is driven by hand.
-fn build_with_settings(world: &mut World) -> Result<()> {
-    let (stride, mut read) = (Variable::declare(world, "stride", 0)?, 0);
-    for setting in [1, 10] {
-        stride.set(setting);
-        read += world.build(|world| world.retain_nothing().map(|_| stride.get()))?;
-    }
-    stop_if_asked(world)?;
-    Section::Steps(3).begin(world)?;
-    stride.set(100);
-    while Section::next_step(world)?.is_some() {
-        stride.set(stride.get() + 1);
-    }
-    Section::end(world, Vec::new())?;
-    while let Some(oldest) = world.layers().next() {
-        world.drop_layers_before(Layer(oldest.0 + 1));
-    }
-    world.once(|world| world.retain_nothing())?;
-    world.checkpoint()?;
-    publish(world, u64::from(world.rank() == 0) * (read + stride.get()))
-}
-
-/// Its builds read inputs that change before and after them. The column is `scaled` in place, `set` outright, or `unread`.
-fn build_from_changing_inputs(world: &mut World, column: &str) -> Result<()> {
-    let (keys, stride) = (Keys::declare(world, "keys", 1)?, Variable::declare(world, "stride", 1)?);
-    let weights = keys.column(world, "weights", 1u64)?;
+/// Its build reads a column and a variable. Later steps open both for writing, and change only another column.
+fn build_from_lasting_state(world: &mut World) -> Result<()> {
+    let (keys, stride) = (Keys::declare(world, "keys", 1)?, Variable::shared(world, "stride", 1)?);
+    let (weights, unread) = (keys.column(world, "weights", 1u64)?, keys.column(world, "unread", 1u64)?);
+    let freed = Variable::own(world, "freed", world.rank())?;
     world.once(|world| keys.insert_own(world, 0..10))?;
-    let change = |(weight, key): (&mut u64, &u64)| *weight = if column == "set" { *key } else { *weight * key };
-    weights.write().iter_mut().zip(keys.table().keys()).for_each(change);
-    stride.update(|stride| *stride *= 2);
-    let weight = |_: &mut World| Ok(if column == "unread" { 0 } else { weights.read().iter().sum() });
-    let (mut read, own_weight) = (world.build(|_| Ok(stride.get()))?, world.build(weight)?);
-    world.once(|_| {
-        stride.set(100);
-        weights.write().fill(7);
-        Ok(())
-    })?;
-    read += world.build(|_| Ok(stride.get()))?;
-    stride.update(|stride| *stride *= 10);
+    change(world, || weights.write().copy_from_slice(keys.table().keys()))?;
+    change(world, || stride.set(2))?;
+    let own = world.build(|_| Ok(stride.get() * weights.read().iter().sum::<u64>()))?;
+    drop(freed);
+    change(world, || unread.write().copy_from_slice(&weights.write()))?;
+    change(world, || stride.set(2))?;
     stop_if_asked(world)?;
-    publish(world, own_weight + u64::from(world.rank() == 0) * (read + stride.get()))
+    publish(world, own)
 }
 
-/// Reads variables after their last steps, and frees them.
-fn free_variables(world: &mut World, first: u64) -> Result<()> {
+/// Variables of one name and several types are freed in turn, after loops that some step stops.
+fn stop_and_free(world: &mut World) -> Result<()> {
     let mut sum = 0;
-    for (name, base) in [("power", 2), ("other", 3), ("power", 5)] {
-        let power = Variable::declare(world, name, 0)?;
-        power.set(first);
-        world.steps(2, |_, _| {
+    for base in [2, 3, 5] {
+        let power = Variable::shared(world, "power", 1u64)?;
+        let end = world.steps(4, |_, _| {
             power.update(|power| *power *= base);
-            Ok(())
+            Ok(if power.get() > 20 { Break(power.get()) } else { Continue(()) })
         })?;
-        power.update(|power| *power += 1);
-        sum += power.get();
+        sum = 100 * sum + end.break_value().unwrap_or(99);
     }
+    let list = Variable::own(world, "power", vec![0u8; 7])?;
+    // The closure frees it, whether it is called or not.
+    sum += world.once(move |_| Ok(list.get().len() as u64))?;
     stop_if_asked(world)?;
     publish(world, u64::from(world.rank() == 0) * sum)
-}
-
-/// The first variable of its name sees no step, and the second is too large to be copied until its last.
-fn free_namesakes(world: &mut World) -> Result<()> {
-    let mut sum = 0;
-    for lengths in [&[][..], &[20_000, 1], &[], &[2, 3]] {
-        let list = Variable::declare(world, "list", Vec::<u8>::new())?;
-        for &length in lengths {
-            world.once(|_| {
-                list.set(vec![0; length]);
-                Ok(())
-            })?;
-        }
-        sum = 10 * sum + list.get().len() as u64;
-    }
-    stop_if_asked(world)?;
-    publish(world, u64::from(world.rank() == 0) * sum)
-}
-
-/// A partial sum is zeroed between steps, read only within them, and freed.
-fn zero_a_partial_sum(world: &mut World) -> Result<()> {
-    let (part, mut total) = (Variable::declare(world, "part", 0)?, 0);
-    for _ in 0..2 {
-        part.set(0);
-        total += world.once(|world| {
-            part.update(|part| *part += u64::from(world.rank()));
-            let mut sum = [part.get()];
-            world.all_reduce(&mut sum, u64::wrapping_add).map(|()| sum[0])
-        })?;
-    }
-    drop(part);
-    stop_if_asked(world)?;
-    publish(world, u64::from(world.rank() == 0) * total)
-}
-
-/// No step changes the variable once it has been doubled.
-fn look_after_a_change(world: &mut World) -> Result<()> {
-    let scale = Variable::declare(world, "scale", 1)?;
-    scale.set(2 * scale.get());
-    let seen = scale.get();
-    world.checkpoint()?;
-    publish(world, seen)
 }
 
 /// Each rank counts its own items, which come out even.
 fn keep_equal_partial_sums(world: &mut World) -> Result<()> {
-    let own_count = Variable::declare(world, "own count", 0)?;
-    world.once(|world| {
-        own_count.set((world.rank()..12).step_by(world.size() as usize).count() as u64);
-        Ok(())
-    })?;
-    stop_if_asked(world)?;
-    publish(world, own_count.get())
+    let (count, list) = (Variable::sum(world, "count", 0u64)?, Variable::sum(world, "list", Vec::<u64>::new())?);
+    let bins = Declared::new(world, "bins", Replicated::<u64>::sum(world.budget(), 2)?)?;
+    let own = (world.rank()..12).step_by(world.size() as usize).count() as u64;
+    change(world, || list.set(vec![0; 3]))?;
+    for _ in 0..2 {
+        change(world, || {
+            count.update(|count| *count += own);
+            list.update(|list| list[2] += own);
+            bins.write()[1] += own;
+        })?;
+        stop_if_asked(world)?;
+    }
+    publish_state(world, || 10_000 * count.get() + 100 * list.get()[2] + bins.read()[1])
 }
 
 /// Sends the number in `AMOUNT` in each of 1,000 steps. With `STOP` it goes on slowly until it is stopped.
 fn send_an_amount(world: &mut World) -> Result<()> {
     let amount = std::env::var("AMOUNT").map_or(1, |amount| amount.parse::<u64>().expect("a number"));
-    let (keys, total) = (Keys::declare(world, "keys", 1)?, Variable::declare(world, "total", 0)?);
+    let (keys, total) = (Keys::declare(world, "keys", 1)?, Variable::sum(world, "total", 0)?);
     world.once(|world| keys.insert_own(world, 0..100_000))?;
     world.checkpoint()?;
     world.steps_while(|world, step| {
@@ -300,42 +260,25 @@ fn send_an_amount(world: &mut World) -> Result<()> {
         std::thread::sleep(std::time::Duration::from_millis(if is_stopping { 10 } else { 0 }));
         Ok(is_stopping || step < 999)
     })?;
+    publish_state(world, || total.get())
+}
+
+fn publish_outside_steps(world: &mut World) -> Result<()> {
+    let total = Variable::sum(world, "total", 0)?;
     publish(world, total.get())
-}
-
-fn look_between_steps(world: &mut World) -> Result<()> {
-    let total = Variable::declare(world, "total", 0)?;
-    let count = |world: &mut World| {
-        world.steps(2, |_, _| {
-            total.update(|total| *total += 1);
-            Ok(())
-        })
-    };
-    count(world)?;
-    let halfway = total.get();
-    count(world)?;
-    publish(world, halfway)
-}
-
-fn keep_a_partial_sum(world: &mut World) -> Result<()> {
-    let own_sum = Variable::declare(world, "own sum", 0)?;
-    world.once(|world| {
-        own_sum.set((u64::from(world.rank())..100).step_by(world.size() as usize).sum());
-        Ok(())
-    })?;
-    stop_if_asked(world)?;
-    publish(world, own_sum.get())
 }
 
 /// Holds one thing that cannot move to another P.
 fn immovable(world: &mut World, what: &str) -> Result<()> {
-    let keys = Keys::declare(world, "keys", 2)?;
+    let (keys, other) = (Keys::declare(world, "keys", 2)?, Keys::declare(world, "other", 1)?);
+    let (weights, scratch) = (keys.column(world, "weights", 1u64)?, other.scratch(&[0u8])?);
     let own = Declared::new(world, "own", Buffer::<u8>::new(world.budget()))?;
-    let variable = Variable::declare(world, "variable", 0)?;
+    let _variable = (what == "variable").then(|| Variable::own(world, "variable", 0)).transpose()?;
     world.once(|world| keys.insert_own(world, (0..100).flat_map(|key| [key, 7])))?;
-    let input = Variable::declare(world, "input", 0)?;
-    let first = world.build(|world| retain_thirds(world, &keys))?;
-    let _input = (what != "freed-input").then_some(input);
+    let input = Variable::shared(world, "input", 0)?;
+    let read = || input.get() + weights.read().len() + scratch.read().len();
+    let (first, _) = world.build(|world| Ok((retain_thirds(world, &keys)?, read())))?;
+    let input = (what != "freed-input").then_some(input);
     if what == "dropped" {
         world.drop_layers_from(first);
     }
@@ -343,15 +286,16 @@ fn immovable(world: &mut World, what: &str) -> Result<()> {
     world.build(|world| (0..layers).try_for_each(|_| world.retain_nothing().map(drop)))?;
     world.once(|world| {
         match what {
-            "freed-input" | "layer-a-rank" | "dropped" => {}
             "array" => own.write().push(1)?,
-            "variable" => variable.set(world.rank()),
             "layer" => _ = retain_thirds(world, &keys)?,
-            "stale-build" => keys.insert_own(world, [100, 7])?,
-            "misplaced" => keys.insert(&[0, 7], &mut Buffer::new(world.budget()))?,
-            _ => return Ok(world.rank()),
+            "grown-table" => keys.insert_own(world, [100, 7])?,
+            "grown-scratch" => other.insert_own(world, [1])?,
+            "changed-column" if world.rank() == 1 => weights.write()[0] = 2,
+            "changed-input" => input.iter().for_each(|input| input.set(1)),
+            "misplaced" => other.insert(&[0], &mut Buffer::new(world.budget()))?,
+            _ => {}
         }
-        Ok(0)
+        Ok(())
     })?;
     stop_if_asked(world)
 }
@@ -366,19 +310,13 @@ fn main() -> std::process::ExitCode {
         "late-radix" => squares(world, 20_000, Some(8)),
         "local-and-forgetful" => work_locally(world, false),
         "local-and-sound" => work_locally(world, true),
-        column @ ("scaled" | "set" | "unread") => build_from_changing_inputs(world, column),
+        "lasting" => build_from_lasting_state(world),
         "amount" => send_an_amount(world),
-        "freed" => free_variables(world, 1),
-        "freed-own" => free_variables(world, (world.rank() + 1).into()),
+        "stopped" => stop_and_free(world),
         "equal-sums" => keep_equal_partial_sums(world),
-        "looking" => look_between_steps(world),
-        "settings" => build_with_settings(world),
+        "looking" => publish_outside_steps(world),
         "own-radix" => change_radix_in_own_place(world),
         "one-rank-saves" => keep_own_place_on_one_rank(world),
-        "namesakes" => free_namesakes(world),
-        "changing-and-looking" => look_after_a_change(world),
-        "zeroed-sum" => zero_a_partial_sum(world),
-        "partial-sum" => keep_a_partial_sum(world),
         "many-layers" => many_layers(world),
         "forgetful" => forget_a_variable(world),
         "own-place" => keep_own_place(world),

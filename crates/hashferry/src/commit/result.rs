@@ -22,7 +22,7 @@ impl World {
     pub fn publish(&mut self, result: &[u8]) -> Result<()> {
         // The commit that the solver is catching up with holds what it published here the first time.
         let is_repeat =
-            self.state.is_catching_up() || self.is_repeating_code_between_steps() || self.awaits_inherited_steps()?;
+            self.state.is_rebuilding() || self.is_repeating_code_between_steps() || self.awaits_inherited_steps()?;
         if is_repeat { Ok(()) } else { self.hand_over(result.to_vec()) }
     }
 

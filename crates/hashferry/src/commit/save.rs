@@ -96,15 +96,6 @@ impl<'a> Save<'a> {
         })
     }
 
-    /// Whether these very values, where they lie in memory, are part of a region.
-    pub(crate) fn holds<T: Plain>(&self, values: &[T]) -> bool {
-        let inner = values.as_bytes().as_ptr_range();
-        self.regions.iter().any(|(_, region)| match region {
-            Region::Given(_, bytes) => bytes.as_ptr() <= inner.start && inner.end <= bytes.as_ptr_range().end,
-            Region::Kept => false,
-        })
-    }
-
     pub(super) fn given_bytes(&self) -> usize {
         self.regions.iter().map(|(_, region)| if let Region::Given(_, bytes) = region { bytes.len() } else { 0 }).sum()
     }

@@ -46,16 +46,11 @@ impl Handles {
         subtract(&self.live, &other.live)
     }
 
-    /// Takes some ascending ranges off the list, and frees nothing.
-    pub(super) fn hide(&mut self, holes: &[Range<u64>]) {
-        self.live = subtract(&self.live, holes);
-    }
-
     pub(super) fn before_first(&self) -> u64 {
         self.before_first
     }
 
-    pub(super) fn into_live(self) -> impl DoubleEndedIterator<Item = Layer> {
+    pub fn into_live(self) -> impl DoubleEndedIterator<Item = Layer> {
         self.live.into_iter().flatten().map(Layer)
     }
 }

@@ -150,9 +150,10 @@ impl World {
         self.all_or_fail("a `retain`", |world| world.arena.append(write))
     }
 
-    /// The layers that are retained, oldest first.
+    /// The layers that are retained, oldest first. A solver with steps may ask only where it may run a round.
     pub fn layers(&self) -> impl DoubleEndedIterator<Item = Layer> + use<> {
-        self.state.shown_layers.as_ref().unwrap_or(self.arena.handles()).clone().into_live()
+        self.state.note_look();
+        self.arena.handles().clone().into_live()
     }
 
     /// Frees the layers before `layer`, in memory now and on disk at the next commit. All ranks must call it.
@@ -169,10 +170,8 @@ impl World {
     pub(crate) fn drop_layers(&mut self, handles: impl IntoIterator<Item = Range<u64>>) {
         // The commit holds the outcome of this drop, and the layers of later steps with it.
         if !self.is_repeating_code_between_steps() {
-            return self.arena.drop_ranges(handles);
+            self.arena.drop_ranges(handles);
         }
-        let holes: Vec<_> = handles.into_iter().filter(|range| !range.is_empty()).collect();
-        self.state.shown_layers.get_or_insert_with(|| self.arena.handles().clone()).hide(&holes);
     }
 
     /// Unpacks this rank's part of a layer.
@@ -184,6 +183,7 @@ impl World {
 
     /// Like [`open_layer`](Self::open_layer), reusing the memory of one that was opened before.
     pub fn open_layer_into(&self, layer: Layer, open: &mut OpenLayer) -> Result<()> {
+        self.state.note_look();
         // Rounds count up from 0, so layers count down.
         open.route.origin = !layer.0;
         let mut notes = Vec::new();

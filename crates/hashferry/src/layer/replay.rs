@@ -115,7 +115,7 @@ impl World {
 
     fn unpack(&mut self, layer: Layer, direction: Direction, kind: ValueKind, width: usize) -> Result<Unfinished> {
         require!(width > 0, "a value needs a width of at least 1");
-        self.arena.check_has(layer)?;
+        self.arena.check_has(layer).inspect_err(|_| self.state.note_look())?;
         let (round, size) = (self.next_round()?, self.size());
         let ReplayScratch { route, notes, notes_charge, least_value_bytes, .. } = &mut self.replay;
         self.arena.go_to(layer);

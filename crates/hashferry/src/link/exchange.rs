@@ -178,7 +178,7 @@ impl Links {
         self.fail(Error::Usage(format!(
             "rank {rank} and rank {partner} are both {mine}, but have used different types of value or different \
              operations, shapes or hashes, or have not retained, joined or followed the same routes in the same order, \
-             or set the same radix"
+             or set the same radix, or differ in a shared variable or in the result of a step"
         )))
     }
 

@@ -4,6 +4,7 @@
 //! message, since latency is all that they cost. Large ones that all ranks need do so in [slices](super::slices).
 
 use std::any::type_name_of_val;
+use std::panic::Location;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,6 +22,7 @@ impl World {
     /// Combines all ranks' values, element by element, into rank 0's. All ranks must call it.
     ///
     /// The other ranks' values are left as partial results.
+    #[track_caller]
     pub fn reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
         self.links.trace_collective(self.round);
         self.expect_same_reduction(&combine);
@@ -47,18 +49,23 @@ impl World {
         postcard::from_bytes(&bytes).map_err(unfit)
     }
 
-    /// Like [`reduce`](Self::reduce), and every rank gets the same bits. `combine` must be the same on all.
+    /// Like [`reduce`](Self::reduce), and every rank gets the same bits. `combine` must be the same on all, so a
+    /// closure must be given at one place in the program.
+    #[track_caller]
     pub fn all_reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
         self.expect_same_reduction(&combine);
         self.all_or_fail("a reduction", |world| world.reduce_for_all(values, &each_element(combine)))
     }
 
-    /// A function such as `f64::max` is known by its name. Closures that are written apart may well be the same.
+    /// A function such as `f64::max` is known by its name. Closures and pointers share theirs, so the call's place counts.
+    /// No journal holds that, so the program may be edited.
+    #[track_caller]
     fn expect_same_reduction<T>(&mut self, combine: &impl Fn(T, T) -> T) {
         self.expect_same_type::<T>();
-        let name = type_name_of_val(combine);
-        if !name.contains("{{closure}}") {
-            self.expect_alike(name.as_bytes());
+        let (name, place) = (type_name_of_val(combine), Location::caller());
+        self.expect_alike(name.as_bytes());
+        if name.contains(['{', '(']) {
+            self.links.note_choice(u64::from(place.line()) << 32 | u64::from(place.column()));
         }
     }
 

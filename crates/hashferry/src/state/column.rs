@@ -1,14 +1,12 @@
 //! An array that belongs to a table.
 
 use std::ops::{Deref, DerefMut};
-use std::sync::{Arc, RwLock, Weak};
+use std::sync::Arc;
 
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::IntoBytes;
 
-use super::keys::KeysPart;
 use super::moving::{Shape, Share, read_old_ranks};
-use super::{Declared, Likeness, Part};
+use super::{Declared, Part};
 use crate::error::require;
 use crate::limits::MOVED_ONE_IN;
 use crate::memory::{Buffer, Plain};
@@ -24,7 +22,6 @@ pub type Column<T> = Declared<Cells<T>>;
 pub struct Cells<T> {
     name: String,
     table: Shape,
-    keys: Weak<RwLock<KeysPart>>,
     values: Buffer<T>,
     /// The row of a new key.
     fill: Vec<T>,
@@ -32,16 +29,10 @@ pub struct Cells<T> {
 }
 
 impl<T: Plain + Send + Sync> Cells<T> {
-    pub(super) fn new(
-        budget: &Budget,
-        name: &str,
-        table: Shape,
-        keys: Weak<RwLock<KeysPart>>,
-        fill: &[T],
-    ) -> Result<Self> {
+    pub(super) fn new(budget: &Budget, name: &str, table: Shape, fill: &[T]) -> Result<Self> {
         require!(size_of_val(fill) > 0, "a row of {name:?} needs at least one byte");
         let values = Buffer::named(budget, "a table's column");
-        Ok(Self { name: name.to_owned(), table, keys, values, fill: fill.to_vec(), pins: Arc::default() })
+        Ok(Self { name: name.to_owned(), table, values, fill: fill.to_vec(), pins: Arc::default() })
     }
 
     /// The elements in a row.
@@ -53,11 +44,6 @@ impl<T: Plain + Send + Sync> Cells<T> {
     /// lend them to another language.
     pub fn pin(&self) -> Arc<()> {
         self.pins.clone()
-    }
-
-    fn check_is_not_pinned(&self) -> Result<()> {
-        require!(Arc::strong_count(&self.pins) == 1, "{:?} cannot grow while a view of it lives", self.name);
-        Ok(())
     }
 
     fn check_rows(&self, name: &str, saved: &mut Saved<'_>) -> Result<usize> {
@@ -119,6 +105,13 @@ impl<T: Plain + Send + Sync> Cells<T> {
 /// A column of any type, as its table sees it.
 pub(super) trait Rows: Send + Sync {
     fn set_rows(&mut self, rows: usize) -> Result<()>;
+
+    /// Gives the rows from `first` on the values of a new key.
+    fn fill_from(&mut self, first: usize);
+
+    fn check_is_not_pinned(&self) -> Result<()>;
+
+    fn retain(&mut self, is_kept: &[bool]);
 }
 
 impl<T: Plain + Send + Sync> Rows for Cells<T> {
@@ -128,11 +121,55 @@ impl<T: Plain + Send + Sync> Rows for Cells<T> {
             self.check_is_not_pinned()?;
         }
         self.values.set_len(len)?;
-        match self.fill[..] {
-            [one] => self.values[old.min(len)..].fill(one),
-            ref row => self.values[old.min(len)..].chunks_mut(row.len()).for_each(|new| new.copy_from_slice(row)),
-        }
+        self.fill_from(old.min(len) / self.width());
         Ok(())
+    }
+
+    fn fill_from(&mut self, first: usize) {
+        let values = &mut self.values[first * self.fill.len()..];
+        match self.fill[..] {
+            ref row if row.as_bytes().iter().all(|&byte| byte == 0) => values.as_mut_bytes().fill(0),
+            [one] => values.fill(one),
+            ref row => values.chunks_mut(row.len()).for_each(|new| new.copy_from_slice(row)),
+        }
+    }
+
+    fn check_is_not_pinned(&self) -> Result<()> {
+        require!(
+            Arc::strong_count(&self.pins) == 1,
+            "{:?} cannot grow while a view of it lives, nor lose rows",
+            self.name
+        );
+        Ok(())
+    }
+
+    fn retain(&mut self, is_kept: &[bool]) {
+        retain_rows(&mut self.values, self.fill.len(), is_kept);
+    }
+}
+
+/// Closes the gaps in place, so that it takes no memory and cannot fail.
+pub(super) fn retain_rows<T: Plain>(values: &mut Buffer<T>, width: usize, is_kept: &[bool]) {
+    let (mut from, mut to) = (0, 0);
+    for run in is_kept.chunk_by(bool::eq) {
+        let len = run.len() * width;
+        if run[0] {
+            values.copy_within(from..from + len, to);
+            to += len;
+        }
+        from += len;
+    }
+    values.truncate(to);
+}
+
+impl<T: Plain + Send + Sync> Column<T> {
+    /// The elements in a row. It may be asked between steps too.
+    ///
+    /// # Panics
+    /// If the column is borrowed for writing.
+    #[track_caller]
+    pub fn width(&self) -> usize {
+        self.expect(self.0.read()).width()
     }
 }
 
@@ -156,14 +193,6 @@ impl<T: Plain + Send + Sync> Part for Cells<T> {
             Ok(())
         })?;
         self.set_rows(rows)
-    }
-
-    fn likeness(&self) -> Option<Likeness> {
-        let table = self.keys.upgrade()?;
-        let table = table.try_read().ok()?;
-        let rows = table.table.keys().chunks(self.table.words).zip(self.values.chunks(self.width()));
-        let digests = rows.map(|(key, row)| xxh3_64_with_seed(row.as_bytes(), xxh3_64(key.as_bytes())));
-        Some(Likeness::Share(digests.fold(0, u64::wrapping_add)))
     }
 }
 

@@ -2,29 +2,35 @@
 
 use std::ops::Deref;
 use std::panic::{self, AssertUnwindSafe};
-use std::sync::{Arc, RwLock, RwLockReadGuard, Weak};
+use std::sync::{Arc, RwLockReadGuard, Weak};
 
-use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
-use super::column::Rows;
+use super::column::{Rows, retain_rows};
+use super::declared::{Held, Lent};
+use super::gate::{Access, Role};
 use super::moving::{Shape, cannot_move};
-use super::part::borrowed;
-use super::{Cells, Column, Declared, Likeness, Part};
+use super::{Cells, Column, Declared, Part, Source};
 use crate::error::require;
 use crate::limits::BLOCK;
 use crate::memory::{Buffer, Plain};
 use crate::{Budget, Combine, Home, Layer, Records, Result, RoundKind, Route, Save, Saved, Table, World, mixing_hash};
 
 /// This rank's keys, as declared state. Its [columns](Self::column) grow with it, and move with it when P changes.
+///
+/// Like all [declared](Declared) state, it opens only within a step.
 #[derive(Clone)]
-pub struct Keys(Declared<KeysPart>);
-
-pub(super) struct KeysPart {
+pub struct Keys {
+    part: Declared<KeysPart>,
     shape: Shape,
     budget: Budget,
-    pub table: Table,
-    columns: Vec<(String, Weak<RwLock<dyn Rows>>)>,
+}
+
+struct KeysPart {
+    shape: Shape,
+    budget: Budget,
+    table: Table,
+    columns: Vec<Weak<Held<dyn Rows>>>,
 }
 
 impl Keys {
@@ -45,8 +51,9 @@ impl Keys {
         require!(words > 0, "a key needs at least one word");
         world.expect_alike(mark_of_linear_hash(words, &hash).as_bytes());
         let (shape, budget) = (Shape { name: name.to_owned(), words, hash: Arc::new(hash) }, world.budget().clone());
-        let part = KeysPart { shape, table: Table::new(&budget, words), budget, columns: Vec::new() };
-        Declared::new(world, name, part).map(Self)
+        let table = Table::new(&budget, words);
+        let part = KeysPart { shape: shape.clone(), budget: budget.clone(), table, columns: Vec::new() };
+        Ok(Self { part: Declared::with_role(world, name, part, Role::Table)?, shape, budget })
     }
 
     /// Declares an array with a value for each key, which is `fill` for a new one. All ranks must call it.
@@ -56,66 +63,91 @@ impl Keys {
 
     /// Like [`column`](Self::column), with a row of values for each key.
     pub fn wide_column<T: Plain + Send + Sync>(&self, world: &mut World, name: &str, fill: &[T]) -> Result<Column<T>> {
-        let column = Declared::new(world, name, self.cells(name, fill)?)?;
-        self.attach(name, column)
+        let role = Role::Column { table: Arc::downgrade(&self.part.0) as _ };
+        self.attach(Declared::with_role(world, name, self.cells(name, fill)?, role)?)
     }
 
-    /// A column that is never saved, for values that last no longer than a step.
+    /// A column that is never saved. Each step finds it filled with `fill`, as a resumed run would.
     pub fn scratch<T: Plain + Send + Sync>(&self, fill: &[T]) -> Result<Column<T>> {
-        self.attach("scratch", Declared::unsaved(self.cells("scratch", fill)?))
+        let (gate, role) = (&self.part.0.access.gate, Role::Scratch { table: Arc::downgrade(&self.part.0) as _ });
+        let held = Held::new(Access::new("scratch", gate.clone(), role, 0), self.cells("scratch", fill)?);
+        add_column(&mut gate.scratch(), Arc::downgrade(&held) as _);
+        self.attach(Declared(held))
     }
 
-    /// The number of keys.
+    /// The words of one key. It may be asked between steps too.
+    pub fn words(&self) -> usize {
+        self.shape.words
+    }
+
+    /// The number of keys. It panics where [`Declared::read`] does.
+    #[track_caller]
     pub fn len(&self) -> usize {
         self.table().len()
     }
 
     /// Whether there is no key.
+    #[track_caller]
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
-    /// Borrows the keys. None can be added or searched for meanwhile.
+    /// Borrows the keys. None can be added meanwhile. It panics where [`Declared::read`] does.
+    #[track_caller]
     pub fn table(&self) -> impl Deref<Target = Table> {
-        TableGuard(self.0.read())
+        TableGuard(self.part.read())
     }
 
-    /// The owner hash of each key.
+    /// Like [`table`](Self::table), with an error in place of the panic.
+    pub fn try_table(&self) -> Result<impl Deref<Target = Table>> {
+        self.part.try_read().map(TableGuard)
+    }
+
+    /// The owner hash of each key. It may be asked between steps too.
     pub fn hashes(&self, keys: &[u64]) -> Result<Buffer<u32>> {
-        let KeysPart { shape, budget, table, .. } = &*self.0.try_read()?;
-        table.check_width(keys)?;
-        Buffer::collect(budget, keys.chunks(shape.words).map(|key| (shape.hash)(key)))
+        self.check_width(keys)?;
+        Buffer::collect(&self.budget, keys.chunks(self.words()).map(|key| (self.shape.hash)(key)))
     }
 
     /// Appends the slot of each key to `slots`. Missing keys are added, with a row in each column. If that fails,
     /// none is.
     pub fn insert(&self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
-        let mut part = self.0.try_write()?;
-        let (old_words, old_slots) = (part.table.keys().len(), slots.len());
+        let old_slots = slots.len();
+        // A build may send to the keys that there are.
+        if self.part.is_read_only() {
+            self.find(keys, slots)?;
+            if slots[old_slots..].contains(&Table::ABSENT) {
+                slots.truncate(old_slots);
+                return Err(self.part.0.access.refuse_change());
+            }
+            return Ok(());
+        }
+        let mut part = self.part.try_write()?;
+        let old_words = part.table.keys().len();
         part.table.insert(keys, slots).and_then(|()| part.fit_columns()).inspect_err(|_| {
             slots.truncate(old_slots);
             part.take_back(old_words);
         })
     }
 
-    /// Appends the slot of each key to `slots`, or [`Table::ABSENT`].
+    /// Appends the slot of each key to `slots`, or [`Table::ABSENT`]. Any number of threads may do so at once.
     pub fn find(&self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
-        self.0.try_write()?.table.find(keys, slots)
+        self.try_table()?.find(keys, slots)
     }
 
     /// Adds those keys that this rank owns. `words` are those of all keys, back to back. If that fails, none is added.
     pub fn insert_own(&self, world: &World, words: impl IntoIterator<Item = u64>) -> Result<()> {
-        let old_words = self.0.try_read()?.table.keys().len();
-        let take_back = |_: &_| self.0.try_write().into_iter().for_each(|mut part| part.take_back(old_words));
+        let old_words = self.part.try_read()?.table.keys().len();
+        let take_back = |_: &_| self.part.0.write().into_iter().for_each(|mut part| part.take_back(old_words));
         self.insert_own_blocks(world, words).inspect_err(take_back)
     }
 
     fn insert_own_blocks(&self, world: &World, words: impl IntoIterator<Item = u64>) -> Result<()> {
-        let Shape { words: width, hash, .. } = self.0.try_read()?.shape.clone();
+        let (width, hash) = (self.words(), &self.shape.hash);
         let (mut words, mut own, mut slots) = (words.into_iter().peekable(), Vec::new(), Buffer::new(world.budget()));
         while words.peek().is_some() {
             let block: Vec<u64> = words.by_ref().take(BLOCK * width).collect();
-            self.table().check_width(&block)?;
+            self.check_width(&block)?;
             own.clear();
             own.extend(block.chunks(width).filter(|key| world.owner(hash(key)) == world.rank()).flatten());
             slots.clear();
@@ -127,24 +159,44 @@ impl Keys {
     /// Sends keys to their owners in an open round, where they are [inserted](Self::insert). Returns the route, and
     /// the slots of the keys that arrived here. All ranks must call it.
     pub fn send(&self, world: &mut World, keys: &[u64], combine: Combine) -> Result<(Route, Buffer<u32>)> {
-        let (words, mut slots) = (self.table().words(), Buffer::new(world.budget()));
-        self.table().check_width(keys)?;
+        let (words, mut slots) = (self.try_table()?.words(), Buffer::new(world.budget()));
+        self.check_width(keys)?;
         let hashes = world.all_or_fail("a round", |_| self.hashes(keys))?;
         let records = Records::fixed(&hashes, keys, words);
         let route = world.open_round(records, combine, |arrived| self.insert(arrived.elements(), &mut slots))?;
         Ok((route, slots))
     }
 
+    /// Removes each key whose slot is false in `is_kept`, and its row of every column. The others keep their order and get
+    /// the slots from 0 on, so layers that were retained with the old slots no longer fit.
+    pub fn retain(&self, is_kept: &[bool]) -> Result<()> {
+        let mut part = self.part.try_write()?;
+        require!(
+            is_kept.len() == part.table.len(),
+            "{} keys need as many flags, not {}",
+            part.table.len(),
+            is_kept.len()
+        );
+        let columns: Vec<_> = part.columns.iter().filter_map(Weak::upgrade).collect();
+        let mut rows = columns.iter().map(|column| column.write()).collect::<Result<Vec<_>>>()?;
+        rows.iter().try_for_each(|rows| rows.check_is_not_pinned())?;
+        if is_kept.contains(&false) {
+            rows.iter_mut().for_each(|rows| rows.retain(is_kept));
+            part.table.remove_keys(|keys| retain_rows(keys, self.words(), is_kept));
+        }
+        Ok(())
+    }
+
     /// Removes all keys, and empties the columns.
     pub fn clear(&self) -> Result<()> {
-        let part = &mut *self.0.try_write()?;
+        let part = &mut *self.part.try_write()?;
         part.table = Table::new(&part.budget, part.shape.words);
         part.fit_columns()
     }
 
-    /// Frees the index. The next search builds it again.
+    /// Frees the index. The next search builds it again. It may be called between steps too.
     pub fn drop_index(&self) -> Result<()> {
-        self.0.try_write().map(|mut part| part.table.drop_index())
+        self.part.0.write().map(|mut part| part.table.drop_index())
     }
 
     /// Says that the slots of all layers are this table's, so that after a resize to more processes they are
@@ -161,7 +213,7 @@ impl Keys {
                 "they can be split only among more processes, and without a `build`",
             ));
         }
-        let (shape, budget) = (self.0.try_read()?.shape.clone(), world.budget().clone());
+        let (shape, budget) = (&self.shape, world.budget().clone());
         let (mut homes, mut replies, mut next) = (Buffer::new(&budget), Buffer::<u32>::new(&budget), 0);
         let carry = |world: &mut World| {
             shape.each_share(world, 0, &mut |world, share| {
@@ -176,19 +228,30 @@ impl Keys {
     }
 
     fn cells<T: Plain + Send + Sync>(&self, name: &str, fill: &[T]) -> Result<Cells<T>> {
-        let part = self.0.try_read()?;
-        Cells::new(&part.budget, name, part.shape.clone(), Arc::downgrade(&self.0.0), fill)
+        Cells::new(&self.budget, name, self.shape.clone(), fill)
     }
 
-    fn attach<T: Plain + Send + Sync>(&self, name: &str, column: Column<T>) -> Result<Column<T>> {
-        let (mut part, rows): (_, Arc<RwLock<dyn Rows>>) = (self.0.try_write()?, column.0.clone());
-        let mut cells = column.try_write()?;
-        cells.set_rows(part.table.len())?;
-        drop(cells);
-        part.columns.retain(|(_, column)| column.strong_count() > 0);
-        part.columns.push((name.to_owned(), Arc::downgrade(&rows)));
+    fn attach<T: Plain + Send + Sync>(&self, column: Column<T>) -> Result<Column<T>> {
+        let mut part = self.part.0.write()?;
+        column.0.write()?.set_rows(part.table.len())?;
+        add_column(&mut part.columns, Arc::downgrade(&column.0) as _);
         Ok(column)
     }
+
+    fn check_width(&self, keys: &[u64]) -> Result<()> {
+        self.part.0.read()?.table.check_width(keys)
+    }
+}
+
+impl Source<u64> for Keys {
+    fn open(&self) -> Result<Box<dyn Deref<Target = [u64]> + '_>> {
+        Ok(Box::new(Lent(self.part.try_read()?, |part| part.table.keys())))
+    }
+}
+
+fn add_column(columns: &mut Vec<Weak<Held<dyn Rows>>>, column: Weak<Held<dyn Rows>>) {
+    columns.retain(|column| column.strong_count() > 0);
+    columns.push(column);
 }
 
 /// What tells one linear hash from another. It is zero for any other hash, which may know only the rank's own keys.
@@ -216,8 +279,7 @@ impl Deref for TableGuard<'_> {
 
 impl KeysPart {
     fn fit_columns(&self) -> Result<()> {
-        let mut live = self.columns.iter().filter_map(|(name, column)| Some((name, column.upgrade()?)));
-        live.try_for_each(|(name, column)| borrowed(name, column.try_write())?.set_rows(self.table.len()))
+        self.columns.iter().filter_map(Weak::upgrade).try_for_each(|column| column.write()?.set_rows(self.table.len()))
     }
 
     /// Undoes insertions that have failed.
@@ -247,21 +309,10 @@ impl Part for KeysPart {
         self.change_keys(|shape, keys| shape.saved_keys(saved).and_then(|_| keys.restore(name, saved)))
     }
 
-    fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        if !self.table.is_empty() && world.layers().next().is_some() && !world.commits.has_moved_layers {
-            return Err(cannot_move(
-                &format!("{name:?}"),
-                "its keys are changed between steps, and a `build` has used them",
-            ));
-        }
+    fn inherit(&mut self, _: &str, world: &mut World) -> Result<()> {
         self.change_keys(|shape, keys| {
             keys.clear();
             shape.each_share(world, 8 * shape.words, &mut |_, share| keys.extend_from_slice(share.arrived))
         })
-    }
-
-    fn likeness(&self) -> Option<Likeness> {
-        let digests = self.table.keys().chunks(self.shape.words).map(|key| xxh3_64(key.as_bytes()));
-        Some(Likeness::Keys { count: self.table.len() as u64, digest: digests.fold(0, u64::wrapping_add) })
     }
 }

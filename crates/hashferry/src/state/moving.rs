@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use hashferry_control::env::SHARED_VALUES;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::common::Seen;
 use crate::error::require;
 use crate::limits::{MOVED_BYTES, MOVED_ONE_IN};
 use crate::memory::Buffer;
@@ -44,43 +43,6 @@ pub(crate) fn read_old_ranks<T>(
     Err(Error::Usage(String::from_utf8_lossy(&misfit).into_owned()))
 }
 
-impl World {
-    /// For a [`Part`](crate::Part) that all ranks hold alike: gives every rank what `read` finds on the old ranks, or
-    /// refuses the resize. All ranks must call it.
-    ///
-    /// Values are compared by their `form`. `initial` is that of the value that this rank has now.
-    #[doc(hidden)]
-    pub fn inherit_shared<T: Serialize + DeserializeOwned>(
-        &mut self,
-        name: &str,
-        initial: &[u8],
-        read: impl FnMut(&mut Saved<'_>) -> Result<T>,
-        form: impl Fn(&T) -> Vec<u8>,
-    ) -> Result<T> {
-        let what = format!("{name:?}");
-        let value = agreed(self, &what, read, &form)?;
-        if !self.state.is_reading_again && form(&value) != initial {
-            check_one_rank_can_tell(self, &what)?;
-        }
-        Ok(value)
-    }
-}
-
-/// With a single old rank, a partial sum looks like a value that all ranks share, and each new rank would get all of it.
-pub(super) fn check_one_rank_can_tell(world: &World, what: &str) -> Result<()> {
-    if world.inherited_size() != Some(1)
-        || world.size() == 1
-        || std::env::var_os(SHARED_VALUES).is_some_and(|value| value == "1")
-    {
-        return Ok(());
-    }
-    let reason = format!(
-        "one process cannot show that all would hold it alike, and not each a part of a sum \
-         (if that is so of every variable and every result of a step, launch again with {SHARED_VALUES}=1)"
-    );
-    Err(cannot_move(what, &reason))
-}
-
 pub(super) fn serialised<T: Serialize>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).unwrap_or_default()
 }
@@ -92,9 +54,18 @@ pub(super) fn agreed<T: Serialize + DeserializeOwned>(
     mut read: impl FnMut(&mut Saved<'_>) -> Result<T>,
     form: impl Fn(&T) -> Vec<u8>,
 ) -> Result<T> {
-    let mut seen = Seen::new();
-    read_old_ranks(world, |old| read(old).map(|value| seen.add(value, &form)))?;
-    seen.common(world)?.ok_or_else(|| cannot_move(what, "it differs between the ranks"))
+    let widen = |[least, most]: [u64; 2], other: [u64; 2]| [least.min(other[0]), most.max(other[1])];
+    let (mut first, mut digests) = (None, [[u64::MAX, 0]]);
+    read_old_ranks(world, |old| {
+        let value = read(old)?;
+        digests[0] = widen(digests[0], [xxh3_64(&form(&value)); 2]);
+        first.get_or_insert(value);
+        Ok(())
+    })?;
+    world.all_reduce(&mut digests, widen)?;
+    // Rank 0 reads old rank 0.
+    let value = if digests[0][0] == digests[0][1] { world.broadcast_value(&first)? } else { None };
+    value.ok_or_else(|| cannot_move(what, "it differs between the ranks"))
 }
 
 /// What a table is, apart from its keys.

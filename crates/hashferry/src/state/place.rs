@@ -5,16 +5,14 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::Found;
-use super::moving::cannot_move;
+use super::rebuild::Inputs;
+use super::{SEE_PORTING, cannot_move};
 use crate::error::require;
 use crate::{Error, Result};
 
 /// A stretch of a solver that a resumed run skips once it is done. Sections nest.
-///
-/// In Rust, use [`World::steps`](crate::World::steps) and its kin. This is their form without a closure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Section {
+pub(super) enum Section {
     /// At most so many steps, with a safe point after each.
     Steps(u64),
     /// One step, whose result is saved.
@@ -35,7 +33,10 @@ struct Done {
     sources: u64,
     /// For a build, the parts as it found them. A commit holds these apart, since earlier releases had none.
     #[serde(skip)]
-    inputs: Vec<Found>,
+    inputs: Inputs,
+    /// After a resize, what this rank's old ranks got, where those are other bytes.
+    #[serde(skip)]
+    other_results: Vec<Vec<u8>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,6 +55,11 @@ struct Running {
 struct Level {
     done: Vec<Done>,
     running: Option<Running>,
+    /// The checkpoints that came before the commit, which the solver has arrived at without passing them.
+    #[serde(skip)]
+    owed_checkpoints: usize,
+    #[serde(skip)]
+    is_of_new_step: bool,
 }
 
 /// A place as a commit holds it.
@@ -65,27 +71,27 @@ pub(super) struct Bookmark {
 }
 
 impl Bookmark {
-    pub fn with_build_inputs(mut self, inputs: Vec<Vec<Found>>) -> Self {
-        let done = self.levels.iter_mut().flat_map(|level| &mut level.done);
-        done.filter(|done| done.section == Section::Build).zip(inputs).for_each(|(done, inputs)| done.inputs = inputs);
+    fn done(&mut self) -> impl Iterator<Item = &mut Done> {
+        self.levels.iter_mut().flat_map(|level| &mut level.done)
+    }
+
+    pub fn set_build_inputs(&mut self, inputs: Vec<Inputs>) {
+        let builds = self.done().filter(|done| done.section == Section::Build);
+        builds.zip(inputs).for_each(|(done, inputs)| done.inputs = inputs);
+    }
+
+    pub fn without_results(mut self) -> Self {
+        self.done().for_each(|done| done.result.clear());
         self
     }
 
-    pub fn with_digests_for_results(mut self, digest: fn(&[u8]) -> u64) -> Self {
-        let done = self.levels.iter_mut().flat_map(|level| &mut level.done);
-        done.for_each(|done| done.result = digest(&done.result).to_le_bytes().into());
-        self
-    }
-
-    pub fn has_results(&self) -> bool {
-        self.levels.iter().flat_map(|level| &level.done).any(|done| !done.result.is_empty())
-    }
-
-    /// Builds run again at another P, so what each rank got from them does not matter.
-    pub fn without_results_of_builds(mut self) -> Self {
-        let done = self.levels.iter_mut().flat_map(|level| &mut level.done);
-        done.filter(|done| done.section == Section::Build).for_each(|done| done.result.clear());
-        self
+    /// Keeps another old rank's results until their sections, which alone know how to compare them.
+    pub fn note_other_results(&mut self, mut other: Self) {
+        for (done, Done { result, .. }) in self.done().zip(other.done()) {
+            if done.section != Section::Build && done.result != *result && !done.other_results.contains(result) {
+                done.other_results.push(std::mem::take(result));
+            }
+        }
     }
 }
 
@@ -113,9 +119,50 @@ impl Place {
         self.target.is_some()
     }
 
-    /// Whether a finished build is running again, at another P.
-    pub fn is_rebuilding(&self) -> bool {
-        self.rebuilding.is_some()
+    /// Whether it is catching up, and not in a finished build that runs again at another P.
+    pub fn is_skipping(&self) -> bool {
+        self.is_catching_up() && self.rebuilding.is_none()
+    }
+
+    /// How many checkpoints lie between here and the commit, if nothing else does.
+    pub fn checkpoints_to_go(&self) -> Option<usize> {
+        let target = self.target.as_ref().filter(|target| self.is_skipping() && target.len() == self.levels.len())?;
+        let (goal, level) = (target.last().filter(|goal| goal.running.is_none())?, self.levels.last()?);
+        let rest = goal.done.get(level.done.len()..)?;
+        rest.iter().all(|done| done.section == Section::Commit).then_some(rest.len())
+    }
+
+    /// Ends the catching up if only checkpoints are left of it, and returns whether it did.
+    pub fn stop_before_checkpoints(&mut self) -> bool {
+        let Some(count) = self.checkpoints_to_go() else { return false };
+        (self.level().owed_checkpoints, self.target) = (count, None);
+        true
+    }
+
+    /// Whether it has stopped so, and has yet to pass those checkpoints.
+    pub fn is_before_checkpoint(&self) -> bool {
+        self.levels.iter().any(|level| level.owed_checkpoints > 0)
+    }
+
+    /// Makes the commit have a single step here, with no result.
+    pub fn add_finished_step(&mut self) -> Result<()> {
+        let (depth, index) = (self.depth(), self.level().done.len());
+        let goal = self.target.as_mut().and_then(|target| target.get_mut(depth)).ok_or_else(another_way)?;
+        let (result, inputs, other_results) = Default::default();
+        goal.done
+            .insert(index, Done { section: Section::Once, result, layers: 0..0, sources: 0, inputs, other_results });
+        Ok(())
+    }
+
+    /// Says that the step under way is one that earlier commits lack. They would have its sections at another level.
+    pub fn forbid_sections(&mut self) {
+        self.level().is_of_new_step = true;
+    }
+
+    /// The [`depth`](Self::depth) just within the innermost build, or 0.
+    pub fn build_depth(&self) -> usize {
+        let is_build = |level: &Level| level.running.as_ref().is_some_and(|running| running.section == Section::Build);
+        self.levels.iter().rposition(is_build).map_or(0, |depth| depth + 1)
     }
 
     /// The steps that are under way.
@@ -123,20 +170,10 @@ impl Place {
         self.levels.len() - 1
     }
 
-    /// Whether the innermost section has no step under way.
-    pub fn is_at_edge_of_section(&self) -> bool {
-        self.levels.last().is_some_and(|level| level.running.is_some())
-    }
-
     /// Those of the finished builds that a resumed run would come by, in order.
-    pub fn build_inputs(&self) -> impl Iterator<Item = &Vec<Found>> {
+    pub fn build_inputs(&self) -> impl Iterator<Item = &Inputs> {
         let done = self.levels.iter().flat_map(|level| &level.done).filter(|done| done.section == Section::Build);
         done.map(|done| &done.inputs)
-    }
-
-    pub fn set_build_inputs(&mut self, inputs: &[Found]) {
-        let done = self.levels.iter_mut().flat_map(|level| &mut level.done);
-        done.filter(|done| done.section == Section::Build).for_each(|done| done.inputs = inputs.to_vec());
     }
 
     pub fn will_rebuild(&self) -> bool {
@@ -153,14 +190,18 @@ impl Place {
     pub fn begin(&mut self, section: Section, first_layer: u64) -> Result<Option<u64>> {
         let depth = self.levels.len() - 1;
         let level = &self.levels[depth];
-        require!(level.running.is_none(), "a section can begin only within a step, or once the last has ended");
+        require!(!level.is_of_new_step, "a step that is marked as new cannot start a section; {SEE_PORTING}");
         let (mut running, mut old_first_layer) = (Running { section, step: 0, first_layer, skipped: None }, None);
         if let (Some(target), None) = (&self.target, self.rebuilding) {
             let goal = target.get(depth).ok_or_else(another_way)?;
             let done = goal.done.get(level.done.len());
             let before = done.map(|done| done.section).or(goal.running.as_ref().map(|running| running.section));
             let before = before.ok_or_else(another_way)?;
-            require!(before == section, "the commit was made by a program that had {before} where this has {section}");
+            require!(
+                before == section,
+                "the commit was made by a program that had {before} where this has {section}; \
+                 if a port has added a step, mark it as new, and {SEE_PORTING}"
+            );
             match (done, &goal.running) {
                 (Some(done), _) if self.is_resized && section == Section::Build => {
                     (self.rebuilding, old_first_layer) = (Some(depth), Some(done.layers.start));
@@ -179,19 +220,15 @@ impl Place {
         Ok(old_first_layer)
     }
 
-    /// Ends the step under way, if there is one. Returns whether a safe point follows.
+    /// Ends the step under way. Returns whether a safe point follows.
     pub fn end_step(&mut self) -> Result<bool> {
-        if self.is_at_edge_of_section() {
-            return Ok(false);
-        }
-        require!(self.levels.len() > 1, "no section has begun");
-        if self.target.is_some() && self.rebuilding.is_none() {
+        if self.is_skipping() {
             return Err(another_way());
         }
         self.levels.pop();
         let running = self.running();
         running.step += 1;
-        Ok(matches!(running.section, Section::Steps(_)) && self.target.is_none())
+        Ok(matches!(running.section, Section::Steps(_)) && self.is_beyond_commit())
     }
 
     /// Begins the next step of the innermost section, if it has one. No step of it may be under way.
@@ -203,18 +240,21 @@ impl Place {
         Some(step)
     }
 
-    /// Ends the innermost section. Returns its result, and the section itself if a safe point follows.
+    /// Ends the innermost section, after its last step. Returns its result, and the section itself if a safe point follows.
     pub fn end(
         &mut self,
         result: Vec<u8>,
         next_layer: u64,
-        (sources, inputs): (u64, Vec<Found>),
+        (sources, inputs): (u64, Inputs),
     ) -> Result<(Vec<u8>, Option<Section>)> {
-        self.end_step()?;
-        let (depth, has_run) = (self.levels.len() - 1, self.target.is_none());
+        if self.running().section == Section::Commit {
+            self.level().owed_checkpoints = self.level().owed_checkpoints.saturating_sub(1);
+        }
+        let (depth, has_run) = (self.depth(), self.is_beyond_commit());
         let level = &mut self.levels[depth];
         let Running { section, first_layer, skipped, .. } = level.running.take().expect("its step has ended");
-        let done = skipped.unwrap_or(Done { section, result, layers: first_layer..next_layer, sources, inputs });
+        let (layers, other_results) = (first_layer..next_layer, Vec::new());
+        let done = skipped.unwrap_or(Done { section, result, layers, sources, inputs, other_results });
         let result = done.result.clone();
         level.done.push(done);
         if let (Some(_), Some(target)) = (self.rebuilding.take_if(|rebuilding| *rebuilding == depth), &self.target) {
@@ -243,12 +283,26 @@ impl Place {
         (running.section == Section::Build && running.skipped.is_none()).then_some(running.first_layer)
     }
 
+    /// Whether the old ranks got one result from the innermost section, if that is being skipped.
+    pub fn have_old_ranks_agreed(&mut self, digest: impl Fn(&[u8]) -> u64) -> bool {
+        let agree = |done: &Done| done.other_results.iter().all(|other| digest(other) == digest(&done.result));
+        self.running().skipped.as_ref().is_none_or(agree)
+    }
+
     pub fn check_has_arrived(&self) -> Result<()> {
         if self.target.is_some() { Err(another_way()) } else { Ok(()) }
     }
 
+    fn is_beyond_commit(&self) -> bool {
+        !self.is_catching_up() && !self.is_before_checkpoint()
+    }
+
+    fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("the program itself is a level")
+    }
+
     fn running(&mut self) -> &mut Running {
-        self.levels.last_mut().and_then(|level| level.running.as_mut()).expect("a section is between its steps")
+        self.level().running.as_mut().expect("a section is between its steps")
     }
 }
 
@@ -337,10 +391,11 @@ mod tests {
                     self.sections(within, &path);
                     self.work.extend((!self.place.is_catching_up()).then_some(path));
                     result = vec![index as u8];
+                    let has_safe_point = self.place.end_step().unwrap();
                     if step == *last {
                         break;
                     }
-                    if self.place.end_step().unwrap() {
+                    if has_safe_point {
                         self.note_safe_point();
                     }
                 }

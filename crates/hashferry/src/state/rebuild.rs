@@ -2,47 +2,116 @@
 
 use std::ops::Range;
 
-use super::found::Rerun;
-use super::moving::cannot_move;
-use super::part::Watched;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+use zerocopy::IntoBytes;
+
+use super::gate::Role;
+use super::part::AnyPart;
+use super::{cannot_move, read_old_ranks};
 use crate::layer::Handles;
-use crate::{Layer, Result, World};
+use crate::limits::MOVED_BYTES;
+use crate::{Layer, Result, Save, Saved, Untyped, World};
+
+/// The region that holds the [`Inputs`] of each finished build. Only earlier releases' commits lack it.
+pub(super) const INPUTS_REGION: &str = "the state of the solver's builds";
+
+/// The parts that a build could read on one rank.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) enum Inputs {
+    /// The first releases with builds kept nothing.
+    #[default]
+    Unrecorded,
+    /// The name and the digest of each.
+    Digests(Vec<(String, u64)>),
+}
+
+/// A part as release 30f970d recorded it. The digest is 0 if a still earlier release had made the build.
+#[derive(Deserialize)]
+struct Found {
+    name: String,
+    digest: u64,
+    _likeness: Option<Likeness>,
+    _copy: Option<Vec<u8>>,
+}
+
+#[derive(Deserialize)]
+enum Likeness {
+    Whole { _digest: u64 },
+    Share { _digest: u64 },
+    Keys { _count: u64, _digest: u64 },
+}
+
+pub(super) fn saved_inputs(saved: &mut Saved<'_>) -> Result<Vec<Inputs>> {
+    if let Some(inputs) = saved.optional_value(INPUTS_REGION)? {
+        return Ok(inputs);
+    }
+    let builds: Vec<Vec<Found>> = saved.optional_value("what the solver's builds found")?.unwrap_or_default();
+    let inputs = |parts: Vec<Found>| match parts.iter().any(|part| part.digest == 0) {
+        true => Inputs::Unrecorded,
+        false => Inputs::Digests(parts.into_iter().map(|part| (part.name, part.digest)).collect()),
+    };
+    Ok(builds.into_iter().map(inputs).collect())
+}
 
 /// What a solver that catches up after a resize must arrive with.
 pub(super) struct Rebuilds {
     handles: Handles,
     radix: u32,
-    /// The parts that a build could read when it ran again.
-    inputs: Vec<Watched>,
-    /// While one does.
-    rerun: Rerun,
 }
 
 impl Rebuilds {
     /// All ranks must call it.
     pub fn new(world: &mut World) -> Result<Self> {
-        let (handles, radix) = world.inherited_handles_and_radix()?;
-        Ok(Self { handles, radix, inputs: Vec::new(), rerun: Rerun::default() })
+        world.inherited_handles_and_radix().map(|(handles, radix)| Self { handles, radix })
     }
 }
 
 impl World {
-    /// Puts the world back as a finished build found it, whose first layer was `first`.
+    pub(super) fn digest_parts(&self) -> Result<Vec<(String, u64)>> {
+        self.state.parts.live().map(|part| Ok((part.access.name.clone(), digest(&part)?))).collect()
+    }
+
+    /// For a section that may only read. Another language can write through what it was lent for reading.
+    pub(super) fn check_is_unchanged(&self, digests: &[(String, u64)]) -> Result<()> {
+        for (name, before) in digests {
+            if let Some(part) = self.state.parts.live().find(|part| part.access.name == *name)
+                && digest(&part)? != *before
+            {
+                return Err(part.access.refuse_change());
+            }
+        }
+        Ok(())
+    }
+
+    /// Readies a finished build to run again, whose first layer was `first`. It can open only the parts that are as it
+    /// found them.
     pub(super) fn prepare_rebuild(&mut self, first: Layer) -> Result<()> {
         self.check_no_built_layer_was_dropped()?;
-        let rerun = self.put_back_inputs()?;
-        let inputs = self.state.parts.watch();
-        check_none_is_lost(&inputs)?;
-        let rebuilds = self.state.rebuilds.as_mut().expect("the job is being resized");
-        rebuilds.inputs.extend(inputs);
-        rebuilds.rerun = rerun;
+        self.state.parts.live().for_each(|part| part.access.is_stale.raise());
+        for part in self.state.parts.read_back().collect::<Vec<_>>() {
+            part.access.is_stale.set(self.has_changed_since_build(&part)?);
+        }
         self.arena.skip_to(first);
         Ok(())
     }
 
-    pub(super) fn end_rebuild(&mut self) -> Result<()> {
-        let rerun = self.state.rebuilds.as_mut().map(|rebuilds| std::mem::take(&mut rebuilds.rerun));
-        self.end_rerun(rerun.unwrap_or_default())
+    /// Whether any old rank's commit has something else than the next build found.
+    fn has_changed_since_build(&mut self, held: &AnyPart) -> Result<bool> {
+        let (build, name, part) = (self.state.place.build_inputs().count(), &held.access.name, held.read()?);
+        let regions = Save::of(|save| part.save(name, save)).names();
+        let shared = part.shared_digest().map(|digest| (name.clone(), digest));
+        let are_same =
+            read_old_ranks(self, |old| match saved_inputs(old)?.into_iter().nth(build).unwrap_or_default() {
+                // Those releases demanded that it stay the same, and a table that has grown shows in the count of entries.
+                Inputs::Unrecorded => Ok(matches!(held.access.role, Role::Table)),
+                Inputs::Digests(found) if shared.as_ref().is_some_and(|shared| found.contains(shared)) => Ok(true),
+                Inputs::Digests(found) => {
+                    let digests = regions.iter().map(|region| saved_digest(old, region)).collect::<Result<Vec<_>>>()?;
+                    Ok(found.contains(&(name.clone(), join_digests(digests))))
+                }
+            })?;
+        self.is_so_on_any_rank(are_same.iter().any(|&(_, is_same)| !is_same))
     }
 
     /// Leaves the layers, the next handle and the radix of the commit. A build that was cut short starts again at
@@ -55,8 +124,8 @@ impl World {
             self.check_no_built_layer_was_dropped()?;
         }
         let dropped = self.dropped_layers();
-        let Some(Rebuilds { handles, radix, inputs, .. }) = self.state.rebuilds.take() else { return Ok(()) };
-        check_none_is_lost(&inputs)?;
+        let Some(Rebuilds { handles, radix }) = self.state.rebuilds.take() else { return Ok(()) };
+        self.state.parts.live().for_each(|part| part.access.is_stale.set(false));
         self.arena.drop_ranges(dropped);
         let next = restarted_build.unwrap_or(handles.next());
         if handles.without(self.arena.handles()).first().is_some_and(|missing| missing.start < next.0) {
@@ -79,7 +148,24 @@ impl World {
     }
 }
 
-fn check_none_is_lost(inputs: &[Watched]) -> Result<()> {
-    let Some(Watched { name, .. }) = inputs.iter().find(|input| input.is_lost()) else { return Ok(()) };
-    Err(cannot_move("the layers", &format!("a `build` may have read {name:?}, which the commit no longer has")))
+fn digest(held: &AnyPart) -> Result<u64> {
+    let part = held.read()?;
+    let of_regions = || join_digests(Save::of(|save| part.save(&held.access.name, save)).digests().map(|(_, one)| one));
+    Ok(part.shared_digest().unwrap_or_else(of_regions))
+}
+
+fn join_digests(of_regions: impl IntoIterator<Item = u64>) -> u64 {
+    of_regions.into_iter().fold(0, |all, one| all.rotate_left(1) ^ one)
+}
+
+/// It reads the region a piece at a time.
+fn saved_digest(saved: &mut Saved<'_>, region: &str) -> Result<u64> {
+    let (mut hasher, most) = (Xxh3Default::new(), *MOVED_BYTES.end());
+    let bytes = if saved.has(region)? { saved.len::<Untyped>(region)? } else { 0 };
+    for first in (0..bytes).step_by(most as usize) {
+        let mut piece = vec![Untyped(0); most.min(bytes - first) as usize];
+        saved.read_into(region, first, &mut piece)?;
+        hasher.update(piece.as_bytes());
+    }
+    Ok(hasher.digest())
 }

@@ -1,87 +1,270 @@
-//! Declared state that all ranks hold alike.
+//! Small declared state, which says what it means across the ranks.
 
 use std::ops::{Deref, DerefMut};
+use std::sync::RwLockWriteGuard;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
-use zerocopy::IntoBytes;
+use zerocopy::{FromZeros, IntoBytes};
 
-use super::moving::serialised;
-use super::part::borrowed;
-use super::{Declared, LAST_COPY_BYTES, Likeness, Part};
+use super::declared::Lent;
+use super::moving::{agreed, serialised};
+use super::{Declared, Part, cannot_move, read_old_ranks};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
-use crate::{Budget, Error, Result, Save, Saved, World};
+use crate::{Budget, Error, Result, Save, Saved, Value, World};
 
-struct Serialised<T>(T);
+/// What a variable means across the ranks, and so what a resize does with it.
+pub enum Kind<T> {
+    /// All ranks hold the same. That is checked after each step, and every new rank gets it.
+    Shared {
+        /// Equal values must have equal digests.
+        digest: fn(&T) -> u64,
+    },
+    /// The same, for a value whose digest takes far longer than a step. It is checked after steps 1, 2, 4 and so on,
+    /// whenever a section beside its declaration ends, and by a resize.
+    SharedSparsely {
+        /// Equal values must have equal digests.
+        digest: fn(&T) -> u64,
+    },
+    /// Each rank holds a share of a sum. A resize keeps the total, and may give a rank any share of it.
+    Sum {
+        /// Adds the second to the first.
+        add: fn(&mut T, &T) -> Result<()>,
+        /// Makes it a zero of the same shape.
+        clear: fn(&mut T) -> Result<()>,
+    },
+    /// Each rank has its own, so a resize is refused.
+    Own,
+}
 
-/// A small value that is saved after every step. The job can change its P only if it is the same on all ranks, and
-/// every new rank then gets it, so reduce a partial sum before storing it here.
-pub struct Variable<T>(Declared<Serialised<T>>);
+/// What a [`Variable::sum`] can hold.
+pub trait Summand {
+    /// Adds `other` to this.
+    fn add_share(&mut self, other: &Self);
 
-impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Variable<T> {
-    /// Declares it, with the value that it has in a new job. All ranks must call it.
-    pub fn declare(world: &mut World, name: &str, initial: T) -> Result<Self> {
-        Declared::new(world, name, Serialised(initial)).map(Self)
+    /// Makes it a zero of the same shape.
+    fn clear_share(&mut self);
+}
+
+impl<V: Value> Summand for V {
+    fn add_share(&mut self, other: &Self) {
+        self.combine(*other);
     }
 
-    /// A copy of its value.
+    fn clear_share(&mut self) {
+        self.zero();
+    }
+}
+
+/// Element by element. A shorter vector counts as filled up with zeros.
+impl<S: Summand + Clone> Summand for Vec<S> {
+    fn add_share(&mut self, other: &Self) {
+        self.iter_mut().zip(other).for_each(|(mine, theirs)| mine.add_share(theirs));
+        self.extend_from_slice(other.get(self.len()..).unwrap_or_default());
+    }
+
+    fn clear_share(&mut self) {
+        self.iter_mut().for_each(S::clear_share);
+    }
+}
+
+struct Serialised<T> {
+    value: T,
+    kind: Kind<T>,
+}
+
+/// A small value that is saved after every step. Like all [declared](Declared) state, it opens only within one.
+///
+/// All ranks must declare it, with the value that it has in a new job.
+pub struct Variable<T>(Declared<Serialised<T>>);
+
+/// No type has it, so that a program for an earlier release is told what to do.
+#[diagnostic::on_unimplemented(
+    message = "`Variable::declare` is gone: use `Variable::shared`, `Variable::sum` or `Variable::own`",
+    note = "see \"Porting a solver\" in CHANGELOG.md"
+)]
+pub trait HasNoKind {}
+
+impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Variable<T> {
+    /// Declares a value that is [the same on all ranks](Kind::Shared). It is compared as it is serialised, so take a
+    /// `BTreeMap` for a `HashMap`.
+    pub fn shared(world: &mut World, name: &str, initial: T) -> Result<Self> {
+        Self::of_kind(world, name, initial, Kind::Shared { digest: |value| xxh3_64(&serialised(value)) })
+    }
+
+    /// Declares this rank's [share of a sum](Kind::Sum).
+    pub fn sum(world: &mut World, name: &str, initial: T) -> Result<Self>
+    where
+        T: Summand,
+    {
+        let add = |sum: &mut T, share: &T| {
+            sum.add_share(share);
+            Ok(())
+        };
+        let clear = |sum: &mut T| {
+            sum.clear_share();
+            Ok(())
+        };
+        Self::of_kind(world, name, initial, Kind::Sum { add, clear })
+    }
+
+    /// Declares a value of [this rank's own](Kind::Own).
+    pub fn own(world: &mut World, name: &str, initial: T) -> Result<Self> {
+        Self::of_kind(world, name, initial, Kind::Own)
+    }
+
+    /// Declares a value that is compared or added in a way of its own.
+    pub fn of_kind(world: &mut World, name: &str, initial: T, kind: Kind<T>) -> Result<Self> {
+        Declared::new(world, name, Serialised { value: initial, kind }).map(Self)
+    }
+
+    /// It cannot be called.
+    ///
+    /// ```compile_fail,E0277
+    /// hashferry::run("old", |world| hashferry::Variable::declare(world, "total", 0u64).map(drop));
+    /// ```
+    #[doc(hidden)]
+    pub fn declare(_: &mut World, _: &str, _: T) -> Result<Self>
+    where
+        T: HasNoKind,
+    {
+        unreachable!("no type has that trait")
+    }
+
+    /// A copy of its value. It panics where [`Declared::read`] does.
+    #[track_caller]
     pub fn get(&self) -> T
     where
         T: Clone,
     {
-        self.0.read().0.clone()
+        self.0.read().value.clone()
     }
 
-    /// Replaces its value.
+    /// Replaces its value. It panics where [`Declared::write`] does.
+    #[track_caller]
     pub fn set(&self, value: T) {
-        // It reads nothing, so it is no use of a value that a resize has lost.
-        let part = borrowed("declared state", self.0.0.try_write());
-        part.expect("declared state cannot be written while it is borrowed").0 = value;
+        self.0.write().value = value;
     }
 
-    /// Lends it to `change`.
+    /// Lends it to `change`. It panics where [`Declared::write`] does.
+    #[track_caller]
     pub fn update<R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
-        change(&mut self.0.write().0)
+        change(&mut self.0.write().value)
+    }
+
+    /// See [`Declared::try_read`].
+    pub fn try_read(&self) -> Result<impl Deref<Target = T>> {
+        Ok(Lent(self.0.try_read()?, |part| &part.value))
+    }
+
+    /// See [`Declared::try_write`].
+    pub fn try_write(&self) -> Result<impl DerefMut<Target = T>> {
+        self.0.try_write().map(ValueMut)
+    }
+
+    /// See [`Declared::is_read_only`].
+    pub fn is_read_only(&self) -> bool {
+        self.0.is_read_only()
+    }
+}
+
+struct ValueMut<'a, T>(RwLockWriteGuard<'a, Serialised<T>>);
+
+impl<T> Deref for ValueMut<'_, T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0.value
+    }
+}
+
+impl<T> DerefMut for ValueMut<'_, T> {
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.0.value
     }
 }
 
 impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Part for Serialised<T> {
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
-        save.value(name, &self.0);
+        save.value(name, &self.value);
     }
 
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
-        read(name, saved).map(|value| self.0 = value)
+        read(name, saved).map(|value| self.value = value)
     }
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        world.inherit_shared(name, &serialised(&self.0), |old| read(name, old), serialised).map(|value| self.0 = value)
+        self.value = match self.kind {
+            Kind::Shared { digest } | Kind::SharedSparsely { digest } => {
+                agreed(world, &format!("{name:?}"), |old| read(name, old), |value| serialised(&digest(value)))?
+            }
+            Kind::Sum { add, clear } => {
+                let mut sum = None;
+                read_old_ranks(world, |old| match &mut sum {
+                    Some(sum) => add(sum, &read(name, old)?),
+                    None => read(name, old).map(|share| sum = Some(share)),
+                })?;
+                // A rank with no old rank has only rank 0 to tell it the shape.
+                let mut zero = world.broadcast_value(&sum)?.expect("rank 0 reads old rank 0");
+                clear(&mut zero)?;
+                sum.unwrap_or(zero)
+            }
+            Kind::Own => return Err(is_own(name)),
+        };
+        Ok(())
     }
 
-    fn copy(&self, most_bytes: usize) -> Option<Vec<u8>> {
-        // A large value is given up as soon as the room is full.
-        postcard::to_slice(&self.0, &mut [0; LAST_COPY_BYTES][..most_bytes]).ok().map(|copy| copy.to_vec())
+    fn shared_digest(&self) -> Option<u64> {
+        if let Kind::Shared { digest } | Kind::SharedSparsely { digest } = self.kind {
+            Some(digest(&self.value))
+        } else {
+            None
+        }
     }
 
-    fn rewind(&mut self, copy: &[u8]) -> bool {
-        postcard::from_bytes(copy).map(|value| self.0 = value).is_ok()
-    }
-
-    fn likeness(&self) -> Option<Likeness> {
-        Some(Likeness::Whole(xxh3_64(&serialised(&self.0))))
+    fn is_compared_sparsely(&self) -> bool {
+        matches!(self.kind, Kind::SharedSparsely { .. })
     }
 }
 
-/// An array of fixed length, to be [declared](Declared::new). It moves to another P as a [`Variable`] does, but is
-/// charged to the budget, saved from where it lies, and restored in place.
-pub struct Replicated<T>(Buffer<T>);
+/// A [`Variable`] that is an array of fixed length, to be [declared](Declared::new). It is charged to the budget, saved
+/// from where it lies, and restored in place. It starts as zeros.
+pub struct Replicated<T> {
+    values: Buffer<T>,
+    kind: Kind<Buffer<T>>,
+}
 
 impl<T: Plain> Replicated<T> {
-    /// `len` zeroed elements.
-    pub fn zeroed(budget: &Budget, len: usize) -> Result<Self> {
-        Buffer::zeroed(budget, len).map(Self)
+    /// Elements that are [the same on all ranks](Kind::Shared).
+    pub fn shared(budget: &Budget, len: usize) -> Result<Self> {
+        Self::of_kind(budget, len, Kind::Shared { digest: |values| xxh3_64(values.as_bytes()) })
+    }
+
+    /// This rank's [shares of sums](Kind::Sum).
+    pub fn sum(budget: &Budget, len: usize) -> Result<Self>
+    where
+        T: Value,
+    {
+        let add = |sums: &mut Buffer<T>, shares: &Buffer<T>| {
+            sums.iter_mut().zip(shares.iter()).for_each(|(sum, &share)| sum.combine(share));
+            Ok(())
+        };
+        let clear = |sums: &mut Buffer<T>| {
+            sums.zero();
+            Ok(())
+        };
+        Self::of_kind(budget, len, Kind::Sum { add, clear })
+    }
+
+    /// Elements of [this rank's own](Kind::Own).
+    pub fn own(budget: &Budget, len: usize) -> Result<Self> {
+        Self::of_kind(budget, len, Kind::Own)
+    }
+
+    fn of_kind(budget: &Budget, len: usize, kind: Kind<Buffer<T>>) -> Result<Self> {
+        Ok(Self { values: Buffer::zeroed(budget, len)?, kind })
     }
 }
 
@@ -91,31 +274,33 @@ impl<T: Plain + Send + Sync> Part for Replicated<T> {
     }
 
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
-        require!(
-            saved.len::<T>(name)? == self.len() as u64,
-            "the saved {name:?} does not have {} elements",
-            self.len()
-        );
-        saved.read_into(name, 0, self)
+        read_whole(name, saved, self)
     }
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        let digest = |values: &Self| xxh3_64(values.as_bytes());
-        let initial = serialised(&digest(self));
-        world.inherit_shared(name, &initial, |old| self.restore(name, old).map(|()| digest(self)), serialised)?;
-        world.broadcast(0, self)
+        let values = &mut self.values;
+        match self.kind {
+            Kind::Shared { digest } | Kind::SharedSparsely { digest } => {
+                let read = |old: &mut Saved<'_>| read_whole(name, old, values).map(|()| digest(values));
+                agreed(world, &format!("{name:?}"), read, serialised)?;
+                world.broadcast(0, values)
+            }
+            Kind::Sum { add, clear } => {
+                let mut shares = Buffer::zeroed(world.budget(), values.len())?;
+                clear(values)?;
+                read_old_ranks(world, |old| read_whole(name, old, &mut shares).and_then(|()| add(values, &shares)))
+                    .map(drop)
+            }
+            Kind::Own => Err(is_own(name)),
+        }
     }
 
-    fn copy(&self, most_bytes: usize) -> Option<Vec<u8>> {
-        (self.as_bytes().len() <= most_bytes).then(|| self.as_bytes().to_vec())
-    }
-
-    fn rewind(&mut self, copy: &[u8]) -> bool {
-        copy.write_to(self.as_mut_bytes()).is_ok()
-    }
-
-    fn likeness(&self) -> Option<Likeness> {
-        Some(Likeness::Whole(xxh3_64(self.as_bytes())))
+    fn shared_digest(&self) -> Option<u64> {
+        if let Kind::Shared { digest } | Kind::SharedSparsely { digest } = self.kind {
+            Some(digest(&self.values))
+        } else {
+            None
+        }
     }
 }
 
@@ -123,16 +308,25 @@ impl<T: Plain> Deref for Replicated<T> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {
-        &self.0
+        &self.values
     }
 }
 
 impl<T: Plain> DerefMut for Replicated<T> {
     fn deref_mut(&mut self) -> &mut [T] {
-        &mut self.0
+        &mut self.values
     }
+}
+
+fn is_own(name: &str) -> Error {
+    cannot_move(&format!("{name:?}"), "it is each rank's own")
 }
 
 fn read<T: DeserializeOwned>(name: &str, saved: &mut Saved<'_>) -> Result<T> {
     saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))
+}
+
+fn read_whole<T: Plain>(name: &str, saved: &mut Saved<'_>, into: &mut [T]) -> Result<()> {
+    require!(saved.len::<T>(name)? == into.len() as u64, "the saved {name:?} does not have {} elements", into.len());
+    saved.read_into(name, 0, into)
 }

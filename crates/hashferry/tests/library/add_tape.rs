@@ -12,22 +12,21 @@ const LAYERS: u32 = 80;
 /// Keys below `keys`, with the value `key + 1`.
 fn declare(world: &mut World, keys: u64, options: AddOptions) -> Result<(Keys, Column<u64>, AddTape<u64>)> {
     let table = Keys::declare_with_hash(world, "keys", 1, |key| hash(key[0]))?;
-    table.insert_own(world, 0..keys)?;
     let values = table.column(world, "values", 0)?;
-    restart(&table, &values);
+    world.once(|world| table.insert_own(world, 0..keys))?;
     Ok((table, values, AddTape::declare(world, "tape", options)?))
 }
 
-fn restart(table: &Keys, values: &Column<u64>) {
-    values.write().iter_mut().zip(table.table().keys()).for_each(|(value, key)| *value = key + 1);
+fn restart(table: &Keys, values: &Column<u64>) -> Result<()> {
+    values.try_write()?.iter_mut().zip(table.table().keys()).for_each(|(value, key)| *value = key + 1);
+    Ok(())
 }
 
 /// Layers are recorded in two parts, and a foreign layer follows every seventh.
 fn record(world: &mut World, table: &Keys, tape: &AddTape<u64>, seed: u64, keys: u64, has_tags: bool) -> Result<()> {
-    let own = table.table().keys().to_vec();
     for part in [0..LAYERS / 3, LAYERS / 3..LAYERS] {
         world.steps(part.len() as u64, |world, step| {
-            let layer = part.start + step as u32;
+            let (layer, own) = (part.start + step as u32, table.table().keys().to_vec());
             let slot = |(source, target)| Some((own.binary_search(&source).ok()? as u32, target));
             let (slots, keys): (Vec<_>, Vec<_>) = sends(seed, layer, keys).filter_map(slot).unzip();
             let hashes: Vec<_> = keys.iter().map(|&key| hash(key)).collect();
@@ -70,14 +69,14 @@ proptest! {
             let (table, values, tape) = declare(world, keys, options)?;
             record(world, &table, &tape, seed, keys, options.has_tags)?;
             for (direction, expected) in [Direction::Forward, Direction::Backward].into_iter().zip(&expected) {
-                restart(&table, &values);
+                world.once(|_| restart(&table, &values))?;
                 tape.replay(world, direction, &values, |senders, from, to| {
                     for ((to, from), &tag) in to.iter_mut().zip(from).zip(senders.tags) {
                         *to = from.wrapping_mul(weight(if options.has_tags { LAYERS - tag } else { tag }));
                     }
                 })?;
-                let own: Vec<_> = table.table().keys().iter().map(|&key| expected[key as usize]).collect();
-                assert_eq!(values.read()[..], own);
+                world.once(|_| { let own: Vec<_> = table.table().keys().iter().map(|&key| expected[key as usize]).collect();
+                assert_eq!(values.read()[..], own); Ok(()) })?;
             }
             Ok(())
         })?;
@@ -90,7 +89,7 @@ fn sparse_layers_share_exchanges_and_dense_ones_do_not() {
         let all = local::run(2, |world| {
             let (table, _, tape) = declare(world, keys, AddOptions::default())?;
             record(world, &table, &tape, 1, keys, false)?;
-            Ok(tape.read().progress().1)
+            world.once(|_| Ok(tape.read().progress().1))
         });
         all.unwrap()[0]
     };
@@ -103,8 +102,8 @@ fn a_cleared_tape_frees_its_layers() {
     local::run(2, |world| {
         let (_, _, tape) = declare(world, 10, AddOptions::default())?;
         world.steps(3, |world, _| tape.record(world, Sends::default(), |_, _| Ok(())))?;
-        tape.write().clear(world)?;
-        assert_eq!((world.layers().count(), tape.read().layers()), (0, 0));
+        world.once(|world| tape.write().clear(world))?;
+        assert_eq!(world.once(|world| Ok((world.layers().count(), tape.read().layers())))?, (0, 0));
         Ok(())
     })
     .unwrap();
@@ -123,10 +122,12 @@ fn each_misuse_is_an_error() {
             replay(world, tape, values)
         }),
         ("must be declared state", |world, keys, _, tape| replay(world, tape, &keys.scratch(&[0])?)),
-        ("without tags", |world, _, _, tape| tape.record(world, Sends { tags: &[1], ..ONE }, |_, _| Ok(()))),
-        ("needs one slot", |world, _, _, tape| tape.record(world, ONE, |_, _| Ok(()))),
+        ("without tags", |world, _, _, tape| {
+            world.once(|world| tape.record(world, Sends { tags: &[1], ..ONE }, |_, _| Ok(())))
+        }),
+        ("needs one slot", |world, _, _, tape| world.once(|world| tape.record(world, ONE, |_, _| Ok(())))),
         ("has no slot", |world, keys, _, tape| {
-            tape.record(world, Sends { keys: &[99], ..ONE }, |new, slots| keys.find(new, slots))
+            world.once(|world| tape.record(world, Sends { keys: &[99], ..ONE }, |new, slots| keys.find(new, slots)))
         }),
         ("has 51 slots", |world, keys, values, tape| {
             world

@@ -113,17 +113,16 @@ fn different_functions_in_a_reduction() {
 }
 
 #[test]
-fn equal_closures_may_be_written_apart() {
+fn one_function_may_be_named_at_two_places() {
     let sum = |world: &mut World| match world.rank() {
-        0 => world.all_reduce(&mut [1], |a, b| a + b),
-        _ => world.all_reduce(&mut [1], |a, b| b + a),
+        0 => world.all_reduce(&mut [1], u32::wrapping_add),
+        _ => world.all_reduce(&mut [2], u32::wrapping_add),
     };
     local::run(3, sum).unwrap();
 }
 
 #[test]
-#[should_panic = "Ok("]
-fn known_issue_different_closures_in_a_reduction() {
+fn different_closures_in_a_reduction() {
     assert_refused(3, "different operations", |world| match world.rank() {
         0 => world.all_reduce(&mut [1], |a, b| a + b),
         _ => world.all_reduce(&mut [1], |a, b| a * b),
@@ -150,13 +149,4 @@ fn another_hash_need_know_only_its_own_keys() {
         Keys::declare_with_hash(world, "few", 1, |key| [7, 8][key[0] as usize]).map(drop)
     };
     local::run(2, declare).unwrap();
-}
-
-#[test]
-#[should_panic = "Ok("]
-fn known_issue_different_hashes_that_the_library_never_sees() {
-    assert_refused(2, "different", |world| {
-        let hashes = [LinearHash::random(64, world.rank().into()).hash(&[5])];
-        world.open_round(Records::fixed(&hashes, &[5u64], 1), Combine::No, |_| Ok(())).map(drop)
-    });
 }

@@ -158,12 +158,11 @@ impl Problem {
         Answer { outputs: values, input_adjoints, sums, pairs: history.iter().map(|layer| layer.1.len() as u64).sum() }
     }
 
-    fn record(&self, world: &mut World, block_terms: u32) -> Result<(Keys, PairTape<u64>, usize)> {
+    fn record(&self, world: &mut World, block_terms: u32) -> Result<(Keys, PairTape<u64>)> {
         let (hash, has_idle_terms) = (LinearHash::random(128, self.seed), self.has_idle_terms);
         let tape = PairTape::declare(world, "tape", PairOptions { hash: hash.clone(), has_idle_terms, block_terms })?;
         let table = Keys::declare_with_hash(world, "keys", 2, move |key| hash.hash(key))?;
-        table.insert_own(world, self.input_keys().into_iter().flatten())?;
-        let inputs = table.len();
+        world.once(|world| table.insert_own(world, self.input_keys().into_iter().flatten()))?;
         world.steps(self.layers.into(), |world, layer| {
             let (layer, all) = (layer as u32, table.table().keys().as_chunks().0.to_vec());
             let (slots, keys): (Vec<u32>, Vec<Key>) = (0..).zip(all).filter(|(_, key)| self.asks(*key, layer)).unzip();
@@ -171,34 +170,39 @@ impl Problem {
             let asks = Asks { shift: &self.shift(layer), slots: &slots, keys: keys.as_flattened(), tags: &tags };
             tape.record(world, asks, |keys, slots| table.insert(keys, slots)).map(drop)
         })?;
-        Ok((table, tape, inputs))
+        Ok((table, tape))
     }
 
     fn on_tape(&self, size: u32, block_terms: u32) -> (Answer, PairCounts) {
         let ranks = local::run(size, |world| {
-            let (table, tape, inputs) = self.record(world, block_terms)?;
-            let keys: Vec<Key> = table.table().keys().as_chunks().0.to_vec();
+            let (table, tape) = self.record(world, block_terms)?;
+            let keys: Vec<Key> = look(world, || table.table().keys().as_chunks().0.to_vec())?;
+            let input_keys = self.input_keys();
+            let inputs = keys.iter().filter(|key| input_keys.contains(*key)).count();
             let inputs: Vec<u32> = (0..inputs as u32).rev().collect();
             let outputs: Vec<u32> =
                 (0..keys.len() as u32).filter(|&slot| self.is_output(keys[slot as usize])).collect();
-            tape.compile(world, Terms { keys: keys.as_flattened(), inputs: &inputs, outputs: &outputs })?;
-            table.clear()?;
+            tape.compile(world, Terms { keys: &table, inputs: &inputs, outputs: &outputs })?;
+            world.once(|_| table.clear())?;
             let [inputs, outputs] =
                 [inputs, outputs].map(|slots| slots.iter().map(|&slot| keys[slot as usize]).collect::<Vec<_>>());
             let numbers = |purpose, keys: &[Key]| keys.iter().map(|&key| number(purpose, key, 0)).collect::<Vec<_>>();
             for _ in 0..2 {
                 tape.forward(world, &numbers(4, &inputs), &mut Kernel)?;
-                tape.backward(world, &numbers(6, &outputs), SUMS, &mut Kernel)?;
+                tape.backward(world, &|| Ok(numbers(6, &outputs[..tape.read().outputs().len()])), SUMS, &mut Kernel)?;
             }
-            let tape = tape.read();
-            assert_eq!(world.layers().count() as u64, tape.counts().stages);
-            let answer = Answer {
-                outputs: outputs.into_iter().zip(tape.outputs().to_vec()).collect(),
-                input_adjoints: inputs.into_iter().zip(tape.input_adjoints().to_vec()).collect(),
-                sums: tape.sums().to_vec(),
-                pairs: tape.counts().pairs,
-            };
-            Ok((answer, tape.counts()))
+            let (answer, counts) = look(world, || {
+                let tape = tape.read();
+                let answer = Answer {
+                    outputs: outputs.into_iter().zip(tape.outputs().to_vec()).collect(),
+                    input_adjoints: inputs.into_iter().zip(tape.input_adjoints().to_vec()).collect(),
+                    sums: tape.sums().to_vec(),
+                    pairs: tape.counts().pairs,
+                };
+                (answer, tape.counts())
+            })?;
+            assert_eq!(world.layers().count() as u64, counts.stages);
+            Ok((answer, counts))
         });
         let join = |(mut all, counts): (Answer, _), (one, own_counts): (Answer, _)| {
             assert_eq!((&all.sums, counts), (&one.sums, own_counts));
@@ -208,6 +212,16 @@ impl Problem {
         };
         ranks.unwrap().into_iter().reduce(join).unwrap()
     }
+}
+
+/// Takes a rank's own value out of a step, which only a job that never resumes may do.
+fn look<T>(world: &mut World, find: impl FnOnce() -> T) -> Result<T> {
+    let mut found = None;
+    world.once(|_| {
+        found = Some(find());
+        Ok(())
+    })?;
+    Ok(found.unwrap())
 }
 
 fn problems() -> impl Strategy<Value = Problem> {
@@ -249,9 +263,9 @@ fn the_stages_of_a_deep_and_narrow_tape_go_to_all_ranks() {
     // A few shifts span all 256 keys, so each stage is one coset.
     let deep = Problem { layers: 1500, bits: 4, inputs: 100, asking_one_in: 1, has_idle_terms: false, ..LARGE };
     let held = local::run(4, |world| {
-        let (table, tape, _) = deep.record(world, 2048)?;
-        let slots = Vec::from_iter(0..table.len() as u32);
-        tape.compile(world, Terms { keys: table.table().keys(), inputs: &slots, outputs: &slots })?;
+        let (table, tape) = deep.record(world, 2048)?;
+        let slots = || Ok(Vec::from_iter(0..table.len() as u32));
+        tape.compile(world, Terms { keys: &table, inputs: &slots, outputs: &slots })?;
         Ok(world.budget().used_bytes())
     });
     let held = held.unwrap();
@@ -273,7 +287,7 @@ fn each_misuse_is_an_error() {
     }
     fn compile(world: &mut World, keys: &Keys, tape: &PairTape<u64>, inputs: &[u32]) -> Result<()> {
         record(world, keys, tape, ONE)?;
-        tape.compile(world, Terms { keys: keys.table().keys(), inputs, outputs: &[1] })
+        tape.compile(world, Terms { keys, inputs, outputs: &[1] })
     }
     let misuses: [(&str, Misuse); 10] = [
         ("asks twice", |world, keys, tape| record(world, keys, tape, Asks { slots: &[0, 0], keys: &[8; 4], ..ONE })),
@@ -294,8 +308,8 @@ fn each_misuse_is_an_error() {
     ];
     for (words, misuse) in misuses {
         let outcome = local::run(1, |world| {
-            let (keys, tape, _) = Problem { layers: 0, inputs: 0, ..LARGE }.record(world, 1)?;
-            keys.insert_own(world, [8, 8])?;
+            let (keys, tape) = Problem { layers: 0, inputs: 0, ..LARGE }.record(world, 1)?;
+            world.once(|world| keys.insert_own(world, [8, 8]))?;
             misuse(world, &keys, &tape)
         });
         assert!(matches!(&outcome, Err(Error::Usage(message)) if message.contains(words)), "{words}: {outcome:?}");

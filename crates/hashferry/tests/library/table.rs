@@ -62,7 +62,7 @@ fn renumbering_happens_on_request_and_checks_its_order() {
 fn a_table_that_is_given_a_key_twice_refuses_every_search() {
     let budget = Budget::unlimited();
     let keys = Buffer::collect(&budget, (0..1000u32).map(|at| u64::from(at % 999))).unwrap();
-    let mut table = Table::from_keys(&budget, 1, keys);
+    let table = Table::from_keys(&budget, 1, keys);
     for _ in 0..2 {
         let error = table.find(&[0], &mut Buffer::new(&budget)).unwrap_err();
         assert_eq!(error.to_string(), "the key in slot 999 is in the table twice");

@@ -24,7 +24,7 @@ fn first_wave(world: &mut World) -> Result<(WaveBuilder, Table)> {
 }
 
 fn all_waves(world: &mut World) -> Result<()> {
-    let (mut waves, mut table) = first_wave(world)?;
+    let (mut waves, table) = first_wave(world)?;
     while !waves.is_drained(world)? {
         waves.retain(world, RoundKind::Open(Combine::No), |keys, slots| table.find(keys, slots))?;
     }

@@ -4,60 +4,21 @@ use super::stop;
 use crate::own_solvers::example;
 use crate::support::{Running, Scratch};
 
-#[test]
-fn a_build_that_runs_again_finds_what_it_found_or_is_refused() {
-    for (column, right) in [("set", Some("1147")), ("unread", Some("1102")), ("scaled", None)] {
-        let (scratch, solver) = (Scratch::new(), format!("{} {column}", example("stepping")));
-        stop(&scratch, "-n 2 --dir state", &solver);
-        let resized = scratch.run(&format!("run -n 3 --dir state --resize -- {solver}"));
-        if let Some(right) = right {
-            assert_eq!(resized.expect(0, &[]).stdout.trim(), right);
-        } else {
-            resized.expect(2, &["may have read \"weights\""]);
-            assert_eq!(scratch.run(&format!("run -n 2 --dir state -- {solver}")).expect(0, &[]).stdout.trim(), "1147");
-        }
-    }
-}
-
-#[test]
-fn a_variable_that_was_freed_shows_what_its_steps_left() {
-    let (scratch, solver) = (Scratch::new(), format!("{} freed", example("stepping")));
+fn check_resumes_and_resizes(mode: &str, right: &str) {
+    let (scratch, solver) = (Scratch::new(), format!("{} {mode}", example("stepping")));
     scratch.run(&format!("test-resume -n 2 -- {solver}")).expect(0, &[]);
     stop(&scratch, "-n 2 --dir state", &solver);
-    assert_eq!(scratch.run(&format!("run -n 3 --dir state --resize -- {solver}")).expect(0, &[]).stdout.trim(), "41");
-    stop(&scratch, "-n 2 --dir own", &format!("{solver}-own"));
-    scratch.run(&format!("run -n 3 --dir own --resize -- {solver}-own")).expect(2, &["read after its last step"]);
+    assert_eq!(scratch.run(&format!("run -n 3 --dir state --resize -- {solver}")).expect(0, &[]).stdout.trim(), right);
 }
 
 #[test]
-fn a_freed_partial_sum_may_be_set_between_steps() {
-    let (scratch, solver) = (Scratch::new(), format!("{} zeroed-sum", example("stepping")));
-    stop(&scratch, "-n 2 --dir state", &solver);
-    assert_eq!(scratch.run(&format!("run -n 3 --dir state --resize -- {solver}")).expect(0, &[]).stdout.trim(), "2");
+fn a_build_runs_again_if_what_it_reads_is_unchanged() {
+    check_resumes_and_resizes("lasting", "90");
 }
 
 #[test]
-fn variables_of_one_name_each_show_their_own_last_value() {
-    let (scratch, solver) = (Scratch::new(), format!("{} namesakes", example("stepping")));
-    scratch.run(&format!("test-resume -n 2 -- {solver}")).expect(0, &[]);
-    stop(&scratch, "-n 2 --dir state", &solver);
-    assert_eq!(scratch.run(&format!("run -n 3 --dir state --resize -- {solver}")).expect(0, &[]).stdout.trim(), "103");
-}
-
-#[test]
-#[should_panic = "the look differs"]
-fn known_issue_a_look_after_a_change_between_steps_sees_it_twice() {
-    let finished = Scratch::new().run(&format!("test-resume -n 2 -- {} changing-and-looking", example("stepping")));
-    assert!(finished.status == Some(0), "the look differs: {}", finished.stderr);
-}
-
-#[test]
-#[should_panic = "the sum is 18"]
-fn known_issue_equal_partial_sums_pass_for_a_shared_value() {
-    let (scratch, solver) = (Scratch::new(), format!("{} equal-sums", example("stepping")));
-    stop(&scratch, "-n 2 --dir state", &solver);
-    let resized = scratch.run(&format!("run -n 3 --dir state --resize -- {solver}"));
-    assert!(resized.status == Some(2) || resized.stdout.trim() == "12", "the sum is {}", resized.stdout);
+fn results_outlast_the_variables_and_the_loops_that_they_came_from() {
+    check_resumes_and_resizes("stopped", "992732");
 }
 
 #[test]

@@ -7,13 +7,14 @@ mod schedule;
 use std::ops::DerefMut;
 
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, IntoBytes};
 
 pub use self::schedule::{Load, Targets, WaveSchedule};
 use super::check_was_empty;
 use super::reel::Reel;
 use crate::error::require;
 use crate::wave::{Carry, WaveBuilder};
-use crate::{Budget, Buffer, Declared, Direction, Entries, Part, Result, Save, Saved, Value, World};
+use crate::{Budget, Buffer, Declared, Direction, Entries, Error, Part, Plain, Result, Save, Saved, Value, World};
 
 /// What all layers of an [`AddTape`] have in common. It must be the same on all ranks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,14 +179,36 @@ impl<V: Value + Send + Sync> AddTape<V> {
         world: &mut World,
         direction: Direction,
         values: &Declared<P>,
+        weigh: impl FnMut(Entries<'_>, &[V], &mut [V]),
+    ) -> Result<()> {
+        self.replay_viewed(world, direction, values, weigh)
+    }
+
+    /// Like [`replay`](Self::replay), for values that are declared as other elements, such as two reals for each complex
+    /// number.
+    pub fn replay_viewed<E: Plain, P: DerefMut<Target = [E]>>(
+        &self,
+        world: &mut World,
+        direction: Direction,
+        values: &Declared<P>,
         mut weigh: impl FnMut(Entries<'_>, &[V], &mut [V]),
     ) -> Result<()> {
-        let check = |values: &&Declared<P>| self.try_read()?.check_slots(values.try_read()?.len());
-        world.checked_steps(values, check, |world, values, step| {
-            if step == 0 {
-                world.check_is_declared(&values.try_read()?)?;
-            }
-            self.try_write()?.replay_some(world, direction, &mut values.try_write()?, &mut weigh)
+        require!(
+            values.is_saved(),
+            "the values must be declared state, such as a column with a name, to outlast a restart"
+        );
+        let check = || self.try_read()?.check_slots(view::<E, V>(&mut values.try_write()?)?.len());
+        world.steps_after_check(check, |world, _| {
+            self.try_write()?.replay_some(world, direction, view(&mut values.try_write()?)?, &mut weigh)
         })
     }
+}
+
+fn view<E: Plain, V: Value>(elements: &mut [E]) -> Result<&mut [V]> {
+    // An empty array lies nowhere, and need not be aligned.
+    if elements.is_empty() {
+        return Ok(&mut []);
+    }
+    let misfit = |_| Error::Usage("the elements of the array are not whole values of the tape".to_owned());
+    <[V]>::mut_from_bytes(elements.as_mut_bytes()).map_err(misfit)
 }

@@ -157,8 +157,7 @@ impl Visits {
     /// Gives each link its second visit. `shifts` start at the stage's first layer.
     fn find_partners(&mut self, shifts: &[u64]) -> Result<()> {
         let (words, mut partners, mut found) = (self.words, Vec::new(), Buffer::new(&self.budget));
-        let mut table =
-            Table::from_keys(&self.budget, words, std::mem::replace(&mut self.keys, Buffer::new(&self.budget)));
+        let table = Table::from_keys(&self.budget, words, std::mem::replace(&mut self.keys, Buffer::new(&self.budget)));
         for links in self.links.chunks_mut(8 * BLOCK) {
             partners.clear();
             for Sorted { link, .. } in &*links {

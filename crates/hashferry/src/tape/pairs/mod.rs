@@ -31,7 +31,7 @@ use self::replay::Replay;
 use super::check_was_empty;
 use super::reel::Reel;
 use crate::error::require;
-use crate::{Budget, Buffer, Declared, Layer, LinearHash, Part, Result, Save, Saved, Value, World};
+use crate::{Budget, Buffer, Declared, Layer, LinearHash, Part, Result, Save, Saved, Source, Value, World};
 
 /// What all layers of a [`PairTape`] have in common. It must be the same on all ranks.
 #[derive(Clone, Debug)]
@@ -68,16 +68,24 @@ pub struct Asks<'a> {
     pub tags: &'a [u32],
 }
 
-/// One rank's terms, once all layers are recorded.
-#[derive(Clone, Copy, Debug)]
-pub struct Terms<'a> {
+/// One rank's terms, once all layers are recorded. Each list is a [`Source`], such as [`Keys`](crate::Keys).
+#[derive(Debug)]
+pub struct Terms<'a, K: ?Sized = [u64], I: ?Sized = [u32], O: ?Sized = [u32]> {
     /// The keys of all slots, back to back.
-    pub keys: &'a [u64],
+    pub keys: &'a K,
     /// The slots that have a value before the first layer. All others start as 0.
-    pub inputs: &'a [u32],
+    pub inputs: &'a I,
     /// The slots whose values are wanted after the last.
-    pub outputs: &'a [u32],
+    pub outputs: &'a O,
 }
+
+impl<K: ?Sized, I: ?Sized, O: ?Sized> Clone for Terms<'_, K, I, O> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<K: ?Sized, I: ?Sized, O: ?Sized> Copy for Terms<'_, K, I, O> {}
 
 /// The sizes of a compiled tape, over all ranks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +160,16 @@ impl<V: Value> Pairings<V> {
     /// The sizes, which are all 0 until the tape is compiled.
     pub fn counts(&self) -> PairCounts {
         if self.head.phase == Phase::Compiled { self.head.counts } else { PairCounts::default() }
+    }
+
+    /// The number of this rank's [inputs](Terms::inputs), once the tape is compiled.
+    pub fn input_count(&self) -> usize {
+        self.head.ends[0]
+    }
+
+    /// The number of this rank's [outputs](Terms::outputs), once the tape is compiled.
+    pub fn output_count(&self) -> usize {
+        self.head.ends[1]
     }
 
     /// The value of each [output](Terms::outputs) after the last forward pass.
@@ -232,8 +250,22 @@ impl<V: Value + Send + Sync> PairTape<V> {
     /// Ends the recording, prunes, and cuts stages, in steps of its own. All ranks must call it.
     ///
     /// Passes need none of the solver's keys or slots, so it may then free them.
-    pub fn compile(&self, world: &mut World, terms: Terms<'_>) -> Result<()> {
+    pub fn compile<K, I, O>(&self, world: &mut World, terms: Terms<'_, K, I, O>) -> Result<()>
+    where
+        K: Source<u64> + ?Sized,
+        I: Source<u32> + ?Sized,
+        O: Source<u32> + ?Sized,
+    {
+        // No step in between can change the slots, and a closure may take long to work them out.
+        let mut ends = None;
         world.steps_while(|world, _| {
+            let copy = |slots: &[u32]| Buffer::collect(world.budget(), slots.iter().copied());
+            let (inputs, outputs) = match &mut ends {
+                Some(ends) => ends,
+                None => ends.insert((copy(&terms.inputs.open()?)?, copy(&terms.outputs.open()?)?)),
+            };
+            let keys = terms.keys.open()?;
+            let terms = Terms { keys: &keys[..], inputs: &inputs[..], outputs: &outputs[..] };
             let Pairings { options, head, draft, plan, .. } = &mut *self.try_write()?;
             compile::step(world, options, head, draft, plan, terms)
         })
@@ -241,9 +273,15 @@ impl<V: Value + Send + Sync> PairTape<V> {
 
     /// Takes a value for each [input](Terms::inputs) to the [outputs](Pairings::outputs), in steps of its own. All
     /// ranks must call it.
-    pub fn forward(&self, world: &mut World, inputs: &[V], kernel: &mut dyn PairKernel<V>) -> Result<()> {
-        let check = |inputs: &&[V]| self.try_read()?.check_count(0, inputs.len());
-        world.checked_steps(inputs, check, |world, inputs, _| self.try_write()?.step_forward(world, inputs, kernel))
+    ///
+    /// `inputs` is opened in the first of those steps.
+    pub fn forward(
+        &self,
+        world: &mut World,
+        inputs: &(impl Source<V> + ?Sized),
+        kernel: &mut dyn PairKernel<V>,
+    ) -> Result<()> {
+        self.pass(world, 0, inputs, |tape, world, inputs| tape.step_forward(world, inputs, kernel))
     }
 
     /// Follows a forward pass back from the adjoint of each output, in steps of its own. All ranks must call it.
@@ -252,13 +290,25 @@ impl<V: Value + Send + Sync> PairTape<V> {
     pub fn backward(
         &self,
         world: &mut World,
-        adjoints: &[V],
+        adjoints: &(impl Source<V> + ?Sized),
         sums: usize,
         kernel: &mut dyn PairKernel<V>,
     ) -> Result<()> {
-        let check = |adjoints: &&[V]| self.try_read()?.check_count(1, adjoints.len());
-        world.checked_steps(adjoints, check, |world, adjoints, _| {
-            self.try_write()?.step_backward(world, adjoints, sums, kernel)
+        self.pass(world, 1, adjoints, |tape, world, adjoints| tape.step_backward(world, adjoints, sums, kernel))
+    }
+
+    /// Only the first step gets the values for the `end` at which the pass starts.
+    fn pass(
+        &self,
+        world: &mut World,
+        end: usize,
+        values: &(impl Source<V> + ?Sized),
+        mut step: impl FnMut(&mut Pairings<V>, &mut World, &[V]) -> Result<bool>,
+    ) -> Result<()> {
+        let check =
+            || values.open().and_then(|values| self.try_read()?.check_count(end, values.len()).map(|()| values));
+        world.steps_after_check(check, |world, values| {
+            step(&mut *self.try_write()?, world, values.as_ref().map_or(&[], |values| values))
         })
     }
 }

@@ -1,0 +1,152 @@
+//! When declared state may be opened. A world shares this with all handles to its parts, which any thread may hold.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+
+use super::column::Rows;
+use super::declared::Held;
+use super::{Part, SEE_PORTING, cannot_move};
+use crate::error::require;
+use crate::{Alarm, Error, Result};
+
+#[derive(Default)]
+pub(super) struct Flag(AtomicBool);
+
+impl Flag {
+    pub fn get(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+
+    pub fn set(&self, value: bool) {
+        // Threads that read together should not fight over the line.
+        if self.get() != value {
+            self.0.store(value, Relaxed);
+        }
+    }
+
+    pub fn raise(&self) {
+        self.set(true);
+    }
+
+    pub fn take(&self) -> bool {
+        let was_raised = self.get();
+        self.set(false);
+        was_raised
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Gate {
+    /// A step is being run, and has started no section.
+    pub is_open: Flag,
+    /// That step has opened a part.
+    pub was_passed: Flag,
+    pub has_shown_layers: Flag,
+    /// Parts that were declared with fewer steps under way lie outside the innermost build.
+    build_depth: AtomicUsize,
+    /// The parts are those of a checkpoint that is still to come, so they may hold any change already.
+    pub is_before_checkpoint: Flag,
+    scratch: Mutex<Vec<Weak<Held<dyn Rows>>>>,
+    pub alarm: OnceLock<Alarm>,
+}
+
+impl Gate {
+    pub fn open(&self, build_depth: usize) {
+        self.build_depth.store(build_depth, Relaxed);
+        self.is_open.raise();
+    }
+
+    /// The columns that are never saved.
+    pub fn scratch(&self) -> MutexGuard<'_, Vec<Weak<Held<dyn Rows>>>> {
+        self.scratch.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Ends the job with an error, whatever the solver makes of it.
+    pub fn end_job(&self, error: Error) -> Error {
+        self.alarm.get().into_iter().for_each(|alarm| alarm.raise(&error));
+        error
+    }
+}
+
+/// One part's side of the gate.
+pub(super) struct Access {
+    pub name: String,
+    pub gate: Arc<Gate>,
+    pub role: Role,
+    /// The steps that were under way when it was declared.
+    pub depth: usize,
+    /// It has been opened for writing since it was last compared or refilled.
+    pub was_written: Flag,
+    /// A build is running again, and the part is not as that found it the first time.
+    pub is_stale: Flag,
+}
+
+pub(super) enum Role {
+    Table,
+    Column { table: Weak<Held<dyn Part>> },
+    Scratch { table: Weak<Held<dyn Part>> },
+    Other,
+}
+
+impl Access {
+    pub fn new(name: &str, gate: Arc<Gate>, role: Role, depth: usize) -> Self {
+        Self { name: name.to_owned(), gate, role, depth, was_written: Flag::default(), is_stale: Flag::default() }
+    }
+
+    pub fn is_scratch(&self) -> bool {
+        matches!(self.role, Role::Scratch { .. })
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        !self.is_scratch() && (self.depth < self.gate.build_depth.load(Relaxed) || self.gate.is_before_checkpoint.get())
+    }
+
+    pub fn open_to_read(&self) -> Result<()> {
+        let Self { name, gate, .. } = self;
+        require!(
+            gate.is_open.get(),
+            "{name:?} can be opened only within a step that starts no section, since a resumed job runs all other code \
+             again; put this in a `once`, and {SEE_PORTING}"
+        );
+        gate.was_passed.raise();
+        // Even a column's length tells of its table.
+        if let Role::Column { table } | Role::Scratch { table } = &self.role {
+            let freed = || Error::Usage(format!("{name:?} cannot be opened, since its table has been freed"));
+            table.upgrade().ok_or_else(freed)?.access.check_is_not_stale()?;
+        }
+        self.check_is_not_stale()
+    }
+
+    pub fn open_to_write(&self) -> Result<()> {
+        self.open_to_read()?;
+        if self.is_read_only() {
+            return Err(self.refuse_change());
+        }
+        self.was_written.raise();
+        Ok(())
+    }
+
+    #[cold]
+    pub fn refuse_change(&self) -> Error {
+        let name = &self.name;
+        if self.gate.is_before_checkpoint.get() {
+            return self.gate.end_job(Error::Input(format!(
+                "a step that the commit lacks would change {name:?}, and the commit was made at a later checkpoint, so it \
+                 may hold that change already; the folder is unchanged. Keep each checkpoint where it was, or finish the \
+                 job with the program that began it, and {SEE_PORTING}"
+            )));
+        }
+        Error::Usage(format!(
+            "a `build` cannot change {name:?}, since it runs again after a resize; do that in a `once`, and {SEE_PORTING}"
+        ))
+    }
+
+    fn check_is_not_stale(&self) -> Result<()> {
+        if !self.is_stale.get() {
+            return Ok(());
+        }
+        let reason = format!("a `build` reads {:?}, which is not known to be as it was then", self.name);
+        Err(self.gate.end_job(cannot_move("the layers", &reason)))
+    }
+}
