@@ -18,12 +18,14 @@ with hashferry.join(f"diffusion {KEYS} {STEPS}") as world:
         return world.retain(route, np.tile(np.arange(len(keys)), 2), targets)
 
     edges = world.build(retain_edges)
-    for _ in world.steps(STEPS):
+
+    def diffuse(_step: int) -> None:
         moved = np.zeros_like(heat.values)
         world.replay(edges, heat.values, moved)
         heat.values = moved / 2
 
+    world.steps(STEPS, diffuse)
+    hottest = world.once(lambda: world.all_reduce(heat.values.max(initial=0.0), "max"))
     world.checkpoint()
-    hottest = world.all_reduce(heat.values.max(initial=0.0), "max")
     if world.rank == 0:
         world.publish(f"the hottest key holds {hottest:.6f}")

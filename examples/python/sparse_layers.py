@@ -4,6 +4,7 @@
 values `u64`.
 """
 
+import functools
 import json
 import sys
 import time
@@ -43,7 +44,7 @@ with hashferry.join(f"sparse layers {sys.argv[1:]}") as world:
     table = hashferry.Keys(world, "keys")
     values = table.column("values", 0, np.uint64)
     tape = hashferry.AddTape(world, "tape", np.uint64, has_weights=True, has_fixed_index=True)
-    results = hashferry.Variable(world, "results", dict[str, str]())
+    results = hashferry.Variable.shared(world, "results", dict[str, str]())
 
     def load() -> None:
         # With slots in order of phase, a layer's senders are consecutive.
@@ -51,33 +52,48 @@ with hashferry.join(f"sparse layers {sys.argv[1:]}") as world:
         own = np.concatenate([block[world.owns(table.hashes(block))] for block in blocks])
         table.insert(own[np.argsort(draw(PHASE, own, 0) % TURN)])
 
-    world.once(load)
-    keys = table.keys()
-    phases = draw(PHASE, keys, 0) % TURN
-    for layer in world.steps(LAYERS):
+    @functools.cache
+    def keys_and_phases() -> tuple[Words, Words]:
+        # The table does not change after `load`, so whichever step asks first finds the same.
+        keys = table.keys()
+        return keys, draw(PHASE, keys, 0) % TURN
+
+    def record(layer: int) -> None:
+        keys, phases = keys_and_phases()
         start = int(draw(START, layer, 0)[0]) % TURN
         end = start + TURN // ONE_IN
         first, last, wrapped = np.searchsorted(phases, np.array([start, end, max(end - TURN, 0)], np.uint64))
         slots = np.r_[first:last, :wrapped]
         targets, weights = draw(DESTINATION, keys[slots], layer) % TERMS, 2 * odd_draws(WEIGHT, keys[slots], layer)
         tape.record(slots, targets, table.hashes(targets), table.find, weights=weights)
+
+    world.once(load)
+    world.steps(LAYERS, record)
     tape.finish(table.find)
     table.drop_index()
 
     def one_pass(direction: Literal["forward", "backward"], before: int, after: int, evaluation: int) -> str:
-        values.values = odd_draws(before, keys, evaluation)
-        world.barrier()
+        def fill() -> None:
+            values.values = odd_draws(before, keys_and_phases()[0], evaluation)
+            world.barrier()
+
+        def read_out() -> str:
+            return str(world.all_reduce(odd_draws(after, keys_and_phases()[0], evaluation) @ values.values))
+
+        world.once(fill)
         start = time.perf_counter()
-        tape.replay(values.values, direction=direction)
+        tape.replay(values, direction=direction)
         if world.rank == 0:
             print(f"the {direction} replay took {time.perf_counter() - start:.3f} s", file=sys.stderr)
-        return str(world.all_reduce(odd_draws(after, keys, evaluation) @ values.values))
+        return world.once(read_out)
 
-    for evaluation in world.steps(EVALUATIONS):
-        value = world.once(lambda: one_pass("forward", INITIAL, READOUT, evaluation))  # noqa: B023
-        adjoint = world.once(lambda: one_pass("backward", READOUT, ADJOINT, evaluation))  # noqa: B023
-        results.value = {"value": value, "adjoint": adjoint}
+    def evaluate(evaluation: int) -> None:
+        value = world.once(lambda: one_pass("forward", INITIAL, READOUT, evaluation))
+        adjoint = world.once(lambda: one_pass("backward", READOUT, ADJOINT, evaluation))
+        world.once(lambda: results.value.update(value=value, adjoint=adjoint))
 
+    world.steps(EVALUATIONS, evaluate)
+    answer = world.once(lambda: json.dumps(results.value))
     world.checkpoint()
     if world.rank == 0:
-        world.publish(json.dumps(results.value))
+        world.publish(answer)

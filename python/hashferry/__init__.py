@@ -25,7 +25,6 @@ from hashferry._native import (
     Replay,
     Reservation,
     Route,
-    Steps,
     Table,
     UsageError,
     Variable,
@@ -36,6 +35,7 @@ from hashferry._native import (
 )
 from hashferry._operator import operator_parts
 from hashferry._optimize import Minimum, minimize
+from hashferry._steps import Stop
 from hashferry._threads import run_in_threads
 
 __all__ = [
@@ -60,7 +60,7 @@ __all__ = [
     "Replay",
     "Reservation",
     "Route",
-    "Steps",
+    "Stop",
     "Table",
     "UsageError",
     "Variable",

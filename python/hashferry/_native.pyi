@@ -4,12 +4,14 @@ Arrays are used where they lie, so they must be C-contiguous. Their first axis c
 marked *collective* must be made by all ranks, in the same order and with the same dtypes; they release the GIL.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from types import GenericAlias, TracebackType
-from typing import Any, ClassVar, Generic, Literal, TypeAlias, TypeVar, final
+from typing import Any, ClassVar, Generic, Literal, NoReturn, TypeAlias, TypeVar, final
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
+
+from hashferry._steps import Stop
 
 __all__ = [
     "AddTape",
@@ -29,7 +31,6 @@ __all__ = [
     "Replay",
     "Reservation",
     "Route",
-    "Steps",
     "Table",
     "UsageError",
     "Variable",
@@ -51,6 +52,8 @@ _U32: TypeAlias = NDArray[np.uint32]
 _Keys: TypeAlias = NDArray[np.uint64] | NDArray[np.int64]
 _Point: TypeAlias = Sequence[float] | NDArray[np.float64]
 _Indices: TypeAlias = NDArray[np.integer[Any]]
+# A tape fetches any but a mere array within its own steps, where declared state is open.
+_Given: TypeAlias = NDArray[Any] | Column | Variable[Any] | Callable[[], NDArray[Any]]
 _Direction: TypeAlias = Literal["forward", "backward", "both"]
 
 class Error(Exception):
@@ -129,7 +132,8 @@ class Table:
 class Keys:
     """This rank's keys as declared state, which is saved after every step and comes back in a resumed job.
 
-    A key belongs to the owner of its `hash`, or else of its `mixing_hash`. Declaring is collective.
+    A key belongs to the owner of its `hash`, or else of its `mixing_hash`. Declaring is collective. Its keys and
+    its length can be used only within a step.
     """
 
     def __new__(cls, world: World, name: str, words: int = 1, *, hash: LinearHash | None = None) -> Keys: ...
@@ -203,10 +207,10 @@ class AddTape:
         """Ends the recording, in steps of its own. More layers may be recorded later."""
     def replay(
         self,
-        values: NDArray[Any],
+        values: Column,
         *,
         direction: Literal["forward", "backward"] = "forward",
-        factors: NDArray[Any] | None = None,
+        factors: _Given | None = None,
     ) -> None:
         """Takes the values of a named `Column` through all layers, in steps of its own.
 
@@ -247,14 +251,14 @@ class PairTape:
         Until the tape is compiled, the layer that it returns can be replayed in "both" directions. There, a pair's
         first term has twice the pair's tag, and its second has one more.
         """
-    def compile(self, keys: _Keys, inputs: _Indices, outputs: _Indices) -> None:
+    def compile(self, keys: Keys | _Given, inputs: _Given, outputs: _Given) -> None:
         """Ends the recording, in steps of its own. `keys` are those of all slots.
 
         Only the slots in `inputs` start with a value, and whatever cannot reach those in `outputs` is dropped.
         """
-    def forward(self, inputs: NDArray[Any], kernel: object) -> None:
+    def forward(self, inputs: _Given, kernel: object) -> None:
         """Takes a value for each input to the `outputs`, in steps of its own."""
-    def backward(self, adjoints: NDArray[Any], sums: int, kernel: object) -> None:
+    def backward(self, adjoints: _Given, sums: int, kernel: object) -> None:
         """Follows a forward pass back from the adjoint of each output, in steps of its own, to so many `sums`."""
     @property
     def outputs(self) -> NDArray[Any]:
@@ -277,7 +281,7 @@ class Column:
 
     @property
     def values(self) -> NDArray[Any]:
-        """A view of the rows, by slot. No key can be added while one lives, so ask for it each time."""
+        """A view of the rows, by slot. It must not outlive its step, and no key can be added while it lives."""
     @values.setter
     def values(self, values: ArrayLike) -> None: ...
 
@@ -285,25 +289,23 @@ class Column:
 class Variable(Generic[_T]):
     """Any object that can be pickled, as declared state. Declaring is collective.
 
-    A resume replaces its object, so reach that through `value` in each step. The job can change its P only while it
-    is the same on all ranks, and every new rank then gets it.
+    `value` can be used only within a step, which may assign it or change it in place. The variable takes a copy of
+    its initial value, and of what each step leaves in it, so no other name leads to it in the next step.
     """
 
     value: _T
-    def __new__(cls, world: World, name: str, initial: _T) -> Variable[_T]: ...
+    def __new__(cls, *_arguments: NoReturn, **_keywords: NoReturn) -> Variable[_T]:
+        """Always raises. Use `shared`, `sum` or `own`."""
+    @classmethod
+    def shared(cls, world: World, name: str, initial: _T) -> Variable[_T]:
+        """A value that is equal on all ranks, which is checked. After a resize, every rank has it."""
+    @classmethod
+    def sum(cls, world: World, name: str, initial: _T) -> Variable[_T]:
+        """This rank's part of a sum of numbers or of numpy arrays. A resize keeps the total over all ranks."""
+    @classmethod
+    def own(cls, world: World, name: str, initial: _T) -> Variable[_T]:
+        """A value of this rank's own. The job cannot be resized while it lives."""
     def __class_getitem__(cls, key: object) -> GenericAlias: ...
-
-@final
-class Steps:
-    """The numbers of a loop's steps."""
-
-    def __iter__(self) -> Iterator[int]: ...
-    def __next__(self) -> int: ...
-    def stop(self) -> None:
-        """Ends the loop, and counts the step that is under way as complete. Collective.
-
-        A loop that is driven by `next`, or through a generator, needs this in order to end early.
-        """
 
 @final
 class Route:
@@ -454,16 +456,19 @@ class World:
     def broadcast(self, values: NDArray[Any], root: int = 0) -> None:
         """Overwrites `values` with those of `root`. Collective."""
     def barrier(self) -> None: ...
-    def steps(self, count: int | None = None) -> Steps:
-        """A loop with a safe point after each step, which saves all declared state and the layers. Collective.
+    def steps(self, count: int | None, step: Callable[[int], Stop[_T] | None]) -> _T | None:
+        """Calls `step` with each number below `count`, or without end. Collective.
 
-        A resumed program runs from its top and skips the steps that are done. Steps nest, rounds may be run only within
-        them, and all ranks may `break` at once. After an exception has left a step, the world commits nothing more.
+        A safe point after each saves all declared state and the layers. A resumed program runs from its top and skips
+        the steps that are done. A step either uses declared state and runs rounds, or holds further steps.
+
+        All ranks may return `Stop(value)` at once. The loop then returns a copy of the value, also in a run that skips
+        it. An exception that leaves a step ends the attempt, even if it is caught.
         """
     def once(self, step: Callable[[], _T]) -> _T:
-        """A single step. Its result is pickled, so that a resumed run that skips it gets the same. Collective."""
+        """A single step. Its result must be equal on all ranks, and every run gets a copy of it. Collective."""
     def build(self, step: Callable[[], _T]) -> _T:
-        """A `once` that retains layers, and runs again after a resize. It must change no declared state."""
+        """A `once` that retains layers, and runs again after a resize. It can only read declared state."""
     def checkpoint(self) -> None:
         """Commits the declared state, and returns once that is durable everywhere. Collective, and between steps."""
     def safe_point(

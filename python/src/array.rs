@@ -9,7 +9,9 @@ use std::ffi::c_int;
 use std::{ptr, slice};
 
 use hashferry::{Buffer, Plain};
-use numpy::npyffi::{self, NPY_ARRAY_WRITEABLE, NpyTypes, PY_ARRAY_API, PyArrayObject_fields, npy_intp};
+use numpy::npyffi::{
+    self, NPY_ARRAY_OWNDATA, NPY_ARRAY_WRITEABLE, NpyTypes, PY_ARRAY_API, PyArrayObject_fields, npy_intp,
+};
 use numpy::{Element, PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
@@ -178,6 +180,13 @@ impl Array {
         shape[0] = buffer.as_bytes().len() / self.row_bytes();
         wrap(buffer, self.dtype(py), &shape)
     }
+}
+
+/// Whether it is no view, and may be written.
+pub fn owns_its_elements(array: &Bound<'_, PyUntypedArray>) -> bool {
+    // SAFETY: the object is a live array.
+    let flags = unsafe { (*npyffi::_PyArray_GET_ITEM_DATA(array.as_array_ptr())).flags };
+    flags & NPY_ARRAY_OWNDATA != 0 && flags & NPY_ARRAY_WRITEABLE != 0
 }
 
 /// What ranks must agree on in a shape. An axis of length 1 changes no element's place.

@@ -12,6 +12,8 @@ create_exception!(hashferry, InputError, Error, "The job or its options are bad.
 create_exception!(hashferry, UsageError, Error, "The solver broke a rule of the library.");
 create_exception!(hashferry, PartnerLostError, Error, "A link broke in a job that has no launcher.");
 
+pub const PORTING: &str = "See \"Porting a solver\" in CHANGELOG.md";
+
 pub fn raise(error: Native) -> PyErr {
     match error {
         // The launcher has told the user why. This passes `except Exception`, and prints nothing.
@@ -49,6 +51,11 @@ fn traceback(exception: &Bound<'_, PyAny>) -> PyResult<String> {
 #[cold]
 pub fn abandon(exception: PyErr) -> ! {
     std::panic::resume_unwind(Box::new(exception))
+}
+
+/// Runs a callback that cannot return an error.
+pub fn in_python<T>(work: impl FnOnce(Python<'_>) -> PyResult<T>) -> T {
+    Python::attach(work).unwrap_or_else(|exception| abandon(exception))
 }
 
 /// Raises an exception of the given class unless the condition holds.

@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use hashferry::{Settings, World, local};
 use pyo3::exceptions::{PySystemExit, PyValueError};
-use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{IntoPyDict, PyBytes};
 
 use crate::error::{ensure, raise, report};
-use crate::steps::EXITED;
+use crate::seat::Seat;
 use crate::world::PyWorld;
 
 #[derive(FromPyObject)]
@@ -142,16 +141,12 @@ impl PyWorld {
         }
         flush_output(py);
         let mut session = self.last_session(py, exception.as_ref().filter(|exception| !is_clean_exit(exception)))?;
-        // A step may end the program with `sys.exit(0)`. Leaving commits nothing.
-        if exception.as_ref().is_some_and(is_clean_exit) && session.broken_step.is_none_or(|cause| cause == EXITED) {
-            (session.broken_step, session.open_sections) = (None, Vec::new());
-        }
         let exception = exception.filter(|exception| !is_clean_exit(exception));
         let verdict = match exception {
-            None => session.check_ready().and_then(|()| session.tell_variables(intern!(py, "end"))),
+            None => session.check_ready(),
             Some(_) => Ok(()),
         };
-        let Some(world) = session.world.take() else { return Ok(()) };
+        let Some(Seat::Owned(world)) = session.seat.take() else { return Ok(()) };
         let cause = exception.or_else(|| verdict.as_ref().err().map(|error| error.value(py).clone().into_any()));
         let Some(cause) = cause else { return py.detach(|| world.finish()).map_err(raise) };
         let error = report(&cause);

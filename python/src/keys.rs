@@ -1,6 +1,7 @@
 //! A table that is declared as state, and its columns.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use hashferry::{Buffer, Column, Combine, Keys, Result, Untyped};
 use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
@@ -12,6 +13,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::array::{self, Array};
 use crate::error::{ensure, raise};
 use crate::hash::PyLinearHash;
+use crate::loans::Loans;
 use crate::resize::kind_of;
 use crate::round::PyRoute;
 use crate::table::copy_keys;
@@ -46,7 +48,7 @@ impl PyKeys {
         ensure!(words > 0, PyValueError, "a key has at least one word");
         ensure!(hash.is_none_or(|hash| hash.words == words), PyValueError, "the hash is for keys of other words");
         let hash = hash.map(|hash| hash.hash.clone());
-        let keys = world.get().session_to_declare(world.py())?.call(world.py(), |world| match hash {
+        let keys = world.get().call(world.py(), |world| match hash {
             Some(hash) => Keys::declare_with_hash(world, name, words, move |key| hash.hash(key)),
             None => Keys::declare(world, name, words),
         })?;
@@ -61,13 +63,20 @@ impl PyKeys {
         ensure!(!dtype.has_object(), PyTypeError, "the elements of dtype {dtype} are not plain data");
         ensure!(!bytes.is_empty(), PyValueError, "a row needs at least one byte");
         // With its dtype in its name, a column cannot come back as another.
-        let name = name.map(|name| format!("{name}: {dtype}"));
+        let saved_name = name.map(|name| format!("{name}: {dtype}"));
         let fill = <[Untyped]>::ref_from_bytes(&bytes).expect("any bytes will do");
-        let column = self.world.get().session_to_declare(py)?.call(py, |world| match name {
+        let column = self.world.get().call(py, |world| match saved_name {
             Some(name) => self.keys.wide_column(world, &name, fill),
             None => self.keys.scratch(fill),
         })?;
-        Ok(PyColumn { column, _keys: self.keys.clone(), dtype: dtype.unbind(), row_shape: row.shape().to_vec() })
+        Ok(PyColumn {
+            name: name.unwrap_or("scratch").to_owned(),
+            loans: self.world.get().loans.clone(),
+            column,
+            _keys: self.keys.clone(),
+            dtype: dtype.unbind(),
+            row_shape: row.shape().to_vec(),
+        })
     }
 
     fn __len__(&self) -> usize {
@@ -120,6 +129,8 @@ impl PyKeys {
 
 #[pyclass(frozen, name = "Column", module = "hashferry")]
 pub struct PyColumn {
+    name: String,
+    loans: Arc<Loans>,
     column: Column<Untyped>,
     /// A column cannot be restored without its table.
     _keys: Keys,
@@ -137,7 +148,7 @@ impl PyColumn {
         drop(cells);
         array::lend(
             bytes,
-            Box::new((self.column.clone(), pin, self.column.lend())),
+            Box::new((self.column.clone(), pin, self.loans.lend_view(&self.name))),
             self.dtype.bind(py).clone(),
             &shape,
         )

@@ -5,17 +5,21 @@ mod array;
 mod budget;
 mod circuit;
 mod collective;
+mod compare;
 mod digest;
 mod error;
 mod hash;
 mod join;
 mod keys;
 mod layer;
+mod loans;
 mod number;
+mod pickle;
 mod propagator;
 mod replay;
 mod resize;
 mod round;
+mod seat;
 mod state;
 mod steps;
 mod table;
@@ -40,7 +44,6 @@ mod _native {
         propagator::{PyEvaluation, PyPropagator},
         replay::PyReplay,
         round::PyRoute,
-        steps::PySteps,
         table::PyTable,
         tape::{PyAddTape, PyPairTape},
         variable::PyVariable,

@@ -1,163 +1,196 @@
-//! Any object as declared state. A `Holder` of `_objects.py` has it, and watches the objects that it has left.
+//! Any object that can be pickled, as declared state.
+//!
+//! Between steps, no name of the program leads to a variable's object, in the first run as in a resumed one.
 
-use hashferry::{Declared, Error, Likeness, Part, Result, Save, Saved, World};
-use pyo3::intern;
+use std::sync::{Arc, Mutex};
+
+use hashferry::{Declared, Error, Part, Result, Save, Saved};
+use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyString};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBytes, PyDict, PyTuple, PyType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::error::{abandon, raise};
-use crate::world::{PyWorld, Session};
+use crate::compare::digest;
+use crate::error::{PORTING, UsageError, ensure, in_python, raise};
+use crate::loans::{Loans, locked};
+use crate::pickle::{VALUES, dumps, is_as_good_as_a_copy, loads};
+use crate::world::PyWorld;
 
-/// A pickle, as it is stored.
-struct Pickled(Vec<u8>);
+/// What the library holds. Either is stored as a pickle.
+enum Value {
+    Pickle(Py<PyBytes>),
+    /// It is as good as a copy, which spares each step one.
+    Object(Py<PyAny>),
+}
 
-impl Serialize for Pickled {
+impl Value {
+    fn copy_of(object: Bound<'_, PyAny>) -> PyResult<Self> {
+        Ok(if is_as_good_as_a_copy(&object)? {
+            Self::Object(object.unbind())
+        } else {
+            Self::Pickle(dumps(&object)?.unbind())
+        })
+    }
+
+    fn clone_ref(&self, py: Python<'_>) -> Self {
+        match self {
+            Self::Pickle(pickle) => Self::Pickle(pickle.clone_ref(py)),
+            Self::Object(object) => Self::Object(object.clone_ref(py)),
+        }
+    }
+
+    fn pickle<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
+        match self {
+            Self::Pickle(pickle) => Ok(pickle.bind(py).clone()),
+            Self::Object(object) => dumps(object.bind(py)),
+        }
+    }
+
+    fn object<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        match self {
+            Self::Pickle(pickle) => loads(pickle.bind(py)),
+            Self::Object(object) => Ok(object.bind(py).clone()),
+        }
+    }
+}
+
+impl Serialize for Value {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(&self.0)
+        in_python(|py| Ok(to.serialize_bytes(self.pickle(py)?.as_bytes())))
     }
 }
 
-impl<'de> Deserialize<'de> for Pickled {
+impl<'de> Deserialize<'de> for Value {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        <&[u8]>::deserialize(from).map(|bytes| Self(bytes.to_vec()))
+        <&[u8]>::deserialize(from).map(|bytes| Self::Pickle(Python::attach(|py| PyBytes::new(py, bytes).unbind())))
     }
 }
 
-/// A digest that does not depend on the order within sets, which differs between processes.
-pub fn digest_of_pickle(pickle: &[u8]) -> u64 {
-    in_python(|py| {
-        py.import("hashferry._digest")?.call_method1("digest_of_pickle", (PyBytes::new(py, pickle),))?.extract()
-    })
-}
-
-/// Where the pieces of the first value now lie, as `_objects.py` has it.
-type Paths = Vec<(u64, u64)>;
-
-fn paths_region(name: &str) -> String {
-    format!("paths of {name}")
-}
-
-/// Earlier releases saved no paths.
-fn read(name: &str, saved: &mut Saved<'_>) -> Result<(Pickled, Paths)> {
-    let pickled = saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))?;
-    let paths = if saved.has(&paths_region(name))? { saved.value(&paths_region(name))? } else { None };
-    Ok((pickled, paths.unwrap_or_default()))
-}
-
-fn in_python<T>(work: impl FnOnce(Python<'_>) -> PyResult<T>) -> T {
-    Python::attach(work).unwrap_or_else(|error| abandon(error))
-}
-
-struct Object {
-    holder: Py<PyAny>,
-}
-
-impl Object {
-    fn image(&self) -> (Pickled, Paths) {
-        let (pickle, paths) = in_python(|py| self.holder.call_method0(py, "save")?.extract(py));
-        (Pickled(pickle), paths)
-    }
-
-    fn put_back(&self, (pickled, paths): (Pickled, Paths)) {
-        in_python(|py| {
-            let bytes = PyBytes::new(py, &pickled.0);
-            // This makes room for the copy of an array.
-            drop(pickled);
-            self.holder.call_method1(py, "restore", (bytes, paths)).map(drop)
-        });
-    }
-}
-
-impl Part for Object {
+impl Part for Value {
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
-        let (pickled, paths) = self.image();
-        save.value(name, &pickled).value(&paths_region(name), &paths);
+        save.value(name, self);
     }
 
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
-        read(name, saved).map(|image| self.put_back(image))
-    }
-
-    fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        let form = |(pickled, _): &(Pickled, Paths)| digest_of_pickle(&pickled.0).to_le_bytes().to_vec();
-        world.inherit_shared(name, &form(&self.image()), |old| read(name, old), form).map(|image| self.put_back(image))
-    }
-
-    fn arrive(&mut self) {
-        in_python(|py| self.holder.call_method0(py, "arrive").map(drop));
-    }
-
-    fn copy(&self, most_bytes: usize) -> Option<Vec<u8>> {
-        let copy = |py: Python<'_>| self.holder.call_method1(py, intern!(py, "copy"), (most_bytes,))?.extract(py);
-        // An object may also be unfit to pickle where no safe point falls.
-        Python::attach(copy).ok()
-    }
-
-    fn rewind(&mut self, copy: &[u8]) -> bool {
-        in_python(|py| self.holder.call_method1(py, "rewind", (PyBytes::new(py, copy),)).map(|_| true))
-    }
-
-    fn is_named_by_build(&self, was_rewound: bool) -> bool {
-        in_python(|py| self.holder.call_method1(py, "is_named_by_build", (was_rewound,))?.extract(py))
-    }
-
-    fn likeness(&self) -> Option<Likeness> {
-        Some(Likeness::Whole(digest_of_pickle(&self.image().0.0)))
+        *self = saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))?;
+        Ok(())
     }
 }
 
-impl Session {
-    fn holders<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let holders = match self.holders.take() {
-            Some(holders) => holders,
-            None => py.import("hashferry._objects")?.call_method1("Holders", (self.world()?.rank(),))?.unbind(),
-        };
-        Ok(self.holders.insert(holders).bind(py).clone())
-    }
-
-    /// Tells the variables of the function of the section that is about to begin, or of none.
-    pub fn announce(&self, py: Python<'_>, step: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
-        self.holders.iter().try_for_each(|holders| holders.setattr(py, intern!(py, "function"), step))
-    }
-
-    /// Calls a method of `Holders`. If that finds a mistake, the world is of no further use.
-    pub fn tell_variables(&mut self, method: &Bound<'_, PyString>) -> PyResult<()> {
-        let (py, Some(holders)) = (method.py(), &self.holders) else { return Ok(()) };
-        holders.call_method0(py, method).map(drop).map_err(|error| self.failure.insert(error).clone_ref(py))
-    }
+fn zero_like<'py>(value: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    static ZERO_LIKE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    ZERO_LIKE.import(value.py(), VALUES, "zero_like")?.call1((value,))
 }
 
 #[pyclass(frozen, generic, name = "Variable", module = "hashferry")]
 pub struct PyVariable {
-    part: Declared<Object>,
+    part: Declared<Value>,
+    name: String,
+    is_sum: bool,
+    loans: Arc<Loans>,
+    /// The object that the step under way has, once it has asked.
+    lent: Mutex<Option<Py<PyAny>>>,
 }
 
 impl PyVariable {
-    /// Calls on it may run any Python code, so they wait until the borrow has ended.
-    fn holder<'py>(&self, py: Python<'py>) -> Bound<'py, PyAny> {
-        self.part.read().holder.bind(py).clone()
+    fn declare(world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>, is_sum: bool) -> PyResult<Self> {
+        let (py, pickle) = (initial.py(), dumps(initial)?);
+        // What cannot be read back should fail at once.
+        let object = loads(&pickle)?;
+        let value = if is_as_good_as_a_copy(&object)? {
+            Value::Object(object.unbind())
+        } else {
+            Value::Pickle(pickle.unbind())
+        };
+        let part = world.call(py, |world| Declared::new(world, name, value))?;
+        Ok(Self { part, name: name.to_owned(), is_sum, loans: world.loans.clone(), lent: Mutex::default() })
+    }
+
+    fn is_read_only(&self) -> bool {
+        false
+    }
+
+    /// Gives the step this object, and returns the one that it had.
+    fn lend(this: &Bound<'_, Self>, object: Bound<'_, PyAny>) -> Option<Py<PyAny>> {
+        let earlier = locked(&this.get().lent).replace(object.unbind());
+        if earlier.is_none() {
+            this.get().loans.lend_variable(this);
+        }
+        earlier
+    }
+
+    pub fn take_back(&self, py: Python<'_>) -> PyResult<()> {
+        let Some(object) = locked(&self.lent).take().map(|object| object.into_bound(py)) else { return Ok(()) };
+        if self.is_read_only() {
+            let (name, held) = (&self.name, self.part.try_read().map_err(raise)?.clone_ref(py));
+            let is_same = digest(&object)? == digest(&loads(&held.pickle(py)?)?)?;
+            ensure!(is_same, UsageError, "a step that may only read, such as a `build`, has changed {name:?}");
+            return Ok(());
+        }
+        if self.is_sum {
+            zero_like(&object)?;
+        }
+        // Freeing an object may run any code, so that waits until the borrow has ended.
+        let replace = |value| self.part.try_write().map(|mut held| std::mem::replace(&mut *held, value)).map_err(raise);
+        // The library's own reference must not count as the program's.
+        replace(Value::Object(py.None()))?;
+        replace(Value::copy_of(object)?).map(drop)
     }
 }
 
 #[pymethods]
 impl PyVariable {
     #[new]
-    fn new(world: Bound<'_, PyWorld>, name: &str, initial: Bound<'_, PyAny>) -> PyResult<Self> {
-        let (py, mut session) = (world.py(), world.get().session_to_declare(world.py())?);
-        let holder = session.holders(py)?.call_method1("declare", (name, initial))?;
-        let object = Object { holder: holder.unbind() };
-        Ok(Self { part: session.call(py, |world| Declared::new(world, name, object))? })
+    #[pyo3(signature = (*_arguments, **_keywords))]
+    fn new(_arguments: &Bound<'_, PyTuple>, _keywords: Option<&Bound<'_, PyDict>>) -> PyResult<Self> {
+        Err(PyTypeError::new_err(format!(
+            "a variable says what the ranks hold: `Variable.shared(world, name, initial)` if all hold the same, \
+             `Variable.sum(...)` if each holds a part of a sum, or else `Variable.own(...)`. {PORTING}"
+        )))
+    }
+
+    #[classmethod]
+    fn shared(_class: &Bound<'_, PyType>, world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>) -> PyResult<Self> {
+        Self::declare(world, name, initial, false)
+    }
+
+    #[classmethod]
+    fn sum(_class: &Bound<'_, PyType>, world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>) -> PyResult<Self> {
+        zero_like(initial)?;
+        Self::declare(world, name, initial, true)
+    }
+
+    #[classmethod]
+    fn own(_class: &Bound<'_, PyType>, world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>) -> PyResult<Self> {
+        Self::declare(world, name, initial, false)
     }
 
     #[getter]
-    fn value<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        self.holder(py).call_method0(intern!(py, "get"))
+    fn value<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        let (py, variable) = (this.py(), this.get());
+        let lent = || locked(&variable.lent).as_ref().map(|object| object.bind(py).clone());
+        // Nothing shows whether the step will change the object, so it counts as written.
+        let is_read_only = variable.is_read_only();
+        let held = match is_read_only {
+            true => variable.part.try_read().map_err(raise)?.clone_ref(py),
+            false => variable.part.try_write().map_err(raise)?.clone_ref(py),
+        };
+        if let Some(object) = lent() {
+            return Ok(object);
+        }
+        let object = if is_read_only { loads(&held.pickle(py)?)? } else { held.object(py)? };
+        // Another thread of the step may have asked meanwhile.
+        Ok(lent().unwrap_or_else(|| {
+            Self::lend(this, object.clone());
+            object
+        }))
     }
 
     #[setter]
-    fn set_value(&self, value: Bound<'_, PyAny>) -> PyResult<()> {
-        let holder = self.part.measure().map_err(raise)?.holder.bind(value.py()).clone();
-        holder.setattr(intern!(value.py(), "value"), value)
+    fn set_value(this: &Bound<'_, Self>, value: Bound<'_, PyAny>) -> PyResult<()> {
+        drop(this.get().part.try_write().map_err(raise)?);
+        Self::lend(this, value);
+        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, TryLockError};
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::{Duration, Instant};
 
 use hashferry::{Alarm, Budget, Result, World};
@@ -11,11 +11,13 @@ use pyo3::prelude::*;
 
 use crate::budget::PyBudget;
 use crate::error::{UsageError, ensure, raise, report};
-use crate::steps::OpenSection;
-use crate::variable::digest_of_pickle;
+use crate::loans::Loans;
+use crate::seat::Seat;
 
 /// Another thread's call may last as long as a partner is busy. A launcher ends the rank sooner.
 const LONGEST_WAIT_TO_LEAVE: Duration = Duration::from_secs(5);
+
+const IN_USE: &str = "another thread is using this world";
 
 #[pyclass(frozen, name = "World", module = "hashferry")]
 pub struct PyWorld {
@@ -26,7 +28,8 @@ pub struct PyWorld {
     #[pyo3(get)]
     is_resumed: bool,
     pub budget: Budget,
-    session: Mutex<Session>,
+    pub loans: Arc<Loans>,
+    pub session: Mutex<Session>,
     owner: u32,
     /// The end of the `with` block waits for another thread's call, and no further one may begin.
     is_leaving: AtomicBool,
@@ -34,21 +37,16 @@ pub struct PyWorld {
 }
 
 pub struct Session {
-    /// `None` once this rank has left the job.
-    pub world: Option<World>,
+    /// `None` once this rank has left the job, and while a section is between its steps.
+    pub seat: Option<Seat>,
     /// The exception that put this rank out of step. Catching it must not let the job go on.
     pub failure: Option<PyErr>,
     /// A replay has begun, and holds the buffers that any other exchange would use.
     pub is_replaying: bool,
     pub has_passed_safe_point: bool,
     pub is_entered: bool,
-    /// The sections that are under way, from the outermost.
-    pub open_sections: Vec<OpenSection>,
-    /// Why a loop of steps has ended with one half done.
-    pub broken_step: Option<&'static str>,
-    pub sections_begun: u64,
-    /// The `Holders` of `_objects.py`, once a variable has been declared.
-    pub holders: Option<Py<PyAny>>,
+    /// How many sections are under way.
+    pub sections: usize,
     /// The process that joined. A forked child shares its links, and must leave them alone.
     owner: u32,
 }
@@ -56,14 +54,15 @@ pub struct Session {
 impl Drop for Session {
     fn drop(&mut self) {
         if self.owner != std::process::id() {
-            std::mem::forget(self.world.take());
+            std::mem::forget(self.seat.take());
         }
     }
 }
 
 impl Session {
     pub fn world(&mut self) -> PyResult<&mut World> {
-        self.world.as_mut().ok_or_else(|| UsageError::new_err("this rank has left the job"))
+        let reason = if self.sections > 0 { IN_USE } else { "this rank has left the job" };
+        self.seat.as_mut().map(Seat::world).ok_or_else(|| UsageError::new_err(reason))
     }
 
     pub fn check_ready(&self) -> PyResult<()> {
@@ -73,9 +72,6 @@ impl Session {
             )));
         }
         ensure!(self.owner == std::process::id(), UsageError, "a forked child cannot act for its rank");
-        if let Some(cause) = self.half_done_step() {
-            return Err(UsageError::new_err(format!("this rank is out of step, since {cause}")));
-        }
         ensure!(self.is_entered, UsageError, "use the world in a `with` block, or the job cannot end in good order");
         ensure!(!self.is_replaying, UsageError, "the replay that has begun must be finished first");
         Ok(())
@@ -84,38 +80,40 @@ impl Session {
     /// Calls the library without the GIL. If that fails, the world is of no further use.
     pub fn call<T: Send>(&mut self, py: Python<'_>, call: impl FnOnce(&mut World) -> Result<T> + Send) -> PyResult<T> {
         self.check_ready()?;
-        let world = self.world()?;
-        let failure = match py.detach(|| panic::catch_unwind(AssertUnwindSafe(|| call(world)))) {
-            Ok(Ok(result)) => return Ok(result),
-            Ok(Err(error)) => raise(error),
-            Err(cause) => *cause.downcast::<PyErr>().unwrap_or_else(|cause| panic::resume_unwind(cause)),
-        };
-        Err(self.failure.insert(failure).clone_ref(py))
+        without_gil(py, self.world()?, call).map_err(|failure| self.failure.insert(failure).clone_ref(py))
+    }
+}
+
+pub fn without_gil<T: Send>(
+    py: Python<'_>,
+    world: &mut World,
+    call: impl FnOnce(&mut World) -> Result<T> + Send,
+) -> PyResult<T> {
+    match py.detach(|| panic::catch_unwind(AssertUnwindSafe(|| call(world)))) {
+        Ok(outcome) => outcome.map_err(raise),
+        Err(cause) => Err(*cause.downcast::<PyErr>().unwrap_or_else(|cause| panic::resume_unwind(cause))),
     }
 }
 
 impl PyWorld {
-    pub fn new(mut world: World) -> Self {
-        world.compare_results_by(digest_of_pickle);
+    pub fn new(world: World) -> Self {
         let (rank, size, is_resumed, budget) = (world.rank(), world.size(), world.is_resumed(), world.budget().clone());
         let (owner, alarm) = (std::process::id(), world.alarm());
         let session = Session {
             owner,
-            world: Some(world),
+            seat: Some(Seat::Owned(Box::new(world))),
             failure: None,
             is_replaying: false,
             has_passed_safe_point: false,
             is_entered: false,
-            open_sections: Vec::new(),
-            broken_step: None,
-            sections_begun: 0,
-            holders: None,
+            sections: 0,
         };
         Self {
             rank,
             size,
             is_resumed,
             budget,
+            loans: Arc::default(),
             session: Mutex::new(session),
             owner,
             is_leaving: AtomicBool::new(false),
@@ -134,42 +132,43 @@ impl PyWorld {
         py: Python<'_>,
         exception: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<MutexGuard<'_, Session>> {
-        self.session().or_else(|refusal| {
+        self.idle_session().or_else(|refusal| {
             self.is_leaving.store(true, Ordering::SeqCst);
             if let Some(alarm) = &self.alarm {
                 let error = report(exception.unwrap_or(refusal.value(py)));
                 py.detach(|| alarm.raise(&error));
             }
             let deadline = Instant::now() + LONGEST_WAIT_TO_LEAVE;
+            let is_in_use = || match self.session.try_lock() {
+                Ok(session) => session.sections > 0,
+                Err(error) => matches!(error, TryLockError::WouldBlock),
+            };
             py.detach(|| {
-                while matches!(self.session.try_lock(), Err(TryLockError::WouldBlock)) && Instant::now() < deadline {
+                while is_in_use() && Instant::now() < deadline {
                     std::thread::sleep(Duration::from_millis(1));
                 }
             });
             self.is_leaving.store(false, Ordering::SeqCst);
-            let mut session = self.session()?;
+            let mut session = self.idle_session()?;
             session.failure.get_or_insert(refusal);
             Ok(session)
         })
     }
 
+    fn idle_session(&self) -> PyResult<MutexGuard<'_, Session>> {
+        Some(self.session()?).filter(|session| session.sections == 0).ok_or_else(|| UsageError::new_err(IN_USE))
+    }
+
     pub fn session(&self) -> PyResult<MutexGuard<'_, Session>> {
         ensure!(!self.is_leaving.load(Ordering::SeqCst), UsageError, "this rank is leaving the job");
         self.session.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => UsageError::new_err("another thread is using this world"),
+            TryLockError::WouldBlock => UsageError::new_err(IN_USE),
             TryLockError::Poisoned(_) => UsageError::new_err("an earlier call on this world panicked"),
         })
     }
 
     pub fn call<T: Send>(&self, py: Python<'_>, call: impl FnOnce(&mut World) -> Result<T> + Send) -> PyResult<T> {
         self.session()?.call(py, call)
-    }
-
-    /// The session, for a call that declares state. That belongs to no step that a `break` has left.
-    pub fn session_to_declare(&self, py: Python<'_>) -> PyResult<MutexGuard<'_, Session>> {
-        let mut session = self.session()?;
-        session.end_broken_loops(py)?;
-        Ok(session)
     }
 
     /// For what changes nothing, so that an error leaves the world as it was.

@@ -37,17 +37,24 @@ def test_factors_go_by_layer_or_by_tag_and_backward_is_the_transpose(has_tags: b
         table = hashferry.Keys(world, "keys")
         column = table.column("values", 1, complex)
         tape = hashferry.AddTape(world, "tape", complex, targets="hot", has_tags=has_tags)
-        table.insert_own(np.arange(count))
-        for layer in world.steps(layers):
+
+        def record(layer: int) -> None:
             sources, targets = sends[layer][:, world.owns(table.hashes(sends[layer, 0]))].copy()
             tape.record(
                 table.find(sources), targets, table.hashes(targets), table.find, tags=sources if has_tags else None
             )
+
+        def check(direction: str, axis: int) -> None:
+            world.once(lambda: column.values.fill(1))
+            tape.replay(column, direction=direction, factors=declared if axis else factors)
+            assert world.once(lambda: column.values == pytest.approx(matrix.sum(axis)[table.keys()]))
+
+        declared = hashferry.Variable.shared(world, "factors", factors)
+        world.once(lambda: table.insert_own(np.arange(count)))
+        world.steps(layers, record)
         tape.finish(table.find)
-        for direction, axis in ("forward", 1), ("backward", 0):
-            column.values = 1
-            tape.replay(column.values, direction=direction, factors=factors)
-            assert column.values == pytest.approx(matrix.sum(axis)[table.keys()])
+        check("forward", 1)
+        check("backward", 0)
 
     hashferry.run_in_threads(3, solver)
 
@@ -75,21 +82,28 @@ class Lopsided(pairing.Kernel):
         return values[:, 0]
 
 
-def added(world: hashferry.World, **changes: Any) -> tuple[np.ndarray, hashferry.AddTape]:
+def added(
+    world: hashferry.World, name="values", dtype=float, **changes: Any
+) -> tuple[hashferry.Column, hashferry.AddTape]:
     table, one = hashferry.Keys(world, "keys"), np.array([1])
-    column, tape = table.column("values", 1.0), hashferry.AddTape(world, "tape")
+    column, tape = table.column(name, 1.0, dtype), hashferry.AddTape(world, "tape")
     world.once(lambda: tape.record(one - 1, one, table.hashes(one), **({"resolve": table.insert} | changes)))
     tape.finish(table.insert)
-    return column.values, tape
+    return column, tape
+
+
+def replay(column: hashferry.Column, tape: hashferry.AddTape, **options: Any) -> None:
+    tape.replay(column, **options)
 
 
 MISTAKES: list[tuple[Callable[[hashferry.World], object], type[Exception], str]] = [
     (lambda world: added(world, resolve=lambda keys: keys[:0]), ValueError, "one for each key"),
     (lambda world: added(world, resolve=lambda _: 1 / 0), ZeroDivisionError, "division"),
     (lambda world: added(world, weights=np.ones(1)), ValueError, "has_weights"),
-    (lambda world: added(world)[1].replay(np.ones(1)), hashferry.UsageError, "declared state"),
-    (lambda world: added(world)[1].replay(np.ones(1, np.float32)), TypeError, "must be float64"),
-    (lambda world: (made := added(world))[1].replay(made[0], factors=np.ones(0)), IndexError, "tag 0"),
+    (lambda world: added(world)[1].replay(np.ones(1)), TypeError, "the column itself.*Porting a solver"),
+    (lambda world: replay(*added(world, name=None)), hashferry.UsageError, "declared state"),
+    (lambda world: replay(*added(world, dtype=np.int64)), TypeError, "must be float64"),
+    (lambda world: replay(*added(world), factors=np.ones(0)), IndexError, "tag 0"),
     (lambda world: hashferry.AddTape(world, "tape", str), TypeError, "cannot hold"),
     (lambda world: pairing.compiled(world)[1].forward(np.ones(64), Lopsided()), ValueError, "result of turn"),
     (lambda world: pairing.compiled(world)[1].forward(np.ones(64), object()), AttributeError, "idle"),
@@ -106,13 +120,17 @@ def test_a_wrong_length_leaves_the_world_usable() -> None:
     with hashferry.join("lengths") as world:
         table = hashferry.Keys(world, "keys")
         values, tape = table.column("values", 1.0), hashferry.AddTape(world, "tape", has_tags=True)
-        table.insert(keys := np.arange(4))
-        for _ in world.steps(1):
+        short, keys = hashferry.Keys(world, "no keys").column("short", 1.0), np.arange(4)
+
+        def record() -> None:
+            table.insert(keys)
             with pytest.raises(ValueError, match="4 tags"):
                 tape.record(keys, keys, table.hashes(keys), table.insert, tags=keys[:2])
             tape.record(keys, keys, table.hashes(keys), table.insert, tags=keys)
+
+        world.once(record)
         tape.finish(table.insert)
         with pytest.raises(ValueError, match="4 slots"):
-            tape.replay(values.values[:2])
-        tape.replay(values.values)
-        assert values.values.tolist() == [2] * 4
+            tape.replay(short)
+        tape.replay(values)
+        assert world.once(lambda: values.values.tolist()) == [2] * 4

@@ -56,11 +56,7 @@ impl<V: Number> AnyTape for Typed<V> {
         values: &mut Array,
         factors: Option<&Array>,
     ) -> Result<()> {
-        let check = |values: &&mut Array| self.tape.try_read()?.check_slots(values.elements::<V>().len());
-        world.checked_steps(values, check, |world, values, step| {
-            if step == 0 {
-                world.check_is_declared(values.elements::<V>())?;
-            }
+        world.steps_while(|world, _| {
             let weights = self.weights.as_ref().map(Declared::try_read).transpose()?;
             let factors = weights.as_deref().map(|weights| &weights[..]).or(factors.map(Array::elements));
             self.tape.try_write()?.replay_some(world, direction, values.elements_mut(), |senders, from, to| {
@@ -130,7 +126,7 @@ impl PyAddTape {
         ensure!(!(has_tags && has_weights), PyValueError, "a tape has tags or weights, not both");
         let options = AddOptions { words, targets, has_tags: has_tags || has_weights, has_fixed_index, schedule: None };
         let name = values.name(py, name);
-        let tape = with_number!(values.kind, V => world.get().session_to_declare(py)?.call(py, |world| {
+        let tape = with_number!(values.kind, V => world.get().call(py, |world| {
             let (tape, weights) = (AddTape::<V>::declare(world, &name, options)?, Buffer::new(world.budget()));
             let weights = has_weights.then(|| Declared::new(world, &format!("{name} weights"), weights)).transpose()?;
             Ok(Box::new(Typed { tape, weights, words }) as Box<dyn AnyTape>)
@@ -163,14 +159,18 @@ impl PyAddTape {
     }
 
     fn finish(&self, py: Python<'_>, resolve: Py<PyAny>) -> PyResult<()> {
-        self.world.get().session()?.prepare_for_section(py)?;
         self.world.get().call(py, |world| self.tape.finish(world, &resolve))
     }
 
     #[pyo3(signature = (values, *, direction="forward", factors=None))]
-    fn replay(&self, values: &Bound<'_, PyAny>, direction: &str, factors: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
+    fn replay(
+        &self,
+        values: &Bound<'_, crate::keys::PyColumn>,
+        direction: &str,
+        factors: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<()> {
         let (py, direction) = (values.py(), parse_direction(direction)?);
-        let mut values = self.values.check(py, Array::writable("values", values)?)?;
+        let mut values = self.values.check(py, Array::writable("values", &values.getattr("values")?)?)?;
         let factors = factors.map(|factors| self.values.check(py, Array::new("factors", factors)?)).transpose()?;
         if let Some(factors) = &factors {
             ensure!(!self.has_weights, PyValueError, "a tape that has weights takes no factors");

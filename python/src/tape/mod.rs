@@ -66,6 +66,5 @@ fn indices(name: &'static str, numbers: Option<&Bound<'_, PyAny>>) -> PyResult<V
 
 /// Makes a pass. Only the tape knows how many values that needs, and a wrong number leaves the world usable.
 fn run_pass(world: &PyWorld, py: Python<'_>, pass: impl FnOnce(&mut World) -> Result<()> + Send) -> PyResult<()> {
-    world.session()?.prepare_for_section(py)?;
     world.call(py, |world| world.set_refusal_apart(pass))?.map_err(PyValueError::new_err)
 }

@@ -104,7 +104,7 @@ impl PyPairTape {
         let (py, values) = (world.py(), Values::new(world.py(), dtype)?);
         let options = PairOptions { hash: hash.hash.clone(), has_idle_terms, block_terms: BLOCK_TERMS };
         let name = values.name(py, name);
-        let tape = with_number!(values.kind, V => world.get().session_to_declare(py)?.call(py, |world| {
+        let tape = with_number!(values.kind, V => world.get().call(py, |world| {
             Ok(Box::new(PairTape::<V>::declare(world, &name, options)?) as Box<dyn AnyTape>)
         }))?;
         Ok(Self { world: world.unbind(), tape, values, words: hash.words })
@@ -138,7 +138,6 @@ impl PyPairTape {
         let (py, keys) = (keys.py(), Array::keys(keys, self.words)?);
         let (inputs, outputs) = (indices("inputs", Some(inputs))?, indices("outputs", Some(outputs))?);
         let terms = Terms { keys: keys.elements(), inputs: &inputs, outputs: &outputs };
-        self.world.get().session()?.prepare_for_section(py)?;
         self.world.get().call(py, |world| self.tape.compile(world, terms))
     }
 

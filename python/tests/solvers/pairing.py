@@ -47,21 +47,24 @@ def compiled(world: hashferry.World) -> tuple[hashferry.Keys, hashferry.PairTape
     """All of 64 keys are inputs, and the odd ones are outputs."""
     table = hashferry.Keys(world, "keys", hash=hashferry.LinearHash())
     tape = hashferry.PairTape(world, "tape", hashferry.LinearHash())
-    table.insert_own(np.arange(64))
-    keys = table.keys()
-    for layer in world.steps(LAYERS):
+
+    def record(layer: int) -> None:
+        keys = table.keys()
         slots = np.flatnonzero(asks(keys, layer))
         tape.record(SHIFTS[layer], slots, keys[slots], table.find, tags=keys[slots] % 4)
-    tape.compile(keys, np.arange(len(keys)), np.flatnonzero(keys % 2))
+
+    world.once(lambda: table.insert_own(np.arange(64)))
+    world.steps(LAYERS, record)
+    tape.compile(table, lambda: np.arange(len(table)), lambda: np.flatnonzero(table.keys() % 2))
     return table, tape
 
 
 if __name__ == "__main__":
     with hashferry.join("pairing") as world:
         table, tape = compiled(world)
-        tape.forward(np.ones(len(table)), Kernel())
-        tape.backward(2 * tape.outputs, LAYERS, Kernel())
-        world.checkpoint()
-        loss, slope = world.all_reduce(np.array([tape.outputs @ tape.outputs, tape.input_adjoints.sum()]))
+        tape.forward(lambda: np.ones(len(table)), Kernel())
+        tape.backward(lambda: 2 * tape.outputs, LAYERS, Kernel())
+        ends = world.once(lambda: world.all_reduce(np.array([tape.outputs @ tape.outputs, tape.input_adjoints.sum()])))
+        sums = world.once(lambda: tape.sums)
         if world.rank == 0:
-            world.publish(json.dumps([loss, slope, *tape.sums]))
+            world.publish(json.dumps([*ends, *sums]))

@@ -14,9 +14,13 @@ with hashferry.join("wide rows") as world:
         table.insert_own(np.arange(KEYS))
         rows.values[:, [0, -1]] = np.reshape(table.keys(), (-1, 1))
 
+    def count():
+        is_wrong = (rows.values[:, [0, -1]] != np.reshape(table.keys(), (-1, 1))).any(axis=1)
+        return world.all_reduce(int(is_wrong.sum()), "sum"), world.all_reduce(len(is_wrong), "sum")
+
     world.once(fill)
+    # A build runs again after a resize, and so looks at the rows that have moved.
+    wrong, keys = world.build(count)
     world.checkpoint()
-    is_wrong = (rows.values[:, [0, -1]] != np.reshape(table.keys(), (-1, 1))).any(axis=1)
-    wrong, keys = world.all_reduce(int(is_wrong.sum()), "sum"), world.all_reduce(len(is_wrong), "sum")
     if world.rank == 0:
         world.publish(f"{wrong} of {keys} rows are wrong")

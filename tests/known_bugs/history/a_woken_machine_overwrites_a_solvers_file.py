@@ -14,13 +14,14 @@ from common import CONTROL, FOLDER, Cluster, cannot_set_up, send_signal, verdict
 SOLVER = """
 import sys, time, numpy as np, hashferry
 with hashferry.join("progress") as world:
-    for step in world.steps(12):
+    def compute(step):
         world.all_reduce(np.ones(1))
         if world.rank == 0:
             print("computing step", step, flush=True)
             time.sleep(0.5)
             open(sys.argv[1], "w").write(f"step {step}")
             print("wrote step", step, flush=True)
+    world.steps(12, compute)
     world.checkpoint()
 """
 cluster, output = Cluster(3), os.path.join(FOLDER, "output.txt")

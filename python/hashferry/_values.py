@@ -1,0 +1,101 @@
+"""What the native code must know of classes in order to copy and compare the values of variables and steps."""
+
+import copyreg
+import functools
+import io
+import pickle
+import random
+from collections.abc import Callable, Iterator
+from types import FunctionType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hashferry._gaps import describe, zero_gaps
+from hashferry._native import digest
+
+# A later one would keep an array read-only.
+_PROTOCOL = 4
+_BLOCK_ELEMENTS = 1 << 15
+_HOOKS = {"__new__", "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__", "__getattr__"}
+
+
+class _Elements:
+    def __init__(self, array: NDArray[Any]) -> None:
+        self.array = array
+
+    def __reduce__(self) -> Any:
+        return self.array.__reduce__()
+
+
+class _Pickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        """numpy would leave a long array within the bytes that it was read from, where it cannot be resized."""
+        is_plain_array = type(value) is np.ndarray and not value.dtype.hasobject
+        return (np.array, (_Elements(value), value.dtype)) if is_plain_array else NotImplemented
+
+
+def dumps(value: object) -> bytes:
+    if type(value) in (int, float, bool, str):
+        return pickle.dumps(value, _PROTOCOL)
+    _Pickler(file := io.BytesIO(), _PROTOCOL).dump(value)
+    return file.getvalue()
+
+
+@functools.cache
+def members(kind: type) -> tuple[str, ...] | None:
+    """The attributes that lead to all that an instance holds, if a pickle is known to bring it back as it was."""
+    if kind is SimpleNamespace or kind is random.Random:
+        return ("__dict__",)
+    # The first test spares other programs the import of numpy.random.
+    if kind.__module__.startswith("numpy.random."):
+        if issubclass(kind, np.random.BitGenerator):
+            return ("seed_seq",)
+        known = {"Generator": ("bit_generator",), "RandomState": ("_bit_generator",), "SeedSequence": ("entropy",)}
+        return known.get(kind.__name__)
+    bases = [vars(base) for base in kind.__mro__[:-1]]
+    has_hooks = any(_HOOKS & base.keys() or base.get("__slots__") or "__module__" not in base for base in bases)
+    if has_hooks or not kind.__dictoffset__ or kind in copyreg.dispatch_table:
+        return None
+    # A class that no pickle can name must fail now, and not only where a commit happens to fall.
+    pickle.dumps(kind)
+    return ("__dict__",)
+
+
+def compared_as(value: Any) -> object:
+    """Built-in values that stand for any other, and are equal if it is."""
+    if isinstance(value, np.bool_ | np.integer | np.float16 | np.float32 | np.complex64 | np.complex128):
+        return value.item()
+    if isinstance(value, complex):
+        return ("complex", value.real, value.imag) if value.imag else value.real
+    if type(value) is np.ndarray or isinstance(value, np.generic | np.recarray):
+        array = np.asarray(value)
+        return describe(array.dtype), array.shape, array.tolist() if array.dtype.hasobject else digest(_blocks(array))
+    if isinstance(value, np.ma.MaskedArray):
+        return value.filled(), np.ma.getmaskarray(value)
+    if isinstance(value, type | FunctionType):
+        return f"{value.__module__}.{value.__qualname__}"
+    reducer: Callable[[Any], Any] | None = copyreg.dispatch_table.get(type(value))
+    parts = reducer(value) if reducer else value.__reduce_ex__(_PROTOCOL)
+    if isinstance(parts, str):
+        return parts
+    maker, arguments, state, elements, items, *_ = *parts, None, None, None
+    return maker, arguments, state, list(elements or ()), dict(items or ())
+
+
+def _blocks(array: NDArray[Any]) -> Iterator[bytes]:
+    flat = array.reshape(-1) if array.flags.c_contiguous else array.flat
+    for first in range(0, array.size if array.itemsize else 0, _BLOCK_ELEMENTS):
+        block = flat[first : first + _BLOCK_ELEMENTS]
+        # The sum takes the sign from a zero.
+        yield zero_gaps(block + 0 if array.dtype.kind in "fc" else block).tobytes()
+
+
+def zero_like(value: Any) -> Any:
+    """Refuses what cannot be a partial sum. Lists, for one, would be joined."""
+    if isinstance(value, int | float | complex | np.number) and not isinstance(value, bool):
+        return type(value)()
+    if type(value) is np.ndarray and value.dtype.kind in "iufc":
+        return np.zeros(value.shape, value.dtype)
+    raise TypeError(f"a `sum` variable holds a number or a numpy array of numbers, not {value!r}")
