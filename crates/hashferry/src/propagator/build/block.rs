@@ -132,7 +132,7 @@ impl Block {
         self.index.resize((3 * expected.clamp(arrivals.len(), most)).next_power_of_two(), NONE)?;
         load(self, terms, arrivals, gates)?;
         if gates.threshold.is_afresh {
-            self.losses.start(&self.cells)?;
+            self.losses.start(&self.cells, gates)?;
         }
         let most = [most, most_pairs];
         match (self.words, gates.has_first_orders) {
@@ -151,7 +151,7 @@ impl Block {
         self.keys.age();
         self.first_orders.age();
         self.pairs.age();
-        self.losses.values.age();
+        self.losses.age();
     }
 
     #[inline(always)]
@@ -301,6 +301,9 @@ impl Block {
         if course.gates.threshold.is_afresh {
             self.losses.values.resize(self.cells.len(), 0.0)?;
         }
+        if course.gates.threshold.counts_leaks {
+            self.losses.add_leaks(&self.cells, &self.found, gate, course.gates)?;
+        }
         let (latest, mut lost) = (&mut self.losses.values[..], 0.0);
         let (cells, next, acting, visits) =
             (&mut self.cells[..], &self.next[..], &mut self.acting[..], &mut self.visits[..]);
@@ -332,7 +335,7 @@ impl Block {
             };
             *pair = Pair { from: number(ends[0]), to: number(ends[1]), gate: gate as u32 };
         }
-        self.losses.sum += lost;
+        self.losses.sum.squares += lost;
         self.acting.truncate(acting_count);
         self.visits.truncate(visit_count);
         Ok(())

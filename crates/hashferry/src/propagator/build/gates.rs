@@ -1,6 +1,7 @@
 //! A stage's gates, in the forms that blocks need.
 
 use super::by_byte::Cosines;
+use super::leaks::LeakShares;
 use super::lens::Lens;
 use super::rotations::{Rotations, Sines};
 use super::terms::Terms;
@@ -13,6 +14,8 @@ use crate::propagator::limits::fewer_if_wide;
 pub struct Gates<'a> {
     pub rotations: &'a Rotations,
     pub cosines: &'a Cosines,
+    /// Only if the threshold counts leaks.
+    pub leak_shares: &'a LeakShares,
     pub threshold: Threshold,
     pub has_first_orders: bool,
     /// From a key to its mask and its fingerprint.
@@ -32,12 +35,16 @@ impl<'a> Gates<'a> {
     pub fn new(lens: &'a mut Lens, maps: &'a mut KeyMaps, terms: &Terms, algebra: &dyn Algebra) -> Result<Self> {
         let (rotations, words, count) = (&lens.next, terms.words, lens.next.window.len());
         lens.cosines.set(rotations.cosines());
+        if lens.threshold.counts_leaks {
+            lens.leak_shares.set(rotations)?;
+        }
         rotations.window.tests.set_in(maps, super::fingerprint::MASK)?;
         let mut shifts = vec![0; words * count];
         shifts.chunks_mut(words).zip(rotations.window.shifts()).for_each(|(key, shift)| shift.add_to(key));
         Ok(Self {
             rotations,
             cosines: &lens.cosines,
+            leak_shares: &lens.leak_shares,
             threshold: lens.threshold,
             has_first_orders: terms.has_first_orders(),
             shifts,

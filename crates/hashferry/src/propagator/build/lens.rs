@@ -5,6 +5,7 @@ use multiversion::multiversion;
 use super::by_byte::{Cosines, Unions};
 use super::classes::{COORDINATES, COSET, Classes, LAST_MASK, MASK};
 use super::first_order::FirstOrder;
+use super::leaks::LeakShares;
 use super::planes::Planes;
 use super::reach::{Extent, Reach};
 use super::rotations::{Rotations, Sines};
@@ -23,6 +24,8 @@ pub struct Lens {
     pub classes: Classes,
     /// Those of the last stage, which the blocks of the next one replace with their own.
     pub cosines: Cosines,
+    /// Likewise, if the threshold counts leaks.
+    pub leak_shares: LeakShares,
     pub next: Rotations,
     pub threshold: Threshold,
     /// The next stage's gates that can make a pair, and the largest of their sines.
@@ -74,6 +77,7 @@ impl Lens {
             maps: KeyMaps::new(budget, words)?,
             classes: Classes::new(budget)?,
             cosines: Cosines::new(budget)?,
+            leak_shares: LeakShares::new(budget),
             next: Rotations::default(),
             threshold: Threshold::new(None),
             pairing: 0,
@@ -100,6 +104,9 @@ impl Lens {
         last.window.tests.set_in(&mut self.maps, LAST_MASK)?;
         self.classes.move_to(&next, self.words, stage as u64, &mut self.maps)?;
         self.cosines.set(last.cosines());
+        if threshold.counts_leaks {
+            self.leak_shares.set(last)?;
+        }
         self.tested_bytes.fill(0);
         [last, &next].iter().for_each(|stage| stage.window.tests.mark_bytes(&mut self.tested_bytes));
         self.pairing = (0..gates).fold(0, |pairing, gate| pairing | u64::from(next.can_pair(gate)) << gate);
@@ -162,6 +169,9 @@ fn look(lens: &Lens, key_at: usize, bin: &Bin, seen: &mut Seen) {
         let mask = images[MASK] & lens.pairing;
         let fixed = free.map_or(0, |free| images[COORDINATES] & !free(mask));
         ([seen.factors[entry]], seen.masks[entry]) = (cosines(images[LAST_MASK]), mask);
+        if lens.threshold.counts_leaks {
+            seen.leak_shares[entry] = lens.leak_shares.of(images[LAST_MASK]);
+        }
         let [cosets, lows, highs] = &mut seen.hashed;
         (cosets[entry], lows[entry], highs[entry]) = (images[COSET] as u32, fixed as u32, (fixed >> 32) as u32);
     }
@@ -170,7 +180,7 @@ fn look(lens: &Lens, key_at: usize, bin: &Bin, seen: &mut Seen) {
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn look_at_planes(lens: &Lens, planes: &mut Planes, key_at: usize, bin: &Bin, seen: &mut Seen) {
-    planes.look(bin, key_at, &lens.cosines, seen);
+    planes.look(bin, key_at, lens, seen);
     lens.classes.hash(seen);
 }
 

@@ -59,7 +59,7 @@ impl Build {
 
     /// What truncation has taken from the sum of squares on this rank, in the circuit's unit.
     pub fn losses(&self) -> f64 {
-        self.losses
+        self.losses.squares
     }
 
     /// Over all ranks.

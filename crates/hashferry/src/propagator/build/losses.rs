@@ -3,8 +3,28 @@
 //! A pair keeps that sum, so it falls only where a term is scaled between its pairs. That is added up as it happens. The
 //! difference of the whole sums would hold the rounding of every pair too.
 
+use std::ops::AddAssign;
+
 use super::block::Cell;
+use super::gates::Gates;
+use super::leaks::Leaks;
+use crate::propagator::window::{after, before};
 use crate::{Budget, Buffer, Result};
+
+#[derive(Clone, Copy, Default)]
+pub struct Losses {
+    pub squares: f64,
+    /// They are 0 unless the threshold counts them.
+    pub leaks: Leaks,
+}
+
+impl AddAssign for Losses {
+    fn add_assign(&mut self, more: Self) {
+        self.squares += more.squares;
+        self.leaks.sizes += more.leaks.sizes;
+        self.leaks.squares += more.leaks.squares;
+    }
+}
 
 /// Of a term that was scaled, in the square of a unit.
 #[inline(always)]
@@ -17,24 +37,55 @@ pub fn loss(before: f64, after: f64, per_unit: f64) -> f64 {
 pub struct BlockLosses {
     /// For each term: its value as it came, or as its latest pair has left it.
     pub values: Buffer<f64>,
-    pub sum: f64,
+    /// Its mask at that time, if leaks are counted.
+    masks: Buffer<u64>,
+    pub sum: Losses,
 }
 
 impl BlockLosses {
     pub fn new(budget: &Budget) -> Self {
-        Self { values: Buffer::new(budget), sum: 0.0 }
+        Self { values: Buffer::new(budget), masks: Buffer::new(budget), sum: Losses::default() }
     }
 
-    pub fn start(&mut self, cells: &[Cell]) -> Result<()> {
-        self.sum = 0.0;
+    pub fn start(&mut self, cells: &[Cell], gates: &Gates<'_>) -> Result<()> {
+        self.sum = Losses::default();
         self.values.set_len(cells.len())?;
         self.values.iter_mut().zip(cells).for_each(|(value, cell)| *value = cell.value);
+        self.masks.set_len(cells.len() * usize::from(gates.threshold.counts_leaks))?;
+        self.masks.iter_mut().zip(cells).for_each(|(mask, cell)| *mask = cell.mask);
+        Ok(())
+    }
+
+    /// Adds what the ends of a gate's pairs have leaked since their last ones. It comes before they are turned.
+    #[inline(never)]
+    pub fn add_leaks(&mut self, cells: &[Cell], pairs: &[[u32; 2]], gate: usize, gates: &Gates<'_>) -> Result<()> {
+        self.masks.resize(cells.len(), 0)?;
+        let (masks, values, mut leaks) = (&mut self.masks[..], &self.values[..], self.sum.leaks);
+        for term in pairs.as_flattened().iter().map(|&term| term as usize) {
+            let unpaired = std::mem::replace(&mut masks[term], cells[term].mask & after(gate)) & before(gate);
+            if unpaired != 0 {
+                leaks.add(values[term].abs() * gates.threshold.per_unit, gates.leak_shares.of(unpaired));
+            }
+        }
+        self.sum.leaks = leaks;
         Ok(())
     }
 
     /// With those of the terms that were paired, since their last pairs.
-    pub fn total(&self, cells: &[Cell], paired: &[u32], per_unit: f64) -> f64 {
-        let since = |&term: &u32| loss(self.values[term as usize], cells[term as usize].value, per_unit);
-        self.sum + paired.iter().map(since).sum::<f64>()
+    pub fn total(&self, cells: &[Cell], paired: &[u32], gates: &Gates<'_>) -> Losses {
+        let (per_unit, mut total) = (gates.threshold.per_unit, self.sum);
+        let paired = || paired.iter().map(|&term| term as usize);
+        total.squares += paired().map(|term| loss(self.values[term], cells[term].value, per_unit)).sum::<f64>();
+        if gates.threshold.counts_leaks {
+            for term in paired() {
+                total.leaks.add(self.values[term].abs() * per_unit, gates.leak_shares.of(self.masks[term]));
+            }
+        }
+        total
+    }
+
+    pub fn age(&mut self) {
+        self.values.age();
+        self.masks.age();
     }
 }

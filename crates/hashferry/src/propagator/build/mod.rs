@@ -22,6 +22,7 @@ mod exchange;
 mod fingerprint;
 mod first_order;
 mod gates;
+mod leaks;
 mod lens;
 mod live;
 mod losses;
@@ -52,8 +53,10 @@ use self::asking::Asking;
 use self::exchange::{Cargo, Exchange};
 use self::fingerprint::{Fingerprint, Width};
 use self::gates::Gates;
+pub use self::leaks::Leaks;
 use self::lens::Lens;
 pub use self::live::OwnTerms;
+use self::losses::Losses;
 use self::mail::Mail;
 use self::notice::Packing;
 use self::reach::{Extent, Reach};
@@ -129,7 +132,9 @@ pub struct Build {
     /// See [`Threshold::has_heavy_term`]. The circuit at hand may be a later part, which has no terms.
     has_heavy_term: bool,
     /// Afresh, the [`losses`] on this rank so far.
-    losses: f64,
+    losses: Losses,
+    /// Whether those have all leaks since the first gate.
+    counts_leaks: bool,
     scratch: Scratch,
 }
 
@@ -159,7 +164,8 @@ impl Build {
             mail,
             record,
             has_heavy_term: false,
-            losses: 0.0,
+            losses: Losses::default(),
+            counts_leaks: false,
             scratch: Scratch {
                 lens,
                 has_looked_ahead: false,
@@ -201,8 +207,10 @@ impl Build {
         let Some(position) = world.saved().optional_value("travelling build")? else { return Ok(None) };
         let (terms, mail, record) = (Terms::restore(world, words)?, Mail::restore(world)?, Record::restore(world)?);
         let has_heavy_term = world.saved().optional_value("heavy term")?.unwrap_or(false);
-        let losses = world.saved().optional_value("losses of squares")?.unwrap_or(0.0);
-        Ok(Some(Self { has_heavy_term, losses, ..Self::new(world, position, terms, mail, record)? }))
+        let squares = world.saved().optional_value("losses of squares")?.unwrap_or(0.0);
+        let leaks: Option<Leaks> = world.saved().optional_value("leaks")?;
+        let (losses, counts_leaks) = (Losses { squares, leaks: leaks.unwrap_or_default() }, leaks.is_some());
+        Ok(Some(Self { has_heavy_term, losses, counts_leaks, ..Self::new(world, position, terms, mail, record)? }))
     }
 
     /// The same for a build that records nothing, which may be of the release.
@@ -214,7 +222,10 @@ impl Build {
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         self.terms.save(save.value("travelling build", &self.position).value("heavy term", &self.has_heavy_term));
-        self.mail.save(save.value("losses of squares", &self.losses));
+        self.mail.save(save.value("losses of squares", &self.losses.squares));
+        if self.counts_leaks {
+            save.value("leaks", &self.losses.leaks);
+        }
         self.record.save(save);
     }
 
@@ -235,9 +246,24 @@ impl Build {
         self.record.last().end_gate as usize
     }
 
-    /// Adds what the build knows of its observable.
+    /// Has a build that records nothing add up its leaks. It must not have passed a gate.
+    pub fn count_leaks(&mut self) {
+        self.counts_leaks = true;
+    }
+
+    pub fn stop_counting_leaks(&mut self) {
+        self.counts_leaks = false;
+    }
+
+    /// Those on this rank, if all were counted.
+    pub fn leaks(&self) -> Option<Leaks> {
+        self.counts_leaks.then_some(self.losses.leaks)
+    }
+
+    /// Adds what only the build knows.
     fn complete<'a>(&self, mut setting: Setting<'a>) -> Setting<'a> {
         setting.threshold.has_heavy_term = self.has_heavy_term;
+        setting.threshold.counts_leaks = self.counts_leaks;
         setting
     }
 
@@ -409,9 +435,9 @@ impl Build {
         setting: Setting<'_>,
         bounds: Bounds,
         algebra: &mut dyn Algebra,
-    ) -> Result<(Tally, f64)> {
+    ) -> Result<(Tally, Losses)> {
         let (keeping, Scratch { lens, block_maps, arrivals, work, .. }) = (self.keeping(setting), &mut self.scratch);
-        let (mut own, mut losses) = (Tally::new(), 0.0);
+        let (mut own, mut losses) = (Tally::new(), Losses::default());
         if !arrivals.is_empty() {
             let gates = Gates::new(lens, block_maps, &self.terms, algebra)?;
             let (terms, record, notices) = (&mut self.terms, &mut self.record, &mut self.mail.unsent);

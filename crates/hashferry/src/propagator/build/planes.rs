@@ -4,8 +4,9 @@
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::avx2::Shuffles;
-use super::by_byte::{Cosines, Unions};
+use super::by_byte::Unions;
 use super::classes::{COORDINATES, COSET, LAST_MASK, MASK};
+use super::lens::Lens;
 use super::seen::Seen;
 use super::terms::Bin;
 use crate::propagator::data::key::{KeyMaps, MAPS};
@@ -98,7 +99,7 @@ impl Planes {
 
     /// Looks at the rows that are listed.
     #[inline(always)]
-    pub fn look(&mut self, bin: &Bin, key_at: usize, cosines: &Cosines, seen: &mut Seen) {
+    pub fn look(&mut self, bin: &Bin, key_at: usize, lens: &Lens, seen: &mut Seen) {
         for first in (0..seen.len.min(BATCH)).step_by(ROWS) {
             let (unpacked, rows) = (&mut self.unpacked[..], &seen.rows[first..seen.len.min(first + ROWS)]);
             self.shuffles.unpack(&bin.bytes[key_at..], bin.row_bytes, rows, unpacked);
@@ -106,19 +107,22 @@ impl Planes {
                 .iter()
                 .zip(self.nibbles.iter_mut())
                 .for_each(|(words, bytes)| self.shuffles.transpose(words, bytes));
-            self.look_at_planes(cosines, seen, first);
+            self.look_at_planes(lens, seen, first);
         }
     }
 
     #[inline(always)]
-    fn look_at_planes(&self, cosines: &Cosines, seen: &mut Seen, first: usize) {
+    fn look_at_planes(&self, lens: &Lens, seen: &mut Seen, first: usize) {
         let (all_steps, key) = (&self.steps[..], self.nibbles.as_flattened());
         let steps = |map: usize, part: usize| &all_steps[self.ends[8 * map + part]..self.ends[8 * map + part + 1]];
         let (mut planes, mut mask, mut acted) = ([[0; ROWS]; 8], [[[0; ROWS]; 2]; 8], [0; ROWS]);
         for (part, plane) in planes.iter_mut().enumerate() {
             *plane = self.shuffles.join::<false>(steps(LAST_MASK, part), key);
         }
-        cosines.of_planes(&planes, rows_from(&mut seen.factors, first));
+        lens.cosines.of_planes(&planes, rows_from(&mut seen.factors, first));
+        if lens.threshold.counts_leaks {
+            lens.leak_shares.of_planes(&planes, rows_from(&mut seen.leak_shares, first));
+        }
 
         for part in (0..8).filter(|&part| self.pairing[part] != 0) {
             let plane = self.shuffles.join::<false>(steps(MASK, part), key);
@@ -156,7 +160,6 @@ fn rows_from<T>(all: &mut [T; BATCH], first: usize) -> &mut [T; ROWS] {
 #[cfg(test)]
 mod tests {
     use super::super::first_order::FirstOrder;
-    use super::super::lens::Lens;
     use super::super::reach::Reach;
     use super::super::rotations::Rotations;
     use super::super::terms::Terms;
@@ -206,7 +209,7 @@ mod tests {
                     .into_iter()
                     .for_each(|seen| seen.list(bin, 0..bin.rows.min(BATCH), 0, |_| true));
                 lens.look(&terms, bin, &mut singly);
-                planes.look(bin, terms.key_at, &lens.cosines, &mut together);
+                planes.look(bin, terms.key_at, &lens, &mut together);
                 lens.classes.hash(&mut together);
                 let shown =
                     |seen: &Seen, row: usize| (seen.factors[row].to_bits(), seen.masks[row] != 0, seen.classes[row]);

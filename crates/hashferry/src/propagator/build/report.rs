@@ -9,6 +9,7 @@ use super::block::{Block, NONE};
 use super::fingerprint::tail_of_key;
 use super::gates::Gates;
 use super::lens::Numbers;
+use super::losses::Losses;
 use super::mail::Unsent;
 use super::notice::{Filing, Notice};
 use super::row::{self, SETTLED};
@@ -39,7 +40,7 @@ pub struct Sink<'a> {
     /// In this stage so far.
     pub visits: u64,
     pub pairs: u64,
-    pub losses: f64,
+    pub losses: Losses,
 }
 
 pub struct Reporter {
@@ -156,7 +157,7 @@ fn report<'a, 'b>(
 
     let visits = &block.visits[..];
     if sink.keeping == Keeping::Values {
-        sink.losses += block.losses.total(cells, visits, gates.threshold.per_unit);
+        sink.losses += block.losses.total(cells, visits, gates);
         sink.record.largest_block = sink.record.largest_block.max(visits.len() + block.pairs.len());
     } else {
         let key_of = |visit: usize| &keys[visits[visit] as usize * words..][..words];

@@ -10,6 +10,8 @@ pub struct Seen {
     pub rows: [u32; BATCH],
     /// The product of the last stage's cosines, whether the row is due them or not.
     pub factors: [f64; BATCH],
+    /// The share that leaks at those gates, if leaks are counted.
+    pub leak_shares: [f64; BATCH],
     /// The next stage's gates that act on it and can pair it. A sweep may be told only whether there are any.
     pub masks: [u64; BATCH],
     /// What its class's hash is made of: its coset's, and the two halves of the coordinates that stay as they are.
@@ -23,6 +25,7 @@ impl Seen {
         len: 0,
         rows: [0; BATCH],
         factors: [0.0; BATCH],
+        leak_shares: [0.0; BATCH],
         masks: [0; BATCH],
         hashed: [[0; BATCH]; 3],
         classes: [0; BATCH],

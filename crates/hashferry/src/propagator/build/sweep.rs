@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::asking::Asking;
 use super::fingerprint::{Fingerprint, Tail, tail};
 use super::lens::Lens;
-use super::losses::loss;
+use super::losses::{Losses, loss};
 use super::mail::Unsent;
 use super::notice::{Filing, Notice};
 use super::planes::Planes;
@@ -74,7 +74,7 @@ pub struct Sweep {
     /// What their rows take.
     pub leaving_bytes: usize,
     /// Afresh, those of the rows that it has scaled, until they are taken.
-    pub losses: f64,
+    pub losses: Losses,
     keys: Buffer<u64>,
     planes: Option<Planes>,
     uses_planes: bool,
@@ -97,7 +97,7 @@ impl Sweep {
             departures,
             runs: Vec::new(),
             leaving_bytes: 0,
-            losses: 0.0,
+            losses: Losses::default(),
             keys,
             planes,
             uses_planes: false,
@@ -252,18 +252,22 @@ fn scale(
     lens: &Lens,
     seen: &mut Seen,
     least_kept: f64,
-    losses: &mut f64,
+    losses: &mut Losses,
 ) -> Verdicts {
     let (bytes, row_bytes, len) = (&mut bin.bytes[..], bin.row_bytes, seen.len.min(BATCH));
     let (threshold, sines, mut values) = (lens.threshold, lens.sines, [0.0; BATCH]);
-    let mut lost = 0.0;
+    let mut lost = Losses::default();
     for entry in 0..len {
         let row = &mut bytes[seen.rows[entry] as usize * row_bytes..];
         let factor =
             f64::from_bits(select_unpredictable(row::has(row, SETTLED), 1f64.to_bits(), seen.factors[entry].to_bits()));
         (seen.factors[entry], values[entry]) = (factor, threshold.rounded(row::value(row) * factor));
         if threshold.is_afresh {
-            lost += loss(row::value(row), values[entry], threshold.per_unit);
+            lost.squares += loss(row::value(row), values[entry], threshold.per_unit);
+            if threshold.counts_leaks {
+                let share = select_unpredictable(row::has(row, SETTLED), 0, seen.leak_shares[entry].to_bits());
+                lost.leaks.add(row::value(row).abs() * threshold.per_unit, f64::from_bits(share));
+            }
         }
         row::unsettle(row, values[entry]);
     }

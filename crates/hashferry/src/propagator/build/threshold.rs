@@ -14,6 +14,8 @@ pub struct Threshold {
     pub(super) slope_floor: SlopeFloor,
     pub(super) rules: Rules,
     pub(super) is_afresh: bool,
+    /// Afresh, whether [leaks](super::leaks) are added up, for the errors.
+    pub(super) counts_leaks: bool,
     /// Afresh, what takes the observable's largest coefficient to about 1.
     pub(super) per_unit: f64,
     /// Whether the observable has a term that *keep* refuses. No partner can ask for it, so it must ask even when a quarter
@@ -33,6 +35,7 @@ impl Threshold {
             slope_floor: SlopeFloor::default(),
             rules: Rules::Current,
             is_afresh: false,
+            counts_leaks: false,
             per_unit: 1.0,
             has_heavy_term: false,
             shrink: 1.0,
