@@ -21,7 +21,7 @@ STEPS, STILL_S = 10, 1.5
 def draw_steps(case: Case, count: int) -> list[Any]:
     """Pieces of the job's own circuit, or one piece over and over, as in a Trotter circuit."""
     gates = case.job["gates"]
-    steps = [{"grow": case.random.sample(gates, len(gates) // 8)} for _ in range(count)]
+    steps = [{"grow": case.random.sample(gates, len(gates) // 8), "at": "start"} for _ in range(count)]
     return steps[:1] * count if case.random.random() < 0.3 else steps
 
 
@@ -177,7 +177,7 @@ def durable(case: Case) -> None:
     talk.hear()
     lines: list[Any] = [[angle * case.random.uniform(0.8, 0.9) for angle in case.job["parameters"]] for _ in range(2)]
     can_grow = case.job.get("gradient") is False
-    for line in lines + [{"grow": case.job["gates"][:20]}] * can_grow:
+    for line in lines + [{"grow": case.job["gates"][:20], "at": "start"}] * can_grow:
         with unsynced(case, talk.launch, "a step" if "grow" in line else "a point"):
             talk.send(line)
         talk.hear()

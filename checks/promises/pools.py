@@ -138,5 +138,5 @@ def adapt(case: Case) -> None:
         chosen = {key: value for key, value in steepest[0].items() if key != "coefficient"}
         step = [chosen | {"angle": draw.uniform(-1, 1)}, *gates(draw, draw.randint(0, 8))]
         job = job | {"gates": step + job["gates"]}
-        note(case, job, job["parameters"], ask({"grow": step}, steps))
+        note(case, job, job["parameters"], ask({"grow": step, "at": "start"}, steps))
     talk.end()

@@ -8,7 +8,7 @@ import tempfile
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -101,7 +101,7 @@ class PauliJob:
         self._standing, self.summary, self._guard = Standing(), None, guard_of(job)
         if self._guard is not None and isinstance(job, Mapping):
             self._guard.check_fields(job)
-        arguments = ["solve", "--points=-", "--json", *given, *options]
+        arguments = ["solve", "--points=-", "--json", "--tidy", *given, *options]
         self._launcher = launch(job, arguments, self._standing.note, self._expected_warnings)
         weakref.finalize(self, self._launcher.close, DROPPED_SECONDS).atexit = False
         ready = self._launcher.ready
@@ -172,16 +172,19 @@ class PauliJob:
         floor = {} if slope_floor is None else {"slope_floor": float(slope_floor)}
         self._ask([{"build": point, **floor}])
 
-    def grow(self, gates: Iterable[Mapping[str, Any]]) -> PauliResult:
-        """Puts gates before the circuit's own and after its `preparation`, and evaluates at `parameters`.
+    def grow(self, gates: Iterable[Mapping[str, Any]], at: Literal["start", "end"] | None = None) -> PauliResult:
+        """Adds gates to a job with no gradient, and evaluates at `parameters`.
 
-        It is for a job with no gradient. If the last evaluation was at `parameters` too, only the new gates are passed.
+        At the "start" they act on the state after the `preparation` and before all others. If the last evaluation was
+        at `parameters` too, only they are then passed. At the "end" they act last, and all gates are passed again.
+        Without `at` they go to the start, and are refused if they neither equal the earlier steps nor commute with them.
+
         If its `dir` holds steps already, `continue_from` must first say whether these are repeated or added to.
         A step that outgrows the budget raises `BudgetError`, and is not added.
         """
-        request = {"grow": json.loads(json.dumps([dict(gate) for gate in gates], default=plain))}
+        request = {"grow": json.loads(json.dumps([dict(gate) for gate in gates], default=plain)), "at": at}
         if self._guard is not None:
-            self._guard.check_gates(request["grow"], "a step")
+            self._guard.check_step(request["grow"], is_at_end=at == "end")
         try:
             (reply,) = self._ask([request])
         except BudgetError:

@@ -40,6 +40,7 @@ def job(
     preparation: QuantumCircuit | Clifford | Sequence[Entry] | None = None,
     laid_out: bool = False,
     start_laid_out: bool = False,
+    end_laid_out: bool = False,
     **fields: Any,
 ) -> Entry:
     """The job that takes an observable's expectation after a circuit, for `PauliJob` or to save as JSON.
@@ -49,24 +50,26 @@ def job(
     any others of a job file, such as `min_coefficient`. An `InputError` names a gate that cannot be expressed.
 
     For a transpiled circuit, `laid_out` says that the observable is on the qubits where it ends. `start_laid_out` says
-    that `initial_state`, the preparation, a pool and steps are on those where it starts.
+    that `initial_state`, the preparation, a pool and steps at the start are on those where it starts. `end_laid_out`
+    says that steps at the end are on those where it ends.
     """
     point, observable = point_of(circuit, parameters), paulis(observable)
     check_qubits(circuit, observable, laid_out)
     qubits, layout = GuardedQubits(circuit.num_qubits), None if start_laid_out else circuit.layout
     qubits.are_moved = layout is not None and not is_in_order(layout.initial_index_layout(filter_ancillas=True))
-    qubits.resets, qubits.earlier_resets = {}, {}
+    qubits.end_moved = not (end_laid_out or circuit.layout is None or is_in_order(circuit.layout.final_index_layout()))
+    qubits.resets, qubits.earlier_resets, qubits.measurements = {}, {}, {}
     used = set(() if fields.get("initial_state") is None else fields["initial_state"])
     if preparation is not None:
         fields["preparation"] = prepared(preparation, circuit.num_qubits, used, qubits.earlier_resets)
     all_steps = steps(circuit, range(circuit.num_qubits))
-    own = entries(unitary(all_steps, used, qubits.resets, is_last=True), circuit.parameters)
+    own = entries(unitary(all_steps, used, qubits.resets, qubits.measurements), circuit.parameters)
     qubits.check_fields(fields)
     if any(map(is_quarter_turn, own)):
         fields.setdefault("absorb", True)
     return {
         "kind": "pauli",
-        "qubits": qubits if qubits.are_moved or qubits.resets or qubits.earlier_resets else int(qubits),
+        "qubits": qubits if any(vars(qubits).values()) else int(qubits),
         "observable": terms(observable),
         "gates": own,
         "parameters": point,
@@ -82,7 +85,7 @@ def gates(circuit: QuantumCircuit, parameters: Iterable[Parameter] = (), *, laid
     if not laid_out:
         check_unmoved(circuit, "step")
     qubits = range(circuit.num_qubits)
-    return entries(unitary(steps(circuit, qubits), set(qubits), {}, is_last=False), parameters)
+    return entries(unitary(steps(circuit, qubits), set(qubits), {}), parameters)
 
 
 def load(path: str | os.PathLike[str]) -> QuantumCircuit:
@@ -177,7 +180,7 @@ def prepared(
     if preparation.num_qubits != qubits:
         raise InputError(f"the circuit has {qubits} qubits, but the preparation has {preparation.num_qubits}")
     found: list[Entry] = []
-    for step in unitary(steps(preparation, range(qubits)), used, resets, is_last=False):
+    for step in unitary(steps(preparation, range(qubits)), used, resets):
         own = entries([step], preparation.parameters)
         if not all("gate" in entry or is_quarter_turn(entry) for entry in own):
             raise InputError(f"a preparation takes only Clifford gates, and {step.place} is not made of those")
@@ -185,19 +188,20 @@ def prepared(
     return found
 
 
-def unitary(all_steps: Iterable[Step], used: set[int], resets: dict[int, str], is_last: bool) -> Iterator[Step]:
-    """Leaves out phases, resets of qubits that are not yet `used`, and measurements that end the last circuit.
+def unitary(
+    all_steps: Iterable[Step], used: set[int], resets: dict[int, str], measured: dict[int, str] | None = None
+) -> Iterator[Step]:
+    """Leaves out phases, resets of qubits that are not yet `used`, and measurements that end the circuit.
 
-    It adds those qubits to `resets`.
+    It adds those qubits to `resets` and to `measured`. Without the latter, a measurement is refused.
     """
-    measured: dict[int, str] = {}
     for step in all_steps:
         name = step.name if isinstance(step, Named) else None
         if name == "measure":
-            if not is_last:
+            if measured is None:
                 raise InputError(f"{step.place} cannot be expressed, since other gates may follow it")
             measured.update(dict.fromkeys(step.qubits, step.place))
-        elif earlier := [measured[qubit] for qubit in step.qubits if qubit in measured]:
+        elif measured and (earlier := [measured[qubit] for qubit in step.qubits if qubit in measured]):
             raise InputError(f"{earlier[0]} cannot be expressed, since {step.place} follows it")
         elif name == "reset":
             if not used.isdisjoint(step.qubits):

@@ -40,7 +40,7 @@ def test_a_job_grows_through_kills_and_has_the_value_of_every_step() -> None:
             job.grow([{"pauli": "X8", "angle": 1}])
         assert job.evaluate([0.2, 0.0]).value == pytest.approx(exact_value(ring(7), [0.2, 0.0]), abs=1e-12)
         # A Clifford gate that is not undone changes every generator, so this one starts again.
-        flipped = job.grow([{"gate": "x", "qubits": [3]}])
+        flipped = job.grow([{"gate": "x", "qubits": [3]}], at="start")
         assert flipped.value == pytest.approx(exact_value(ring(7, initial_state=[2]), [0.6, 0.9]), abs=1e-12)
         with pytest.raises(hashferry.UsageError, match="no gradient"):
             job(job.parameters)

@@ -276,3 +276,26 @@ def test_an_empty_preparation_leaves_a_first_reset_alone() -> None:
     circuit.reset(range(3))
     fields = job(circuit.compose(tangled()), OBSERVABLE, gradient=False, values_of_last=[6], preparation=[])
     assert value(fields) == exact(tangled())
+
+
+def test_a_step_at_the_end_follows_the_circuit_and_no_measurement() -> None:
+    circuit, step = QuantumCircuit(2, 1), QuantumCircuit(2)
+    circuit.ry(1.0, 0)
+    circuit.measure(1, 0)
+    step.rz(0.4, 0)
+    with PauliJob(job(circuit, "IY", gradient=False), 1) as running:
+        assert running.grow(gates(step), at="end").value == pytest.approx(np.sin(1.0) * np.sin(0.4), abs=1e-12)
+        with pytest.raises(InputError, match=r"'measure' on qubits \[1\].*a step follows it"):
+            running.grow([{"gate": "h", "qubits": [1]}], at="end")
+
+
+def test_a_step_at_the_end_of_a_transpiled_circuit_says_which_qubits_it_means() -> None:
+    circuit = QuantumCircuit(2)
+    circuit.ry(1.0, 0)
+    moved, step = transpile(circuit, initial_layout=[1, 0]), [{"pauli": "Z1", "angle": 0.4}]
+    with PauliJob(job(moved, "YI", laid_out=True, start_laid_out=True, gradient=False), 1) as running:
+        assert running.evaluate().value == 0
+        with pytest.raises(InputError, match="end_laid_out=True"):
+            running.grow(step, at="end")
+    with PauliJob(job(moved, "YI", laid_out=True, end_laid_out=True, gradient=False), 1) as running:
+        assert running.grow(step, at="end").value == pytest.approx(np.sin(1.0) * np.sin(0.4), abs=1e-12)

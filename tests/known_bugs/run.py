@@ -15,7 +15,6 @@ SHOWS, BEHAVES = 1, 0
 LIMIT_S = 300
 # These depend neither on timing nor on the machine, so each must show its bug.
 STEADY = {
-    "a_start_state_ends_up_after_new_gates",
 }
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {

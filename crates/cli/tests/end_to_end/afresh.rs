@@ -57,7 +57,7 @@ fn a_growth_that_is_cut_short_is_applied_once() {
     let gates = scratch.read_json("ising-ring.json")["gates"].as_array().unwrap().clone();
     scratch.vary("ising-ring.json", "whole.json", json!({"gradient": false, "evaluate_at": []}));
     scratch.vary("whole.json", "job.json", json!({"gates": []}));
-    let lines = gates.rchunks(gates.len() / 3).map(|step| format!("{}\n", json!({"grow": step})));
+    let lines = gates.rchunks(gates.len() / 3).map(|step| format!("{}\n", json!({"grow": step, "at": "start"})));
     scratch.write("lines", lines.collect::<String>());
     let command = "solve job.json -n 3 --points lines --commit-every 3 --json";
     let split = |finished: Finished| {

@@ -15,7 +15,8 @@ fn ring() -> (Scratch, Vec<String>) {
     let gates = scratch.read_json("ising-ring.json")["gates"].as_array().unwrap().clone();
     scratch.vary("ising-ring.json", "whole.json", json!({"gradient": false, "evaluate_at": []}));
     scratch.vary("whole.json", "job.json", json!({"gates": []}));
-    let steps = gates.rchunks(gates.len() / 5 + 1).map(|step| json!({"grow": step}).to_string()).collect();
+    let steps =
+        gates.rchunks(gates.len() / 5 + 1).map(|step| json!({"grow": step, "at": "start"}).to_string()).collect();
     (scratch, steps)
 }
 
@@ -128,7 +129,7 @@ fn a_rank_that_is_killed_with_nothing_stored_changes_no_bit() {
 fn a_resize_keeps_the_steps_and_their_bits() {
     let (scratch, mut steps) = ring();
     // Their notes are long enough to lie on every rank.
-    let slight = json!({"grow": vec![json!({"pauli": "Z0 Z1", "angle": 1e-4}); 4000]}).to_string();
+    let slight = json!({"grow": vec![json!({"pauli": "Z0 Z1", "angle": 1e-4}); 4000], "at": "start"}).to_string();
     steps.insert(1, slight);
     let (_, first, _) = served(&scratch, &steps[..4], SERVE);
     let at_two = served(&scratch, &steps, "solve job.json -n 2 --no-commit --points").1;

@@ -19,7 +19,7 @@ fn writing() -> (Scratch, Vec<String>) {
     let fields = json!({"gradient": false, "preparation": [], "evaluate_at": [], "operator": {"folder": "out"}});
     scratch.vary("ising-ring.json", "job.json", fields);
     let gates = scratch.read_json("job.json")["gates"].as_array().unwrap().clone();
-    (scratch, gates.rchunks(7).map(|step| json!({"grow": step}).to_string()).collect())
+    (scratch, gates.rchunks(7).map(|step| json!({"grow": step, "at": "start"}).to_string()).collect())
 }
 
 /// All that is in a folder, which must have nothing but files.

@@ -29,9 +29,12 @@ fn job(observable: &str, fields: Value) -> Scratch {
 
 /// The reply to each step, after that to the job's own point.
 fn grow(scratch: &Scratch, steps: &[Value]) -> Vec<Value> {
-    scratch
-        .write("lines", steps.iter().fold("[]\n".to_owned(), |all, step| format!("{all}{}\n", json!({"grow": step}))));
-    let finished = scratch.run("solve job.json -n 2 --no-commit --points lines");
+    serve(scratch, &Vec::from_iter(steps.iter().map(|step| json!({"grow": step}))), "--no-commit")
+}
+
+fn serve(scratch: &Scratch, lines: &[Value], options: &str) -> Vec<Value> {
+    scratch.write("lines", lines.iter().fold("[]\n".to_owned(), |all, line| format!("{all}{line}\n")));
+    let finished = scratch.run(&format!("solve job.json -n 2 {options} --points lines"));
     finished.expect(0, &[]).stdout.lines().skip(2).map(|line| line.parse().unwrap()).collect()
 }
 
@@ -103,6 +106,44 @@ fn a_job_need_not_name_its_preparation_where_the_order_is_of_no_account() {
 fn a_job_that_says_it_has_no_preparation_grows_before_all_gates() {
     let scratch = job("X0", json!({"gates": [named("h", &[0])], "preparation": []}));
     assert_near(&grow(&scratch, &[json!([turn("X0", 1.0)])])[0]["value"], 1f64.cos());
+}
+
+#[track_caller]
+fn assert_asks_for_a_side(reply: &Value) {
+    let names = |side| reply["error"].as_str().is_some_and(|error| error.contains(&format!(r#""at": "{side}""#)));
+    assert!(names("start") && names("end"), "{reply}");
+}
+
+#[test]
+fn a_state_that_is_the_first_step_is_not_put_after_later_ones() {
+    let (state, phase) = ([turn("Y0", 1.0)], [turn("Z0", 0.4)]);
+    for (side, value) in [("end", 1f64.sin() * 0.4f64.sin()), ("start", 0.0)] {
+        let scratch = job("Y0", json!({}));
+        let lines = [json!({"grow": state}), json!({"grow": phase}), json!({"grow": phase, "at": side}), json!([])];
+        let replies = serve(&scratch, &lines, "--dir state");
+        assert_asks_for_a_side(&replies[1]);
+        assert_near(&replies[2]["value"], value);
+        // The same file, another input that repeats it, and a point that follows the stored steps.
+        assert_eq!(serve(&scratch, &lines, "--dir state"), replies);
+        let repeated = serve(&scratch, &[&[json!({"steps": 0})], &lines[..]].concat(), "--dir state");
+        assert_asks_for_a_side(&repeated[2]);
+        assert_eq!(repeated[3..], replies[2..]);
+        let idle = [json!({"steps": 2}), json!({"grow": [turn("X1", 0.1)], "at": "end"})];
+        assert_near(&serve(&scratch, &idle, "--dir state")[1]["value"], value);
+    }
+}
+
+#[test]
+fn a_step_need_not_say_its_side_only_where_both_make_one_circuit() {
+    let step = [turn("Z0", 0.4), turn("X0", 0.3)];
+    let lines = [json!({"grow": step, "at": "end"}), json!({"grow": step})];
+    assert_eq!(serve(&job("Y0", json!({})), &lines, "")[1]["steps"], 2);
+    let replies = serve(&job("Y0", json!({"gates": [turn("Y0", 1.0)], "preparation": []})), &lines, "");
+    assert_near(&replies[0]["value"], 1f64.sin() * 0.4f64.sin() * 0.3f64.cos() - 1f64.cos() * 0.3f64.sin());
+    assert_asks_for_a_side(&replies[1]);
+
+    let replies = serve(&job("Y0", json!({"values_of_last": [0]})), &lines[..1], "");
+    assert!(replies[0]["error"].as_str().unwrap().contains("values_of_last"), "{replies:?}");
 }
 
 #[test]

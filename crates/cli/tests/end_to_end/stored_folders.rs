@@ -265,7 +265,10 @@ fn folders_that_have_served_points_or_grown_answer_the_same_lines_again() {
     {
         let scratch = copy_of(release);
         let stored = &scratch.read_json("served-folders.json")[name];
-        let lines: Vec<_> = stored["lines"].as_array().unwrap().iter().map(Value::to_string).collect();
+        // That release stored no steps, so they are new ones, and take the changelog's upgrade step.
+        let side = if release == "752b25e" { r#"{"at":"start","grow""# } else { r#"{"grow""# };
+        let text = |line: &Value| line.to_string().replace(r#"{"grow""#, side);
+        let lines: Vec<_> = stored["lines"].as_array().unwrap().iter().map(text).collect();
         // The steps were made by another file, or by a release that did not note which.
         let start = name.starts_with("grown").then(|| "{\"steps\": 0}".to_owned());
         scratch.write("points", start.iter().chain(&lines).cloned().collect::<Vec<_>>().join("\n"));

@@ -3,8 +3,8 @@
 mod clifford;
 pub mod limits;
 pub mod named;
+mod order;
 mod pauli;
-mod preparation;
 mod quarter_turns;
 mod read;
 mod string;
@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use clifford::{Absorbed, scaled};
 pub use clifford::{CLIFFORDS, Clifford};
+pub use order::TurnedAxes;
+pub(crate) use order::{CHOICE_OF_SIDES, EarlierSteps};
 pub use pauli::{
-    Additions, Angle, Axis, Cut, Factor, Gate, Method, Operator, PauliJob, PauliString, Rebuild, Step, Term,
+    Additions, Angle, Axis, Cut, Factor, Gate, Method, Operator, PauliJob, PauliString, Rebuild, Side, Step, Term,
 };
-pub use preparation::DoubtfulStart;
 pub use read::JobError;
 pub(crate) use string::majoranas;
 pub use synthetic::{Pattern, SyntheticJob, Values};

@@ -3,7 +3,7 @@
 pub use hashferry::Angle;
 use serde::{Deserialize, Serialize};
 
-use super::{Clifford, DoubtfulStart, limits};
+use super::{Clifford, TurnedAxes, limits};
 
 /// An observable, and the circuit through which it is propagated. Every number and every gate's angle is finite.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,18 +51,51 @@ pub struct Additions {
     /// They make the state from `initial_state`, before all other gates.
     #[serde(skip)]
     pub preparation: Vec<Clifford>,
-    /// What may be put before the `gates` of a job that does not say whether they make the state.
+    /// Those of its `gates`, if the job does not say whether they make the state.
     #[serde(skip)]
-    pub doubtful_start: DoubtfulStart,
+    pub doubtful_start: TurnedAxes,
 }
 
-/// The gates of one `grow` line. They act after the preparation, and before all others. State folders store it.
+/// The gates of one `grow` line. State folders store it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Step {
     /// The rotations.
     pub gates: Vec<Gate>,
     /// Each one's `after` counts within the step.
     pub cliffords: Vec<Clifford>,
+    /// Where the line says that they go. It is stored apart, since earlier releases did not have it.
+    #[serde(skip)]
+    pub at: Option<Side>,
+}
+
+impl Step {
+    /// Where its gates go.
+    pub fn side(&self) -> Side {
+        self.at.unwrap_or(Side::Start)
+    }
+
+    pub(crate) fn has_gates_of(&self, other: &Self) -> bool {
+        self.gates == other.gates && self.cliffords == other.cliffords
+    }
+
+    /// Whether it has the other's gates, and says where they go.
+    pub(crate) fn is_placed_form_of(&self, other: &Self) -> bool {
+        self.at.is_some() && self.has_gates_of(other)
+    }
+
+    /// Whether it makes the same circuit.
+    pub(crate) fn repeats(&self, other: &Self) -> bool {
+        self.side() == other.side() && self.has_gates_of(other)
+    }
+}
+
+/// An end of the circuit, in the order in which gates act on the state.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Side {
+    /// After the preparation, and before all other gates.
+    Start,
+    /// After all gates.
+    End,
 }
 
 /// A `build` line: where a job that serves is to find its pairs from now on.

@@ -19,7 +19,7 @@ fn steps(count: usize, angle: impl Fn(usize) -> (&'static str, Value)) -> Vec<Va
 }
 
 fn grow(count: usize, angle: f64) -> Value {
-    json!({"grow": steps(count, |_| ("angle", json!(angle)))})
+    json!({"grow": steps(count, |_| ("angle", json!(angle))), "at": "start"})
 }
 
 fn ring(fields: Value) -> Scratch {
@@ -179,7 +179,7 @@ fn a_file_that_has_grown_on_without_a_step_gets_the_same_answers_again() {
 fn a_pipe_that_ends_without_a_step_that_did_not_fit_fails() {
     let scratch = ring(json!({"gradient": false}));
     let mut run = scratch.start(&format!("solve job.json -n 2 --points - {BUDGET}"));
-    run.send_line(&json!({"grow": steps(9, |_| ("angle", json!(0.8)))}).to_string());
+    run.send_line(&json!({"grow": steps(9, |_| ("angle", json!(0.8))), "at": "start"}).to_string());
     run.finish().expect(1, &["need a larger --memory"]);
 }
 
@@ -315,7 +315,7 @@ fn a_job_that_has_grown_to_its_budget_ends_well() {
     let mut run = scratch.start("solve job.json -n 1 --points - --memory 7MiB");
     let (_, mut done, mut count, mut length) = (run.next_json(), 0, 0, 16);
     while length > 0 {
-        run.send_line(&json!({"grow": gates[done..done + length]}).to_string());
+        run.send_line(&json!({"grow": gates[done..done + length], "at": "start"}).to_string());
         if run.next_json()["value"].is_null() {
             run.send_line(&json!({"steps": count}).to_string());
             (_, length) = (run.next_json(), length / 2);
@@ -323,7 +323,7 @@ fn a_job_that_has_grown_to_its_budget_ends_well() {
             (done, count) = (done + length, count + 1);
         }
     }
-    run.send_line(&json!({"grow": [{"pauli": "Z0", "angle": 1e-9}]}).to_string());
+    run.send_line(&json!({"grow": [{"pauli": "Z0", "angle": 1e-9}], "at": "start"}).to_string());
     run.next_json();
     // A rank looks at its resident size every 250 ms at most.
     std::thread::sleep(std::time::Duration::from_millis(300));

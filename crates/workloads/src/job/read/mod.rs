@@ -102,7 +102,7 @@ impl Job {
 }
 
 impl PauliJob {
-    /// Reads `{"grow": [...]}`, and checks that those gates may go before the job's own.
+    /// Reads `{"grow": [...]}`, and checks those gates against the job's own.
     pub fn parse_step(&self, bytes: &[u8]) -> Result<Step, JobError> {
         readout::step(self, Node::root(text(bytes)?)?)
     }

@@ -3,7 +3,7 @@
 use super::JobError;
 use super::node::{Node, Object};
 use super::pauli::{Strings, gates, observable, threshold};
-use crate::job::{Cut, DoubtfulStart, Method, Operator, PauliJob, Step, limits};
+use crate::job::{CHOICE_OF_SIDES, Cut, Method, Operator, PauliJob, Side, Step, limits};
 
 /// Adds them to a job that has all others.
 pub fn read(object: &Object<'_>, strings: &mut Strings, job: &mut PauliJob) -> Result<(), JobError> {
@@ -66,7 +66,7 @@ fn cuts_before_last(job: &PauliJob, counts: &[u64]) -> Vec<Cut> {
 pub fn check_start(object: &Object<'_>, job: &mut PauliJob) -> Result<(), JobError> {
     let is_in_doubt = job.additions.method == Method::Afresh && object.optional("preparation").is_none();
     if is_in_doubt {
-        job.additions.doubtful_start = DoubtfulStart::of(job);
+        job.additions.doubtful_start.add(&job.gates, &job.additions.cliffords);
     }
     if let Some(node) = object.optional("values_of_last") {
         if is_in_doubt && job.additions.cuts.iter().any(|cut| cut.place() > 0) {
@@ -95,9 +95,9 @@ fn check_cuts(node: Node<'_>, job: &PauliJob) -> Result<(), JobError> {
     )))
 }
 
-/// The gates of `{"grow": [...]}`.
+/// The gates of `{"grow": [...]}`, and where they go.
 pub fn step(job: &PauliJob, root: Node<'_>) -> Result<Step, JobError> {
-    let object = root.object()?.only(&["grow"])?;
+    let object = root.object()?.only(&["grow", "at"])?;
     let list = object.required("grow")?;
     if !job.can_grow() {
         let most = limits::GROWING_QUBITS;
@@ -107,9 +107,17 @@ pub fn step(job: &PauliJob, root: Node<'_>) -> Result<Step, JobError> {
     if gates.iter().any(|gate| !gate.angle.at(&job.parameters).is_finite()) {
         return Err(list.error("a parameter times its gate's scale overflows a 64-bit float"));
     }
-    let step = Step { gates, cliffords };
-    if !job.additions.doubtful_start.lets_step_pass(&step) {
-        return Err(unnamed_preparation(list, "a step goes before all \"gates\""));
+    let at =
+        object.optional("at").map(|node| node.choice(&[("start", Side::Start), ("end", Side::End)])).transpose()?;
+    let step = Step { gates, cliffords, at };
+    if at.is_none() && !job.additions.doubtful_start.lets_step_pass(&step) {
+        let error = unnamed_preparation(list, "a step goes before all \"gates\"");
+        return Err(JobError { cause: format!("{}. Or say where it goes. {CHOICE_OF_SIDES}", error.cause), ..error });
+    }
+    if !job.additions.cuts.is_empty() && at == Some(Side::End) {
+        return Err(object
+            .required("at")?
+            .error("after a step at the end, \"values_of_last\" would not be of the last gates"));
     }
     if !job.additions.cuts.is_empty() && !step.cliffords_cancel() {
         return Err(list.error("these Clifford gates do not cancel, which would leave no \"values_of_last\""));

@@ -193,7 +193,7 @@ impl<'a> Dialogue<'a> {
         let Place::After(steps) = self.place else { return None };
         let known = self.notes.answer(Question { steps: steps + 1, point: None })?.clone();
         let step = self.grown.job().parse_step(line).ok().filter(|_| known.operator.is_some())?;
-        let is_repeat = steps < self.grown.count() && self.grown.step(steps + 1) == &step;
+        let is_repeat = steps < self.grown.count() && step.repeats(self.grown.step(steps + 1));
         (is_repeat && self.dropped_before(&step) == Ok(None)).then(|| {
             (self.maker.line, self.place) = (self.maker.line + 1, Place::After(steps + 1));
             Reply::Found(steps + 1, known)
@@ -342,15 +342,20 @@ impl<'a> Dialogue<'a> {
         reply
     }
 
-    /// The reply to the next `grow` line, if a later line of this very file has made the step in its place.
+    /// The reply to the next `grow` line, if a later line of this very file has made the step in its place. It refuses
+    /// a line that leaves its order in doubt.
     fn dropped_before(&self, step: &Step) -> Result<Option<Reply>, String> {
         let Place::After(steps) = self.place else { return Ok(None) };
+        if steps == self.grown.count() || self.grown.step(steps + 1).is_placed_form_of(step) {
+            self.grown.check_order(steps, step)?;
+        }
         let is_later = |maker: &Maker| match maker.line {
-            0 => self.grown.step(steps + 1) != step,
+            0 => !step.repeats(self.grown.step(steps + 1)),
             line => line > self.maker.line + 1,
         };
         let maker = self.marks.get(steps).and_then(|&mark| self.input.maker(mark));
         let Some(maker) = maker.filter(is_later) else { return Ok(None) };
+        self.grown.check_order(steps, step)?;
         self.grown.sizes_with(steps, step)?;
         Ok(Some(if maker.follows_lack { Reply::TooLarge(GROWN_PAST.into()) } else { Reply::Overflow }))
     }
@@ -413,7 +418,8 @@ impl<'a> Dialogue<'a> {
     fn is_known(&self, steps: usize, line: &[u8]) -> bool {
         let job = self.grown.job();
         if is_object(line) {
-            return steps < self.grown.count() && job.parse_step(line).as_ref() == Ok(self.grown.step(steps + 1));
+            return steps < self.grown.count()
+                && job.parse_step(line).is_ok_and(|step| step.repeats(self.grown.step(steps + 1)));
         }
         job.parse_point(line).is_ok_and(|point| self.notes.answer(self.question(steps, &point)).is_some())
     }

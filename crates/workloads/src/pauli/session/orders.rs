@@ -9,7 +9,7 @@ use crate::pauli::operator::OperatorName;
 /// The most bytes of notes in one order or report.
 pub const NOTES_AT_ONCE: usize = 32 << 10;
 
-/// All that a job with no gradient gives at one point. Commits hold it, so its layout is fixed.
+/// All that a job with no gradient gives at one point. Commits hold it, so a new field takes a new kind of record.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Found {
     /// The observable's expectation.

@@ -1,13 +1,16 @@
 //! A grown circuit, cut into the parts that the ranks pass.
 //!
-//! The observable meets the job's own gates, and then each step in turn. A part never spans two steps, and where a step
-//! is cut depends only on the circuit, so the ranks' stages are the same however they came by their terms.
+//! The observable meets the steps at the end from the latest on, the job's own gates, and each step at the start in turn.
+//! A part never spans two steps, and where a step is cut depends only on the circuit, so the ranks' stages are the same
+//! however they came by their terms.
+
+use std::ops::RangeInclusive;
 
 use hashferry::CircuitWriter;
 
 use super::orders::{After, Part};
 use super::renaming::Renaming;
-use crate::job::{Additions, Clifford, PauliJob, Step, limits};
+use crate::job::{Additions, CHOICE_OF_SIDES, Clifford, EarlierSteps, PauliJob, Side, Step, limits};
 use crate::pauli::layout::Layout;
 
 /// A part ends once its gates name this many bits, with a few more for each gate. It is then 20 to 40 KiB.
@@ -20,10 +23,13 @@ struct Link {
     digest: u64,
     /// Whether its Clifford gates do not cancel, and the terms are renamed for them.
     renames: bool,
-    /// The latest step up to this one whose Clifford gates do neither, or 0. Such a step changes all gates after it.
+    /// The latest step up to this one that has all gates passed again, or 0. Such a step is at the end, or has Clifford
+    /// gates that do neither, and so change all gates after them.
     frame: usize,
     /// The gates and the factors of all steps up to this one.
     sizes: [u64; 2],
+    /// Those steps, as the next one sees them.
+    earlier: EarlierSteps,
 }
 
 pub struct Grown {
@@ -51,8 +57,9 @@ impl Grown {
             Additions { cliffords: Vec::new(), cuts: Vec::new(), pool: Vec::new(), ..job.additions.clone() };
         let (observable, gates, evaluate_at) = Default::default();
         let bare = PauliJob { observable, gates, evaluate_at, additions, parameters: job.parameters.clone(), ..job };
-        let step = Step { gates: job.gates.clone(), cliffords: job.additions.cliffords.clone() };
-        let own = Link { sizes: sizes(&step), step, digest: 0, renames: false, frame: 0 };
+        let step = Step { gates: job.gates.clone(), cliffords: job.additions.cliffords.clone(), at: None };
+        let own =
+            Link { sizes: sizes(&step), step, digest: 0, renames: false, frame: 0, earlier: EarlierSteps::default() };
         Self { job, bare, links: vec![own], sequel: None }
     }
 
@@ -85,13 +92,40 @@ impl Grown {
         if sizes[0] > limits::LAYERS || sizes[1] > limits::FACTORS { Err(too_large()) } else { Ok(sizes) }
     }
 
+    /// Refuses a new step after so many, if it does not say where it goes and that matters.
+    pub fn check_order(&self, steps: usize, step: &Step) -> Result<(), String> {
+        if self.links[steps].earlier.leave_no_doubt(self.latest_of(steps), step) {
+            return Ok(());
+        }
+        Err(format!("it matters whether this step acts before the earlier ones or after them. {CHOICE_OF_SIDES}"))
+    }
+
+    fn latest_of(&self, steps: usize) -> Option<&Step> {
+        (steps > 0).then(|| self.step(steps))
+    }
+
+    /// Whether the observable meets a step before the earlier ones. An empty observable meets nothing.
+    fn is_met_first(&self, step: &Step) -> bool {
+        step.side() == Side::End && !self.job.observable.is_empty()
+    }
+
+    /// Some steps, in the order in which the observable meets them.
+    fn as_met(&self, steps: RangeInclusive<usize>) -> Vec<usize> {
+        let (first, last): (Vec<_>, Vec<_>) = steps.partition(|&number| self.is_met_first(self.step(number)));
+        first.into_iter().rev().chain(last).collect()
+    }
+
     /// Adds a step, unless the job would be too large.
     pub fn push(&mut self, step: Step) -> Result<(), String> {
         let (last, sizes) = (&self.links[self.count()], self.sizes_with(self.count(), &step)?);
-        let keeps_frame = self.job.observable.is_empty() || step.cliffords_cancel();
-        let renames = !keeps_frame && self.renaming(&step).is_some();
+        let goes_on = !self.is_met_first(&step);
+        let keeps_frame = goes_on && (self.job.observable.is_empty() || step.cliffords_cancel());
+        let renames = goes_on && !keeps_frame && self.renaming(&step).is_some();
         let frame = if keeps_frame || renames { last.frame } else { self.links.len() };
-        self.links.push(Link { digest: digest(&(last.digest, &step)), step, renames, frame, sizes });
+        // Commits name their parts by the digest that a step at the start has always had.
+        let digest = if goes_on { digest(&(last.digest, &step)) } else { digest(&(last.digest, &step, Side::End)) };
+        let earlier = last.earlier.and(&self.job, self.latest_of(self.count()), &step);
+        self.links.push(Link { digest, step, renames, frame, sizes, earlier });
         Ok(())
     }
 
@@ -129,12 +163,12 @@ impl Grown {
     }
 
     /// The job that has only these steps. `None` if it is too large once its Clifford gates are absorbed.
-    fn job_of(&self, steps: std::ops::RangeInclusive<usize>) -> Option<PauliJob> {
+    fn job_of(&self, steps: RangeInclusive<usize>) -> Option<PauliJob> {
         let mut job = self.bare.clone();
         if steps.contains(&0) {
             job.observable.clone_from(&self.job.observable);
         }
-        for Link { step, .. } in self.links[steps].iter().rev() {
+        for step in self.as_met(steps).into_iter().rev().map(|number| self.step(number)) {
             let placed = |gate: &Clifford| Clifford { after: job.gates.len() + gate.after, ..gate.clone() };
             job.additions.cliffords.extend(step.cliffords.iter().map(placed));
             job.gates.extend_from_slice(&step.gates);
@@ -145,7 +179,7 @@ impl Grown {
     fn cut(
         &mut self,
         layout: &Layout<'_>,
-        steps: std::ops::RangeInclusive<usize>,
+        steps: RangeInclusive<usize>,
         mut writer: CircuitWriter,
         point: &[f64],
     ) -> Vec<Part> {
@@ -155,10 +189,11 @@ impl Grown {
         let seed = digest(&(point, self.links[frame].digest));
         let name = |number: usize, left: usize| digest(&(seed, self.links[number].digest, left));
         let after_step = |number| if (number, frame) == (0, 0) { After::Own } else { After::Part(name(number, 0)) };
-        let mut after = first.checked_sub(1).map_or(After::Nothing, after_step);
+        let mut after =
+            (0..first).rfind(|&number| !self.is_met_first(self.step(number))).map_or(After::Nothing, after_step);
         let mut start: usize = self.links[steps.clone()].iter().map(|link| link.step.gates.len()).sum();
         let (mut rotations, mut parts) = (layout.rotations().peekable(), Vec::new());
-        for number in steps {
+        for number in self.as_met(steps) {
             start -= self.links[number].step.gates.len();
             let link = &self.links[number];
             let mut renaming = (link.renames && number > frame).then(|| self.renaming(&link.step)).flatten();

@@ -121,7 +121,7 @@ impl Place {
         let count = grown.count();
         match *self {
             Self::Unsaid(steps) => Err(unsaid(steps)),
-            Self::After(steps) if steps < count && grown.step(steps + 1) != step => {
+            Self::After(steps) if steps < count && !step.repeats(grown.step(steps + 1)) => {
                 Err(refusal(count, &format!("these are not the gates of step {}", steps + 1)))
             }
             Self::After(steps) => Ok(steps + 1),

@@ -1,14 +1,15 @@
 //! The steps that a job has grown by and the answers that it has given, and the notes in which commits hold them.
 //!
-//! The notes are a run of records. Each is a [`Record`] in postcard, and then the terms and the pairs of the job's latest
-//! circuit as little-endian `u64`s, which the ranks read from the last.
+//! The notes are a run of records. Each is a [`Question`] and an [`Entry`] in postcard, and then the terms and the pairs of
+//! the job's latest circuit as little-endian `u64`s, which the ranks read from the last.
 
 use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::orders::Found;
-use crate::job::Step;
+use crate::job::{Side, Step};
+use crate::pauli::operator::OperatorName;
 
 pub const COUNTS_BYTES: usize = 16;
 
@@ -30,12 +31,49 @@ pub struct Question {
     pub point: Option<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
 pub struct Record {
     pub question: Question,
     /// The step that this is the first answer for, and the mark of the input that made it.
     pub step: Option<(Step, u64)>,
     pub found: Found,
+}
+
+/// The rest of a [`Record`], as it is stored. Only earlier releases wrote the first two.
+#[derive(Serialize, Deserialize)]
+enum Entry {
+    BareAnswer(BareFound),
+    BareStep(Step, u64, BareFound),
+    Answer(Found),
+    Step(Step, Option<Side>, u64, Found),
+}
+
+/// A [`Found`] with no errors.
+#[derive(Serialize, Deserialize)]
+struct BareFound(f64, f64, Vec<f64>, Vec<f64>, u64, u64, Option<OperatorName>);
+
+impl From<BareFound> for Found {
+    fn from(BareFound(value, dropped, values, slopes, terms, pairs, operator): BareFound) -> Self {
+        Self { value, dropped, values, slopes, terms, pairs, operator }
+    }
+}
+
+impl Record {
+    fn of(question: Question, entry: Entry) -> Self {
+        let (step, found) = match entry {
+            Entry::BareAnswer(found) => (None, found.into()),
+            Entry::BareStep(step, mark, found) => (Some((step, mark)), found.into()),
+            Entry::Answer(found) => (None, found),
+            Entry::Step(step, at, mark, found) => (Some((Step { at, ..step }, mark)), found),
+        };
+        Self { question, step, found }
+    }
+
+    fn entry(&self) -> Entry {
+        match (&self.step, self.found.clone()) {
+            (None, found) => Entry::Answer(found),
+            (Some((step, mark)), found) => Entry::Step(step.clone(), step.at, *mark, found),
+        }
+    }
 }
 
 /// The launcher's copy of the notes. They are sent again if a restart has lost them.
@@ -54,7 +92,8 @@ impl Notes {
         let mut steps = Vec::new();
         self.bytes.extend_from_slice(bytes);
         while !bytes.is_empty() {
-            let (Record { question, step, found }, rest) = postcard::take_from_bytes(bytes).ok()?;
+            let ((question, entry), rest) = postcard::take_from_bytes(bytes).ok()?;
+            let Record { step, found, .. } = Record::of(question, entry);
             let (counts, rest) = rest.split_first_chunk()?;
             self.point_bytes = if step.is_some() { 0 } else { self.point_bytes + bytes.len() - rest.len() };
             (self.counts, bytes) = (last_counts(*counts), rest);
@@ -77,7 +116,7 @@ impl Notes {
         }
         let is_latest = question.point.is_none() && question.steps >= self.steps;
         let counts = if is_latest { [found.terms, found.pairs] } else { self.counts };
-        let mut bytes = postcard::to_stdvec(record).expect("plain data serialises");
+        let mut bytes = postcard::to_stdvec(&(question, record.entry())).expect("plain data serialises");
         bytes.extend(counts.into_iter().flat_map(u64::to_le_bytes));
         bytes
     }

@@ -134,18 +134,20 @@ proptest! {
     #[test]
     fn steps_match_the_reference_and_no_loss_or_point_between_them_changes_a_bit(
         (fields, own, steps) in (rules(), gates(), vec(gates(), 1..6)),
+        ends in vec(prop::bool::weighted(0.3), 6),
         (processes, losses, points) in (1..5u32, vec(0..40usize, 0..8), vec(any::<bool>(), 6)),
     ) {
         let (grown, point) = (job(&fields, &own), [0.3, -0.9]);
-        let lines: Vec<_> = steps.iter().map(|step| json!({"grow": step})).collect();
+        let line = |(step, &is_at_end)| json!({"grow": step, "at": if is_at_end { "end" } else { "start" }});
+        let lines: Vec<_> = steps.iter().zip(&ends).map(line).collect();
         let (plain, _) = converse(&grown, &lines, processes, &[]);
         let mixed = lines.iter().zip(&points).flat_map(|(line, &is_followed)| {
             [line.clone()].into_iter().chain(is_followed.then(|| json!(point)))
         });
         let mut replies = converse(&grown, &mixed.collect::<Vec<_>>(), processes, &losses).0.into_iter();
         let mut all = own;
-        for ((step, plain), is_followed) in steps.into_iter().zip(plain).zip(points) {
-            all.splice(..0, step);
+        for (((step, plain), is_followed), is_at_end) in steps.into_iter().zip(plain).zip(points).zip(ends) {
+            all = if is_at_end { [all, step] } else { [step, all] }.concat();
             assert_matches_reference(&plain, job(&fields, &all), &grown.parameters);
             prop_assert_eq!(replies.next(), Some(plain));
             if is_followed {
@@ -165,7 +167,7 @@ fn a_long_step_goes_in_bounded_requests_and_survives_a_loss_at_each() {
     let fields = json!({"max_weight": 2, "min_coefficient": 1e-9});
     let slight = |seed: u32| json!({"pauli": rotation(seed.wrapping_mul(2_654_435_761))["pauli"], "angle": 0.01});
     let (long, flip): (Vec<_>, _) = ((0..5000).map(slight).collect(), vec![json!({"gate": "x", "qubits": [2]})]);
-    let (grown, lines) = (job(&fields, &[rotation(5)]), [json!({"grow": long}), json!({"grow": flip})]);
+    let (grown, lines) = (job(&fields, &[rotation(5)]), [json!({"grow": long}), json!({"grow": flip, "at": "start"})]);
     let (plain, sizes) = converse(&grown, &lines, 2, &[]);
     assert_matches_reference(&plain[1], job(&fields, &[flip, long, vec![rotation(5)]].concat()), &grown.parameters);
     assert!(sizes.iter().sum::<usize>() > 200 << 10 && sizes.iter().all(|&bytes| bytes < 48 << 10), "{sizes:?}");
