@@ -103,7 +103,7 @@ impl PyPropagator {
     fn evaluate_all(&self, py: Python<'_>, points: Vec<Vec<f64>>) -> PyResult<Vec<PyEvaluation>> {
         self.alone(|inner| points.iter().try_for_each(|point| inner.check(point)))?;
         let evaluations = self.together(py, |inner, world| inner.evaluate_all(world, &points))?;
-        let convert = |Evaluation { value, gradient, seconds }| PyEvaluation {
+        let convert = |Evaluation { value, gradient, seconds, .. }| PyEvaluation {
             value,
             gradient: PyArray1::from_vec(py, gradient).unbind(),
             seconds,

@@ -61,8 +61,9 @@ pub use owner::{LinearHash, first_hash, mixing_hash, owner};
 #[doc(hidden)]
 pub use printing::print_line_by_line;
 pub use propagator::{
-    Algebra, Angle, BLOCK_TERMS, Circuit, CircuitWriter, CompensatedSum, Evaluation, Evaluations, Gate, Gathering,
-    MOST_POINTS, OwnTerms, Point, Propagation, Propagator, Size, Summary,
+    Accuracy, Algebra, Angle, BLOCK_TERMS, Circuit, CircuitWriter, CompensatedSum, ErrorMode, Errors, Evaluation,
+    Evaluations, Gate, Gathering, LEAST_KEPT, MOST_POINTS, Norms, OwnTerms, Point, Propagation, Propagator, Size,
+    Summary,
 };
 pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Value};
 pub use serving::{Letter, SharedRequests};

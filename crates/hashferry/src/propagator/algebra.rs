@@ -19,6 +19,18 @@ pub trait Algebra {
         Ok(())
     }
 
+    /// The same for the probe that estimates [errors](super::Errors). If [`keep`](Self::keep) only truncates, and the
+    /// other rules hold for any key, keeping all here gives smaller errors.
+    fn keep_in_probe(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        self.keep(keys, is_kept)
+    }
+
+    /// Whether the key with no bits is worth 1, and any other term with a coefficient of 1 has a value between -1 and 1
+    /// after any gates, as a Pauli string has. If not, an unknown error is the largest float.
+    fn is_bounded(&self) -> bool {
+        false
+    }
+
     /// What a coefficient of 1 adds to the value. Terms that are worth 0 let replays skip whatever only feeds them.
     fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()>;
 

@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed, xxh3_128};
 use zerocopy::IntoBytes;
 
-use super::Angle;
 use super::data::key::flip;
 use super::data::rounding::unit_of;
 use super::limits::{CIRCUIT_READ_BYTES, GATES_PER_RECORD, MOST_GATES, STAGE_GATES, TERMS_PER_RECORD};
+use super::{Angle, Norms};
 use crate::error::require;
 use crate::{Error, Result};
 
@@ -121,16 +121,19 @@ impl CircuitWriter {
 
     /// The circuit, in memory.
     pub fn finish(self) -> Circuit {
+        let norms = self.norms();
         Circuit {
             header: self.header(),
-            largest_sum: Some(self.largest_sum()),
+            largest_sum: Some(norms.largest),
+            norms: Some(norms),
             source: Source::Memory(self.into_bytes()),
         }
     }
 
     /// The circuit's bytes, for [`Circuit::in_file`].
     pub fn into_bytes(self) -> Vec<u8> {
-        let header = postcard::to_stdvec(&(self.header(), self.largest_sum())).expect("plain data serialises");
+        let norms = self.norms();
+        let header = postcard::to_stdvec(&(self.header(), norms.largest, norms)).expect("plain data serialises");
         let first = 8 * (self.starts.len() as u64 + 2);
         let starts = self.starts.into_iter().chain([self.records.len() as u64]);
         let offsets = [first].into_iter().chain(starts.map(|start| first + header.len() as u64 + start));
@@ -147,8 +150,9 @@ impl CircuitWriter {
         Header { digest: xxhash_rust::xxh3::xxh3_64(&self.records), ..self.header }
     }
 
-    fn largest_sum(&self) -> f64 {
-        self.sums.iter().filter(|&(&hash, _)| hash != 0).fold(0.0, |largest, (_, sum)| sum.abs().max(largest))
+    fn norms(&self) -> Norms {
+        let sizes = self.sums.iter().filter(|&(&hash, _)| hash != 0).map(|(_, sum)| sum.abs());
+        Norms::new(sizes.collect(), self.sums.get(&0).copied().unwrap_or(0.0))
     }
 
     fn check(&self, bits: &[u32]) -> Result<()> {
@@ -220,8 +224,9 @@ enum Source {
 /// An observable and its gates. Every rank has the same.
 pub struct Circuit {
     header: Header,
-    /// It follows the header, but not in bytes that an earlier release has written.
+    /// These follow the header, but not in bytes that an earlier release has written.
     largest_sum: Option<f64>,
+    norms: Option<Norms>,
     source: Source,
 }
 
@@ -237,10 +242,12 @@ impl Circuit {
     }
 
     fn open(source: Source) -> Result<Self> {
-        let mut circuit = Self { header: Header::default(), largest_sum: None, source };
-        let read =
-            |decoder: &mut Decoder<'_>| Ok((Header::deserialize(&mut *decoder)?, f64::deserialize(decoder).ok()));
-        (circuit.header, circuit.largest_sum) = circuit.items(0..1)?.next(read)?;
+        let mut circuit = Self { header: Header::default(), largest_sum: None, norms: None, source };
+        let read = |decoder: &mut Decoder<'_>| {
+            let header = Header::deserialize(&mut *decoder)?;
+            Ok((header, f64::deserialize(&mut *decoder).ok(), Norms::deserialize(decoder).ok()))
+        };
+        (circuit.header, circuit.largest_sum, circuit.norms) = circuit.items(0..1)?.next(read)?;
         Ok(circuit)
     }
 
@@ -341,6 +348,10 @@ impl Circuit {
     /// The size of the observable's largest coefficient but for its constant, once terms with one key are added up.
     pub(super) fn largest_sum(&self) -> Option<f64> {
         self.largest_sum
+    }
+
+    pub(super) fn stored_norms(&self) -> Option<Norms> {
+        self.norms
     }
 
     /// What the circuit holds in this process.

@@ -52,6 +52,11 @@ impl<A: Algebra> Propagator<A> {
     }
 
     fn run_built_pass(&mut self, world: &mut World, points: &[Point<'_>]) -> Result<()> {
+        self.update_bounds(world)?;
+        if let Some(count) = self.resume_errors(world, points)? {
+            self.count_evaluations(count);
+            return Ok(());
+        }
         if let Some((lanes, _)) = self.ready().1.progress() {
             let taken = fill_lanes(points, lanes);
             if self.ready_mut().2.goes_on_at(&taken) {
@@ -62,7 +67,8 @@ impl<A: Algebra> Propagator<A> {
         // Two or three points would gain too little for their memory.
         let is_worthwhile = |&lanes: &usize| points.len() > (lanes / 2).max(3) && self.pace.allows(lanes);
         let choices: Vec<usize> = [8, 4].into_iter().filter(is_worthwhile).collect();
-        let lanes = most_lanes(world, self.ready().1, self.state.progress, &choices)?;
+        let lanes =
+            most_lanes(world, self.ready().1, self.state.progress, &choices, self.error_bytes(world, MOST_POINTS))?;
         self.narrow_if_short_of_room(world, lanes)?;
         // Another launch may have other points or another budget, so no journal may reach back past here.
         world.links.journal.abandon();
@@ -79,7 +85,7 @@ impl<A: Algebra> Propagator<A> {
     /// The results of the last pass, if it has ended and the build has stayed.
     pub fn latest_pass(&self) -> Option<&Evaluations> {
         let Phase::Ready(_, replay) = &self.state.phase else { return None };
-        replay.finished()
+        replay.finished().filter(|_| self.state.estimating.is_none())
     }
 
     /// `found` is told where each point's result is.
@@ -89,11 +95,14 @@ impl<A: Algebra> Propagator<A> {
         mut points: &[Point<'_>],
         mut found: impl FnMut(&mut World, &Evaluations, usize) -> Result<()>,
     ) -> Result<()> {
+        world.all_or_fail("an evaluation", |world| self.update_bounds(world))?;
         while let [point, rest @ ..] = points
             && let Some(entry) = self.recall(world, point)?
         {
             self.count_evaluations(1);
             self.state.afresh.drop_own_terms(world);
+            let errors = self.state.log.entries.error_head(world, entry)?;
+            self.warn_of(world, errors)?;
             found(world, &self.state.log.entries, entry)?;
             points = rest;
         }
@@ -118,7 +127,7 @@ impl<A: Algebra> Propagator<A> {
         (plan, replay)
     }
 
-    fn ready_mut(&mut self) -> (&Circuit, &Plan, &mut Replay) {
+    pub(super) fn ready_mut(&mut self) -> (&Circuit, &Plan, &mut Replay) {
         let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
         (&self.circuit, plan, replay)
     }
@@ -130,7 +139,8 @@ impl<A: Algebra> Propagator<A> {
     /// Frees what wider passes took, once the log needs that room. The job's need counts one point at a time.
     fn narrow_if_short_of_room(&mut self, world: &mut World, lanes: usize) -> Result<()> {
         let replay = self.ready().1;
-        if lanes > 1 || !replay.has_widened() || fits(world, replay, self.state.progress, 1) {
+        if lanes > 1 || !replay.has_widened() || fits(world, replay, self.state.progress, 1, self.error_bytes(world, 1))
+        {
             return Ok(());
         }
         if let Phase::Ready(plan, wide) = std::mem::replace(&mut self.state.phase, Phase::Unbuilt) {
@@ -158,7 +168,8 @@ impl<A: Algebra> Propagator<A> {
         let (circuit, _, replay) = self.ready_mut();
         replay.finish(circuit, kept, seconds / kept as f64)?;
         self.count_evaluations(kept);
-        self.pace.note(world, seconds / kept as f64)
+        self.pace.note(world, seconds / kept as f64)?;
+        self.add_errors(world, &points[..kept])
     }
 }
 
@@ -168,16 +179,23 @@ fn fill_lanes<'a>(points: &'a [Point<'_>], lanes: usize) -> Vec<Point<'a>> {
     points.iter().cycle().take(lanes).map(take).collect()
 }
 
-/// Whether this rank has room for a pass of so many points, and for their results.
-fn fits(world: &World, replay: &Replay, progress: Progress, lanes: usize) -> bool {
+/// Whether this rank has room for a pass of so many points, for their results, and for what their errors take.
+fn fits(world: &World, replay: &Replay, progress: Progress, lanes: usize, error_bytes: u64) -> bool {
     let spare_bytes = (world.room_bytes() / 4 * 3).saturating_sub(world.budget().used_bytes());
-    replay.more_bytes(lanes) + lanes as u64 * progress.round_bytes <= spare_bytes
+    replay.more_bytes(lanes) + lanes as u64 * progress.round_bytes + error_bytes <= spare_bytes
 }
 
 /// The first of some numbers of points that all ranks have memory and disk for in one pass, or else 1.
-fn most_lanes(world: &mut World, replay: &Replay, progress: Progress, choices: &[usize]) -> Result<usize> {
-    let has_room =
-        |&lanes: &usize| fits(world, replay, progress, lanes) && world.has_disk_for(replay.more_bytes(lanes));
+fn most_lanes(
+    world: &mut World,
+    replay: &Replay,
+    progress: Progress,
+    choices: &[usize],
+    error_bytes: u64,
+) -> Result<usize> {
+    let has_room = |&lanes: &usize| {
+        fits(world, replay, progress, lanes, error_bytes) && world.has_disk_for(replay.more_bytes(lanes))
+    };
     let mut lanes = [choices.iter().copied().find(has_room).unwrap_or(1)];
     if !choices.is_empty() {
         world.all_reduce(&mut lanes, usize::min)?;
@@ -196,7 +214,7 @@ pub(super) fn restore(world: &mut World, circuit: &Circuit, plan: &Plan, progres
     let mut replay = Replay::new(world, circuit, plan)?;
     let Some((lanes, can_go_on)) = replay::saved_lanes(world)? else { return Ok(replay) };
     // This attempt may have less room than the one that began a pass of several points.
-    if can_go_on && (lanes == 1 || most_lanes(world, &replay, *progress, &[lanes])? == lanes) {
+    if can_go_on && (lanes == 1 || most_lanes(world, &replay, *progress, &[lanes], 0)? == lanes) {
         replay.restore(world)?;
     } else {
         drop_cut_pass(world, progress);

@@ -7,6 +7,7 @@ use crate::{Result, Save, World};
 /// Regions, each with its name in earlier releases.
 const ROWS: [&str; 2] = ["dealt results", "results"];
 const DIGESTS: [&str; 2] = ["dealt digests", "digests of results"];
+const ERRORS: &str = "dealt errors";
 
 /// In place of the digest of an entry of release 0.1.0.
 pub const UNNAMED: u64 = 0;
@@ -32,7 +33,7 @@ pub fn digest<'a>(build: u64, point: impl Into<Point<'a>>) -> u64 {
 impl Log {
     /// From the last commit, at this P or at another.
     pub fn restore(world: &mut World, parameters: usize) -> Result<Self> {
-        let entries = Evaluations::new(Dealt::restore(world, ROWS)?, parameters);
+        let entries = Evaluations::new([Dealt::restore(world, ROWS)?, Dealt::restore(world, [ERRORS; 2])?], parameters);
         let mut log = Self {
             entries,
             digests: Dealt::restore(world, DIGESTS)?,
@@ -46,11 +47,16 @@ impl Log {
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         save.append(ROWS[0], &self.entries.rows.own).append(DIGESTS[0], &self.digests.own);
+        if self.entries.errors.len() > 0 {
+            save.append(ERRORS, &self.entries.errors.numbers.own);
+        }
     }
 
     /// What the entries take on this rank.
     pub fn charged_bytes(&self) -> u64 {
-        self.entries.rows.own.charged_bytes() + self.digests.own.charged_bytes()
+        self.entries.rows.own.charged_bytes()
+            + self.entries.errors.numbers.own.charged_bytes()
+            + self.digests.own.charged_bytes()
     }
 
     /// The entries that this run has not asked for yet.
@@ -91,6 +97,7 @@ impl Log {
     /// Adds one of a pass's points after the entries that were asked for, which are all.
     pub fn push(&mut self, world: &mut World, digest: u64, pass: &Evaluations, point: usize) -> Result<()> {
         self.entries.rows.extend_from(world, &pass.rows, pass.row(point)?)?;
+        self.entries.errors.copy(world, self.asked, &pass.errors, point)?;
         self.asked += 1;
         self.digests.extend(&[digest])
     }

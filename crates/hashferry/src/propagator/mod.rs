@@ -8,6 +8,7 @@
 //! | find the pairs, at one point | `build` | the `record` |
 //! | drop what cannot reach the value | `prune` | the `plan` |
 //! | evaluate at any point | `replay` | the `log` |
+//! | say how far each evaluation may be off | `errors` | |
 //! | or take one point's value, and retain nothing | `afresh` | |
 
 mod afresh;
@@ -17,6 +18,7 @@ mod build;
 mod circuit;
 pub(crate) mod data;
 mod dealt;
+mod errors;
 mod evaluation;
 mod limits;
 mod links;
@@ -47,6 +49,8 @@ pub use self::build::OwnTerms;
 use self::build::{Build, Setting, Threshold};
 pub use self::circuit::{Circuit, CircuitWriter, Gate};
 pub use self::data::rounding::CompensatedSum;
+pub use self::errors::{Accuracy, ErrorMode, Errors, LEAST_KEPT, Norms};
+use self::errors::{Estimator, Findings};
 pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
 use self::limits::{BUILD_WORK, PRUNE_WORK};
 use self::pace::Pace;
@@ -83,6 +87,7 @@ pub struct Propagator<A> {
     point_room: Reservation,
     threshold: Threshold,
     state: State,
+    estimator: Estimator,
     pace: Pace,
     retracing: Retracing,
     /// The program has been given stored results that were then dropped.
@@ -122,6 +127,7 @@ impl<A: Algebra> Propagator<A> {
         let (threshold, clock) = (Threshold::new(min_coefficient), Instant::now());
         let state = State::restore(world, &circuit, build_digest(&circuit, threshold.released(), &point))?;
         let mut propagator = Self {
+            estimator: Estimator::new(world, &circuit, &algebra)?,
             circuit,
             algebra,
             point: Vec::new().into(),
@@ -142,6 +148,7 @@ impl<A: Algebra> Propagator<A> {
             tables,
         };
         propagator.move_to(point)?;
+        propagator.update_bounds(world)?;
         propagator.claim_unnamed_evaluations(world)?;
         Ok(propagator)
     }
@@ -314,6 +321,7 @@ impl<A: Algebra> Propagator<A> {
 
     /// The program's own layers stay, which after a resume may lie among the build's.
     fn drop_phase(&mut self, world: &mut World) {
+        self.state.estimating = None;
         match std::mem::replace(&mut self.state.phase, Phase::Unbuilt) {
             Phase::Unbuilt => return,
             Phase::Building(_) => {}
@@ -342,16 +350,17 @@ impl<A: Algebra> Propagator<A> {
         self.state.phase = match phase {
             Phase::Unbuilt => {
                 (self.state.origin, self.state.is_build_spare) = (Origin::of(circuit), self.state.is_serving);
-                progress.seconds = 0.0;
+                (progress.seconds, self.state.findings) = (0.0, Findings::default());
                 Phase::Building(Box::new(Build::start(world, setting, algebra)?))
             }
             Phase::Building(mut build) if build.gates_done() < gates => {
-                build.step(world, setting, algebra)?;
+                build.step(world, setting, &mut self.state.findings.watch(algebra))?;
                 progress.own_terms = build.own_terms() as u64;
                 progress.largest_block = progress.largest_block.max(build.largest_block() as u64);
                 Phase::Building(build)
             }
-            Phase::Building(build) => {
+            Phase::Building(mut build) => {
+                self.state.findings.note_terms(world, &mut build, setting)?;
                 let (prune, [terms, pairs]) = Prune::start(world, *build, circuit.words(), algebra)?;
                 progress.summary = Some(Summary { terms, pairs, seconds: 0.0 });
                 self.state.has_earlier_build = false;
@@ -364,6 +373,7 @@ impl<A: Algebra> Propagator<A> {
             Phase::Pruning(prune) => {
                 let (plan, largest_round) = prune.into_plan();
                 progress.round_bytes = size::round_bytes(world, largest_round, &self.point)?;
+                self.state.findings.note_plan(world, &plan)?;
                 world.release_scratch();
                 let replay = Replay::new(world, circuit, &plan)?;
                 let seconds = std::mem::take(&mut progress.seconds) + self.clock.elapsed().as_secs_f64();

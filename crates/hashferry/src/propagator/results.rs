@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::dealt::{self, Dealt, pieces};
+use super::errors::{ErrorRows, Errors};
 use crate::error::require;
 use crate::{Result, World};
 
@@ -13,8 +14,10 @@ pub struct Evaluation {
     pub value: f64,
     /// Its derivative by each parameter.
     pub gradient: Vec<f64>,
-    /// The time that it took. Points that share a pass share its time.
+    /// The time that those took. Points that share a pass share its time.
     pub seconds: f64,
+    /// How far they may be off, unless errors are [switched off](super::Propagator::set_errors).
+    pub errors: Option<Errors>,
 }
 
 /// The places in a row.
@@ -26,17 +29,20 @@ pub(super) const GRADIENT: u64 = 2;
 pub struct Evaluations {
     pub(super) rows: Dealt<f64>,
     pub(super) width: u64,
+    pub(super) errors: ErrorRows,
 }
 
 impl Evaluations {
-    pub(super) fn new(rows: Dealt<f64>, parameters: usize) -> Self {
-        Self { rows, width: GRADIENT + parameters as u64 }
+    pub(super) fn new([rows, errors]: [Dealt<f64>; 2], parameters: usize) -> Self {
+        Self { rows, width: GRADIENT + parameters as u64, errors: ErrorRows::new(errors, parameters) }
     }
 
     /// The most that one of `processes` ranks holds once it has [recorded](super::Propagator::record) so many points.
     pub fn recorded_bytes(points: u64, parameters: usize, processes: u32) -> u64 {
-        let numbers = points.saturating_mul(GRADIENT + parameters as u64);
-        dealt::most_bytes::<f64>(numbers, processes).saturating_add(dealt::most_bytes::<u64>(points, processes))
+        // The results, their errors and their digests.
+        let widths = [GRADIENT + parameters as u64, ErrorRows::width(parameters), 1];
+        let bytes = widths.map(|width| dealt::most_bytes::<f64>(points.saturating_mul(width), processes));
+        bytes.into_iter().fold(0, u64::saturating_add)
     }
 
     /// The number of points.
@@ -59,7 +65,7 @@ impl Evaluations {
         let mut row = self.rows.read(world, self.row(point)?)?;
         let [seconds, value] = [SECONDS, VALUE].map(|place| row[place as usize]);
         row.drain(..GRADIENT as usize);
-        Ok(Evaluation { value, gradient: row, seconds })
+        Ok(Evaluation { value, gradient: row, seconds, errors: self.whole_errors(world, point)? })
     }
 
     /// Brings them to rank 0 a few at a time.
@@ -72,8 +78,9 @@ impl Evaluations {
         Ok(point as u64 * self.width..(point as u64 + 1) * self.width)
     }
 
-    /// New rows are 0.
+    /// New rows are 0, and have no errors.
     pub(super) fn resize(&mut self, points: usize) -> Result<()> {
+        self.errors.resize(points.min(self.errors.len()))?;
         self.rows.resize(points as u64 * self.width)
     }
 

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::errors::Estimating;
 use super::{Algebra, Phase, Point, Propagator};
 use crate::{Prediction, Result, Sizes, World};
 
@@ -108,8 +109,10 @@ impl<A: Algebra> Propagator<A> {
     pub fn measure_so_far(&mut self, world: &mut World) -> Result<Size> {
         let (budget, progress) = (world.budget(), self.state.progress);
         let cut_pass_bytes = if let Phase::Ready(_, replay) = &self.state.phase { replay.restored_bytes } else { 0 };
-        let used_bytes = budget.used_bytes() - world.floor.bytes() - cut_pass_bytes;
-        let evaluation_bytes = used_bytes + progress.round_bytes;
+        let cut_probe_bytes = self.state.estimating.as_ref().map_or(0, Estimating::restored_bytes);
+        let used_bytes = budget.used_bytes() - world.floor.bytes() - cut_pass_bytes - cut_probe_bytes;
+        let error_bytes = self.error_bytes(world, 1);
+        let evaluation_bytes = used_bytes + progress.round_bytes + error_bytes;
         // After a resize, the build is made beside the results of all propagations so far.
         let peak_bytes = budget.peak_bytes().max(self.bare_build_bytes + self.state.afresh.results_bytes());
         // A resumed job has been through its build, and has in its account what the margin for resuming stands for.
@@ -123,7 +126,7 @@ impl<A: Algebra> Propagator<A> {
         // is in use. The first may have gone into the plan's files, which are copied only once they are half garbage. Cuts
         // within a propagation afresh are the largest since the build.
         let plan_bytes = world.admission.last_image_bytes;
-        let pass_bytes = used_bytes.saturating_sub(plan_bytes);
+        let pass_bytes = used_bytes.saturating_sub(plan_bytes).max(self.saved_probe_bytes(world));
         let saved_bytes = if let Phase::Ready(_, replay) = &self.state.phase { replay.saved_bytes } else { 0 };
         let unsaved_bytes = pass_bytes.saturating_sub(saved_bytes + CUT_MARGIN_BYTES);
         let garbage_bytes = pass_bytes.min(plan_bytes.saturating_sub(2 * unsaved_bytes));

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::afresh::Afresh;
 use super::build::{Build, released};
+use super::errors::{Estimating, Findings};
 use super::log::Log;
 use super::plan::Plan;
 use super::prune::Prune;
@@ -17,6 +18,7 @@ use crate::{Budget, Result, Save, World};
 /// Every commit of a propagator has it.
 pub(crate) const CIRCUIT_REGION: &str = "propagator's circuit";
 const EARLIER_BUILD: &str = "build of an earlier release";
+const FINDINGS: &str = "accuracy of the build";
 
 pub enum Phase {
     Unbuilt,
@@ -65,6 +67,8 @@ pub struct State {
     pub progress: Progress,
     pub origin: Origin,
     pub phase: Phase,
+    pub findings: Findings,
+    pub estimating: Option<Estimating>,
     pub log: Log,
     pub summaries: Summaries,
     pub afresh: Afresh,
@@ -83,7 +87,7 @@ impl State {
         if self.has_earlier_build {
             save.value(EARLIER_BUILD, &true);
         }
-        self.summaries.save(save);
+        self.summaries.save(save.value(FINDINGS, &self.findings));
         self.afresh.save_results(save);
     }
 
@@ -101,6 +105,7 @@ impl State {
             Phase::Ready(plan, replay) => {
                 plan.save(save);
                 replay.save(save);
+                self.estimating.iter().for_each(|estimating| estimating.save(save, replay));
             }
         }
     }
@@ -130,6 +135,8 @@ impl State {
             progress: Progress::default(),
             origin,
             phase: Phase::Unbuilt,
+            findings: Findings::UNKNOWN,
+            estimating: None,
             log,
             summaries,
             afresh,
@@ -146,6 +153,8 @@ impl State {
             return Ok(Self { progress: inherited_progress(world, &state.log)?, ..state });
         }
         state.progress = world.restore_value("propagator")?.unwrap_or_default();
+        let findings = world.saved().optional_value(FINDINGS)?;
+        state.findings = findings.unwrap_or(Findings::UNKNOWN);
         // A commit that does not name its circuit is known to be of this one only if its build is.
         if saved.is_some() || state.progress.build == build {
             state.origin = saved.unwrap_or(origin);
@@ -155,7 +164,7 @@ impl State {
             world.discard_saved_work();
         }
         // The ranks of earlier releases sent each other different things. So may those of a program with another circuit.
-        if !Afresh::is_of_this_release(world)? || state.origin != origin {
+        if findings.is_none() || !Afresh::is_of_this_release(world)? || state.origin != origin {
             world.discard_journal();
         }
         Ok(state)
@@ -165,10 +174,13 @@ impl State {
     pub fn claim_plan(&mut self, world: &mut World, circuit: &Circuit) -> Result<()> {
         self.phase = match std::mem::replace(&mut self.phase, Phase::Unbuilt) {
             Phase::Unclaimed(plan) if self.origin == Origin::of(circuit) => {
-                let replay = match world.commits.is_under_way {
+                let mut replay = match world.commits.is_under_way {
                     true => Replay::new(world, circuit, &plan)?,
                     false => evaluation::restore(world, circuit, &plan, &mut self.progress)?,
                 };
+                if !world.commits.is_under_way {
+                    self.estimating = Estimating::restore(world, &mut replay, [circuit.words(), circuit.parameters()])?;
+                }
                 Phase::Ready(plan, Box::new(replay))
             }
             other => other,

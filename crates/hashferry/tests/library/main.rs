@@ -2,6 +2,7 @@
 
 mod add_tape;
 mod crowding;
+mod errors;
 mod layers;
 mod mismatches;
 mod model;

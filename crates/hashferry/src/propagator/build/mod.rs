@@ -39,6 +39,7 @@ mod rules;
 mod seeds;
 mod seen;
 mod slopes;
+mod squares;
 mod survey;
 mod sweep;
 mod terms;

@@ -21,7 +21,8 @@ pub use self::saving::saved_lanes;
 use self::slopes::Slopes;
 use super::data::rounding::add_compensated;
 use super::data::tables::Lanes;
-use super::dealt::{self, Dealt};
+use super::dealt;
+use super::errors::per_parameter;
 use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS};
 use super::plan::counts::DistinctAngles;
 use super::plan::turns::Course;
@@ -119,7 +120,7 @@ impl Replay {
                 keyed.far_flows_mut().set_len(far_flows)?;
             }
         }
-        let mut results = Evaluations::new(if is_long { Dealt::new(world) } else { Dealt::whole(world) }, parameters);
+        let mut results = Evaluations::new([(); 2].map(|()| per_parameter(world, parameters)), parameters);
         results.resize(1)?;
         let held_results = dealt::share(results.width, 0, if is_long { world.size() } else { 1 }) as usize;
         let scaling_bytes = match &scaling {
@@ -165,6 +166,11 @@ impl Replay {
     /// The results of the last pass, once it has ended.
     pub fn finished(&self) -> Option<&Evaluations> {
         (self.position.is_none() && !self.digests.is_empty()).then_some(&self.results)
+    }
+
+    /// The same, for their errors to be added.
+    pub fn results_mut(&mut self) -> &mut Evaluations {
+        &mut self.results
     }
 
     /// The points and the steps done of the evaluation that is under way.

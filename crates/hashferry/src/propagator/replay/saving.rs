@@ -35,6 +35,22 @@ impl Replay {
         }
     }
 
+    /// The results of a pass that has ended, with room for all of their errors.
+    pub fn save_finished<'a>(&'a self, save: &mut Save<'a>) {
+        save.rewrite("replay digests", &self.digests)
+            .rewrite("replay results", &self.results.rows.own)
+            .rewrite("replay errors", &self.results.errors.numbers.own);
+    }
+
+    /// Reads those back.
+    pub fn restore_finished(&mut self, world: &mut World, points: usize) -> Result<()> {
+        self.digests = world.restore("replay digests")?.to_vec();
+        self.results.resize(points)?;
+        self.results.errors.resize(points)?;
+        world.restore_into("replay results", 0, &mut self.results.rows.own)?;
+        world.restore_into("replay errors", 0, &mut self.results.errors.numbers.own)
+    }
+
     /// Takes up the evaluation that the last commit cut, if it cut one.
     pub fn restore(&mut self, world: &mut World) -> Result<()> {
         let Some(position) = world.saved().optional_value::<Position>("stage replay")? else { return Ok(()) };

@@ -1,0 +1,96 @@
+//! The memory and the work that a probe may take. Both follow from the job and P, so that errors repeat to the bit.
+
+use serde::{Deserialize, Serialize};
+
+use super::directions::Directions;
+use super::table::Table;
+use crate::Prediction;
+use crate::propagator::Summary;
+use crate::propagator::dealt::most_bytes;
+use crate::propagator::limits::WHOLE_PARAMETERS;
+
+/// Each of up to four ranks may hold this much, which is about the scratch that its build has freed.
+const FREE_BYTES: u64 = 384 << 10;
+const FREE_RANKS: u64 = 4;
+
+/// What a rank may do in each direction however quick an evaluation is. See [`Sweep::work`](super::sweep::Sweep::work).
+const FREE_WORK: u64 = 4_000_000;
+
+/// A rank that would hold less takes no part.
+const LEAST_BYTES: u64 = 128 << 10;
+
+/// All strings of four qubits fit, however wide their keys are.
+const LEAST_ROWS: u64 = 512;
+
+/// The index has 32 bits for a row and part of its hash.
+const MOST_ROWS: u64 = 1 << 30;
+
+/// The sample, the basis of a stretch, a band's slopes, and reductions.
+const SCRATCH_BYTES: u64 = 48 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Allowance {
+    /// The first so many ranks hold terms.
+    pub ranks: u32,
+    /// The most that each holds between two batches.
+    pub rows: usize,
+    /// What each may do in each direction.
+    pub work: u64,
+}
+
+impl Allowance {
+    /// The default, beside a build of this size.
+    pub fn beside(summary: Summary, plan_bytes: u64, words: usize, processes: u32) -> Self {
+        // No build holds less at its end, and it has freed all of that.
+        let build_bytes = 16 * summary.terms + summary.pairs;
+        let spare_bytes = build_bytes.saturating_sub(2 * plan_bytes) / 2 + build_bytes.max(plan_bytes) / 16;
+        let bytes = spare_bytes.max(FREE_BYTES * FREE_RANKS.min(processes.into()));
+        let ranks = (bytes / LEAST_BYTES).min(processes.into());
+        let rows = (bytes / ranks / Table::row_bytes(words)).clamp(LEAST_ROWS, MOST_ROWS) as usize;
+        Self { ranks: ranks as u32, rows, work: FREE_WORK.max(plan_bytes / 8 / u64::from(processes)) }
+    }
+
+    /// So many terms, for as long as they take.
+    pub fn of_terms(terms: u64, words: usize, processes: u32) -> Self {
+        let ranks = (terms.saturating_mul(Table::row_bytes(words)) / LEAST_BYTES).clamp(1, processes.into());
+        Self { ranks: ranks as u32, rows: terms.div_ceil(ranks).clamp(1, MOST_ROWS) as usize, work: u64::MAX }
+    }
+
+    /// The terms that ask for their partners together. Each batch takes two calls of the algebra.
+    pub fn batch(self) -> usize {
+        (self.rows / 16).clamp(128, 1024)
+    }
+
+    /// The rows that a rank sends in one post.
+    pub fn post_rows(self, words: usize) -> usize {
+        let [least, most] = [32 << 10, 1 << 20].map(|bytes: usize| bytes.div_ceil(Table::sent_bytes(words)));
+        (self.rows / 8).clamp(least, most)
+    }
+
+    /// The most that a rank takes.
+    pub fn bytes(self, words: usize, parameters: usize, processes: u32) -> u64 {
+        // A rank takes up to 320 KiB of lanes at once, from however small posts.
+        let post_bytes = self.post_rows(words) * Table::sent_bytes(words);
+        let arriving_bytes = (self.ranks as usize * post_bytes).min((2 * post_bytes).max(320 << 10));
+        let posts_bytes = if self.ranks > 1 { post_bytes + arriving_bytes + 8 * processes as usize } else { 0 };
+        let slopes_bytes =
+            most_bytes::<f64>(parameters as u64, if parameters > WHOLE_PARAMETERS { processes } else { 1 });
+        let table_bytes = (self.rows + self.batch() + 64) as u64 * Table::row_bytes(words);
+        table_bytes
+            + slopes_bytes
+            + Directions::bytes(parameters)
+            + self.scratch_bytes(words)
+            + posts_bytes as u64
+            + Prediction::page_ends_bytes(10)
+    }
+
+    /// The part of that which is in no buffer.
+    pub fn scratch_bytes(self, words: usize) -> u64 {
+        SCRATCH_BYTES + (self.batch() * (8 * words + 24) + 8 * self.post_rows(words) + 1024 * words) as u64
+    }
+
+    /// The most that a cut holds of a rank's terms.
+    pub fn saved_bytes(self, words: usize, rank: u32) -> u64 {
+        u64::from(rank < self.ranks) * ((self.rows + self.batch()) * (Table::sent_bytes(words) + 1)) as u64
+    }
+}
