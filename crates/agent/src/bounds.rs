@@ -277,25 +277,15 @@ pub const CPU_WARNING_SECONDS: u64 = 60;
 /// A child's stack before `exec`, which holds little but a path.
 pub const SPAWN_STACK_BYTES: usize = 64 << 10;
 
-/// How much of a solver's program and input each launch reads, in a second or so. Files beyond that are known by
-/// their size and time.
-pub const MAX_HASHED_BYTES: u64 = 1 << 30;
-
 /// A read that fails is tried again after each of these. A file server's hiccup is over by then.
 pub const READ_RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(450)];
 
-/// For this long after a look at a job's file has failed in all its tries, others get only one. A dead mount may hold
-/// thousands of modules, and cuts wait for the looks.
-pub const SINGLE_LOOKS_FOR: Duration = Duration::from_secs(30);
+/// How many entries of their lists all hosts together offer the leader at once, which is under 1 MB. Each offers a few.
+pub const OFFERED_ENTRIES: usize = 16_384;
+pub const LEAST_OFFERED_ENTRIES: usize = 16;
 
-/// How often a file that the job has not read is looked at, since writes on other hosts raise no event here.
-pub const SOURCE_POLL: Duration = Duration::from_secs(1);
-
-/// A file that changes this soon after its first read, and before the next commit, is one that the job updates.
-pub const UPDATE_WINDOW: Duration = Duration::from_secs(1);
-
-/// How many changed files a refusal names.
-pub const MAX_NAMED_CHANGES: usize = 8;
+/// How far a file server's clock may be ahead. A file from further in the future does not show when it was written.
+pub const FILE_CLOCK_LEAD: Duration = Duration::from_secs(300);
 
 /// The requests that rank 0 is shown at a time, so that it can answer them in one pass.
 pub const REQUESTS_AT_ONCE: usize = 8;

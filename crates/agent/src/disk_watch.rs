@@ -49,8 +49,8 @@ impl DiskWatch {
         Self::over(launch.dir.as_deref().or(default), launch.timeout)
     }
 
-    /// While a solver's program and inputs are hashed.
-    pub fn over_sources(timeout: Duration) -> Option<Self> {
+    /// While a solver's program and inputs are looked at.
+    pub fn over_inputs(timeout: Duration) -> Option<Self> {
         Self::over(Some("the solver's program or inputs".as_ref()), timeout)
     }
 

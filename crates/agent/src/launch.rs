@@ -2,12 +2,13 @@
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::Secret;
 use serde::{Deserialize, Serialize};
 
-use crate::Sources;
+use crate::Inputs;
 
 /// One launch of a job. With [`Placement::Hosts`], every host must give the same, but for `machine` and paths.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,8 +19,9 @@ pub struct Launch {
     pub processes: u32,
     /// Names the job. A folder that holds another is refused.
     pub identity: [u8; 32],
-    /// The files that the job's commits come from. A folder whose commits come from others is refused.
-    pub sources: Sources,
+    /// The files that the job's commits come from. A folder whose commits come from others is refused. With them,
+    /// rank 0 gets this process's standard input. `None` if `identity` says all.
+    pub inputs: Option<Arc<Inputs>>,
     /// Carry on all the same.
     pub accept_changes: bool,
     /// Bytes that every rank gets as a memory file.
@@ -62,7 +64,7 @@ impl Launch {
             command,
             processes,
             identity,
-            sources: Sources::default(),
+            inputs: None,
             accept_changes: false,
             payload: Vec::new(),
             dir: None,

@@ -15,7 +15,7 @@ use crate::protocol::{Config, Ident, Layout, Setback};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
-const GOSSIP_VERSION: u32 = 2;
+const GOSSIP_VERSION: u32 = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Site {
@@ -147,6 +147,7 @@ impl Site {
             tcp_only,
             self.takes_requests,
             self.launch.trace.is_some(),
+            self.launch.inputs.as_ref().map(|inputs| &inputs.listing),
         )))
         .into()
     }
@@ -194,6 +195,7 @@ impl Site {
             disk_bytes: u64::MAX,
             admitted_bytes: self.admitted_bytes,
             commits: launch.pace != Pace::Never,
+            lists_code: launch.inputs.is_some(),
             is_traced: launch.trace.is_some(),
             folder_is_kept: launch.dir.is_some(),
             commit_every: if let Pace::EveryRounds(rounds) = launch.pace { Some(rounds) } else { None },

@@ -104,8 +104,16 @@ typedef struct hf_settings {
     bool accept_loss;
     // Carry on from a folder that was committed at another P.
     bool resize;
-    // Carry on though the program, or a file that its arguments name, has changed since the folder's commits.
+    // Carry on though the program or an input has changed since the folder's commits.
     bool accept_changes;
+    // Files or folders that the solver reads, besides the files that its arguments name. Each list ends with NULL.
+    const char *const *inputs;
+    // The same for those that may differ between hosts. Ranks must then stay on theirs.
+    const char *const *host_inputs;
+    // Files or folders that the solver writes, generated code included. They are not checked.
+    const char *const *outputs;
+    // The names of the variables of the environment that the answer depends on.
+    const char *const *env;
 } hf_settings;
 
 // What a rank has sent and what it holds.

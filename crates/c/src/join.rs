@@ -67,14 +67,29 @@ pub struct hf_settings {
     pub accept_loss: bool,
     /// Carry on from a folder that was committed at another P.
     pub resize: bool,
-    /// Carry on though the program, or a file that its arguments name, has changed since the folder's commits.
+    /// Carry on though the program or an input has changed since the folder's commits.
     pub accept_changes: bool,
+    /// Files or folders that the solver reads, besides the files that its arguments name. Each list ends with NULL.
+    pub inputs: *const *const c_char,
+    /// The same for those that may differ between hosts. Ranks must then stay on theirs.
+    pub host_inputs: *const *const c_char,
+    /// Files or folders that the solver writes, generated code included. They are not checked.
+    pub outputs: *const *const c_char,
+    /// The names of the variables of the environment that the answer depends on.
+    pub env: *const *const c_char,
 }
 
 impl hf_settings {
     unsafe fn read(&self) -> Settings {
         let path = |pointer| optional_text(pointer).map(|text| PathBuf::from(OsStr::from_bytes(text.to_bytes())));
         let given = |number: u64| Some(number).filter(|&number| number != 0);
+        let list = |texts: *const *const c_char| {
+            let texts = (0..).take_while(|_| !texts.is_null()).map_while(|place| optional_text(*texts.add(place)));
+            texts.map(|text| OsStr::from_bytes(text.to_bytes()).to_owned()).collect()
+        };
+        let mut listing = Settings::default().listing;
+        [listing.inputs, listing.host_inputs, listing.outputs, listing.env] =
+            [self.inputs, self.host_inputs, self.outputs, self.env].map(list);
         Settings {
             dir: path(self.dir),
             memory_bytes: given(self.memory_bytes),
@@ -90,6 +105,7 @@ impl hf_settings {
             accept_loss: self.accept_loss,
             resize: self.resize,
             accept_changes: self.accept_changes,
+            listing,
         }
     }
 }

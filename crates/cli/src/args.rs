@@ -61,11 +61,29 @@ pub struct Run {
     /// The solver and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
     pub command: Vec<OsString>,
-    /// Carry on though the program, code that it loads or an input file has changed, or differs between hosts
+    /// Carry on though the program, code that it loads or an input file has changed
     #[arg(long)]
     pub accept_changes: bool,
     #[command(flatten)]
+    pub files: FileOptions,
+    #[command(flatten)]
     pub options: Options,
+}
+
+#[derive(Args, Clone)]
+pub struct FileOptions {
+    /// A file or folder that the solver reads, besides the files that its arguments name; a change is refused
+    #[arg(long, value_name = "PATH")]
+    pub input: Vec<OsString>,
+    /// The same for one that may differ between hosts; ranks then stay on theirs
+    #[arg(long, value_name = "PATH")]
+    pub host_input: Vec<OsString>,
+    /// A file or folder that the solver writes, generated code included; it is not checked
+    #[arg(long, value_name = "PATH")]
+    pub output: Vec<OsString>,
+    /// A variable of the environment that the answer depends on; a change is refused
+    #[arg(long, value_name = "NAME", value_parser = variable)]
+    pub env: Vec<OsString>,
 }
 
 #[derive(Args)]
@@ -79,6 +97,8 @@ pub struct TestResume {
     /// Restart only at every Nth safe point
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u64).range(1..))]
     pub every: u64,
+    #[command(flatten)]
+    pub files: FileOptions,
 }
 
 #[derive(Args)]
@@ -201,6 +221,11 @@ pub struct ClusterOptions {
 
 fn known_name() -> PossibleValuesParser {
     PossibleValuesParser::new(named::names())
+}
+
+fn variable(text: &str) -> Result<OsString, &'static str> {
+    let is_name = !text.is_empty() && !text.contains(['=', ',', ' ']);
+    is_name.then(|| text.into()).ok_or("give one variable's name, and set its value in the environment")
 }
 
 fn size(text: &str) -> Result<u64, &'static str> {

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Secret;
+use crate::{Listing, Secret};
 
 /// The options of `hashferry run`, for a job that it does not start.
 ///
-/// All ranks must give the same, but for `host`, `memory_bytes` and paths.
+/// All ranks must give the same, but for `host`, `memory_bytes`, `dir` and `program`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     /// Where commits go, so that launching again resumes. `None` makes a new folder, which is removed on success.
@@ -42,8 +42,10 @@ pub struct Settings {
     pub accept_loss: bool,
     /// Carry on from a folder that was committed at another P.
     pub resize: bool,
-    /// Carry on though the program, or a file that its arguments name, has changed since the folder's commits.
+    /// Carry on though the program or an input has changed since the folder's commits.
     pub accept_changes: bool,
+    /// The job's further inputs, and its outputs.
+    pub listing: Listing,
 }
 
 /// What the ranks have agreed on among themselves.

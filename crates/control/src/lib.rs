@@ -7,6 +7,7 @@ mod address_space;
 mod adopt;
 mod board;
 mod exposure;
+mod identity;
 pub mod mapping;
 mod message;
 mod secret;
@@ -19,13 +20,14 @@ pub use address_space::address_space_bytes;
 pub use adopt::{Adoption, AgentAddress, Settings};
 pub use board::{Board, Forecast, Order, Post, Reading, Wait};
 pub use exposure::{Exposure, MAX_EXPOSURE};
+pub use identity::{Code, CodeKind, Listing, Stamp};
 pub use message::{Budgets, Cut, Edit, Failure, Requests, Resume, Sizing, Stats, ToAgent, ToRank, Welcome};
 pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
 pub use streams::{Blocking, make_durable, write_whole};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
-pub const PROTOCOL_VERSION: u32 = 8;
+pub const PROTOCOL_VERSION: u32 = 9;
 
 /// The most processes in one job.
 pub const MAX_PROCESSES: u32 = 1 << 20;

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Code;
 use crate::trace::Exchange;
 
 /// The id of a request, and its bytes with those of a few that follow it, whose ids count up. An id is never used twice
@@ -80,6 +81,8 @@ pub enum ToAgent {
     },
     /// From rank 0, before its first cut: the solver has steps, so it passes no safe point twice.
     HasSteps,
+    /// Under [`Welcome::lists_code`], before `Ready`, a cut or `Done`: more code that the rank has loaded.
+    Loaded(Vec<Code>),
 }
 
 /// What is known of a job's size.
@@ -169,6 +172,8 @@ pub struct Welcome {
     pub admitted_bytes: Option<u64>,
     /// False under `--no-commit`: the rank then sends no cuts.
     pub commits: bool,
+    /// Whether the rank is to tell of the code that it loads.
+    pub lists_code: bool,
     /// Whether the rank is to tell of its exchanges.
     pub is_traced: bool,
     /// Whether the state folder outlives a successful run.

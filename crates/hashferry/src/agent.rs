@@ -1,5 +1,7 @@
 //! This rank's line to the agent of its machine.
 
+mod loaded;
+
 use std::fs::File;
 use std::io::{self, IoSlice, Read};
 use std::ops::Range;
@@ -14,6 +16,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 
+use self::loaded::LoadedCode;
 use crate::adopt::AgentProcess;
 use crate::limits::HOLD_CHECK;
 use crate::serving::RequestFile;
@@ -25,6 +28,8 @@ pub(crate) struct Agent {
     /// The request that is refused, in place of the job, if memory runs out.
     pub refusable: Option<u64>,
     line: Arc<Line>,
+    /// `None` unless the agent lists it.
+    code: Option<LoadedCode>,
     /// Why the attempt ended, once it has.
     ended: Option<String>,
     /// The agent's process, if this rank started it. It comes after the socket, which must close first.
@@ -72,8 +77,9 @@ impl Agent {
                     (Post::open(&board, welcome.post)?, Port::open([rings, doorbell], welcome.post as usize)?);
                 let requests = RequestFile::new(requests, rank, welcome.post);
                 let line = Arc::new(Line { socket, writing: Mutex::default() });
+                let code = welcome.lists_code.then(LoadedCode::default);
                 Ok((
-                    Self { post, requests, refusable: None, line, ended: None, process: None, passing_on: None },
+                    Self { post, requests, refusable: None, line, code, ended: None, process: None, passing_on: None },
                     welcome,
                     payload,
                     port,
@@ -86,9 +92,18 @@ impl Agent {
 
     /// Sends a message, followed by raw bytes.
     pub fn tell(&mut self, message: &ToAgent, raw: &[&[u8]]) -> Result<()> {
+        if matches!(message, ToAgent::Ready | ToAgent::Cut(_) | ToAgent::Done(_)) {
+            self.report_code()?;
+        }
         let frame = wire::encode(message);
         let pieces: Vec<&[u8]> = [&frame[..]].into_iter().chain(raw.iter().copied()).collect();
         self.waiting(|agent| agent.line.write(&pieces).map_err(|_| agent.verdict()))
+    }
+
+    /// The agent must know the code behind whatever it lets start, commit or finish.
+    fn report_code(&mut self) -> Result<()> {
+        let code = self.code.as_mut().map_or(Ok(Vec::new()), LoadedCode::news)?;
+        if code.is_empty() { Ok(()) } else { self.tell(&ToAgent::Loaded(code), &[]) }
     }
 
     /// Waits for the answer to the last message. `pick` takes it apart, if it is of the right kind.

@@ -14,13 +14,13 @@ use mio::{Interest, Registry, Token};
 use super::fixtures::Fixtures;
 use super::input::Input;
 use crate::bounds::{LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES, open_files_needed};
+use crate::identity::{Check, ListCopy};
 use crate::launcher_messages::ToLauncher;
 use crate::net::{Copier, Endpoint, Routes};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
 use crate::ranks::{Crew, DiskWaits, News, RankListener, Tally, Teardown, Terms};
 use crate::site::Site;
-use crate::sources::SharedGuard;
-use crate::store::{Epoch, Inventory, Store};
+use crate::store::{Epoch, Folder, Inventory, Store};
 use crate::trace::Trace;
 use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
 
@@ -37,6 +37,9 @@ pub struct Attempt {
     pub inventory: Arc<Inventory>,
     pub store: Option<Arc<Store>>,
     pub routes: Routes,
+    /// Of a user's solver, whose files are listed.
+    pub check: Option<Arc<Check>>,
+    pub list: ListCopy,
 }
 
 /// This machine's part of what was last seen to be free.
@@ -45,10 +48,15 @@ fn share_of_disk(Fixtures { site, free_bytes, .. }: &Fixtures) -> u64 {
     free_bytes.load(Relaxed) / sharers as u64
 }
 
+fn would_move_ranks_from_their_inputs(site: &Site, layout: &Layout) -> bool {
+    let has_host_inputs = site.launch.inputs.as_ref().is_some_and(|inputs| !inputs.listing.host_inputs.is_empty());
+    has_host_inputs && layout.members.len() < site.hosts.len()
+}
+
 impl Attempt {
     pub fn begin(
         fixtures: &mut Fixtures,
-        (config, endpoint): (&Arc<Config>, &Arc<Endpoint>),
+        (config, endpoint, folder): (&Arc<Config>, &Arc<Endpoint>, &Folder),
         (epoch, layout): (Epoch, Arc<Layout>),
         last_crew: Option<Teardown>,
         registry: &Registry,
@@ -91,17 +99,18 @@ impl Attempt {
             fixtures.payload.clone(),
             move |post, news| inbox.send(Input::Rank { crew: number, post, news }),
         )?;
-        if site.placed.is_none() {
-            crew.spawn(&site.launch, site.machine, last_crew, fixtures.outbox.clone())?;
+        let check = Check::new(site, &layout, folder.clone(), fixtures.identity.clone())?.map(Arc::new);
+        if site.placed.is_none() && !would_move_ranks_from_their_inputs(site, &layout) {
+            crew.spawn(&site.launch, site.machine, check.clone(), last_crew, fixtures.outbox.clone())?;
         }
         let inbox = fixtures.inbox.clone();
         let copier = Copier::new(endpoint.clone(), epoch, config.beat(), move |news| inbox.send(news.into()));
         let routes = Routes::new(endpoint.clone(), routers);
-        let (disk_waits, inventory) = Default::default();
-        Ok(Self { epoch, layout, crew, tally, disk_waits, copier, inventory, store: None, routes })
+        let (disk_waits, inventory, list) = Default::default();
+        Ok(Self { epoch, layout, crew, tally, disk_waits, copier, inventory, store: None, routes, check, list })
     }
 
-    pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, guard: SharedGuard, view: &mut CrewView) {
+    pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, view: &mut CrewView) {
         let (site, crew) = (&fixtures.site, &self.crew);
         match order {
             CrewOrder::Welcome { has_committed } => {
@@ -111,9 +120,10 @@ impl Attempt {
                 let (home, room) =
                     (Layout::home(&site.config()), |terms: &Welcome| terms.memory_bytes.min(terms.share_bytes));
                 view.is_crowded = room(&welcome) < room(&site.welcome(&home, home.ranks_of(site.machine).len(), false));
+                self.check.iter().for_each(|check| _ = check.committed.set(self.list.agreed.clone()));
                 crew.welcome(Terms {
                     welcome,
-                    guard,
+                    check: self.check.clone(),
                     store: self.store.clone().expect("the store opens before the welcome"),
                     shipper: self
                         .layout
@@ -165,6 +175,14 @@ impl Attempt {
             News::Notice(notice) => ToLauncher::Event(Event::Notice(notice)),
             News::Answered(id, bytes) => ToLauncher::Answer(*fixtures.last_answered.insert(id), bytes),
             News::Sizing(sizing) => ToLauncher::Event(super::sizing::note(sizing, view, &mut fixtures.site)?),
+            News::Listed(entries) => {
+                self.list.add(entries);
+                return None;
+            }
+            News::Refused(error) => {
+                view.failure.get_or_insert(error);
+                return None;
+            }
             News::HasSteps => {
                 view.has_steps = true;
                 return None;
@@ -188,6 +206,10 @@ impl Attempt {
     /// Brings the view up to date with what no thread reports.
     pub fn refresh(&mut self, fixtures: &Fixtures, view: &mut CrewView, is_beat: bool, now: Duration) {
         view.last_cut = self.crew.last_cut();
+        if would_move_ranks_from_their_inputs(&fixtures.site, &self.layout) {
+            view.failure
+                .get_or_insert_with(|| Error::new(ErrorKind::Limit, "--host-input keeps each rank on its host"));
+        }
         if self.crew.ranks().is_empty() {
             view.stage = view.stage.max(CrewStage::Done);
         }

@@ -11,25 +11,24 @@ use std::time::{Duration, Instant};
 
 use super::fixtures::Fixtures;
 use super::input::Input;
-use super::shards::{ShardNews, Shards};
 use crate::bounds::{FLUSH_INTERVAL, FREE_SPACE_INTERVAL, stop_patience};
+use crate::identity::Check;
 use crate::launcher_messages::ToLauncher;
 use crate::lock::{self, Lock};
 use crate::mailbox::Mailbox;
 use crate::renumber::NewerFolders;
 use crate::site::Site;
-use crate::sources::{Guard, GuardSettings, SharedGuard, Watch};
-use crate::store::{Disk, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, sweep};
+use crate::store::{Disk, Done, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, sweep};
 use crate::{DiskWatch, Error, Event, renumber};
 
+/// A job, with its attempt and that attempt's check of the solver's files.
+type Task = (Epoch, Job, Option<Arc<Check>>);
+
 pub struct DiskThread {
-    jobs: Sender<(Epoch, Job)>,
+    jobs: Sender<Task>,
     /// Closes when the thread has ended.
     presence: Receiver<()>,
     pub stall_detector: StallDetector,
-    pub watch: Arc<Watch>,
-    pub guard: SharedGuard,
-    pub shard_news: Arc<ShardNews>,
     pub folder: Folder,
     /// What the folder's files took at the last survey.
     pub folder_bytes: Arc<AtomicU64>,
@@ -69,24 +68,11 @@ impl DiskThread {
             runner.expect_history();
         }
         let standing = runner.standing();
-        let settings = GuardSettings {
-            sources: &site.launch.sources,
-            host: &host,
-            accepts_changes: site.launch.accept_changes,
-            is_adopted: site.placed.is_some(),
-            has_other_hosts: site.hosts.len() > 1 && !site.shares_launcher(),
-        };
-        let guard = Guard::open(settings, folder.clone(), &standing)?;
-        let (watch, stall_detector) = (guard.watch.clone(), StallDetector::new(folder.calls.clone()));
-        let guard = SharedGuard::new(guard);
+        let stall_detector = StallDetector::new(folder.calls.clone());
         let mut worker = Worker {
             life,
-            epoch: Epoch::default(),
             folder: folder.clone(),
             runner,
-            guard: guard.clone(),
-            shards: Shards::open(site, folder.clone())?,
-            shard_news: Arc::default(),
             inbox: fixtures.inbox.clone(),
             tell: Box::new(move |what| _ = outbox.send(ToLauncher::Event(Event::Notice(format!("on {host}, {what}"))))),
             note_host: Box::new(renumber::note_host(site)),
@@ -98,7 +84,7 @@ impl DiskThread {
         };
         renumbered.into_iter().chain(damage).for_each(&worker.tell);
         folder.calls.spare_this_thread();
-        let (folder_bytes, shard_news) = (worker.folder_bytes.clone(), worker.shard_news.clone());
+        let folder_bytes = worker.folder_bytes.clone();
         let ((jobs, queue), (present, presence)) = (channel(), channel());
         Builder::new().name("disk".into()).spawn(move || {
             let _held = (lock, present);
@@ -115,12 +101,12 @@ impl DiskThread {
             worker.folder.calls.close_files();
             drop(worker);
         })?;
-        Ok((Self { jobs, presence, stall_detector, watch, guard, shard_news, folder, folder_bytes }, standing))
+        Ok((Self { jobs, presence, stall_detector, folder, folder_bytes }, standing))
     }
 
     /// After a failure, which has been reported, jobs are dropped.
-    pub fn send(&self, epoch: Epoch, job: Job) {
-        let _ = self.jobs.send((epoch, job));
+    pub fn send(&self, epoch: Epoch, job: Job, check: Option<Arc<Check>>) {
+        let _ = self.jobs.send((epoch, job, check));
     }
 
     /// Waits for the jobs in hand, which unlocks the folder, unless the disk hangs. The stall detector counts from `born`.
@@ -135,13 +121,8 @@ impl DiskThread {
 /// What the thread works with. Each of its calls is counted, or a disk could hang unnamed.
 struct Worker {
     life: u64,
-    /// That of the last job.
-    epoch: Epoch,
     folder: Folder,
     runner: JobRunner,
-    guard: SharedGuard,
-    shards: Shards,
-    shard_news: Arc<ShardNews>,
     inbox: Mailbox<Input>,
     tell: Box<dyn Fn(String) + Send>,
     note_host: Box<dyn Fn() + Send>,
@@ -154,35 +135,31 @@ struct Worker {
 }
 
 impl Worker {
-    fn work(&mut self, queue: &Receiver<(Epoch, Job)>) -> io::Result<()> {
+    fn work(&mut self, queue: &Receiver<Task>) -> io::Result<()> {
         // Here it takes place while the ranks start.
         self.folder.sync_name()?;
         loop {
             match queue.recv_timeout(FLUSH_INTERVAL) {
-                Ok((epoch, job)) => self.execute(epoch, job)?,
+                Ok((epoch, job, check)) => self.execute(epoch, job, check.as_deref())?,
                 Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return self.folder.counted(|| self.guard.lock().look_closely()),
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
-            let refusal = self.folder.counted(|| self.guard.lock().look())?;
-            self.pass_on(refusal);
-            self.guard.lock().notices.drain(..).for_each(&self.tell);
             self.runner.look_after()?;
             self.folder.calls.close_files();
             self.look_at_space();
         }
     }
 
-    fn execute(&mut self, epoch: Epoch, job: Job) -> io::Result<()> {
-        self.epoch = epoch;
-        let (standing, annexes) = (self.runner.standing(), self.runner.annexes());
-        let refusal = self.folder.counted(|| self.guard.lock().before(&job, &standing, &annexes))?;
-        let refusal = refusal.or_else(|| self.newer_folders.as_ref()?.refuse(&job));
-        if self.pass_on(refusal) {
+    fn execute(&mut self, epoch: Epoch, job: Job, check: Option<&Check>) -> io::Result<()> {
+        if self.pass_on(self.newer_folders.as_ref().and_then(|folders| folders.refuse(&job))) {
             return Ok(());
         }
-        let refusal = self.shards.before(epoch, &job, &self.shard_news, &self.tell)?;
-        if self.pass_on(refusal) {
-            return Ok(());
+        if let (Job::Seal { .. }, Some(check)) = (&job, check) {
+            let (commit, annexes) = self.runner.annexes();
+            let listed = check.inherit(commit, &annexes)?.map(|entries| self.inbox.send(Input::Listed(epoch, entries)));
+            if self.pass_on(listed.err()) {
+                return Ok(());
+            }
         }
         if matches!(job, Job::Open { .. }) {
             // By now the other members have made their folders.
@@ -206,16 +183,18 @@ impl Worker {
             self.folder_bytes.store(self.folder.counted(|| crate::folder::bytes_in(&self.folder.path)), Relaxed);
         }
         let done = self.runner.execute(epoch, job)?;
+        // A vote covers every cut that has arrived by now, so the inputs are looked at last.
+        if matches!(done, Done::Synced(_)) && self.pass_on(check.and_then(|check| check.check_inputs().err())) {
+            return Ok(());
+        }
         // What a successor may have missed must not be reported.
         self.folder.check_held()?;
         self.inbox.send(Input::Disk { life: self.life, result: Ok((epoch, done, self.runner.standing())) });
         Ok(())
     }
 
-    /// Tells the loop what the guard has found, ahead of any vote that rests on it. Returns whether that is a refusal.
-    fn pass_on(&mut self, refusal: Option<Error>) -> bool {
-        let news = self.guard.lock().news();
-        news.into_iter().for_each(|digests| self.inbox.send(Input::Sources(self.epoch, digests.into())));
+    /// Tells the loop of a refusal, and returns whether there is one.
+    fn pass_on(&self, refusal: Option<Error>) -> bool {
         refusal.map(|error| self.inbox.send(Input::Refused(error))).is_some()
     }
 

@@ -18,8 +18,7 @@ use crate::mailbox::EventQueue;
 use crate::net::{Arrival, Endpoint, Mesh, Purpose};
 use crate::protocol::{Action, Config, CrewOrder, CrewView, Ending, Ident, JOINING_ADVICE, Layout, Node, Setback};
 use crate::ranks::{News, Teardown};
-use crate::sources::Roster;
-use crate::store::{Done, Epoch, Job, is_disk_error};
+use crate::store::{Done, Epoch, is_disk_error};
 use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
 
 pub enum Exit {
@@ -124,15 +123,27 @@ impl<'a> Agent<'a> {
         while has_more && self.exit.is_none() {
             let arrivals = self.mesh.as_mut().map(|mesh| std::mem::take(&mut mesh.arrivals));
             arrivals.into_iter().flatten().for_each(|arrival| self.receive(arrival, now));
+            self.follow_list();
             self.current()
                 .into_iter()
                 .for_each(|(attempt, view, own)| attempt.refresh(own, view, std::mem::take(&mut is_beat), now));
             let actions = self.node.step(now);
             has_more = actions.iter().any(|action| matches!(action, Action::Crew(_)));
             actions.into_iter().for_each(|action| self.act(action));
+            has_more |= self.follow_list();
         }
         self.mesh.iter_mut().for_each(|mesh| mesh.flush(now));
         self.status_writer.note(&self.node, now);
+    }
+
+    /// Brings this machine's offer up to date with the leader's list of files. Returns whether it has changed.
+    fn follow_list(&mut self) -> bool {
+        let (config, directive) = (self.config.clone(), self.node.directive().clone());
+        self.current().filter(|(attempt, ..)| directive.epoch == Some(attempt.epoch)).is_some_and(
+            |(attempt, view, _)| {
+                attempt.list.update(&config, directive.leader.machine, &directive.list, &mut view.offer)
+            },
+        )
     }
 
     /// Gives a deadline to the waits that the protocol cannot see.
@@ -199,14 +210,8 @@ impl<'a> Agent<'a> {
         match action {
             Action::Send(machine, gossip) => self.mesh.iter_mut().for_each(|mesh| mesh.send(machine, gossip.clone())),
             Action::Disk(epoch, job) => {
-                if let (Job::Promise { .. }, Some(attempt)) = (&job, &self.attempt) {
-                    let roster = Roster { epoch, processes: self.config.processes, ranks: attempt.crew.ranks().into() };
-                    self.disk_thread.watch.note_ranks(attempt.crew.pids(), roster);
-                }
-                if self.node.directive().has_shards && self.node.directive().epoch == Some(epoch) {
-                    self.disk_thread.shard_news.note_shards();
-                }
-                self.disk_thread.send(epoch, job);
+                let check = self.attempt_of(epoch).and_then(|attempt| attempt.check.clone());
+                self.disk_thread.send(epoch, job, check);
             }
             Action::Fetch { epoch, from, ranks } => {
                 if let Some(Attempt { copier, inventory, store: Some(store), .. }) = self.attempt_of(epoch) {
@@ -214,10 +219,9 @@ impl<'a> Agent<'a> {
                 }
             }
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
-                self.disk_thread.watch.begin();
-                self.disk_thread.shard_news.begin(epoch, &self.config, &layout);
                 self.spawned = self.config.placed.is_none().then(|| self.born.elapsed());
-                let (agent, last_crew) = ((&self.config, &self.endpoint), self.last_crew.take());
+                let (agent, last_crew) =
+                    ((&self.config, &self.endpoint, &self.disk_thread.folder), self.last_crew.take());
                 match Attempt::begin(self.fixtures, agent, (epoch, layout), last_crew, self.queue.registry()) {
                     Ok(attempt) => self.attempt = Some(attempt),
                     Err(error) => self.fail_to("the ranks cannot start", &error),
@@ -225,9 +229,8 @@ impl<'a> Agent<'a> {
             }
             Action::Crew(CrewOrder::Dismiss(reason)) => self.dismiss(reason),
             Action::Crew(order) => {
-                let guard = self.disk_thread.guard.clone();
                 if let Some((attempt, view, fixtures)) = self.current() {
-                    attempt.obey(order, fixtures, guard, view);
+                    attempt.obey(order, fixtures, view);
                 }
             }
             Action::Tell(mut event) => {
@@ -359,8 +362,10 @@ impl<'a> Agent<'a> {
                     _ => {}
                 }
             }
-            Input::Sources(epoch, digests) => {
-                self.node.crew(epoch).into_iter().for_each(|view| view.sources = Some(digests.clone()))
+            Input::Listed(epoch, entries) => {
+                if let Some(attempt) = self.attempt_of(epoch) {
+                    attempt.list.add(entries);
+                }
             }
             Input::Refused(error) => self.node.fail(error),
             Input::Rank { crew, post, news } => {

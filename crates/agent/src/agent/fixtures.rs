@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use super::input::Input;
+use crate::identity;
 use crate::mailbox::Mailbox;
 use crate::outbox::Outbox;
 use crate::site::Site;
@@ -29,6 +30,7 @@ pub struct Fixtures {
     pub written_bytes: Arc<AtomicU64>,
     /// Of the disk that holds the folder, as of a moment ago.
     pub free_bytes: Arc<AtomicU64>,
+    pub identity: Arc<identity::Memory>,
     pub result: Option<Arc<Vec<u8>>>,
     pub last_answered: Option<u64>,
     pub crews_made: u64,

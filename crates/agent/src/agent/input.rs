@@ -1,13 +1,12 @@
 //! What wakes the agent's loop, besides its sockets and its clock.
 
 use std::io;
-use std::sync::Arc;
 
 use crate::Error;
+use crate::identity::Entry;
 use crate::launcher_messages::FromLauncher;
 use crate::net::CopyNews;
 use crate::ranks::News;
-use crate::sources::Digests;
 use crate::store::{Done, Epoch, Standing};
 
 /// What the agent's other threads tell its loop.
@@ -23,10 +22,10 @@ pub enum Input {
         post: usize,
         news: News,
     },
-    /// The disk thread has found that the folder's commits come from another program or input.
+    /// The disk thread has found that the job must not go on.
     Refused(Error),
-    /// What it has found of this machine's program and input, in an attempt.
-    Sources(Epoch, Arc<Digests>),
+    /// It has read this machine's part of the commit's list of files.
+    Listed(Epoch, Vec<Entry>),
     CutsAreReady(Epoch),
     Fetched(Epoch, u16),
     CopyFailed(Epoch, u16, io::Error),

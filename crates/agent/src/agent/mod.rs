@@ -5,7 +5,6 @@ mod disk_thread;
 mod event_loop;
 mod fixtures;
 mod input;
-mod shards;
 mod sizing;
 mod status_writer;
 
@@ -64,6 +63,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             payload,
             written_bytes,
             free_bytes: Arc::new(u64::MAX.into()),
+            identity: Arc::default(),
             result: None,
             last_answered: None,
             crews_made: 0,

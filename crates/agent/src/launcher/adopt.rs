@@ -20,7 +20,7 @@ use crate::net::{listen, own_ips, resolve};
 use crate::ranks::RankListener;
 use crate::site::Site;
 use crate::stderr::{say, say_error};
-use crate::{DiskWatch, Error, ErrorKind, Event, Launch, Pace, Sources, folder, lock, mailbox, system, write_whole};
+use crate::{DiskWatch, Error, ErrorKind, Event, Inputs, Launch, Pace, folder, lock, mailbox, system, write_whole};
 
 /// Returns an exit status.
 pub fn serve(mut socket: UnixStream) -> io::Result<u8> {
@@ -50,7 +50,7 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, AgentAddress)> {
     leave_the_ranks_core();
     let ranks = adoption.machine_of.iter().filter(|machine| **machine == adoption.machine).count();
     system::make_room_for_files(open_files_needed(ranks as u32));
-    let launch = launch(&adoption);
+    let launch = launch(&adoption).map_err(|error| io::Error::other(error.message))?;
     let dir = launch.dir.as_deref().filter(|_| launch.pace != Pace::Never);
     let _watch = DiskWatch::over(dir, launch.timeout);
     dir.map(|dir| folder::check_job(dir, launch.identity)).transpose()?;
@@ -72,10 +72,12 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, AgentAddress)> {
     Ok((site, Listeners { agents: vec![listener], ranks: Some(rank_listener.socket) }, agent_address))
 }
 
-fn launch(Adoption { settings, identity, hosts, machine_of, .. }: &Adoption) -> Launch {
+fn launch(Adoption { settings, identity, machine_of, .. }: &Adoption) -> Result<Launch, Error> {
     let defaults = Launch::new(Vec::new(), machine_of.len() as u32, *identity);
     let timeout = settings.timeout.unwrap_or(defaults.timeout);
-    Launch {
+    let _watch = DiskWatch::over_inputs(timeout);
+    let inputs = Inputs::find(None, &system::arguments_of(parent_id()), settings.listing.clone())?;
+    Ok(Launch {
         dir: settings.dir.clone(),
         memory_bytes: settings.memory_bytes,
         timeout,
@@ -89,15 +91,10 @@ fn launch(Adoption { settings, identity, hosts, machine_of, .. }: &Adoption) -> 
         tcp_only: settings.tcp_only,
         accept_loss: settings.accept_loss,
         resize: settings.resize,
-        sources: if settings.no_commit && hosts.len() == 1 {
-            Sources::default()
-        } else {
-            let _watch = DiskWatch::over_sources(timeout);
-            Sources::of_process(parent_id())
-        },
+        inputs: Some(inputs.into()),
         accept_changes: settings.accept_changes,
         ..defaults
-    }
+    })
 }
 
 /// A job on one host stays on loopback.

@@ -15,7 +15,7 @@ use crate::launcher_messages::{Sink, ToLauncher};
 use crate::protocol::Ending;
 use crate::site::Site;
 use crate::stderr::say;
-use crate::{ErrorKind, mailbox, system, write_whole};
+use crate::{ErrorKind, identity, mailbox, system, write_whole};
 
 /// Acts as an agent that another process has started, with its settings on standard input. Returns an exit status.
 pub fn serve_child() -> u8 {
@@ -35,7 +35,9 @@ pub fn serve_child() -> u8 {
 
 fn serve() -> io::Result<u8> {
     let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let Some(listener) = wire::receive_files(&socket)?.pop() else { return super::adopt::serve(socket) };
+    let mut files = wire::receive_files(&socket)?.into_iter();
+    let Some(listener) = files.next() else { return super::adopt::serve(socket) };
+    identity::adopt_stdin(files);
     let listeners = Listeners { agents: vec![OwnedFd::from(listener).into()], ranks: None };
     let site: Site = wire::receive(&socket)?;
     system::make_room_for_files(open_files_needed(site.launch.processes.div_ceil(site.hosts.len() as u32)));

@@ -16,10 +16,10 @@ use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::protocol::Ending;
 use crate::site::Site;
 use crate::system::{self, Lifeline};
-use crate::{ErrorKind, mailbox};
+use crate::{ErrorKind, identity, mailbox};
 
-fn brief(mut socket: &UnixStream, listeners: &[BorrowedFd<'_>], site: &Site) -> io::Result<()> {
-    wire::send_files(socket, listeners)?;
+fn brief(mut socket: &UnixStream, listener: BorrowedFd<'_>, site: &Site) -> io::Result<()> {
+    wire::send_files(socket, &[listener].into_iter().chain(identity::stdin_files()).collect::<Vec<_>>())?;
     socket.write_all(&wire::encode(site))
 }
 
@@ -43,7 +43,7 @@ pub fn start(
             drop((far, null, spares));
             // A child that does not read has died, which the other thread finds out.
             mailbox::spawn("orders", move || {
-                let briefed = brief(&to_child, &[listener.as_fd()], &site);
+                let briefed = brief(&to_child, listener.as_fd(), &site);
                 drop((site, listener));
                 let _ = briefed
                     .and_then(|()| orders.iter().try_for_each(|order| to_child.write_all(&wire::encode(&order))));

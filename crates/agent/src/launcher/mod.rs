@@ -28,7 +28,7 @@ use crate::bounds::open_files_needed;
 use crate::net::listen;
 use crate::site::Site;
 use crate::store::folder_error;
-use crate::{DiskWatch, Error, ErrorKind, Event, Launch, Outcome, Pace, Placement, folder, system};
+use crate::{DiskWatch, Error, ErrorKind, Event, Launch, Outcome, Pace, Placement, folder, identity, system};
 
 /// Runs a job to its end, restarts included, and calls `events` on this thread meanwhile. Beside the outcome comes
 /// the folder that it has made, if the launch named none.
@@ -50,6 +50,10 @@ pub fn run(
     }
     make_room_for_files(&launch);
     last_resort::arm(launch.timeout).map_err(|error| system::blame("cannot start", &error, ErrorKind::Failed))?;
+    if launch.inputs.is_some() {
+        identity::keep_stdin()
+            .map_err(|error| system::blame("cannot keep standard input", &error, ErrorKind::Failed))?;
+    }
     let mut site = Site { takes_requests: requests.is_some(), ..Site::alone(launch) };
     let dir = site.launch.dir.as_deref().filter(|_| site.launch.pace != Pace::Never);
     let watch = DiskWatch::over(dir, site.launch.timeout);

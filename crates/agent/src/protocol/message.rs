@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Config;
 use super::price::Prices;
-use crate::sources::Digests;
+use crate::identity::{ListTail, Offer};
 use crate::store::{Adoption, Commit, Epoch, Findings, Point, Standing};
 use crate::{Culprit, Error, Outcome, Progress};
 
@@ -102,8 +102,8 @@ pub struct Directive {
     pub epoch: Option<Epoch>,
     pub phase: Phase,
     pub commits: Commits,
-    /// The attempt's ranks have read inputs that differ between hosts.
-    pub has_shards: bool,
+    /// The end of the job's list of files, until every member has it.
+    pub list: ListTail,
     pub setback: Option<Setback>,
     /// The request that has ended the last attempt by outgrowing the budget, and how.
     pub refused_request: Option<(u64, String)>,
@@ -288,8 +288,8 @@ pub struct CrewView {
     /// A rank that has not joined.
     pub missing: Option<u32>,
     pub fingerprint: Option<[u8; 32]>,
-    /// The program and input of a user's solver, from the promise on.
-    pub sources: Option<Arc<Digests>>,
+    /// What it has for the job's list of files.
+    pub offer: Offer,
     /// In rank order, once all are ready.
     pub router_places: Arc<Vec<u16>>,
     /// The turn of the last hold, and the furthest safe point that it found.

@@ -18,6 +18,7 @@ use super::session::{Call, Session, Terms};
 use super::shared::{News, Shared};
 use super::spawner::{Children, Spawner, StdioSlots};
 use crate::bounds::MAX_STARTERS;
+use crate::identity::Check;
 use crate::mailbox::{self, Mailbox};
 use crate::outbox::Outbox;
 use crate::system::{self, Lifeline};
@@ -78,17 +79,25 @@ impl Crew {
     }
 
     /// Starts the ranks, once the last crew has given back its memory and descriptors.
-    pub fn spawn(&mut self, launch: &Launch, machine: u16, last: Option<Teardown>, outbox: Outbox) -> io::Result<()> {
+    pub fn spawn(
+        &mut self,
+        launch: &Launch,
+        machine: u16,
+        check: Option<Arc<Check>>,
+        last: Option<Teardown>,
+        outbox: Outbox,
+    ) -> io::Result<()> {
         let (lifeline, _keeps_them_alive) = Lifeline::new()?;
         let (posts, timeout) = (self.shared.ranks.len(), launch.timeout);
         // One thread starts these in turn, and each starts its ranks in turn, so the square root is the quickest.
         let workers = posts.isqrt().clamp(1, MAX_STARTERS);
-        let children = Mutex::new(Some(Children { _keeps_them_alive, unreaped: vec![0; posts] }));
+        let children = Mutex::new(Some(Children { _keeps_them_alive, unreaped: vec![0; posts], successes: 0 }));
         let spawner = Spawner {
             command: launch.command.clone(),
             machine,
             listener_name: self.rank_listener.name.clone(),
             lifeline,
+            check,
             children,
         };
         let spawner = self.spawner.insert(Arc::new(spawner));
@@ -126,11 +135,6 @@ impl Crew {
 
     pub fn number(&self) -> u64 {
         self.shared.number
-    }
-
-    /// The processes that have joined as its ranks.
-    pub fn pids(&self) -> Vec<u32> {
-        self.shared.pids.iter().map(|pid| pid.load(Relaxed)).collect()
     }
 
     pub fn ranks(&self) -> &[u32] {

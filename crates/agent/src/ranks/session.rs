@@ -15,8 +15,8 @@ use super::rank_listener;
 use super::shared::{News, Shared};
 use crate::bounds::{BLOCK_BYTES, MAX_HELLO_BYTES, MAX_PENDING_CUTS, PENDING_DISK_PARTS};
 use crate::frames::Frames;
-use crate::sources::SharedGuard;
-use crate::store::{CutWriter, Extent, Parcel, Store, misuse, replace_annex};
+use crate::identity::{Check, RankCode};
+use crate::store::{CutWriter, Extent, Parcel, Store, extend_annex, misuse};
 use crate::{Error, ErrorKind};
 
 /// Between cuts, no more than this is read at once, or a socket full of tiny ones would overrun their bound.
@@ -28,7 +28,7 @@ pub struct Terms {
     pub welcome: Welcome,
     pub store: Arc<Store>,
     /// Says which files each cut comes from.
-    pub guard: SharedGuard,
+    pub check: Option<Arc<Check>>,
     /// Takes each cut to its second copy.
     pub shipper: Option<Sender<Parcel>>,
 }
@@ -65,8 +65,9 @@ pub struct Session {
     /// The safe points of its cuts that are not yet committed, and whether it awaits each, and their bytes.
     uncommitted: VecDeque<(u64, bool, u64)>,
     uncommitted_bytes: u64,
-    /// What the guard knew when a cut last carried that.
-    annex_version: Option<u64>,
+    /// What its cuts of this attempt have written of the job's list.
+    annex_bytes: u64,
+    code: RankCode,
     wants_request: bool,
     /// The start of its next result or answer.
     parts: Vec<u8>,
@@ -87,7 +88,8 @@ impl Session {
             cut: None,
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
-            annex_version: None,
+            annex_bytes: 0,
+            code: RankCode::default(),
             wants_request: false,
             parts: Vec::new(),
             outgoing: VecDeque::new(),
@@ -229,9 +231,17 @@ impl Session {
         Ok(true)
     }
 
-    fn handle(&mut self, message: ToAgent) -> io::Result<()> {
+    fn handle(&mut self, mut message: ToAgent) -> io::Result<()> {
         let Some(post) = self.post else { return self.greet(message) };
         let rank = self.shared.ranks[post];
+        let annex = match self.check_files(post, &mut message) {
+            Ok(annex) => annex,
+            Err(refusal) => {
+                self.is_broken = true;
+                self.shared.tell(post, News::Refused(refusal));
+                return Ok(());
+            }
+        };
         let news = match (message, &self.terms) {
             (ToAgent::Failed(failure), _) => News::Failed(failure),
             (ToAgent::Hello { .. }, _) | (_, None) => return Err(misuse(format!("rank {rank} spoke out of turn"))),
@@ -242,19 +252,12 @@ impl Session {
                 self.uncommitted_bytes = self.uncommitted_bytes.saturating_add(bytes);
                 self.shared.last_cut.fetch_max(safe_point, Relaxed);
                 self.shared.cut_bytes.fetch_add(bytes, Relaxed);
-                let annex = terms.guard.lock().annex(rank, &mut self.annex_version);
-                let annex = match annex {
-                    Ok(annex) => annex,
-                    // Once it is stored, other machines may commit it without this one.
-                    Err(refusal) => {
-                        self.is_broken = true;
-                        self.shared.tell(post, News::Fatal(refusal));
-                        return Ok(());
-                    }
-                };
-                annex.iter().for_each(|bytes| replace_annex(&mut cut, bytes));
+                if !annex.is_empty() {
+                    extend_annex(&mut cut, self.annex_bytes, &annex);
+                    self.annex_bytes += annex.len() as u64;
+                }
                 let mut writer = CutWriter::new(terms.store.clone(), rank, cut);
-                writer.write(&annex.unwrap_or_default())?;
+                writer.write(&annex)?;
                 self.cut = Some((writer, Instant::now()));
                 return Ok(());
             }
@@ -276,6 +279,7 @@ impl Session {
                 self.wants_request = true;
                 News::WantsRequest
             }
+            (ToAgent::Loaded(_), _) => return Ok(()),
             (ToAgent::Ready, _) => News::Ready,
             (ToAgent::Part(part), _) => return self.whole(part).map(|parts| self.parts = parts),
             (ToAgent::Publish(result), _) => News::Published(self.whole(result)?),
@@ -308,6 +312,21 @@ impl Session {
         };
         self.shared.tell(post, news);
         Ok(())
+    }
+
+    /// Shows a message to the check of the job's files, before it has any effect. Returns what a cut adds to its annex.
+    fn check_files(&mut self, post: usize, message: &mut ToAgent) -> Result<Vec<u8>, Error> {
+        let Some(check) = self.terms.as_ref().and_then(|terms| terms.check.as_ref()) else { return Ok(Vec::new()) };
+        let offer = |entries| self.shared.tell(post, News::Listed(entries));
+        match message {
+            ToAgent::Loaded(code) => offer(check.note_code(self.pid, &mut self.code, std::mem::take(code))?),
+            ToAgent::Ready => offer(check.note_ready()?),
+            ToAgent::Cut(cut) => return check.annex(self.shared.ranks[post], cut.safe_point, self.annex_bytes),
+            ToAgent::Done(_) => check.note_done()?,
+            ToAgent::Failed(_) => check.check_stdin()?,
+            _ => {}
+        }
+        Ok(Vec::new())
     }
 
     /// The parts so far, and then these bytes.

@@ -11,6 +11,7 @@ use hashferry_control::{Board, Failure, Sizing, Stats};
 use hashferry_router::Routers;
 
 use crate::Error;
+use crate::identity::Entry;
 use crate::trace::Trace;
 
 /// What the crew's threads tell the agent about a rank.
@@ -25,6 +26,10 @@ pub enum News {
     Fatal(Error),
     /// The agent could not serve it.
     Broke(io::Error),
+    /// What is new on this host's list of the job's files.
+    Listed(Vec<Entry>),
+    /// A file is not what that list says.
+    Refused(Error),
     Published(Vec<u8>),
     Notice(String),
     Sizing(Sizing),

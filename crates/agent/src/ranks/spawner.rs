@@ -17,6 +17,7 @@ use super::output::{Output, Trace};
 use super::shared::{News, Shared};
 use crate::ErrorKind;
 use crate::bounds::ORPHAN_CHECK;
+use crate::identity::{Check, HASH_SEED, hash_seed};
 use crate::system::{self, Lifeline};
 
 /// The ranks that live, shared by the threads that start them.
@@ -25,6 +26,7 @@ pub struct Spawner {
     pub machine: u16,
     pub listener_name: String,
     pub lifeline: Lifeline,
+    pub check: Option<Arc<Check>>,
     /// `None` once they are to be killed.
     pub children: Mutex<Option<Children>>,
 }
@@ -32,6 +34,8 @@ pub struct Spawner {
 pub struct Children {
     pub _keeps_them_alive: PipeWriter,
     pub unreaped: Vec<u32>,
+    /// How many have exited with 0.
+    pub successes: usize,
 }
 
 /// The descriptors from which one thread's ranks get their standard three and their lifeline. They are taken before
@@ -129,6 +133,9 @@ impl Spawner {
             }
             self.children().iter_mut().for_each(|children| children.unreaped[post] = 0);
             let status = system::reap(pid).unwrap_or(status);
+            if status.success() {
+                self.note_success(shared);
+            }
             if is_orphaned { orphans.push((post, solver, status)) } else { output.send(post, Trace::Ended(status)) }
         }
         for (post, solver, status) in orphans {
@@ -139,16 +146,31 @@ impl Spawner {
         }
     }
 
+    /// A program may go on reading and printing after it has left the job, so its inputs must hold until it has ended.
+    fn note_success(&self, shared: &Shared) {
+        let successes = self.children().as_mut().map(|children| {
+            children.successes += 1;
+            children.successes
+        });
+        if let Some(Err(error)) =
+            self.check.as_deref().filter(|_| successes == Some(shared.ranks.len())).map(Check::check_end)
+        {
+            shared.tell(0, News::Refused(error));
+        }
+    }
+
     fn start(&self, shared: &Shared, rank: u32, slots: &mut StdioSlots) -> io::Result<(u32, [Receiver; 2])> {
-        let (rank, machine) = (rank.to_string(), self.machine.to_string());
+        let stdin = self.check.as_ref().filter(|_| rank == 0).and_then(|check| check.stdin());
+        let (rank, machine, hash_seed) = (rank.to_string(), self.machine.to_string(), hash_seed());
         let variables = [
             (env::RANK, &*rank),
             (env::MACHINE, &machine),
             (env::AGENT, &self.listener_name),
             (env::TOKEN, &shared.token),
+            (HASH_SEED, &hash_seed),
         ];
         let pipes = [StdioSlots::pipe_from(&mut slots.stdout)?, StdioSlots::pipe_from(&mut slots.stderr)?];
-        let stdio = [&slots.stdin, &slots.stdout, &slots.stderr].map(AsFd::as_fd);
+        let stdio = [stdin.unwrap_or(slots.stdin.as_fd()), slots.stdout.as_fd(), slots.stderr.as_fd()];
         Ok((self.lifeline.spawn(&self.command, &variables, stdio, &mut slots.spares)?, pipes))
     }
 }

@@ -12,15 +12,14 @@ use super::segment::Extent;
 /// No stream of the library begins with a zero byte.
 pub(super) const ANNEX: &str = "\0annex";
 
-/// Makes a cut replace its rank's annex. These bytes then come before the rank's.
-pub fn replace_annex(cut: &mut Cut, bytes: &[u8]) {
-    cut.edits.insert(0, Edit { stream: ANNEX.into(), keep: 0..0, append_bytes: bytes.len() as u64 });
+/// Makes a cut append to so many bytes of its rank's annex. The new bytes then come before the rank's.
+pub fn extend_annex(cut: &mut Cut, kept_bytes: u64, bytes: &[u8]) {
+    cut.edits.insert(0, Edit { stream: ANNEX.into(), keep: 0..kept_bytes, append_bytes: bytes.len() as u64 });
 }
 
 /// That of one rank, at the commit that an attempt goes on from.
 pub struct Annex {
     pub rank: u32,
-    pub commit: Commit,
     extents: Vec<Extent>,
 }
 
@@ -35,16 +34,16 @@ impl Annex {
 }
 
 impl Store {
-    /// Those of the ranks that are kept here. Call after the fetches, and before the store is sealed.
-    pub(super) fn annexes(&self) -> Vec<Annex> {
-        let Some(old) = self.started_from else { return Vec::new() };
+    /// That commit, and the annexes of the ranks that are kept here. Call between the fetches and the seal.
+    pub(super) fn annexes(&self) -> (Option<Commit>, Vec<Annex>) {
+        let Some(old) = self.started_from else { return (None, Vec::new()) };
         let (commit, first) = self.provisional.map_or((old, 0), |new| (new, number_beside(old, 0)));
         let state = self.state();
         let ranks = state.origin.range(first..first + commit.processes);
-        ranks
-            .filter_map(|(number, streams)| {
-                Some(Annex { rank: number - first, commit, extents: streams.get(ANNEX)?.clone() })
-            })
-            .collect()
+        let annexes = ranks.map(|(number, streams)| Annex {
+            rank: number - first,
+            extents: streams.get(ANNEX).cloned().unwrap_or_default(),
+        });
+        (Some(commit), annexes.collect())
     }
 }

@@ -135,10 +135,6 @@ impl Folder {
         Ok(self.list()?.iter().any(|name| name == LEDGER || name == INDEX))
     }
 
-    pub fn has_index(&self) -> io::Result<bool> {
-        Ok(self.list()?.iter().any(|name| name == INDEX))
-    }
-
     fn file(&self, name: &str, open: impl FnOnce(&Path) -> io::Result<Box<dyn DiskFile>>) -> io::Result<NamedFile> {
         let path = self.path.join(name);
         let file = self.calls.others.call(&path, || open(&path))?;

@@ -11,8 +11,9 @@ use super::segment::SegmentId;
 use super::write_count;
 use crate::bounds::TIDY_SLACK_BYTES;
 
-/// The files with fixed names, besides the ledger.
-const OTHER_FILES: [&str; 8] = [INDEX, PROVISIONAL, "origin", "host", "sources", "shards", "status.json", "lock"];
+/// The files with fixed names, besides the ledger. Only earlier releases write `sources` and `shards`.
+const OTHER_FILES: [&str; 9] =
+    [INDEX, PROVISIONAL, "origin", "host", "accepted", "sources", "shards", "status.json", "lock"];
 
 /// More than any label takes.
 const LABEL_BYTES: u64 = 128;

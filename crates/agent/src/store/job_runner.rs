@@ -261,9 +261,9 @@ impl JobRunner {
         })
     }
 
-    /// Those of the commit that the attempt goes on from, while its store is open and not yet sealed.
-    pub fn annexes(&self) -> Vec<Annex> {
-        let Some((store, None)) = &self.store else { return Vec::new() };
+    /// The commit that the attempt goes on from, and its annexes, while its store is open and not yet sealed.
+    pub fn annexes(&self) -> (Option<Commit>, Vec<Annex>) {
+        let Some((store, None)) = &self.store else { return (None, Vec::new()) };
         store.annexes()
     }
 

@@ -30,7 +30,7 @@ mod tidy;
 mod transfer;
 mod write_count;
 
-pub use annex::{Annex, replace_annex};
+pub use annex::{Annex, extend_annex};
 #[cfg(test)]
 pub use disk::FileTimes;
 pub use disk::{Disk, DiskFile, Folder, LEDGER};

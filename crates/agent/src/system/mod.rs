@@ -8,6 +8,7 @@ mod limits;
 mod lookup;
 mod memory;
 mod proc_file;
+mod process;
 mod signals;
 mod spawn;
 
@@ -23,6 +24,7 @@ pub use limits::{blame, limit_behind};
 pub use lookup::addresses_of;
 pub use memory::{KernelKills, default_parent_dir, free_memory_bytes, is_in_memory, mappable_bytes};
 use proc_file::field;
+pub use process::{arguments_of, start_time};
 use rustix::io::Errno;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit, test_kill_process};
 pub use signals::{explain_signal, prepare_for_limits, stop_signals};
@@ -91,11 +93,6 @@ fn stat_field(pid: u32, thread: u32, index: usize) -> Option<String> {
 
 pub fn peak_rss_bytes(pid: u32) -> u64 {
     field(format!("/proc/{pid}/status"), "VmHWM:").unwrap_or(0) << 10
-}
-
-/// The code that a process has mapped, besides its program.
-pub fn library_bytes(pid: u32) -> Option<u64> {
-    field(format!("/proc/{pid}/status"), "VmLib:").map(|kib| kib << 10)
 }
 
 pub fn private_bytes(pid: u32) -> u64 {

@@ -5,10 +5,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Instant;
 
-use hashferry_agent::{DiskWatch, Outcome, Sources};
+use hashferry_agent::{DiskWatch, Inputs, Outcome};
+use hashferry_control::Listing;
 use serde::Serialize;
 
-use crate::args::{Options, Run};
+use crate::args::{FileOptions, Options, Run};
 use crate::cluster::Cluster;
 use crate::display::{Report, Table, Usage, print, print_bytes, say};
 use crate::error::Result;
@@ -35,15 +36,15 @@ impl Report for Finished {
     }
 }
 
-pub fn run(Run { command, accept_changes, options }: &Run) -> Result<()> {
+pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> {
     let launched = Instant::now();
     let cluster = Cluster::new(options)?;
     let mut launcher = Launcher::new(options, &cluster, command.clone(), identity(command))?;
-    // With no commit to resume, hosts must still agree with each other.
-    if !options.commits.no_commit || cluster.hosts() > 1 {
-        let _watch = DiskWatch::over_sources(launcher.launch.timeout);
-        (launcher.launch.sources, launcher.launch.accept_changes) = (Sources::of_command(command), *accept_changes);
-    }
+    let FileOptions { input: inputs, host_input: host_inputs, output: outputs, env } = files.clone();
+    let watch = DiskWatch::over_inputs(launcher.launch.timeout);
+    let inputs = Inputs::find(Some(&command[0]), &command[1..], Listing { env, inputs, host_inputs, outputs })?;
+    drop(watch);
+    (launcher.launch.inputs, launcher.launch.accept_changes) = (Some(inputs.into()), *accept_changes);
     let finished = launcher.run(None, |_| Ok(()))?;
     finished.deliver(|outcome| outcome.map_or(Ok(()), |outcome| show(&outcome, options, &cluster, launched)))
 }

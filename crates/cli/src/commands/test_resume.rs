@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use hashferry_control::{REHEARSAL_STOP, env};
 use indicatif::ProgressBar;
 
-use crate::args::TestResume;
+use crate::args::{FileOptions, TestResume};
 use crate::display::{print, say};
 use crate::error::{Result, failed};
 use crate::launch::own_command;
@@ -60,7 +60,12 @@ fn run(arguments: &TestResume, folder: &Path, every: u64, expected_restarts: u64
     let (own, progress) = (own_command("run"), ProgressBar::new(expected_restarts));
     let mut launch = Command::new(&own[0]);
     launch.args(&own[1..]).args(["-n", &arguments.processes.to_string(), "--max-restarts", "0", "--json", "--dir"]);
-    launch.arg(folder.join("state")).arg("--").args(&arguments.command).stdin(Stdio::null());
+    launch.arg(folder.join("state"));
+    let FileOptions { input, host_input, output, env } = &arguments.files;
+    for (option, values) in [("--input", input), ("--host-input", host_input), ("--output", output), ("--env", env)] {
+        launch.args(values.iter().flat_map(|value| [option.as_ref(), value.as_os_str()]));
+    }
+    launch.arg("--").args(&arguments.command).stdin(Stdio::inherit());
     launch.env(env::REHEARSAL, format!("{every} {}", traces.display()));
     let (mut printed, mut published) = (None, None);
     // A solver with its own safe points may pass some of them again after each restart.

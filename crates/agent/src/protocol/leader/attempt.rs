@@ -9,6 +9,7 @@ use super::summary;
 use super::survey::{self, Beside, Judgement};
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES};
 use crate::bounds::{beat, stop_patience};
+use crate::identity::Agreement;
 use crate::protocol::Config;
 use crate::protocol::blame::{self, Diagnosis, Finding, Scene};
 use crate::protocol::layout::Layout;
@@ -17,7 +18,6 @@ use crate::protocol::message::{CrewStage, CrewView, Directive, Ident, Phase, Rep
 use crate::protocol::pace::{Pacer, fullest_bytes};
 use crate::protocol::recovery::{self, Ruling};
 use crate::protocol::strangers;
-use crate::sources::Comparison;
 use crate::store::{Commit, Epoch, Point, Record, uneven_safe_points};
 use crate::{Error, ErrorKind, Fault, Pace};
 
@@ -39,6 +39,11 @@ type Works<'a> = [(&'a Report, &'a Work)];
 
 fn reports<'a>(works: &Works<'a>) -> Vec<&'a Report> {
     works.iter().map(|(report, _)| *report).collect()
+}
+
+/// Whether all that the members have listed of the job's files has been compared.
+fn do_lists_agree(works: &Works<'_>) -> bool {
+    works.iter().all(|(_, work)| work.crew.offer.is_settled())
 }
 
 pub struct Attempt {
@@ -65,7 +70,7 @@ pub struct Attempt {
     restore_time: Duration,
     /// Some of its members' folders have yet to get a vote.
     has_newcomers: bool,
-    comparison: Comparison,
+    agreement: Agreement,
     diagnosis: Diagnosis,
     pacer: Pacer,
     /// The most that a notice has said that a crash may lose.
@@ -81,7 +86,7 @@ impl Attempt {
             layout: Layout::new(&config, members.iter().map(|member| member.machine).collect()),
             pacer: Pacer::new(config.pace, now),
             announced_loss: None,
-            comparison: Comparison::default(),
+            agreement: Agreement::default(),
             diagnosis: Diagnosis::new(now),
             began: now,
             fingerprint: [0; 32],
@@ -146,12 +151,12 @@ impl Attempt {
         {
             return Turn::Stop;
         }
-        if let Err(error) = summary::check_sources(&self.config, &works, members.len(), &mut self.comparison) {
-            return Turn::End(Err(error));
-        }
-        directive.has_shards |= self.comparison.has_shards();
         if works.len() < members.len() {
             return Turn::Stay;
+        }
+        let offers = works.iter().map(|(report, work)| (report.from.machine, &work.crew.offer));
+        if let Err(error) = self.agreement.merge(&self.config, offers, &mut directive.list) {
+            return Turn::End(Err(error));
         }
         let next = match directive.phase {
             Phase::Run => self.run(membership, &works, directive, wants_stop, now, is_beat),
@@ -260,6 +265,10 @@ impl Attempt {
         let have = |stage| works.iter().all(|(_, work)| work.stage >= stage);
         let crews_are = |stage| works.iter().all(|(_, work)| work.crew.stage >= stage);
         let restarts = directive.setback.as_ref().map_or(0, |setback| setback.count);
+        // Hosts compare their files with the whole of the commit's list, and no rank starts before they agree.
+        if !do_lists_agree(works) || works.iter().any(|(_, work)| !work.crew.offer.has_heard(&directive.list)) {
+            return Err(Turn::Stay);
+        }
         Ok(match directive.phase {
             Phase::Muster(_)
                 if works.iter().map(|(_, work)| work.crew.bystanders).sum::<u32>() == self.config.processes =>
@@ -442,7 +451,7 @@ impl Attempt {
         if directive.commits.is_waived {
             self.explain_waiver(works, &mut directive.notices, now);
         }
-        if crews.iter().all(|crew| crew.stage >= CrewStage::Done) {
+        if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && do_lists_agree(works) {
             return Ok(Phase::Finish);
         }
         let is_quiet = !self.pacer.is_cutting();
@@ -502,7 +511,7 @@ impl Attempt {
         }
         let votes = || works.iter().filter_map(|(_, work)| work.vote.as_ref());
         let common = votes().map(|vote| vote.last()).min_by_key(|point| point.map(|point| point.safe_point)).flatten();
-        if let Some(&point) = common.filter(|point| point.safe_point > proposed) {
+        if let Some(&point) = common.filter(|point| point.safe_point > proposed && do_lists_agree(works)) {
             if !votes().all(|vote| vote.iter().any(|own| own.safe_point == point.safe_point)) {
                 let message = format!("some ranks cut at safe point {}, and others did not", point.safe_point);
                 return Err(Error::new(ErrorKind::Failed, message));

@@ -17,7 +17,6 @@ use super::message::{Audience, Commits, Directive, Ident, Phase, Report, Setback
 use super::patience::Patience;
 use super::recovery::{self, Ruling};
 use super::{Config, blame, strangers};
-use crate::sources::Digests;
 use crate::store::Epoch;
 use crate::{Culprit, Error, ErrorKind, Fault};
 
@@ -92,11 +91,7 @@ impl Leader {
             None if wants_stop => Turn::End(Err(self.stopped())),
             None => self.gather(now, is_beat),
         };
-        // Members must hear of them with the first cut that is proposed after they were read.
-        self.directive.has_shards = self.directive.has_shards || Digests::are_sharded(self.digests());
         match turn {
-            // The next attempt will show whether the files are inputs or old outputs.
-            Turn::End(Err(error)) if error.kind == ErrorKind::Usage && Digests::are_in_doubt(self.digests()) => {}
             Turn::Stay => return,
             Turn::End(verdict) => return self.end(verdict),
             Turn::Stop => return self.end(Err(self.stopped())),
@@ -121,7 +116,6 @@ impl Leader {
         let directive = &mut self.directive;
         (directive.epoch, directive.phase, directive.commits) = (None, Phase::Gather, Commits::default());
         (directive.waiting, directive.notices, directive.waits) = (None, Vec::new(), Vec::new());
-        directive.has_shards = false;
     }
 
     /// Looks at the machines outside the attempt, and turns away those with another history, before anything that they
@@ -153,11 +147,6 @@ impl Leader {
         let onlookers = heard.filter(|agent| members.is_some_and(|members| members.binary_search(agent).is_err()));
         directive.audience = Audience { lives: onlookers.map(|agent| agent.life).collect(), is_open: false };
         directive.turned_away.iter().all(|(agent, _)| *agent != directive.leader)
-    }
-
-    fn digests(&self) -> impl Iterator<Item = &Digests> {
-        let works = self.attempt.iter().flat_map(|attempt| self.membership.works(&attempt.members, attempt.epoch));
-        works.filter_map(|(_, work)| work.crew.sources.as_deref())
     }
 
     fn restarts(&self) -> u32 {

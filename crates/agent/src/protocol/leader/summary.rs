@@ -8,7 +8,7 @@ use hashferry_control::Stats;
 use crate::bounds::MAX_SHOWN_WAITS;
 use crate::protocol::message::{Directive, Report, Work};
 use crate::protocol::{Config, Layout};
-use crate::{Error, ErrorKind, Outcome, Progress, sources};
+use crate::{Error, ErrorKind, Outcome, Progress};
 
 pub fn update_progress(directive: &mut Directive, works: &[(&Report, &Work)]) {
     let crews = || works.iter().map(|(_, work)| &work.crew);
@@ -31,23 +31,6 @@ pub fn fingerprint(config: &Config, works: &[(&Report, &Work)]) -> Result<[u8; 3
         }
         None => Ok(fingerprint),
     }
-}
-
-/// Refuses hosts whose programs or inputs differ, as far as they have said.
-pub fn check_sources(
-    config: &Config,
-    works: &[(&Report, &Work)],
-    members: usize,
-    comparison: &mut sources::Comparison,
-) -> Result<(), Error> {
-    let said = works
-        .iter()
-        .filter_map(|(report, work)| Some((config.host(report.from.machine), work.crew.sources.as_deref()?)));
-    let said: Vec<_> = said.collect();
-    let (is_takeover, flag) = (members < config.hosts.len(), sources::accepting_flag(config.placed.is_some()));
-    sources::disagreement(&said, said.len() == members, is_takeover, flag)
-        .or_else(|| comparison.disagreement(&said, is_takeover, flag))
-        .map_or(Ok(()), Err)
 }
 
 /// The place of every rank's router on its machine, or none if all machines have one router.

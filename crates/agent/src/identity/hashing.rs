@@ -1,0 +1,69 @@
+//! Stamps and digests of files.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use hashferry_control::Stamp;
+
+use super::Digest;
+use crate::bounds::{BLOCK_BYTES, FILE_CLOCK_LEAD};
+use crate::store::Folder;
+
+pub fn shorten(hash: blake3::Hash) -> Digest {
+    std::array::from_fn(|place| hash.as_bytes()[place])
+}
+
+/// Whether the error shows that the path leads a rank to no file either. Most words of a command are no paths.
+pub fn shows_absence(error: &io::Error) -> bool {
+    use libc::{EACCES, EILSEQ, EINVAL, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, EPERM};
+    matches!(error.raw_os_error(), Some(ENOENT | ENOTDIR | ENAMETOOLONG | ELOOP | EINVAL | EILSEQ | EACCES | EPERM))
+}
+
+/// A pipe that has taken a file's place must not hold the agent up.
+fn open(path: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)
+}
+
+/// `None` if nothing is there. It opens the file, since NFS may answer a plain `stat` from its cache.
+pub fn stamp_of(path: &Path) -> io::Result<Option<Stamp>> {
+    match open(path).and_then(|file| file.metadata()) {
+        Err(error) if shows_absence(&error) => Ok(path.metadata().ok().map(Stamp::from)),
+        file => Ok(Some(file?.into())),
+    }
+}
+
+pub fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Whether the file has changed since that Unix time.
+pub fn is_newer(stamp: Stamp, time: Duration) -> bool {
+    time < stamp.changed && stamp.changed < unix_time() + FILE_CLOCK_LEAD
+}
+
+/// The digests that a launch has worked out, so that it reads each file once for all its ranks and attempts.
+#[derive(Default)]
+pub struct Digests(HashMap<Stamp, Digest>);
+
+impl Digests {
+    /// `None` unless the file has this stamp until it is read to its end. The folder's watch names a read that hangs.
+    pub fn of(&mut self, path: &Path, stamp: Stamp, folder: &Folder) -> io::Result<Option<Digest>> {
+        if let Some(digest) = self.0.get(&stamp) {
+            return Ok(Some(*digest));
+        }
+        let (file, mut hasher) = (folder.counted(|| open(path))?, blake3::Hasher::new());
+        let is_unchanged = || folder.counted(|| file.metadata()).map(|now| stamp == now.into());
+        let mut hashed_bytes = None;
+        while is_unchanged()? {
+            if hashed_bytes.replace(hasher.count()) == Some(hasher.count()) {
+                return Ok(Some(*self.0.entry(stamp).or_insert(shorten(hasher.finalize()))));
+            }
+            folder.counted(|| hasher.update_reader((&file).take(BLOCK_BYTES as u64)).map(drop))?;
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,139 @@
+//! The files that a launch names, as it finds them before any rank has started.
+
+use std::collections::HashSet;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf, absolute};
+use std::{fs, io};
+
+use hashferry_control::{Listing, Stamp};
+use rustix::fs::{Access, access};
+use serde::{Deserialize, Serialize};
+
+use super::hashing::{shows_absence, stamp_of};
+use crate::{DiskWatch, Error, ErrorKind};
+
+/// The variable that fixes the order of Python's sets of strings.
+pub const HASH_SEED: &str = "PYTHONHASHSEED";
+
+/// The value that ranks get.
+pub fn hash_seed() -> String {
+    std::env::var(HASH_SEED).ok().filter(|seed| !seed.is_empty()).unwrap_or_else(|| "0".into())
+}
+
+/// Why a file is on the list.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Role {
+    HostInput,
+    Input,
+    Command,
+    Argument,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Input {
+    pub role: Role,
+    /// A `PathBuf` would not serialise unless it is UTF-8.
+    pub path: OsString,
+    /// `None` if there is no such file.
+    pub stamp: Option<Stamp>,
+}
+
+/// What a launch of a user's solver knows of the job's list before any rank runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inputs {
+    pub(crate) listing: Listing,
+    pub(super) files: Vec<Input>,
+    /// Their stamps show a file that is added.
+    pub(super) folders: Vec<Input>,
+}
+
+impl Inputs {
+    /// Looks at the files, and reads none. There is no `program` if the ranks run already.
+    pub fn find(program: Option<&OsStr>, arguments: &[OsString], listing: Listing) -> Result<Self, Error> {
+        let mut inputs = Self { listing: listing.clone(), files: Vec::new(), folders: Vec::new() };
+        let named = [
+            (Role::HostInput, listing.host_inputs),
+            (Role::Input, listing.inputs),
+            (Role::Command, program.and_then(find_program).into_iter().map(OsString::from).collect()),
+            (Role::Argument, arguments.iter().flat_map(|argument| paths_in(argument)).collect()),
+        ];
+        for (role, paths) in named {
+            paths.iter().try_for_each(|path| inputs.add(role, path.as_ref()))?;
+        }
+        // A host's own file may be an argument too, perhaps by another path.
+        let own = inputs.files.iter().filter(|file| file.role == Role::HostInput);
+        let (own, mut paths): (HashSet<_>, _) = (own.filter_map(|file| file.stamp).collect(), HashSet::new());
+        inputs.files.retain(|file| {
+            let is_repeat = file.role != Role::Command && !paths.insert(file.path.clone());
+            !is_repeat && (file.role == Role::HostInput || file.stamp.is_none_or(|stamp| !own.contains(&stamp)))
+        });
+        Ok(inputs)
+    }
+
+    fn add(&mut self, role: Role, path: &Path) -> Result<(), Error> {
+        DiskWatch::note_life();
+        let failed = |error| Error::new(ErrorKind::Resumable, failed_look(path, &error));
+        let refusal = |why| Err(Error::new(ErrorKind::Usage, format!("the input {} {why}", path.display())));
+        let is_explicit = matches!(role, Role::Input | Role::HostInput);
+        if self.is_output(path) {
+            let is_named = self.listing.inputs.iter().chain(&self.listing.host_inputs).any(|input| input == path);
+            return if is_named { refusal("is among the outputs too") } else { Ok(()) };
+        }
+        let input = |stamp| Input { role, path: path.into(), stamp };
+        match path.metadata() {
+            Ok(file) if file.is_file() => self.files.push(input(stamp_of(path).map_err(failed)?)),
+            Ok(file) if file.is_dir() && is_explicit => {
+                // The job may make an output in it.
+                if !self.listing.outputs.iter().any(|output| lies_in(output.as_ref(), path)) {
+                    self.folders.push(input(stamp_of(path).map_err(failed)?));
+                }
+                for file in fs::read_dir(path).map_err(failed)? {
+                    self.add(role, &file.map_err(failed)?.path())?;
+                }
+            }
+            Err(error) if !shows_absence(&error) => return Err(failed(error)),
+            _ if role == Role::Input => return refusal("is not there, or is neither a file nor a folder"),
+            _ => self.files.push(input(None)),
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_output(&self, path: &Path) -> bool {
+        self.listing.outputs.iter().any(|output| lies_in(path, output.as_ref()))
+    }
+}
+
+pub fn failed_look(path: &Path, error: &io::Error) -> String {
+    format!("{} could not be checked for changes: {error}", path.display())
+}
+
+/// Neither need exist.
+fn lies_in(path: &Path, folder: &Path) -> bool {
+    let by = |whole: fn(&Path) -> io::Result<PathBuf>| Some(whole(path).ok()?.starts_with(whole(folder).ok()?));
+    by(|path| path.canonicalize()).or_else(|| by(|path| absolute(path))) == Some(true)
+}
+
+/// The whole argument, and the value in `NAME=VALUE`.
+fn paths_in(argument: &OsStr) -> impl Iterator<Item = OsString> {
+    let value = argument.as_bytes().splitn(2, |byte| *byte == b'=').nth(1).map(OsStr::from_bytes);
+    // Such a path means one thing to the launcher and another to a rank, or at another time.
+    let is_made_by_kernel = |path: &Path| {
+        ["/dev", "/proc", "/sys"].iter().any(|folder| path.starts_with(folder)) && !path.starts_with("/dev/shm")
+    };
+    [argument].into_iter().chain(value).filter(move |path| !is_made_by_kernel(path.as_ref())).map(OsString::from)
+}
+
+/// The file that `execvp` would run.
+fn find_program(program: &OsStr) -> Option<PathBuf> {
+    if program.as_bytes().contains(&b'/') {
+        return Some(program.into());
+    }
+    let folders = std::env::var_os("PATH").unwrap_or_else(|| "/bin:/usr/bin".into());
+    let paths = || std::env::split_paths(&folders).map(|folder| folder.join(program));
+    let found = paths().find(|path| access(path, Access::EXEC_OK).is_ok() && !path.is_dir());
+    // A folder that fails may hold it.
+    found.or_else(|| {
+        paths().find(|path| access(path, Access::EXEC_OK).is_err_and(|error| !shows_absence(&error.into())))
+    })
+}

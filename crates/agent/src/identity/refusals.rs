@@ -1,0 +1,114 @@
+//! What a user is told when a list does not hold.
+
+use std::fmt::Display;
+use std::io;
+use std::path::Path;
+
+use super::Name;
+use super::inputs::failed_look;
+use super::stdin::BadStdin;
+use crate::protocol::Config;
+use crate::{Error, ErrorKind};
+
+/// Those of one host.
+pub struct Refusals<'a>(pub &'a Config);
+
+impl Refusals<'_> {
+    /// `what` tells how this host differs from the commit.
+    pub fn changed(&self, what: impl Display) -> Error {
+        let (folder, host, accept) = (&self.0.folder, self.0.host(self.0.machine), self.accept());
+        let message = format!(
+            "{folder} holds commits of another program or input: on {host}, {what}. Undo that, start afresh in another \
+             folder, or carry on anyway with {accept}"
+        );
+        Error::new(ErrorKind::Usage, message)
+    }
+
+    pub fn edited(&self, path: &Path) -> Error {
+        self.here(format_args!(
+            "{} has changed while the job ran, so nothing since then counts. If the job writes that file, name it with \
+             {}. Otherwise undo that and launch again, or carry on anyway with {}",
+            path.display(),
+            self.list("output"),
+            self.accept()
+        ))
+    }
+
+    pub fn hosts_differ(&self, name: &Name, mut machines: [u16; 2]) -> Error {
+        machines.sort_unstable();
+        let [one, other] = machines.map(|machine| self.0.host(machine));
+        let message = format!(
+            "{name} differs between {one} and {other}. Give every host the same. Name a file that is meant to differ \
+             with {}, and one that the job writes with {}",
+            self.list("host-input"),
+            self.list("output")
+        );
+        Error::new(ErrorKind::Usage, message)
+    }
+
+    pub fn ranks_differ(&self, name: &Name) -> Error {
+        let input = self.list("input");
+        self.here(format_args!("ranks have loaded different files as {name}. If that is meant, name each with {input}"))
+    }
+
+    pub fn unknown_code(&self, path: &Path, why: &str) -> Error {
+        self.here(format_args!(
+            "nothing shows which code a rank has loaded from {}: {why}. Launch again, and if the job generates that \
+             file, name it or its folder with {}",
+            path.display(),
+            self.list("output")
+        ))
+    }
+
+    pub fn earlier_release(&self) -> Error {
+        self.here(format_args!(
+            "the commits in {} are of an earlier release, and have no list of the job's files. If the saved state holds \
+             for this program and input, carry on with {}, and name the files that the job writes with {}",
+            self.0.folder,
+            self.accept(),
+            self.list("output")
+        ))
+    }
+
+    pub fn unreadable(&self, path: &Path, error: &io::Error) -> Error {
+        match error.kind() {
+            io::ErrorKind::PermissionDenied => {
+                self.here(format_args!("{}. Leave it unchecked with {}", failed_look(path, error), self.list("output")))
+            }
+            _ => Error { kind: ErrorKind::Resumable, ..self.here(failed_look(path, error)) },
+        }
+    }
+
+    pub fn stdin(&self, why: BadStdin) -> Error {
+        match why {
+            BadStdin::Changed => self.changed("standard input has changed"),
+            BadStdin::Terminal => self.here(
+                "rank 0 reads standard input, which is a terminal and could not be given again after a restart. \
+                 Redirect it from a file, a pipe or /dev/null",
+            ),
+            // This kind makes the others wait for the host that is away.
+            BadStdin::Elsewhere => Error::new(ErrorKind::Limit, "only rank 0's own host has its standard input"),
+            BadStdin::Failed(error) => Error {
+                kind: ErrorKind::Resumable,
+                ..self.here(format_args!("standard input cannot be read: {error}"))
+            },
+        }
+    }
+
+    fn here(&self, what: impl Display) -> Error {
+        Error::new(ErrorKind::Usage, format!("on {}, {what}", self.0.host(self.0.machine)))
+    }
+
+    /// Ranks that another launcher has started have settings in place of a command line.
+    fn accept(&self) -> &str {
+        if self.0.placed.is_some() { "the setting accept_changes" } else { "--accept-changes" }
+    }
+
+    fn list(&self, option: &str) -> String {
+        if self.0.placed.is_some() {
+            format!("the setting {}s", option.replace('-', "_"))
+        } else {
+            format!("--{option}")
+        }
+    }
+}

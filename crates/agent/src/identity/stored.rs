@@ -1,0 +1,64 @@
+//! The list on disk. Each rank's annex holds a part, and the commit's list is all of them together.
+
+use std::ffi::OsString;
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use super::Entry;
+use super::stdin::Taken;
+use crate::store::{Chain, Commit, Folder};
+
+/// Begins each annex. Those of earlier releases hold other things.
+pub const HEADING: &[u8] = b"hashferry list 1";
+
+/// The file with a list that was accepted for a finished job, which makes no new commit to hold it.
+const ACCEPTED: &str = "accepted";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Item {
+    /// Code has its path, so that it can be checked though a resumed rank does not load it.
+    Entry(Entry, Option<OsString>),
+    /// Replaces any earlier one.
+    Stdin(Taken),
+}
+
+pub fn push(annex: &mut Vec<u8>, item: &Item) {
+    Chain::default().push(annex, item);
+}
+
+/// `None` unless it is a list.
+pub fn decode(annex: &[u8]) -> Option<Vec<Item>> {
+    let mut rest = annex.strip_prefix(HEADING)?;
+    std::iter::from_fn(|| (!rest.is_empty()).then(|| Chain::default().pop(&mut rest))).collect()
+}
+
+pub fn write_accepted(folder: &Folder, commit: Commit, items: &[Item]) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    Chain::default().push(&mut bytes, &(commit, items));
+    folder.replace(ACCEPTED, |file| file.write_at(&bytes, 0)).map(drop)
+}
+
+/// If it cannot be read, the commit's own list holds, and the change must be accepted again.
+pub fn read_accepted(folder: &Folder, commit: Commit) -> Option<Vec<Item>> {
+    let file = folder.open(ACCEPTED, false).ok()?;
+    let mut bytes = vec![0; file.bytes().ok()?.min(hashferry_control::wire::MAX_MESSAGE_BYTES as u64) as usize];
+    file.read_at(&mut bytes, 0).ok()?;
+    let (accepted_for, items): (Commit, _) = Chain::default().pop(&mut &bytes[..])?;
+    (accepted_for == commit).then_some(items)
+}
+
+#[test]
+fn a_damaged_list_never_decodes() {
+    let entry = |name: &str| Entry { name: super::Name::Input(name.into()), digest: [7; 16] };
+    let items = [Item::Entry(entry("deck"), None), Item::Entry(entry("model"), Some("model.py".into()))];
+    let mut annex = HEADING.to_vec();
+    items.iter().for_each(|item| push(&mut annex, item));
+    assert_eq!(decode(&annex).unwrap(), items);
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..10_000 {
+        let mut damaged = annex.clone();
+        (0..random.usize(1..8)).for_each(|_| damaged[random.usize(..annex.len())] = random.u8(..));
+        assert!(damaged == annex || decode(&damaged).is_none());
+    }
+}

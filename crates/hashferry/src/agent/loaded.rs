@@ -1,0 +1,125 @@
+//! Finds the code that this process has loaded, which is part of its job's identity.
+#![allow(unsafe_code)]
+
+use std::collections::HashSet;
+use std::ffi::{OsStr, c_int, c_void};
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use hashferry_control::{Code, CodeKind, Stamp};
+
+use crate::{Result, World};
+
+/// These change with every update of the system, which no job should have to be told of.
+const SYSTEM_FOLDERS: [&str; 4] = ["/lib", "/lib64", "/usr/lib", "/usr/lib64"];
+/// Parts of the paths of hashferry's own code, of Python's, and of mappings that are no files.
+const NOT_THE_USERS: [&str; 7] =
+    ["/libhashferry", "/hashferry/_native", "/lib-dynload/", "/libpython3", "/memfd:", "/dev/zero", "/anon_hugepage"];
+const OWN_EXECUTABLE: &str = "/proc/self/exe";
+
+/// Gives the name and the file of each module that has been loaded since its last call.
+type NewModules = fn() -> Result<Vec<(String, PathBuf)>>;
+
+static NEW_MODULES: OnceLock<NewModules> = OnceLock::new();
+
+impl World {
+    /// An interpreter's binding calls this before it joins. The module `__main__` is the program.
+    #[doc(hidden)]
+    pub fn find_modules_with(new_modules: NewModules) {
+        NEW_MODULES.get_or_init(|| new_modules);
+    }
+}
+
+/// What has been reported so far.
+#[derive(Default)]
+pub struct LoadedCode {
+    library_loads: Option<u64>,
+    /// The inode and the path of each mapping, as the kernel prints them.
+    mapped: HashSet<(Vec<u8>, PathBuf)>,
+}
+
+impl LoadedCode {
+    /// What has been loaded since the last call.
+    pub fn news(&mut self) -> Result<Vec<Code>> {
+        let mut news = Vec::new();
+        if self.library_loads.is_none() {
+            let (path, stamp) = (fs::read_link(OWN_EXECUTABLE)?, look(OWN_EXECUTABLE.as_ref()));
+            news.push(Code { stamp, ..code(CodeKind::Program, file_name(&path), path) });
+        }
+        for (name, path) in NEW_MODULES.get().map_or(Ok(Vec::new()), |new_modules| new_modules())? {
+            news.push(match &*name {
+                "__main__" => code(CodeKind::Program, file_name(&path), path),
+                _ => code(CodeKind::Module, name, path),
+            });
+        }
+        let loads = library_loads();
+        if self.library_loads.replace(loads) != Some(loads) {
+            // The program and extension modules are mapped too.
+            let named: HashSet<_> = news.iter().filter_map(|code| code.stamp.clone().ok()).collect();
+            let is_unnamed = |library: &Code| !library.stamp.as_ref().is_ok_and(|stamp| named.contains(stamp));
+            news.extend(self.new_libraries()?.into_iter().filter(is_unnamed));
+        }
+        Ok(news)
+    }
+
+    fn new_libraries(&mut self) -> io::Result<Vec<Code>> {
+        let mut libraries = Vec::new();
+        for line in BufReader::new(File::open("/proc/self/maps")?).split(b'\n') {
+            let line = line?;
+            let fields: Vec<_> = line.splitn(6, |byte| *byte == b' ').collect();
+            let [_, [_, _, b'x', b'p'], _, _, inode, path] = fields[..] else { continue };
+            let unlinked = path.strip_suffix(b" (deleted)");
+            let path = Path::new(OsStr::from_bytes(unlinked.unwrap_or(path).trim_ascii_start()));
+            if is_users(path) && self.mapped.insert((inode.into(), path.into())) {
+                let library = code(CodeKind::Library, library_name(path), path.into());
+                let stamp =
+                    if unlinked.is_some() { Err("it has been removed or replaced".into()) } else { library.stamp };
+                libraries.push(Code { stamp, ..library });
+            }
+        }
+        Ok(libraries)
+    }
+}
+
+fn code(kind: CodeKind, name: String, path: PathBuf) -> Code {
+    Code { kind, name, stamp: look(&path), path: std::path::absolute(&path).unwrap_or(path).into() }
+}
+
+fn look(path: &Path) -> Result<Stamp, String> {
+    // The working folder may lie below one that the user cannot search, as after `sudo -u`.
+    let from_here = || path.strip_prefix(std::env::current_dir().ok()?).ok()?.metadata().ok();
+    path.metadata().or_else(|error| from_here().ok_or(error.to_string())).map(Stamp::from)
+}
+
+fn is_users(path: &Path) -> bool {
+    let text = path.to_string_lossy();
+    let is_systems = SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder));
+    path.is_absolute() && !is_systems && !NOT_THE_USERS.iter().any(|part| text.contains(part))
+}
+
+fn file_name(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().into()
+}
+
+/// Without its version, so that a new one is a change. One that is installed with a package has that folder too.
+fn library_name(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    let name = text.rsplit_once("-packages/").or(text.rsplit_once('/')).map_or(&*text, |(_, name)| name);
+    name.rfind(".so").map_or(name, |start| &name[..start + ".so".len()]).into()
+}
+
+/// How many libraries the loader has ever added. The mappings take a thousand times as long to read.
+fn library_loads() -> u64 {
+    unsafe extern "C" fn note(first: *mut libc::dl_phdr_info, _: usize, loads: *mut c_void) -> c_int {
+        // SAFETY: the loader passes a valid record, and the pointer that it was given below.
+        unsafe { *loads.cast::<u64>() = (*first).dlpi_adds };
+        1
+    }
+    let mut loads = 0u64;
+    // SAFETY: `loads` outlives the call.
+    unsafe { libc::dl_iterate_phdr(Some(note), (&raw mut loads).cast()) };
+    loads
+}
