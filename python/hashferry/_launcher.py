@@ -33,6 +33,7 @@ ABANDONED_SECONDS = 1.0
 DROPPED_SECONDS = 10.0
 
 WARNING = re.compile(r"hashferry: \[[\d.]+s\] warning: ")
+RESUMABLE = 75
 CLOSED = "the job is closed"
 
 Reply = dict[str, Any]
@@ -108,7 +109,7 @@ class Launcher:
         expected: Sequence[str] = (),
     ) -> None:
         """A warning with one of the `expected` phrases is logged as progress."""
-        self._expected = expected
+        self._expected, self._is_explained = expected, False
         self._note, self._owner, self._is_closed = note, os.getpid(), False
         self._log: collections.deque[str] = collections.deque(maxlen=KEPT_LOG_LINES)
         self._calls: queue.SimpleQueue[Call] = queue.SimpleQueue()
@@ -184,6 +185,7 @@ class Launcher:
     def _stop(self, gives_up: Callable[[], bool]) -> None:
         """Interrupts a launcher that still runs."""
         is_interrupted = self.process.poll() is None
+        self._is_explained |= is_interrupted
         self.process.send_signal(signal.SIGINT)
         self._calls.put(self._ending)
         if self._ending.wait(gives_up) and is_interrupted:
@@ -223,6 +225,7 @@ class Launcher:
     def _end(self, call: Call) -> list[Reply]:
         try:
             if self.process.poll() is not None:
+                self._tell_of_unseen_stop()
                 return []
             self._pipes.end_input()
             return self._read_line(call)
@@ -230,12 +233,19 @@ class Launcher:
             self._follower.join()
             self._pipes.close()
 
+    def _tell_of_unseen_stop(self) -> None:
+        """A job that stops between two calls keeps its folder, and no exception has named that."""
+        self._follower.join()
+        if self.process.returncode == RESUMABLE and not self._is_explained and self._log:
+            LOG.warning("%s", self._log[-1])
+
     @contextlib.contextmanager
     def _explained(self) -> Iterator[None]:
         try:
             yield
         except EOFError:
             self._follower.join()
+            self._is_explained = True
             raise explain(self.process.returncode, self._log) from None
 
 

@@ -140,6 +140,32 @@ def test_refusals_become_exceptions() -> None:
         PauliJob(RING_JOB, 2, memory=100_000)
 
 
+def test_no_refusal_leaves_a_default_folder(temporary_folders: Path) -> None:
+    # Each gate doubles the terms.
+    gates = [{"pauli": f"X0 X{site}", "parameter": 0} for site in range(1, 24)]
+    with pytest.raises(hashferry.BudgetError) as caught:
+        PauliJob({**COSINE_JOB, "qubits": 24, "gates": gates}, 1, memory="10MiB", options=["--commit-every=1"])
+    assert "is kept" not in str(caught.value)
+    # It has committed its build, and no line could be used.
+    with pytest.raises(ValueError, match="overflow"), PauliJob(with_scale(1e300), 1) as job:
+        job([1e300])
+    assert list(temporary_folders.iterdir()) == []
+
+
+def with_scale(scale: float) -> dict[str, object]:
+    return {**COSINE_JOB, "gates": [{"pauli": "X0", "parameter": 0, "scale": scale}]}
+
+
+def test_a_job_that_stops_between_calls_names_its_folder(
+    temporary_folders: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    with PauliJob(COSINE_JOB, 2, max_restarts=0) as job:
+        os.kill(ranks(job.pid)[1], signal.SIGKILL)
+        wait_until(lambda: not Path(f"/proc/{job.pid}").exists())
+    (folder,) = temporary_folders.iterdir()
+    assert f"--dir {folder}" in caplog.text
+
+
 def test_a_job_that_gives_up_names_the_rank() -> None:
     with PauliJob(COSINE_JOB, 2, max_restarts=0) as job:
         os.kill(ranks(job.pid)[1], signal.SIGKILL)

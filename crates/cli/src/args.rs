@@ -52,6 +52,9 @@ pub struct Solve {
     /// Keep a pauli job's exact size in FILE, so that later launches at this P need not count it again
     #[arg(long, value_name = "FILE")]
     pub count: Option<PathBuf>,
+    /// For `PauliJob`: keep a default folder only if the same launch could resume it
+    #[arg(long, hide = true)]
+    pub tidy: bool,
     #[command(flatten)]
     pub options: Options,
 }

@@ -11,7 +11,7 @@ use super::points::Server;
 use crate::args::Solve;
 use crate::cluster::Cluster;
 use crate::display::{Report, Results, Seconds, Table, Usage, is_unread, print, print_json, say};
-use crate::error::{Error, Result, failed};
+use crate::error::{Error, ErrorKind, Result, failed};
 use crate::fit::{Admission, SavedCount, Setting};
 use crate::launch::{self, Launcher};
 use crate::{RANK_ROLE, input};
@@ -78,10 +78,12 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     delivered.map_err(|error| clear_up_after_driver(arguments, error))
 }
 
-/// A driver that has died has taken the log with it, so nobody can learn the default folder's name.
+/// A driver that has died has taken the log with it, so nobody can learn the default folder's name. One that catches
+/// a refusal tries another job, and would leave a folder each time.
 fn clear_up_after_driver(arguments: &Solve, mut error: Error) -> Error {
     let is_driven = arguments.points.as_deref() == Some(Path::new("-")) && arguments.options.commits.dir.is_none();
-    let _ = error.dir.take_if(|_| is_driven && is_unread()).map(std::fs::remove_dir_all);
+    let is_unwanted = is_unread() || (arguments.tidy && error.kind != ErrorKind::Resumable);
+    let _ = error.dir.take_if(|_| is_driven && is_unwanted).map(std::fs::remove_dir_all);
     error
 }
 
