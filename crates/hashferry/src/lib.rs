@@ -53,7 +53,7 @@ pub use agent::Alarm;
 pub use commit::drafts::Drafts;
 pub use commit::{Save, Saved, Untyped};
 pub use error::{Error, Result};
-pub use hashferry_control::{Settings, Stats};
+pub use hashferry_control::{Listing, Settings, Stats};
 pub use join::{Invitation, run};
 pub use layer::{Ends, Entries, Home, Layer, OpenLayer, Replay, Suspended};
 pub use memory::{Budget, Buffer, Plain, Prediction, Reservation, Sizes, Traffic};
@@ -62,8 +62,8 @@ pub use owner::{LinearHash, first_hash, mixing_hash, owner};
 pub use printing::print_line_by_line;
 pub use propagator::{
     Accuracy, Algebra, Angle, BLOCK_TERMS, Circuit, CircuitWriter, CompensatedSum, ErrorMode, Errors, Evaluation,
-    Evaluations, Gate, Gathering, LEAST_KEPT, MOST_POINTS, Norms, OwnTerms, Point, Propagation, Propagator, Size,
-    Summary,
+    Evaluations, Gate, Gathering, LEAST_KEPT, MOST_POINTS, Norms, OwnTerms, Point, Propagation, PropagationErrors,
+    Propagator, Size, Summary,
 };
 pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Value};
 pub use serving::{Letter, SharedRequests};

@@ -1,5 +1,6 @@
 //! Propagation at one point that retains nothing: a build with the true angles, and no record, links or pruning.
 
+mod errors;
 mod notes;
 mod parts;
 mod remembered;
@@ -10,12 +11,14 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
+pub use self::errors::PropagationErrors;
+use self::errors::{Gauge, Ledger};
 use self::notes::Notes;
 use self::remembered::Remembered;
 use super::build::{Build, OwnTerms, Rules, Setting, Threshold, is_constant};
 use super::limits::{self, BUILD_WORK, NEGLIGIBLE_IN_BUILD};
 use super::state::common_value;
-use super::{Algebra, Circuit, CompensatedSum, Phase, Point, Propagator, log, outgrown};
+use super::{Algebra, Circuit, CompensatedSum, ErrorMode, Phase, Point, Propagator, log, outgrown};
 use crate::error::require;
 use crate::{Error, Result, Save, World};
 
@@ -36,12 +39,19 @@ pub struct Propagation {
     pub sums: Vec<f64>,
     /// The time that it took, less that of an earlier one from which it went on.
     pub seconds: f64,
+    /// Unless they are [switched off](Propagator::set_errors). Commits hold them apart, since earlier releases had none.
+    #[serde(skip)]
+    pub errors: Option<PropagationErrors>,
 }
 
 /// In place of a request's digest, which is odd. The circuit's digests are then the part's name.
 const PART: u64 = 0;
 
 const RULES: &str = "rules of propagations";
+const LEDGER: &str = "errors of the propagation";
+
+/// After so many stages, the ranks see whether leaks are still worth counting.
+const STAGES_PER_GAUGING: usize = 16;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Position {
@@ -55,6 +65,9 @@ struct Position {
     squares: f64,
     values: Vec<f64>,
     seconds: f64,
+    /// It has a region of its own.
+    #[serde(skip)]
+    ledger: Ledger,
 }
 
 /// The latest propagation, and the results that were remembered.
@@ -68,6 +81,8 @@ pub struct Afresh {
     notes: Notes,
     /// Whether a result has been remembered since the last propagation began.
     has_new_result: bool,
+    /// Of an unknown accuracy, in this attempt.
+    has_warned: bool,
 }
 
 impl Afresh {
@@ -80,6 +95,9 @@ impl Afresh {
             }
             false => None,
         };
+        if let Some((position, _)) = &mut run {
+            position.ledger = world.saved().optional_value(LEDGER)?.unwrap_or_default();
+        }
         // Release 752b25e, which had no notes, counted the constant's square too.
         if let Some((position, _)) = &mut run
             && !Notes::are_stored(world)?
@@ -92,7 +110,7 @@ impl Afresh {
             position.squares -= (constant / circuit.unit()).powi(2);
         }
         let (notes, rules) = (Notes::restore(world)?, Rules::Current);
-        Ok(Self { run, has_own_terms: false, rules, results, notes, has_new_result: false })
+        Ok(Self { run, has_own_terms: false, rules, results, notes, has_new_result: false, has_warned: false })
     }
 
     /// A propagation that checks an earlier release's build goes by its rules too. Returns whether the commit names any.
@@ -128,7 +146,7 @@ impl Afresh {
 
     pub fn save_terms<'a>(&'a self, save: &mut Save<'a>) {
         if let Some((position, build)) = &self.run {
-            build.save(save.value("propagation", position));
+            build.save(save.value("propagation", position).value(LEDGER, &position.ledger));
         }
     }
 
@@ -217,16 +235,25 @@ impl<A: Algebra> Propagator<A> {
         let [value, squares, count] = sums.split_off(sums.len() - 3).try_into().expect("three were added");
         self.state.progress.largest_block = self.state.progress.largest_block.max(largest_block);
         world.admission.has_fitted = Some(true);
-        Ok(Propagation {
+        let losses = if counts_losses { squares } else { position.squares - squares }.max(0.0);
+        let gauge = Gauge::new(&self.circuit, &self.algebra)?;
+        // Its reductions are made in every mode, since a journal that holds them may be read in another.
+        let gauge =
+            world.all_or_fail("a propagation", |world| gauge.weighing(world, build, setting, &mut self.algebra))?;
+        let truncation = gauge.truncation(world, build)?;
+        let mut errors = gauge.errors(value, &position.values, truncation, &position.ledger);
+        errors.kept = Some(gauge.kept(losses));
+        let found = Propagation {
             value,
-            dropped: if counts_losses { squares } else { position.squares - squares }.max(0.0).sqrt()
-                * self.circuit.unit(),
+            dropped: losses.sqrt() * self.circuit.unit(),
             terms: count as u64,
             pairs,
             values: position.values.clone(),
             sums,
             seconds: position.seconds + self.clock.elapsed().as_secs_f64(),
-        })
+            errors: (self.estimator.mode == ErrorMode::On).then_some(errors),
+        };
+        self.warn_of_propagation(world, found.errors.as_ref()).map(|()| found)
     }
 
     /// Like [`propagate`](Self::propagate), but keeps the result in place of the terms. A call with the same point and
@@ -240,9 +267,9 @@ impl<A: Algebra> Propagator<A> {
     ) -> Result<Propagation> {
         let point = &point.into();
         let digest = self.request(point, stops) ^ self.circuit.digest();
-        if let Some(known) = self.state.afresh.results.recall(world, digest)? {
+        if let Some(known) = self.recall_propagation(world, digest)? {
             self.state.afresh.drop_own_terms(world);
-            return Ok(known);
+            return self.warn_of_propagation(world, known.errors.as_ref()).map(|()| known);
         }
         let found = self.propagate(world, point, stops, read)?;
         self.state.afresh.run = None;
@@ -255,7 +282,15 @@ impl<A: Algebra> Propagator<A> {
 
     /// What [`propagate_once`](Self::propagate_once) has found at this point, if anything.
     pub fn remembered(&self, world: &mut World, point: &Point<'_>, stops: &[usize]) -> Result<Option<Propagation>> {
-        self.state.afresh.results.recall(world, self.request(point, stops) ^ self.circuit.digest())
+        self.recall_propagation(world, self.request(point, stops) ^ self.circuit.digest())
+    }
+
+    /// It has errors if they are wanted now. One that was stored without any gets the limits.
+    fn recall_propagation(&self, world: &mut World, digest: u64) -> Result<Option<Propagation>> {
+        let Some(mut found) = self.state.afresh.results.recall(world, digest)? else { return Ok(None) };
+        let (gauge, stored) = (Gauge::new(&self.circuit, &self.algebra)?, found.errors.take());
+        let errors = || stored.unwrap_or_else(|| gauge.limits(found.value, &found.values));
+        Ok(Some(Propagation { errors: (self.estimator.mode == ErrorMode::On).then(errors), ..found }))
     }
 
     /// Changes to a circuit with the same words and parameters. If it only adds gates after those of the latest
@@ -307,12 +342,13 @@ impl<A: Algebra> Propagator<A> {
                 if at.request == request && at.passed == Some(circuit.digest_up_to(build.gates_done().min(gates))?) =>
             {
                 at.seconds *= f64::from(at.circuit == circuit.digest());
-                (at.circuit, at.passed) = (circuit.digest(), None);
+                (at.circuit, at.passed, at.ledger.turning) = (circuit.digest(), None, circuit.turning(point)?);
                 world.discard_journal();
             }
             _ => {
                 *run = None;
-                let (position, build) = start(world, circuit, point, threshold, &mut self.algebra)?;
+                let (position, build) =
+                    start(world, circuit, point, threshold, self.estimator.mode, &mut self.algebra)?;
                 *run = Some((Position { request, circuit: circuit.digest(), ..position }, build));
             }
         }
@@ -330,6 +366,7 @@ impl<A: Algebra> Propagator<A> {
         let circuit = part.unwrap_or(&self.circuit);
         let (gates, threshold) = (circuit.gate_count(), self.fresh_threshold());
         let fades_under = NEGLIGIBLE_IN_BUILD * self.threshold.least().min(self.circuit.unit());
+        let gauge = Gauge::new(&self.circuit, &self.algebra)?;
         loop {
             let (position, build) = self.state.afresh.run.as_mut().expect("it was started");
             let stop = stops.get(position.values.len()).copied();
@@ -337,6 +374,9 @@ impl<A: Algebra> Propagator<A> {
             if build.gates_done() < setting.end {
                 world.commits.journal_awaits_propagator = false;
                 build.step(world, setting, &mut self.algebra)?;
+                if build.stages().is_multiple_of(STAGES_PER_GAUGING) {
+                    gauge.truncation(world, build)?;
+                }
                 position.seconds += std::mem::replace(&mut self.clock, Instant::now()).elapsed().as_secs_f64();
                 world.show_progress(build.own_terms() as u64, build.gates_done() as u64, gates as u64);
                 world.safe_point(|save| self.state.save(save))?;
@@ -345,6 +385,10 @@ impl<A: Algebra> Propagator<A> {
                 let mut sum = [value(&mut self.algebra, terms)?];
                 world.all_reduce(&mut sum, |a, b| a + b)?;
                 position.values.push(sum[0]);
+                let gauge = gauge.weighing(world, build, setting, &mut self.algebra)?;
+                if let known @ Some(_) = gauge.truncation(world, build)? {
+                    position.ledger.stops.push(gauge.error(sum[0], known, position.ledger.turning));
+                }
                 world.cheap_safe_point(|save| self.state.save(save))?;
             } else {
                 return build.settle(setting, &mut self.algebra).map(drop);
@@ -359,6 +403,7 @@ fn start(
     circuit: &Circuit,
     point: &Point<'_>,
     threshold: Threshold,
+    errors: ErrorMode,
     algebra: &mut dyn Algebra,
 ) -> Result<(Position, Box<Build>)> {
     // Another launch may ask for another point, so no journal may reach back past here.
@@ -367,7 +412,13 @@ fn start(
     let mut build = Box::new(Build::start(world, setting, algebra)?);
     let mut sum = [squares(circuit, build.settle(setting, algebra)?)?];
     world.all_reduce(&mut sum, |a, b| a + b)?;
-    Ok((Position { squares: sum[0], ..Position::default() }, build))
+    let mut ledger = Ledger::default();
+    // A later call that wants errors may go on from these terms, so a pause does not count.
+    if errors != ErrorMode::Off {
+        build.count_leaks();
+        ledger.turning = circuit.turning(point)?;
+    }
+    Ok((Position { squares: sum[0], ledger, ..Position::default() }, build))
 }
 
 fn setting<'a>(circuit: &'a Circuit, point: &'a Point<'a>, threshold: Threshold, end: usize) -> Setting<'a> {

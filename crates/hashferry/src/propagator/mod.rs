@@ -42,7 +42,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::afresh::Propagation;
+pub use self::afresh::{Propagation, PropagationErrors};
 pub use self::algebra::Algebra;
 pub use self::angle::Angle;
 pub use self::build::OwnTerms;

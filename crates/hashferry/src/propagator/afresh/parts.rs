@@ -77,9 +77,11 @@ impl<A: Algebra> Propagator<A> {
             })?;
             if has_terms {
                 *run = None;
-                *run = Some(start(world, part, point, threshold, &mut self.algebra)?);
+                *run = Some(start(world, part, point, threshold, self.estimator.mode, &mut self.algebra)?);
             } else {
                 require!(run.as_ref().is_some_and(|(at, _)| at.passed.is_some()), "a part follows one that was passed");
+                let turning = part.turning(point)?;
+                run.iter_mut().for_each(|(position, _)| position.ledger.turning += turning);
             }
             let (position, build) = run.as_mut().expect("it was checked");
             world.discard_journal();

@@ -43,7 +43,7 @@ impl Remembered {
     pub fn push(&mut self, digest: u64, found: &Propagation) -> Result<()> {
         self.index.extend(&[[digest, self.bytes.len()]])?;
         self.next = self.index.len().into();
-        self.bytes.extend(&postcard::to_stdvec(found).expect("plain numbers serialise"))
+        self.bytes.extend(&postcard::to_stdvec(&(found, &found.errors)).expect("plain numbers serialise"))
     }
 
     /// Returns whether this run has pushed or recalled any.
@@ -63,6 +63,9 @@ impl Remembered {
         }
         self.next.store(entry + 1, Relaxed);
         let end = entries.get(1).map_or(self.bytes.len(), |later| later[1]);
-        Ok(postcard::from_bytes(&self.bytes.read(world, entries[0][1]..end)?).ok())
+        // Earlier releases stored nothing after the result.
+        let with_errors =
+            |(found, rest): (_, &[u8])| Propagation { errors: postcard::from_bytes(rest).unwrap_or(None), ..found };
+        Ok(postcard::take_from_bytes(&self.bytes.read(world, entries[0][1]..end)?).ok().map(with_errors))
     }
 }
