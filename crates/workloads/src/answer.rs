@@ -1,5 +1,7 @@
 //! What a job computes. Rank 0 publishes an [`Answer`], encoded with postcard.
 
+pub use hashferry::Accuracy;
+use hashferry::PropagationErrors;
 use serde::{Deserialize, Serialize};
 
 /// A finished job's result, and the time that it took.
@@ -13,6 +15,8 @@ pub struct Answer {
     pub build_seconds: f64,
     /// One for each evaluation.
     pub evaluation_seconds: Vec<f64>,
+    /// What the errors of all evaluations took besides, if any has them.
+    pub error_seconds: Option<f64>,
 }
 
 /// A workload's counts and evaluations.
@@ -73,6 +77,37 @@ pub struct Expectation {
     pub value: f64,
     /// Its derivative by each parameter.
     pub gradient: Vec<f64>,
+    /// The reference has none, and a job may leave them out.
+    pub errors: Option<Errors>,
+}
+
+/// How far an answer may be from that of the untruncated circuit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Errors {
+    /// That of the value.
+    pub value: f64,
+    /// The share of the observable's squared norm that truncation has kept, unless an earlier release found the answer.
+    pub kept: Option<f64>,
+    /// What the errors rest on.
+    pub accuracy: Accuracy,
+    /// One for each of the job's cuts.
+    pub values: Vec<f64>,
+    /// One for each slope, of the gradient or of the pool.
+    pub slopes: Vec<f64>,
+}
+
+impl Errors {
+    /// From a propagation's, the slopes of its pool, and the 1-norms of their generators.
+    pub(crate) fn afresh(errors: &PropagationErrors, slopes: &[f64], norms: impl IntoIterator<Item = f64>) -> Self {
+        let slopes = slopes.iter().zip(norms).map(|(&slope, norm)| errors.of_slope(slope, norm)).collect();
+        Self {
+            value: errors.value,
+            kept: errors.kept,
+            accuracy: errors.accuracy,
+            values: errors.values.clone(),
+            slopes,
+        }
+    }
 }
 
 impl Expectation {
@@ -93,6 +128,8 @@ pub struct Fresh {
     pub values: Vec<f64>,
     /// One for each candidate of its pool.
     pub slopes: Vec<f64>,
+    /// Those of the numbers above.
+    pub errors: Option<Errors>,
     /// What the build's pairs give at that point, if there is a build.
     pub replayed: Option<Expectation>,
 }

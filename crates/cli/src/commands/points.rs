@@ -128,7 +128,7 @@ impl Server {
                     let mut moved = Asker::default();
                     Ok((moved.rebuild(rebuild), built as Reader, Some(moved)))
                 }
-                None => Ok((asker.point(&job.parse_point(&text)?), evaluated as Reader, None)),
+                None => Ok((asker.point(&job.parse_query(&text)?), evaluated as Reader, None)),
             });
             match asked {
                 // Later requests name their build, so they wait to hear whether this one fits.

@@ -3,9 +3,10 @@
 use std::time::Instant;
 
 use hashferry_workloads::Answer;
-use hashferry_workloads::answer::{self, Expectation, Fresh, Outcome};
+use hashferry_workloads::answer::{self, Outcome};
 use serde::Serialize;
 
+use super::pauli::Pauli;
 use super::{Count, Report, Table};
 use crate::error::{Result, failed};
 
@@ -48,34 +49,12 @@ pub enum Evaluation {
         #[serde(skip_serializing_if = "Option::is_none")]
         scale: Option<f64>,
     },
-    Pauli(Expectation),
-    Checked {
-        #[serde(flatten)]
-        replayed: Expectation,
-        fresh_value: f64,
-        dropped: f64,
-    },
-    Afresh {
-        value: f64,
-        dropped: f64,
-        #[serde(skip_serializing_if = "Vec::is_empty")]
-        values: Vec<f64>,
-        #[serde(skip_serializing_if = "Vec::is_empty")]
-        slopes: Vec<f64>,
-    },
+    Pauli(Box<Pauli>),
 }
 
 impl From<Outcome> for Evaluation {
     fn from(outcome: Outcome) -> Self {
-        match outcome {
-            Outcome::Replayed(expectation) => Self::Pauli(expectation),
-            Outcome::Fresh(Fresh { value, dropped, replayed: Some(replayed), .. }) => {
-                Self::Checked { replayed, fresh_value: value, dropped }
-            }
-            Outcome::Fresh(Fresh { value, dropped, values, slopes, .. }) => {
-                Self::Afresh { value, dropped, values, slopes }
-            }
-        }
+        Self::Pauli(Box::new(outcome.into()))
     }
 }
 
@@ -97,9 +76,10 @@ impl Results {
                 });
                 (Interactions::Contributions(*contributions), evaluations.collect())
             }
-            answer::Results::Pauli { pairs, evaluations } => {
-                (Interactions::Pairs(*pairs), evaluations.iter().cloned().map(Evaluation::Pauli).collect())
-            }
+            answer::Results::Pauli { pairs, evaluations } => (
+                Interactions::Pairs(*pairs),
+                evaluations.iter().cloned().map(Outcome::Replayed).map(Into::into).collect(),
+            ),
             answer::Results::Fresh { pairs, evaluations } | answer::Results::Written { pairs, evaluations, .. } => {
                 (Interactions::Pairs(*pairs), evaluations.iter().cloned().map(Outcome::Fresh).map(Into::into).collect())
             }
@@ -120,13 +100,7 @@ impl Evaluation {
         match self {
             Self::Exact { .. } => true,
             Self::Rounded { value, adjoint, scale } => [value, adjoint].into_iter().chain(scale).all(|x| x.is_finite()),
-            Self::Pauli(expectation) => expectation.is_finite(),
-            Self::Checked { replayed, fresh_value, dropped } => {
-                replayed.is_finite() && fresh_value.is_finite() && dropped.is_finite()
-            }
-            Self::Afresh { value, dropped, values, slopes } => {
-                [value, dropped].into_iter().chain(values).chain(slopes).all(|x| x.is_finite())
-            }
+            Self::Pauli(answer) => answer.is_finite(),
         }
     }
 }
@@ -138,26 +112,11 @@ impl Report for Results {
             Interactions::Contributions(count) => table.row("contributions", Count(count)),
             Interactions::Pairs(count) => table.row("pairs", Count(count)),
         }
-        let exact = |numbers: &[f64]| list(numbers, |number| format!("{number:?}"));
         for (number, evaluation) in self.evaluations.iter().enumerate() {
             let text = match evaluation {
                 Evaluation::Exact { value, adjoint } => format!("value {value}, adjoint {adjoint}"),
                 Evaluation::Rounded { value, adjoint, .. } => format!("value {value:?}, adjoint {adjoint:?}"),
-                Evaluation::Pauli(Expectation { value, gradient }) => {
-                    format!("value {value:?}, gradient [{}]", exact(gradient))
-                }
-                Evaluation::Checked { replayed: Expectation { value, gradient }, fresh_value, dropped } => {
-                    format!(
-                        "value {value:?} (fresh {fresh_value:?}, dropped {dropped:.2e}), gradient [{}]",
-                        exact(gradient)
-                    )
-                }
-                Evaluation::Afresh { value, dropped, values, slopes } => {
-                    let lists =
-                        [("values", values), ("slopes", slopes)].into_iter().filter(|named| !named.1.is_empty());
-                    let lists: String = lists.map(|(name, numbers)| format!(", {name} [{}]", exact(numbers))).collect();
-                    format!("value {value:?} (dropped {dropped:.2e}){lists}")
-                }
+                Evaluation::Pauli(answer) => answer.to_string(),
             };
             table.row(format_args!("evaluation {number}"), text);
         }
@@ -169,6 +128,8 @@ impl Report for Results {
 pub struct Seconds {
     build: f64,
     evaluations: Vec<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    errors: Option<f64>,
     total: f64,
 }
 
@@ -176,21 +137,27 @@ impl Seconds {
     /// The build is charged with `loading` too: reading the job, planning it and starting its processes.
     pub fn new(answer: Answer, loading: f64, launched: Instant) -> Self {
         let total = launched.elapsed().as_secs_f64();
-        Self { build: loading + answer.build_seconds, evaluations: answer.evaluation_seconds, total }
+        Self {
+            build: loading + answer.build_seconds,
+            evaluations: answer.evaluation_seconds,
+            errors: answer.error_seconds,
+            total,
+        }
     }
 }
 
 impl Report for Seconds {
     fn add_rows(&self, table: &mut Table) {
-        let evaluations = list(&self.evaluations, |seconds| format!("{seconds:.3}"));
+        let evaluations = list(self.evaluations.iter().map(|seconds| format!("{seconds:.3}")));
+        let errors = self.errors.map(|seconds| format!(", errors {seconds:.3}")).unwrap_or_default();
         table.row(
             "seconds",
-            format_args!("{:.3} in all: build {:.3}, evaluations [{evaluations}]", self.total, self.build),
+            format_args!("{:.3} in all: build {:.3}, evaluations [{evaluations}]{errors}", self.total, self.build),
         );
     }
 }
 
-fn list(numbers: &[f64], format: impl Fn(&f64) -> String) -> String {
-    let more = (numbers.len() > LISTED).then(|| format!("and {} more in --json", numbers.len() - LISTED));
-    numbers.iter().take(LISTED).map(format).chain(more).collect::<Vec<_>>().join(", ")
+pub(super) fn list(items: impl ExactSizeIterator<Item = String>) -> String {
+    let more = (items.len() > LISTED).then(|| format!("and {} more in --json", items.len() - LISTED));
+    items.take(LISTED).chain(more).collect::<Vec<_>>().join(", ")
 }

@@ -2,6 +2,7 @@
 
 mod answer;
 mod monitor;
+mod pauli;
 mod streams;
 mod time_left;
 mod usage;

@@ -23,7 +23,7 @@ pub fn program_key(format: &str, job: &Job) -> [u8; 32] {
     // A program that may not read itself goes by its release.
     let _ = fs::File::open("/proc/self/exe").and_then(|program| hasher.update_reader(program).map(drop));
     hasher.update(env!("CARGO_PKG_VERSION").as_bytes()).update(&rustix::param::page_size().to_le_bytes());
-    hasher.update(&job.fingerprint()).finalize().into()
+    hasher.update(&job.fingerprint()).update(&job.settings()).finalize().into()
 }
 
 /// Whether a file is empty, or holds some count. Any other is the user's.

@@ -9,6 +9,7 @@ mod cluster;
 mod declared_state;
 mod determinism;
 mod drivers;
+mod errors;
 mod faults;
 mod first_host;
 mod growing;

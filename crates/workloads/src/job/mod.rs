@@ -17,7 +17,8 @@ pub use clifford::{CLIFFORDS, Clifford};
 pub use order::TurnedAxes;
 pub(crate) use order::{CHOICE_OF_SIDES, EarlierSteps};
 pub use pauli::{
-    Additions, Angle, Axis, Cut, Factor, Gate, Method, Operator, PauliJob, PauliString, Rebuild, Side, Step, Term,
+    Additions, Angle, Axis, Cut, ErrorFields, Factor, Gate, Method, Operator, PauliJob, PauliString, Query, Rebuild,
+    Side, Step, Term,
 };
 pub use read::JobError;
 pub(crate) use string::majoranas;
@@ -41,6 +42,14 @@ impl Job {
             bytes.extend(job.additions.identity());
         }
         blake3::derive_key("hashferry job", &bytes)
+    }
+
+    /// The fields that leave it the same job, but change its answers' errors or the memory that it needs.
+    pub fn settings(&self) -> Vec<u8> {
+        match self {
+            Self::Synthetic(_) => Vec::new(),
+            Self::Pauli(job) => encoded(&job.additions.errors),
+        }
     }
 }
 

@@ -54,6 +54,33 @@ pub struct Additions {
     /// Those of its `gates`, if the job does not say whether they make the state.
     #[serde(skip)]
     pub doubtful_start: TurnedAxes,
+    /// They change no value, and so are no part of the fingerprint.
+    #[serde(skip)]
+    pub errors: ErrorFields,
+}
+
+/// What a job says about its errors.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ErrorFields {
+    /// Whether answers have them.
+    pub are_wanted: bool,
+    /// The most terms of a probe, in place of the default.
+    pub terms: Option<u64>,
+}
+
+impl Default for ErrorFields {
+    fn default() -> Self {
+        Self { are_wanted: true, terms: None }
+    }
+}
+
+/// A line that asks a job with a gradient for an evaluation.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Query {
+    /// Where.
+    pub point: Vec<f64>,
+    /// False if the line leaves out the errors that the job would give.
+    pub wants_errors: bool,
 }
 
 /// The gates of one `grow` line. State folders store it.

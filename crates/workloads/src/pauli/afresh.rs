@@ -3,10 +3,12 @@
 use hashferry::{OwnTerms, Point, Propagation, Propagator, Reservation, Result, World};
 use serde::{Deserialize, Serialize};
 
+use super::Found;
 use super::circuit::Payload;
 use super::operator::{Draft, OperatorFiles, OperatorName};
 use super::pool::Pool;
 use super::strings::Strings;
+use crate::answer::Errors;
 
 /// What is read from a propagation, besides its value.
 #[derive(Serialize, Deserialize)]
@@ -21,6 +23,8 @@ pub struct Readout {
 pub struct Reader {
     readout: Readout,
     pool: Pool,
+    /// Those of a key.
+    words: usize,
     _memory: Reservation,
 }
 
@@ -31,8 +35,9 @@ impl Reader {
         readout.operator.iter().try_for_each(OperatorFiles::make_folder)?;
         let Readout { stops, candidates, operator } = &readout;
         let operator_bytes = operator.as_ref().map_or(0, |files| (32 << 10) + 5 * u64::from(files.qubits));
-        let bytes = 48 * (stops.len() + candidates) as u64 + operator_bytes;
-        Ok(Self { _memory: world.budget().reserve(bytes)?, pool: payload.pool(world, *candidates), readout })
+        let bytes = 64 * (stops.len() + candidates) as u64 + operator_bytes;
+        let (pool, words) = (payload.pool(world, *candidates), payload.algebra()?.negative.len());
+        Ok(Self { _memory: world.budget().reserve(bytes)?, pool, words, readout })
     }
 
     /// Takes the observable through the job's own gates. The same point, or a grown circuit, goes on from its terms.
@@ -54,6 +59,13 @@ impl Reader {
             pool.slopes(algebra, terms)
         })?;
         Ok((found, draft.map(|draft| draft.seal(world).map(|name| (draft, name))).transpose()?))
+    }
+
+    /// Gives a propagation the errors of its pool. The result names no operator.
+    pub fn complete(&self, found: Propagation) -> Result<Found> {
+        let Propagation { value, dropped, terms, pairs, values, sums: slopes, errors, .. } = found;
+        let errors = errors.map(|own| self.pool.norms(self.words).map(|norms| Errors::afresh(&own, &slopes, norms)));
+        Ok(Found { value, dropped, values, slopes, terms, pairs, operator: None, errors: errors.transpose()? })
     }
 
     pub fn operator(&self) -> Option<&OperatorFiles> {

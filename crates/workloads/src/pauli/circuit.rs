@@ -7,7 +7,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use hashferry::{Circuit, Error, Point, Propagator, Result, World};
+use hashferry::{Circuit, Error, ErrorMode, Point, Propagator, Result, World};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
@@ -17,7 +17,7 @@ use super::layout::Layout;
 use super::pool::Pool;
 use super::strings::Strings;
 use crate::Mode;
-use crate::job::{Method, PauliJob};
+use crate::job::{ErrorFields, Method, PauliJob};
 
 const HEADER_BYTES: usize = 128;
 
@@ -34,7 +34,19 @@ pub struct Header {
     pub min_coefficient: Option<f64>,
     pub slope_floor: Option<f64>,
     pub method: Method,
+    pub errors: ErrorFields,
     pub mode: Mode,
+}
+
+impl Header {
+    /// For a request that does or does not ask for errors.
+    pub fn error_mode(&self, wants_errors: bool) -> ErrorMode {
+        match (self.errors.are_wanted, wants_errors) {
+            (false, _) => ErrorMode::Off,
+            (true, false) => ErrorMode::Paused,
+            (true, true) => ErrorMode::On,
+        }
+    }
 }
 
 /// What every rank of the job is given.
@@ -53,6 +65,7 @@ pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
         min_coefficient: job.min_coefficient,
         slope_floor: job.additions.slope_floor,
         method: job.additions.method,
+        errors: job.additions.errors,
         mode,
     };
     let mut bytes = vec![0; HEADER_BYTES];
@@ -117,6 +130,8 @@ impl Payload {
         let mut propagator =
             Propagator::new(world, self.circuit()?, self.algebra()?, &self.point(0)?, min_coefficient)?;
         propagator.never_retrace();
+        propagator.set_errors(self.header.error_mode(true));
+        propagator.set_error_terms(self.header.errors.terms);
         slope_floor.map_or(Ok(()), |floor| propagator.set_slope_floor(floor))?;
         Ok(propagator)
     }

@@ -21,6 +21,9 @@ const STRING_BYTES: usize = 16 + size_of::<CompensatedSum>();
 const LEAST_PIECE_BYTES: usize = 128 << 10;
 const TERM_BYTES: usize = 16;
 
+/// The words that are read at once for the generators' norms.
+const NORM_WORDS: usize = 2048;
+
 /// Appends a string of a candidate's generator to the rows of a pool. Candidates come in order.
 pub fn push_row(rows: &mut Vec<u64>, candidate: usize, coefficient: f64, shift: &[u64], test: &[u64]) {
     rows.extend([&[candidate as u64, coefficient.to_bits()], shift, test].concat());
@@ -61,6 +64,19 @@ impl Pool {
             }
         }
         Ok(slopes)
+    }
+
+    /// The 1-norm of each generator, where keys have so many words.
+    pub fn norms(&self, words: usize) -> Result<Vec<f64>> {
+        let (row_words, mut norms) = (HEAD_WORDS + 2 * words, vec![0.0; self.candidates]);
+        let (all_words, most_words) = (self.bytes as usize / 8, NORM_WORDS.next_multiple_of(row_words));
+        let mut piece = Buffer::<u64>::zeroed(&self.budget, most_words.min(all_words))?;
+        for first in (0..all_words).step_by(most_words) {
+            let piece = &mut piece[..most_words.min(all_words - first)];
+            self.file.read_exact_at(piece.as_mut_bytes(), self.start + 8 * first as u64)?;
+            piece.chunks_exact(row_words).for_each(|row| norms[row[0] as usize] += f64::from_bits(row[1]).abs());
+        }
+        Ok(norms)
     }
 }
 

@@ -6,8 +6,9 @@
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use hashferry::{Error, Evaluations, Letter, Point, Propagation, Result, SharedRequests, World};
+use hashferry::{Error, Evaluations, Letter, Point, Result, SharedRequests, World};
 
+use super::Found;
 use super::results::{write_expectation, write_fresh};
 
 /// The places of the variants of [`Outcome`](crate::answer::Outcome).
@@ -71,7 +72,7 @@ pub fn answer_all(world: &mut World, first_id: u64, pass: &Evaluations) -> Resul
 }
 
 /// The same for a propagation, and for the pass that it checks.
-pub fn answer(world: &mut World, id: u64, found: Propagation, pass: Option<&Evaluations>) -> Result<()> {
+pub fn answer(world: &mut World, id: u64, found: Found, pass: Option<&Evaluations>) -> Result<()> {
     let mut letter = Letter::default();
     letter.write_value(world, &FRESH)?;
     write_fresh(world, &mut letter, found, pass.map(Evaluations::gather).as_mut().map(|pass| (pass, 0)))?;

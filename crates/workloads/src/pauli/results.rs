@@ -3,9 +3,10 @@
 //! In postcard a struct is its fields in turn, a list is its length and its items, and a variant is its number and its
 //! fields. So an [`Answer`] can be written a few numbers at a time.
 
-use hashferry::{Error, Evaluations, Gathering, Letter, Propagation, Result, Summary, World};
+use hashferry::{Error, Evaluations, Gathering, Letter, Result, Summary, World};
 use zerocopy::IntoBytes;
 
+use super::Found;
 use super::operator::OperatorName;
 use crate::answer::{Answer, Results};
 
@@ -18,28 +19,37 @@ const WRITTEN: u32 = 4;
 pub fn write_expectation(world: &mut World, letter: &mut Letter, from: &mut Gathering<'_>, point: usize) -> Result<()> {
     let value = from.value(world, point)?;
     letter.write_value(world, &(value, from.all.parameters()))?;
-    from.gradient(world, point, |world, slopes| letter.write(world, slopes.as_bytes()))
+    from.gradient(world, point, |world, slopes| letter.write(world, slopes.as_bytes()))?;
+    let (errors, no_values) = (from.errors(world, point)?, 0usize);
+    let start = errors.map(|errors| (errors.value, errors.kept, errors.accuracy, no_values, from.all.parameters()));
+    letter.write_value(world, &start)?;
+    start.map_or(Ok(()), |_| from.gradient_error(world, point, |world, errors| letter.write(world, errors.as_bytes())))
 }
 
 /// Writes a [`Fresh`](crate::answer::Fresh). All ranks must call it.
 pub fn write_fresh(
     world: &mut World,
     letter: &mut Letter,
-    found: Propagation,
+    found: Found,
     replayed: Option<(&mut Gathering<'_>, usize)>,
 ) -> Result<()> {
-    let Propagation { value, dropped, values, sums, .. } = found;
-    letter.write_value(world, &(value, dropped))?;
-    for numbers in [values, sums] {
-        letter.write_value(world, &numbers.len())?;
-        letter.write(world, numbers.as_bytes())?;
-    }
+    letter.write_value(world, &(found.value, found.dropped))?;
+    write_lists(world, letter, [found.values, found.slopes])?;
+    letter.write_value(world, &found.errors.as_ref().map(|errors| (errors.value, errors.kept, errors.accuracy)))?;
+    found.errors.map_or(Ok(()), |errors| write_lists(world, letter, [errors.values, errors.slopes]))?;
     letter.write_value(world, &replayed.is_some())?;
     replayed.map_or(Ok(()), |(all, point)| write_expectation(world, letter, all, point))
 }
 
-/// Gives a point's propagation. All ranks call it together, twice for each point.
-type Recall<'a> = &'a dyn Fn(&mut World, usize) -> Result<Propagation>;
+fn write_lists(world: &mut World, letter: &mut Letter, lists: [Vec<f64>; 2]) -> Result<()> {
+    lists.iter().try_for_each(|numbers| {
+        letter.write_value(world, &numbers.len())?;
+        letter.write(world, numbers.as_bytes())
+    })
+}
+
+/// Gives a point's propagation and its seconds. All ranks call it together, twice for each point.
+type Recall<'a> = &'a dyn Fn(&mut World, usize) -> Result<(Found, f64)>;
 
 /// What a job has found. Each point has an evaluation, or each has a propagation, or both.
 #[derive(Default)]
@@ -64,18 +74,25 @@ pub fn publish(world: &mut World, summary: Summary, findings: Findings<'_>) -> R
     for point in 0..points {
         let (found, replayed) = (propagation.map(|of| of(world, point)).transpose()?, evaluations.as_mut());
         match (found, replayed) {
-            (Some(found), replayed) => write_fresh(world, &mut letter, found, replayed.map(|from| (from, point)))?,
+            (Some((found, _)), replayed) => write_fresh(world, &mut letter, found, replayed.map(|from| (from, point)))?,
             (None, replayed) => {
                 write_expectation(world, &mut letter, replayed.expect("it has one or the other"), point)?
             }
         }
     }
     letter.write_value(world, &(summary.seconds, points))?;
+    let mut error_seconds = None;
     for point in 0..points {
         let replayed = evaluations.as_mut().map_or(Ok(0.0), |from| from.seconds(world, point))?;
-        let propagated = propagation.map_or(Ok(0.0), |of| of(world, point).map(|found| found.seconds))?;
+        let errors = evaluations.as_mut().map_or(Ok(None), |from| from.errors(world, point))?;
+        let (found, propagated) = propagation.map_or(Ok(Default::default()), |of| of(world, point))?;
         letter.write_value(world, &(replayed + propagated))?;
+        // A propagation finds its errors on its way, within its own time.
+        if errors.is_some() || found.errors.is_some() {
+            *error_seconds.get_or_insert(0.0) += errors.map_or(0.0, |errors| errors.seconds);
+        }
     }
+    letter.write_value(world, &error_seconds)?;
     // No rank leaves the job while rank 0 still reads what it has sent.
     world.barrier()?;
     let Some(bytes) = letter.publish(world)? else {
@@ -85,6 +102,7 @@ pub fn publish(world: &mut World, summary: Summary, findings: Findings<'_>) -> R
             results,
             build_seconds: summary.seconds,
             evaluation_seconds: Vec::new(),
+            error_seconds: None,
         });
     };
     postcard::from_bytes(&bytes).map_err(|error| Error::Malformed(format!("the answer does not decode: {error}")))

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use hashferry::{Error, MOST_POINTS, Point, Propagator, Result, SharedRequests, Summary, World};
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::afresh::Reader;
 use super::circuit::Header;
@@ -15,16 +15,17 @@ use super::requests::{self, Request};
 use super::results::{Findings, publish};
 use super::strings::Strings;
 use crate::answer::Answer;
-use crate::job::{Method, Rebuild};
+use crate::job::{Method, Query, Rebuild};
 
-/// The start of a build's name. Its point follows.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-struct Label {
-    /// 1 if the request asks for the build itself, and has no point to evaluate.
-    is_order: u64,
-    /// NaN for the job's own.
-    slope_floor: f64,
+/// What a request asks for. It is the byte after the point. If the job has left its own build, the slope floor and the
+/// point of the latest one follow, and a floor of NaN stands for the job's own.
+#[derive(Clone, Copy, PartialEq, TryFromBytes, IntoBytes, Immutable)]
+#[repr(u8)]
+enum Wish {
+    Evaluation,
+    EvaluationWithoutErrors,
+    /// It has no point to evaluate.
+    Build,
 }
 
 /// The launcher's side: it makes the requests, in the order of the lines.
@@ -35,48 +36,45 @@ pub struct Asker {
 
 impl Asker {
     /// It is answered by an [`Outcome`](crate::answer::Outcome), in postcard.
-    pub fn point(&self, point: &[f64]) -> Vec<u8> {
-        self.request(point, false)
+    pub fn point(&self, query: &Query) -> Vec<u8> {
+        self.request(&query.point, if query.wants_errors { Wish::Evaluation } else { Wish::EvaluationWithoutErrors })
     }
 
     /// It is answered by the build's terms and pairs, as two `u64` in postcard.
     pub fn rebuild(&mut self, rebuild: Rebuild) -> Vec<u8> {
         self.latest = Some(rebuild);
-        self.request(&[], true)
+        self.request(&[], Wish::Build)
     }
 
-    fn request(&self, point: &[f64], is_order: bool) -> Vec<u8> {
-        let name = self.latest.as_ref().map(|build| {
-            let label = Label { is_order: is_order.into(), slope_floor: build.slope_floor.unwrap_or(f64::NAN) };
-            [label.as_bytes(), build.point.as_bytes()].concat()
-        });
-        Request::encode(point, &name.unwrap_or_default())
+    fn request(&self, point: &[f64], wish: Wish) -> Vec<u8> {
+        let name =
+            |build: &Rebuild| [build.slope_floor.unwrap_or(f64::NAN).as_bytes(), build.point.as_bytes()].concat();
+        Request::encode(point, &[wish.as_bytes(), &self.latest.as_ref().map(name).unwrap_or_default()].concat())
     }
 }
 
 /// A request, as a rank sees it. Its points last until the next requests are taken.
 struct Asked {
     point: Point<'static>,
-    build: Option<(Label, Point<'static>)>,
+    wish: Wish,
+    /// Its slope floor and its point.
+    build: Option<(f64, Point<'static>)>,
 }
 
 impl Asked {
     fn read(shared: &SharedRequests, place: &Range<u64>, parameters: usize) -> Result<Self> {
         let (point, rest) = requests::decode(shared, place)?;
-        if rest.is_empty() {
-            return Ok(Self { point, build: None });
+        let (malformed, mut wish, mut floor) = (|| Error::Malformed("a request does not decode".into()), [0], 0.0);
+        shared.file.read_exact_at(&mut wish, rest.start)?;
+        let (wish, start) = (Wish::try_read_from_bytes(&wish).map_err(|_| malformed())?, rest.start + 1);
+        if rest.end == start {
+            return Ok(Self { point, wish, build: None });
         }
-        if rest.end - rest.start != (size_of::<Label>() + 8 * parameters) as u64 {
-            return Err(Error::Malformed("a request's build does not decode".into()));
+        if rest.end != start + 8 * (1 + parameters as u64) {
+            return Err(malformed());
         }
-        let mut label = Label::new_zeroed();
-        shared.file.read_exact_at(label.as_mut_bytes(), rest.start)?;
-        let start = rest.start + size_of::<Label>() as u64;
-        Ok(Self { point, build: Some((label, Point::in_file(shared.file.clone(), start, parameters)?)) })
-    }
-
-    fn is_order(&self) -> bool {
-        self.build.as_ref().is_some_and(|(label, _)| label.is_order == 1)
+        shared.file.read_exact_at(floor.as_mut_bytes(), start)?;
+        Ok(Self { point, wish, build: Some((floor, Point::in_file(shared.file.clone(), start + 8, parameters)?)) })
     }
 }
 
@@ -100,14 +98,17 @@ pub fn serve(
     while let Some(shared) = world.share_requests(if is_checked { 1 } else { MOST_POINTS })? {
         let waiting = shared.places.iter().map(|place| Asked::read(&shared, place, header.parameters));
         let (waiting, id) = (waiting.collect::<Result<Vec<_>>>()?, shared.first_id);
-        if let Some((label, point)) = &waiting[0].build {
+        if let Some((floor, point)) = &waiting[0].build {
             leave_own_build(world, header, &mut propagator, own)?;
             propagator.move_to(point.clone())?;
-            let floor = Some(label.slope_floor).filter(|floor| !floor.is_nan());
+            let floor = Some(*floor).filter(|floor| !floor.is_nan());
             propagator.set_slope_floor(floor.or(header.slope_floor))?;
         }
-        // Those up to the next order are for one build.
-        let points: Vec<_> = waiting.into_iter().take_while(|one| !one.is_order()).map(|one| one.point).collect();
+        let wish = waiting[0].wish;
+        propagator.set_errors(header.error_mode(wish != Wish::EvaluationWithoutErrors));
+        // Those up to the next wish for a build are for one build.
+        let alike = waiting.into_iter().take_while(|one| one.wish == wish && wish != Wish::Build);
+        let points: Vec<_> = alike.map(|one| one.point).collect();
         match &points[..] {
             [] => answer_build(world, id, &mut propagator)?,
             [point] if is_checked => answer_checked(world, id, reader, &mut propagator, point)?,
@@ -157,7 +158,7 @@ fn answer_checked(
     let (found, _) = reader.read(world, propagator)?;
     propagator.run_pass(world, std::slice::from_ref(point))?;
     propagator.commit(world)?;
-    requests::answer(world, id, found, propagator.latest_pass())
+    requests::answer(world, id, reader.complete(found)?, propagator.latest_pass())
 }
 
 fn answer_replays(

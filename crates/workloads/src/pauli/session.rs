@@ -21,7 +21,7 @@ mod renaming;
 mod servant;
 mod steps;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use hashferry::{Propagator, Result, Summary, World};
 
@@ -73,10 +73,15 @@ pub(super) fn solve(
         propagator.commit_results(world)?;
     }
     let operator = draft.map(|(draft, name)| draft.install(world).map(|()| name)).transpose()?;
+    let recall = |world: &mut World, number| {
+        let found = found(world, &propagator, number)?;
+        let seconds = found.seconds;
+        Ok((reader.complete(found)?, seconds))
+    };
     let findings = Findings {
         points: payload.header.points,
         evaluations: is_checked.then(|| propagator.recorded()),
-        propagation: Some((&|world, number| found(world, &propagator, number), operator)),
+        propagation: Some((&recall, operator)),
     };
     publish(world, summary, findings)
 }

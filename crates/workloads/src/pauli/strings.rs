@@ -72,6 +72,15 @@ impl Algebra for Strings {
         Ok(())
     }
 
+    fn keep_in_probe(&mut self, _: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        is_kept.fill(true);
+        Ok(())
+    }
+
+    fn is_bounded(&self) -> bool {
+        true
+    }
+
     fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {
         worth(self, keys, worths);
         Ok(())

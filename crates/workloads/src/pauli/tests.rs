@@ -1,7 +1,9 @@
 //! Whole jobs in threads, held against the reference solver.
 
-mod known_issues;
+mod drawn;
+mod errors;
 mod numbers;
+mod state_vector;
 mod tolerances;
 
 use std::f64::consts::{FRAC_PI_2, FRAC_PI_4, PI};
@@ -223,7 +225,8 @@ fn parameters_that_start_at_zero_have_their_true_slopes() {
         min_coefficient: Some(1e-12),
         ..doubling_job(1)
     };
-    assert_eq!(results(&solve(&job, 2)).2, [Expectation { value: 0.0, gradient: vec![1.0, -1.0] }]);
+    let Expectation { value, gradient, .. } = results(&solve(&job, 2)).2[0].clone();
+    assert_eq!((value, gradient), (0.0, vec![1.0, -1.0]));
 }
 
 #[test]

@@ -78,7 +78,10 @@ pub fn solve(job: &Job, memory_bytes: u64) -> Result<Reference, TooLarge> {
         }
     };
     let build_seconds = clock.laps.remove(0);
-    Ok(Reference { answer: Answer { terms, results, build_seconds, evaluation_seconds: clock.laps }, scales })
+    Ok(Reference {
+        answer: Answer { terms, results, build_seconds, evaluation_seconds: clock.laps, error_seconds: None },
+        scales,
+    })
 }
 
 struct Clock {

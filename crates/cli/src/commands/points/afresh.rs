@@ -2,6 +2,7 @@
 
 use std::io;
 
+use hashferry_workloads::answer::{Fresh, Outcome};
 use hashferry_workloads::job::PauliJob;
 use hashferry_workloads::pauli::{self, Broken, Dialogue, Found, Input, Standing};
 use serde::Serialize;
@@ -46,9 +47,9 @@ pub struct Grown {
 }
 
 fn answer(steps: usize, found: Found) -> super::Reply {
-    let (operator, Found { value, dropped, values, slopes, terms, pairs, .. }) =
+    let (operator, Found { value, dropped, values, slopes, terms, pairs, errors, .. }) =
         (found.operator.map(operator_name), found);
-    let evaluation = Evaluation::Afresh { value, dropped, values, slopes };
+    let evaluation = Evaluation::from(Outcome::Fresh(Fresh { value, dropped, values, slopes, errors, replayed: None }));
     if !evaluation.is_finite() {
         return super::Reply::overflow();
     }

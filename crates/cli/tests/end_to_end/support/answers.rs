@@ -30,3 +30,13 @@ pub fn assert_close(job: &Value, right: &Value, result: &Value) {
         assert!(close, "{got} should be {right}, in {result}");
     }
 }
+
+/// An answer, or a list of them, as a job with `"errors": false` gives it, and as earlier releases did.
+pub fn without_errors(answer: &Value) -> Value {
+    if let Some(all) = answer.as_array() {
+        return all.iter().map(without_errors).collect();
+    }
+    let mut fields = answer.as_object().unwrap().clone();
+    fields.retain(|name, _| !(name.ends_with("_error") || name == "kept" || name == "accuracy"));
+    fields.into()
+}

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use tempfile::TempDir;
 
-pub use answers::{assert_close, result_bits};
+pub use answers::{assert_close, result_bits, without_errors};
 pub use cgroup::Cgroup;
 pub use port::Port;
 pub use processes::Process;

@@ -11,7 +11,7 @@ use std::fmt;
 
 use node::Node;
 
-use super::{Job, PauliJob, Rebuild, Step, limits};
+use super::{Job, PauliJob, Query, Rebuild, Step, limits};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
 const LINE_ENDS: [char; 2] = ['\n', '\r'];
@@ -120,6 +120,16 @@ impl PauliJob {
     pub fn parse_rebuild(&self, bytes: &[u8]) -> Result<Option<Rebuild>, JobError> {
         let text = text(bytes)?;
         if text.trim_ascii_start().starts_with('{') { pauli::rebuild(self, Node::root(text)?) } else { Ok(None) }
+    }
+
+    /// Reads a point, by itself or as `{"evaluate": [...]}`.
+    pub fn parse_query(&self, bytes: &[u8]) -> Result<Query, JobError> {
+        let text = text(bytes)?;
+        let root = text.trim_ascii_start().starts_with('{').then(|| Node::root(text)).transpose()?;
+        match root.filter(|root| root.object().is_ok_and(|object| object.optional("evaluate").is_some())) {
+            Some(root) => pauli::query(self, root),
+            None => Ok(Query { point: self.parse_point(bytes)?, wants_errors: self.additions.errors.are_wanted }),
+        }
     }
 
     /// Reads a JSON list of parameters, and checks it as if it were in `evaluate_at`.

@@ -6,11 +6,11 @@ use super::JobError;
 use super::node::{Node, Object, shorten};
 use crate::job::string::Phased;
 use crate::job::{
-    Additions, Angle, Axis, CLIFFORDS, Clifford, Factor, Gate, Job, Method, PauliJob, PauliString, Rebuild, Term,
-    limits, scaled,
+    Additions, Angle, Axis, CLIFFORDS, Clifford, ErrorFields, Factor, Gate, Job, Method, PauliJob, PauliString, Query,
+    Rebuild, Term, limits, scaled,
 };
 
-const FIELDS: [&str; 18] = [
+const FIELDS: [&str; 20] = [
     "kind",
     "qubits",
     "observable",
@@ -29,6 +29,8 @@ const FIELDS: [&str; 18] = [
     "slope_floor",
     "preparation",
     "absorb",
+    "errors",
+    "error_terms",
 ];
 
 pub fn job(object: Object<'_>) -> Result<Job, JobError> {
@@ -72,7 +74,28 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     if let Some(node) = object.optional("slope_floor") {
         job.additions.slope_floor = slope_floor(node, job.additions.method)?;
     }
+    job.additions.errors = error_fields(&object, job.additions.method)?;
     Ok(Job::Pauli(job))
+}
+
+fn error_fields(object: &Object<'_>, method: Method) -> Result<ErrorFields, JobError> {
+    let are_wanted = object.optional("errors").map_or(Ok(true), |node| node.flag())?;
+    let terms = object.optional("error_terms").map(|node| match method {
+        Method::Afresh => Err(node.error("a job with \"gradient\": false makes no probe for its errors; leave it out")),
+        _ => node.whole(1..=limits::TERMS),
+    });
+    Ok(ErrorFields { are_wanted, terms: terms.transpose()? })
+}
+
+/// `{"evaluate": [...], "errors": false}`.
+pub fn query(job: &PauliJob, root: Node<'_>) -> Result<Query, JobError> {
+    let object = root.object()?.only(&["evaluate", "errors"])?;
+    let point = point(object.required("evaluate")?, &largest_scales(&job.gates, job.parameters.len()))?;
+    let has_errors = job.additions.errors.are_wanted;
+    match object.optional("errors").map_or(Ok(has_errors), |node| node.flag())? {
+        true if !has_errors => Err(object.required("errors")?.error("the job itself has \"errors\": false")),
+        wants_errors => Ok(Query { point, wants_errors }),
+    }
 }
 
 pub fn rebuild(job: &PauliJob, root: Node<'_>) -> Result<Option<Rebuild>, JobError> {

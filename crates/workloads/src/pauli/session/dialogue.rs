@@ -1,10 +1,16 @@
 //! The launcher's side of a job with no gradient that serves: a reply for each line of its input.
 
+use std::cell::OnceCell;
+
+use hashferry::{Norms, PropagationErrors};
+
 use super::orders::{Found, NOTES_AT_ONCE, Order, Part, Report};
 use super::parts::{Grown, digest};
 use super::place::{Input, Maker, Place, is_object};
 use super::steps::{Notes, Question, Record};
+use crate::answer::Errors;
 use crate::job::{JobError, PauliJob, Step};
+use crate::pauli::layout::Layout;
 use crate::pauli::operator::OperatorName;
 use crate::pauli::requests::Request;
 
@@ -98,6 +104,8 @@ pub struct Dialogue<'a> {
     /// The latest `grow` line.
     maker: Maker,
     operator: Operator,
+    /// The observable's, once an answer has needed its limits.
+    norms: OnceCell<Norms>,
 }
 
 /// That of the last answer.
@@ -127,6 +135,7 @@ impl<'a> Dialogue<'a> {
             marks: Vec::new(),
             maker: Maker::default(),
             operator: Operator::InPlace,
+            norms: OnceCell::new(),
         };
         let has_lost_steps = dialogue.recall()?;
         if has_lost_steps {
@@ -134,7 +143,7 @@ impl<'a> Dialogue<'a> {
             return Ok((dialogue, Standing { warning: Some(LOST_STEPS), ..Standing::default() }));
         }
         let steps = dialogue.grown.count();
-        let known = dialogue.notes.answer(dialogue.question(steps, &point)).cloned();
+        let known = dialogue.recorded(dialogue.question(steps, &point));
         match dialogue.answer(steps, &point, false) {
             Ok(found) => Ok((dialogue, Standing { steps, found, warning: None })),
             // Each step has fitted by itself, and the job must stay within reach.
@@ -191,7 +200,7 @@ impl<'a> Dialogue<'a> {
     /// The reply may be given only after [`skip_operator`](Self::skip_operator), or else by [`repeat`](Self::repeat).
     pub fn pass_step(&mut self, line: &[u8]) -> Option<Reply> {
         let Place::After(steps) = self.place else { return None };
-        let known = self.notes.answer(Question { steps: steps + 1, point: None })?.clone();
+        let known = self.recorded(Question { steps: steps + 1, point: None })?;
         let step = self.grown.job().parse_step(line).ok().filter(|_| known.operator.is_some())?;
         let is_repeat = steps < self.grown.count() && step.repeats(self.grown.step(steps + 1));
         (is_repeat && self.dropped_before(&step) == Ok(None)).then(|| {
@@ -382,9 +391,22 @@ impl<'a> Dialogue<'a> {
         Question { steps, point: (point != self.grown.job().parameters).then(|| digest(&point)) }
     }
 
+    /// It has errors if this launch wants them. One that was stored without any gets the limits.
+    fn recorded(&self, question: Question) -> Option<Found> {
+        let (job, found) = (self.grown.job(), self.notes.answer(question)?.clone());
+        let limits = || {
+            let norms = || Layout::new(job).observable().finish().norms().expect("a circuit in memory can be read");
+            let own = PropagationErrors::limits(*self.norms.get_or_init(norms), found.value, &found.values);
+            let pool = job.additions.pool.iter().map(|terms| terms.iter().map(|term| term.coefficient.abs()).sum());
+            Errors::afresh(&own, &found.slopes, pool)
+        };
+        let errors = job.additions.errors.are_wanted.then(|| found.errors.clone().unwrap_or_else(limits));
+        Some(Found { errors, ..found })
+    }
+
     /// An answer that was recorded is given again, whatever P is now. Only its operator may have to be made anew.
     fn answer(&mut self, steps: usize, point: &[f64], is_replaced: bool) -> Result<Found, Stop> {
-        let Some(known) = self.notes.answer(self.question(steps, point)).cloned() else {
+        let Some(known) = self.recorded(self.question(steps, point)) else {
             return self.find(steps, point);
         };
         let Some(name) = known.operator else { return Ok(known) };

@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::renaming::Renaming;
+use crate::answer::Errors;
 use crate::pauli::operator::OperatorName;
 
 /// The most bytes of notes in one order or report.
@@ -26,6 +27,8 @@ pub struct Found {
     pub pairs: u64,
     /// What the operator's files are stamped with, if the job writes them.
     pub operator: Option<OperatorName>,
+    /// Unless the job leaves them out.
+    pub errors: Option<Errors>,
 }
 
 impl Found {

@@ -1,6 +1,6 @@
 //! The ranks' side of a dialogue.
 
-use hashferry::{Circuit, Error, Point, Propagation, Propagator, Result, Summary, World};
+use hashferry::{Circuit, Error, Point, Propagator, Result, Summary, World};
 
 use super::orders::{After, Found, NOTES_AT_ONCE, Order, Part, Report};
 use super::steps::{COUNTS_BYTES, last_counts};
@@ -107,11 +107,10 @@ impl<'a> Servant<'a> {
 
     fn read(&mut self, world: &mut World) -> Result<Report> {
         let (propagation, draft) = self.reader.read(world, &mut self.propagator)?;
-        let (Propagation { value, dropped, values, sums, terms, pairs, .. }, (draft, operator)) =
-            (propagation, draft.unzip());
+        let (draft, operator) = draft.unzip();
         self.unkept = Some(draft);
         note_own_points_done(world)?;
-        let found = Found { value, dropped, values, slopes: sums, terms, pairs, operator };
+        let found = Found { operator, ..self.reader.complete(propagation)? };
         Ok(Report::Read { found, notes_bytes: self.propagator.notes_bytes() })
     }
 }

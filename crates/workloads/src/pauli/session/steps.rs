@@ -53,7 +53,7 @@ struct BareFound(f64, f64, Vec<f64>, Vec<f64>, u64, u64, Option<OperatorName>);
 
 impl From<BareFound> for Found {
     fn from(BareFound(value, dropped, values, slopes, terms, pairs, operator): BareFound) -> Self {
-        Self { value, dropped, values, slopes, terms, pairs, operator }
+        Self { value, dropped, values, slopes, terms, pairs, operator, errors: None }
     }
 }
 

@@ -28,7 +28,7 @@ fn job(fields: &Value, gates: &[Value]) -> PauliJob {
 }
 
 /// The replies, and the size of each request. The ranks start anew before each request whose number is a loss.
-fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize]) -> (Vec<Reply>, Vec<usize>) {
+pub fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize]) -> (Vec<Reply>, Vec<usize>) {
     let mut sizes = Vec::new();
     let replies = with_ranks(job, processes, |ranks| {
         let mut ask = |request: Vec<u8>| {

@@ -81,10 +81,11 @@ fn a_value_holds_through_thousands_of_small_gates_that_round_at_their_worst() {
 }
 
 #[test]
-#[should_panic(expected = "the values lie apart")]
-fn known_issue_a_value_holds_through_any_number_of_small_gates() {
-    let [value, _] = spread(&worst_waits(40_000, 0));
-    assert!(value < 1e-12, "the values lie apart by {value:e}");
+fn the_errors_cover_the_rounding_of_more_small_gates_than_the_tolerances_do() {
+    let job = worst_waits(40_000, 101);
+    let ([value, slope], errors) = (spread(&job), results(&solve(&job, 1)).2[0].errors.clone().unwrap());
+    let norm = job.observable[0].coefficient;
+    assert!(slope > 1e-10 && errors.value >= norm * value && errors.slopes[0] >= norm * slope, "{slope:e}, {errors:?}");
 }
 
 /// The proof that the tolerances can be no tighter. It uses neither the solver nor the reference.

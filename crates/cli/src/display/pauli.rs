@@ -1,0 +1,132 @@
+//! A `pauli` job's answer at one point, with its errors.
+
+use std::fmt;
+
+use hashferry_workloads::answer::{Accuracy, Errors, Expectation, Fresh, Outcome};
+use serde::Serialize;
+
+use super::answer::list;
+
+/// What the job was not asked for is left out.
+#[derive(Default, Serialize)]
+pub struct Pauli {
+    value: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value_error: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    gradient: Option<Vec<f64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    gradient_error: Option<Vec<f64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fresh_value: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fresh_value_error: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    dropped: Option<f64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    values: Vec<f64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    values_error: Vec<f64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    slopes: Vec<f64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    slopes_error: Vec<f64>,
+    #[serde(flatten)]
+    grounds: Option<Grounds>,
+}
+
+/// What the errors rest on.
+#[derive(Serialize)]
+struct Grounds {
+    kept: Option<f64>,
+    accuracy: &'static str,
+}
+
+impl From<Outcome> for Pauli {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Replayed(replayed) => Self::replayed(replayed),
+            Outcome::Fresh(Fresh { value, dropped, errors, replayed: Some(replayed), .. }) => Self {
+                fresh_value: Some(value),
+                fresh_value_error: errors.map(|errors| errors.value),
+                dropped: Some(dropped),
+                ..Self::replayed(replayed)
+            },
+            Outcome::Fresh(Fresh { value, dropped, values, slopes, errors, replayed: None }) => {
+                let own = Self::of_value(value, errors.as_ref());
+                let (values_error, slopes_error) = errors.map(|own| (own.values, own.slopes)).unwrap_or_default();
+                Self { dropped: Some(dropped), values, values_error, slopes, slopes_error, ..own }
+            }
+        }
+    }
+}
+
+impl Pauli {
+    fn of_value(value: f64, errors: Option<&Errors>) -> Self {
+        let grounds = errors.map(|errors| Grounds { kept: errors.kept, accuracy: errors.accuracy.name() });
+        Self { value, value_error: errors.map(|errors| errors.value), grounds, ..Self::default() }
+    }
+
+    fn replayed(Expectation { value, gradient, errors }: Expectation) -> Self {
+        let own = Self::of_value(value, errors.as_ref());
+        Self { gradient: Some(gradient), gradient_error: errors.map(|errors| errors.slopes), ..own }
+    }
+
+    /// Errors always are.
+    pub fn is_finite(&self) -> bool {
+        let lists = self.gradient.iter().flatten().chain(&self.values).chain(&self.slopes);
+        lists.chain([&self.value]).chain(&self.fresh_value).chain(&self.dropped).all(|number| number.is_finite())
+    }
+}
+
+/// The number has all of its digits. The error has two, and is rounded up.
+fn with_error(number: f64, error: Option<f64>) -> String {
+    let Some(error) = error else { return format!("{number:?}") };
+    let shown = |error: f64| format!("{error:.1e}").parse::<f64>().expect("a float reads back");
+    // Steps of under a hundredth pass over no number of two digits.
+    let raised = (0..12).map(|steps| shown(error * 1.009f64.powi(steps))).find(|&raised| raised >= error);
+    format!("{number:?} ± {:?}", raised.filter(|raised| raised.is_finite()).unwrap_or(error))
+}
+
+fn with_errors(numbers: &[f64], errors: &[f64]) -> String {
+    list(numbers.iter().enumerate().map(|(place, &number)| with_error(number, errors.get(place).copied())))
+}
+
+impl fmt::Display for Pauli {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_unknown = self.grounds.as_ref().is_some_and(|grounds| grounds.accuracy == Accuracy::Unknown.name());
+        let slopes = |slopes, errors| with_errors(slopes, if is_unknown { &[] } else { errors });
+        match is_unknown {
+            true => write!(f, "value {:?} (accuracy unknown)", self.value)?,
+            false => write!(f, "value {}", with_error(self.value, self.value_error))?,
+        }
+        if let Some(dropped) = self.dropped {
+            let fresh = self.fresh_value.map(|value| format!("fresh {}, ", with_error(value, self.fresh_value_error)));
+            write!(f, " ({}dropped {dropped:.2e})", fresh.unwrap_or_default())?;
+        }
+        if let Some(gradient) = &self.gradient {
+            write!(f, ", gradient [{}]", slopes(gradient, self.gradient_error.as_deref().unwrap_or_default()))?;
+        }
+        if !self.values.is_empty() {
+            write!(f, ", values [{}]", with_errors(&self.values, &self.values_error))?;
+        }
+        if !self.slopes.is_empty() {
+            write!(f, ", slopes [{}]", slopes(&self.slopes, &self.slopes_error))?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_is_rounded_up_to_two_digits() {
+        for (error, text) in [(0.002, "0.002"), (0.00101, "0.0011"), (9.91e-16, "1e-15"), (1.234, "1.3"), (0.0, "0.0")]
+        {
+            assert_eq!(with_error(0.7312, Some(error)), format!("0.7312 ± {text}"));
+        }
+        assert_eq!(with_error(1.0, Some(f64::MAX)), format!("1.0 ± {:?}", f64::MAX));
+    }
+}

@@ -1,0 +1,120 @@
+//! The errors of `pauli` answers, as the command line prints them and as state folders keep them.
+
+use serde_json::{Value, json};
+
+use crate::support::{Scratch, without_errors};
+
+/// The ring as `job.json`, truncated a little.
+fn ring(fields: &Value) -> Scratch {
+    let scratch = Scratch::new();
+    let gates = scratch.read_json("ising-ring.json")["gates"].clone();
+    let gates = &gates.as_array().unwrap()[..gates.as_array().unwrap().len() / 2];
+    scratch.vary("ising-ring.json", "job.json", json!({"gates": gates, "max_weight": null, "min_coefficient": 1e-3}));
+    scratch.vary("job.json", "job.json", fields.clone());
+    scratch
+}
+
+fn kinds() -> [Value; 3] {
+    let pool = json!([[{"pauli": "Y0", "coefficient": 3}]]);
+    [
+        json!({}),
+        json!({"check": true}),
+        json!({"gradient": false, "preparation": [], "values_of_last": [9], "pool": pool}),
+    ]
+}
+
+fn replies(scratch: &Scratch, command: &str, lines: &[Value]) -> Vec<Value> {
+    scratch.write("lines", lines.iter().map(|line| format!("{line}\n")).collect::<String>());
+    let finished = scratch.run(&format!("{command} --points lines")).expect(0, &[]);
+    finished.stdout.lines().skip(1).map(|line| line.parse().unwrap()).collect()
+}
+
+#[track_caller]
+fn assert_has_the_limits(scratch: &Scratch, answer: &Value) {
+    let size = |number: &Value| number.as_f64().unwrap().abs();
+    let observable = scratch.read_json("job.json")["observable"].clone();
+    let norm: f64 = observable.as_array().unwrap().iter().map(|term| size(&term["coefficient"])).sum();
+    assert!((size(&answer["value_error"]) - size(&answer["value"]) - norm).abs() < 1e-9, "{answer}");
+    assert!(answer["slopes"].is_null() || size(&answer["slopes_error"][0]) >= 3.0 * norm, "{answer}");
+    assert_eq!(answer["accuracy"], "unknown");
+}
+
+#[test]
+fn the_text_gives_each_error_or_says_once_that_the_accuracy_is_unknown() {
+    for fields in kinds() {
+        let scratch = ring(&fields);
+        let known = scratch.run("solve job.json -n 2").expect(0, &[]);
+        let first = known.stdout.lines().find(|line| line.contains("evaluation 0")).unwrap();
+        assert!(first.matches(" ± ").count() >= 3 && known.stdout.contains(", errors "), "{}", known.stdout);
+
+        scratch.vary("job.json", "job.json", json!({"min_coefficient": 0.5}));
+        let unknown = scratch.run("solve job.json -n 2").expect(0, &[]);
+        assert_eq!(unknown.stdout.matches("(accuracy unknown)").count(), 2, "{}", unknown.stdout);
+        assert_eq!(unknown.stderr.matches("the accuracy is unknown").count(), 1);
+    }
+}
+
+#[test]
+fn a_folder_keeps_errors_through_a_resize_and_gives_the_limits_where_it_has_none() {
+    for fields in kinds() {
+        let scratch = ring(&fields);
+        scratch.vary("job.json", "bare.json", json!({"errors": false}));
+        let first = scratch.json("solve job.json -n 2 --dir state");
+        assert!(first["evaluations"][0]["accuracy"] == "estimated" && first["seconds"]["errors"].is_f64(), "{first}");
+        let bare = scratch.json("solve bare.json -n 2 --dir state");
+        assert_eq!(
+            (&bare["evaluations"], &bare["seconds"]["errors"]),
+            (&without_errors(&first["evaluations"]), &Value::Null)
+        );
+        assert_eq!(scratch.json("solve job.json -n 3 --dir state --resize")["evaluations"], first["evaluations"]);
+
+        assert_eq!(scratch.json("solve bare.json -n 2 --dir bare")["evaluations"], bare["evaluations"]);
+        let late = scratch.json("solve job.json -n 2 --dir bare");
+        assert_eq!(without_errors(&late["evaluations"]), bare["evaluations"]);
+        assert_has_the_limits(&scratch, &late["evaluations"][0]);
+    }
+}
+
+#[test]
+fn so_does_one_that_has_grown() {
+    let scratch = ring(&kinds()[2]);
+    scratch.vary("job.json", "bare.json", json!({"errors": false}));
+    let lines = [json!({"grow": [{"pauli": "X0", "angle": 0.2}]})];
+    let reply = |command: &str| replies(&scratch, command, &lines).remove(0);
+    let first = reply("solve job.json -n 2 --dir state");
+    assert_eq!(first["accuracy"], "estimated");
+    assert_eq!(reply("solve bare.json -n 2 --dir state"), without_errors(&first));
+    assert_eq!(reply("solve job.json -n 3 --dir state --resize"), first);
+
+    assert_eq!(reply("solve bare.json -n 2 --dir bare"), without_errors(&first));
+    assert_has_the_limits(&scratch, &reply("solve job.json -n 2 --dir bare"));
+}
+
+#[test]
+fn a_line_may_leave_out_the_errors_of_its_point() {
+    let (scratch, point) = (ring(&json!({})), json!([0.61, 0.9]));
+    let bare = json!({"evaluate": point, "errors": false});
+    let lines =
+        [bare.clone(), point.clone(), json!({"evaluate": point}), bare, json!({"evaluate": point, "error": false})];
+    let found = replies(&scratch, "solve job.json -n 2", &lines);
+    assert!(found[1]["gradient_error"][1].is_f64() && found[1] == found[2], "{found:?}");
+    assert!(
+        found[0] == without_errors(&found[1]) && found[0] == found[3] && found[4]["error"].is_string(),
+        "{found:?}"
+    );
+}
+
+#[test]
+fn error_terms_find_an_accuracy_that_was_unknown_and_leave_it_the_same_job() {
+    let (scratch, lines) = (ring(&json!({"min_coefficient": 0.5})), [json!([0.6, 0.9])]);
+    assert_has_the_limits(&scratch, &replies(&scratch, "solve job.json -n 2 --dir state", &lines)[0]);
+    scratch.vary("job.json", "job.json", json!({"error_terms": 1e5}));
+    let found = &replies(&scratch, "solve job.json -n 2 --dir state", &lines)[0];
+    scratch.vary("job.json", "exact.json", json!({"min_coefficient": null}));
+    let exact = &replies(&scratch, "solve exact.json -n 1", &lines)[0];
+    let distance = (found["value"].as_f64().unwrap() - exact["value"].as_f64().unwrap()).abs();
+    assert!((distance..1.1 * distance).contains(&found["value_error"].as_f64().unwrap()), "{found} and {exact}");
+
+    scratch.vary("job.json", "job.json", json!({"gradient": false}));
+    scratch.run("solve job.json -n 1").expect(2, &["at error_terms", "makes no probe"]);
+}
