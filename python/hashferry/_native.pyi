@@ -143,7 +143,7 @@ class Keys:
     def column(self, name: str | None, fill: ArrayLike, dtype: DTypeLike | None = None) -> Column:
         """Declares an array with a row for each key, which is `fill` for a new one. Collective.
 
-        Without a name it is never saved, and suits values that last no longer than a step.
+        Without a name it is never saved, and goes back to `fill` after each step.
         """
     def keys(self, slots: _Indices | None = None) -> NDArray[np.uint64]:
         """As in `Table`."""
@@ -157,6 +157,11 @@ class Keys:
         """The slot of each key, or `Table.ABSENT`."""
     def send(self, keys: _Keys, *, combine: bool = False) -> tuple[Route, _U32]:
         """Sends keys to their owners, who insert them. Returns the route, and the slots of the arrivals. Collective."""
+    def retain(self, is_kept: NDArray[np.bool_]) -> None:
+        """Removes each key whose slot is false, with its rows. The others keep their order, and get slots from 0 on.
+
+        Layers that were retained with the old slots no longer fit.
+        """
     def clear(self) -> None:
         """Removes all keys, and empties the columns."""
     def drop_index(self) -> None:
@@ -465,8 +470,12 @@ class World:
         All ranks may return `Stop(value)` at once. The loop then returns a copy of the value, also in a run that skips
         it. An exception that leaves a step ends the attempt, even if it is caught.
         """
-    def once(self, step: Callable[[], _T]) -> _T:
-        """A single step. Its result must be equal on all ranks, and every run gets a copy of it. Collective."""
+    def once(self, step: Callable[[], _T], *, new: bool = False) -> _T:
+        """A single step. Its result must be equal on all ranks, and every run gets a copy of it. Collective.
+
+        `new` marks code that stood between steps while an earlier release ran the job. If that release's commit lies
+        beyond it, it is skipped, and its result raises `UsageError` when it is used.
+        """
     def build(self, step: Callable[[], _T]) -> _T:
         """A `once` that retains layers, and runs again after a resize. It can only read declared state."""
     def checkpoint(self) -> None:

@@ -83,6 +83,15 @@ impl Array {
         Ok(array)
     }
 
+    /// One `bool` a row.
+    pub fn flags(name: &'static str, object: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let (array, py) = (Self::new(name, object)?, object.py());
+        let dtype = array.dtype(py);
+        ensure!(dtype.eq(numpy::dtype::<bool>(py))?, PyTypeError, "{name} must be bool, not {dtype}");
+        array.check_flat(py)?;
+        Ok(array)
+    }
+
     /// One key of 64-bit words a row.
     pub fn keys(object: &Bound<'_, PyAny>, words: usize) -> PyResult<Self> {
         let (array, py) = (Self::new("keys", object)?, object.py());

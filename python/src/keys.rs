@@ -1,7 +1,7 @@
 //! A table that is declared as state, and its columns.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::ptr;
 
 use hashferry::{Buffer, Column, Combine, Keys, Result, Untyped};
 use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
@@ -13,16 +13,17 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::array::{self, Array};
 use crate::error::{ensure, raise};
 use crate::hash::PyLinearHash;
-use crate::loans::Loans;
+use crate::parts::Lease;
 use crate::resize::kind_of;
 use crate::round::PyRoute;
 use crate::table::copy_keys;
 use crate::world::PyWorld;
 
-#[pyclass(name = "Keys", module = "hashferry")]
+#[pyclass(frozen, name = "Keys", module = "hashferry")]
 pub struct PyKeys {
     world: Py<PyWorld>,
     keys: Keys,
+    _lease: Lease,
     #[pyo3(get)]
     words: usize,
 }
@@ -48,76 +49,84 @@ impl PyKeys {
         ensure!(words > 0, PyValueError, "a key has at least one word");
         ensure!(hash.is_none_or(|hash| hash.words == words), PyValueError, "the hash is for keys of other words");
         let hash = hash.map(|hash| hash.hash.clone());
-        let keys = world.get().call(world.py(), |world| match hash {
+        let (keys, _lease) = world.get().declare_part(world.py(), name, |world| match hash {
             Some(hash) => Keys::declare_with_hash(world, name, words, move |key| hash.hash(key)),
             None => Keys::declare(world, name, words),
         })?;
-        Ok(Self { world: world.unbind(), keys, words })
+        Ok(Self { world: world.unbind(), keys, _lease, words })
     }
 
     #[pyo3(signature = (name, fill, dtype=None))]
-    fn column(&self, name: Option<&str>, fill: &Bound<'_, PyAny>, dtype: Option<Py<PyAny>>) -> PyResult<PyColumn> {
-        let py = fill.py();
+    fn column(
+        table: Py<Self>,
+        name: Option<&str>,
+        fill: &Bound<'_, PyAny>,
+        dtype: Option<Py<PyAny>>,
+    ) -> PyResult<PyColumn> {
+        let (py, Self { world, keys, .. }) = (fill.py(), table.get());
         let row = py.import("numpy")?.call_method1("array", (fill, dtype))?.cast_into::<PyUntypedArray>()?;
         let (dtype, bytes): (_, Vec<u8>) = (row.dtype(), row.call_method0("tobytes")?.extract()?);
         ensure!(!dtype.has_object(), PyTypeError, "the elements of dtype {dtype} are not plain data");
         ensure!(!bytes.is_empty(), PyValueError, "a row needs at least one byte");
-        // With its dtype in its name, a column cannot come back as another.
-        let saved_name = name.map(|name| format!("{name}: {dtype}"));
         let fill = <[Untyped]>::ref_from_bytes(&bytes).expect("any bytes will do");
-        let column = self.world.get().call(py, |world| match saved_name {
-            Some(name) => self.keys.wide_column(world, &name, fill),
-            None => self.keys.scratch(fill),
-        })?;
-        Ok(PyColumn {
-            name: name.unwrap_or("scratch").to_owned(),
-            loans: self.world.get().loans.clone(),
-            column,
-            _keys: self.keys.clone(),
-            dtype: dtype.unbind(),
-            row_shape: row.shape().to_vec(),
-        })
+        // With its dtype in its name, a column cannot come back as another.
+        let (column, _lease) = match name.map(|name| format!("{name}: {dtype}")) {
+            Some(name) => world
+                .get()
+                .declare_part(py, &name, |world| keys.wide_column(world, &name, fill))
+                .map(|(column, lease)| (column, Some(lease)))?,
+            None => (keys.scratch(fill).map_err(raise)?, None),
+        };
+        let name = name.unwrap_or("scratch").to_owned();
+        Ok(PyColumn { name, column, _lease, table, dtype: dtype.unbind(), row_shape: row.shape().to_vec() })
     }
 
-    fn __len__(&self) -> usize {
-        self.keys.len()
+    fn __len__(&self) -> PyResult<usize> {
+        Ok(self.keys.try_table().map_err(raise)?.len())
     }
 
     #[pyo3(signature = (slots=None))]
     fn keys<'py>(&self, py: Python<'py>, slots: Option<Bound<'py, PyAny>>) -> PyResult<Bound<'py, PyAny>> {
-        copy_keys(py, &self.keys.table(), &self.world.get().budget, slots)
+        copy_keys(py, &*self.keys.try_table().map_err(raise)?, &self.world.get().budget, slots)
     }
 
     fn hashes<'py>(&self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         array::flat(keys.py(), self.keys.hashes(Array::keys(keys, self.words)?.elements()).map_err(raise)?)
     }
 
-    fn insert<'py>(&mut self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    fn insert<'py>(&self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         self.slots(keys, Keys::insert)
     }
 
-    fn find<'py>(&mut self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    fn find<'py>(&self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         self.slots(keys, Keys::find)
     }
 
-    fn insert_own(&mut self, keys: &Bound<'_, PyAny>) -> PyResult<()> {
+    fn insert_own(&self, keys: &Bound<'_, PyAny>) -> PyResult<()> {
         let (py, keys) = (keys.py(), Array::keys(keys, self.words)?);
         self.world.get().call(py, |world| self.keys.insert_own(world, keys.elements().iter().copied()))
     }
 
     #[pyo3(signature = (keys, *, combine=false))]
-    fn send<'py>(&mut self, keys: &Bound<'py, PyAny>, combine: bool) -> PyResult<(PyRoute, Bound<'py, PyAny>)> {
+    fn send<'py>(&self, keys: &Bound<'py, PyAny>, combine: bool) -> PyResult<(PyRoute, Bound<'py, PyAny>)> {
         let (py, keys, world) = (keys.py(), Array::keys(keys, self.words)?, self.world.get());
         let combine = if combine { Combine::Equal } else { Combine::No };
         let (route, slots) = world.call(py, |world| self.keys.send(world, keys.elements(), combine))?;
         Ok((PyRoute::new(world, route), array::flat(py, slots)?))
     }
 
-    fn clear(&mut self) -> PyResult<()> {
+    fn retain(&self, is_kept: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (py, flags) = (is_kept.py(), Array::flags("is_kept", is_kept)?);
+        flags.check_rows(self.__len__()?, "key")?;
+        let is_kept: Vec<bool> = flags.elements::<u8>().iter().map(|&flag| flag != 0).collect();
+        py.detach(|| self.keys.retain(&is_kept)).map_err(raise)
+    }
+
+    fn clear(&self) -> PyResult<()> {
         self.keys.clear().map_err(raise)
     }
 
-    fn drop_index(&mut self) -> PyResult<()> {
+    fn drop_index(&self) -> PyResult<()> {
         self.keys.drop_index().map_err(raise)
     }
 
@@ -130,32 +139,39 @@ impl PyKeys {
 #[pyclass(frozen, name = "Column", module = "hashferry")]
 pub struct PyColumn {
     name: String,
-    loans: Arc<Loans>,
-    column: Column<Untyped>,
+    pub column: Column<Untyped>,
+    _lease: Option<Lease>,
     /// A column cannot be restored without its table.
-    _keys: Keys,
-    dtype: Py<PyArrayDescr>,
-    row_shape: Vec<usize>,
+    table: Py<PyKeys>,
+    pub dtype: Py<PyArrayDescr>,
+    pub row_shape: Vec<usize>,
 }
 
 #[pymethods]
 impl PyColumn {
     #[getter]
     fn values<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let mut cells = self.column.try_write().map_err(raise)?;
-        let shape = [&[cells.len() / cells.width()], &self.row_shape[..]].concat();
-        let (pin, bytes) = (cells.pin(), std::ptr::from_mut(cells.as_mut_bytes()));
-        drop(cells);
-        array::lend(
-            bytes,
-            Box::new((self.column.clone(), pin, self.loans.lend_view(&self.name))),
-            self.dtype.bind(py).clone(),
-            &shape,
-        )
+        let is_read_only = self.column.is_read_only();
+        let (pin, bytes) = if is_read_only {
+            let cells = self.column.try_read().map_err(raise)?;
+            (cells.pin(), ptr::from_ref(cells.as_bytes()).cast_mut())
+        } else {
+            let mut cells = self.column.try_write().map_err(raise)?;
+            (cells.pin(), ptr::from_mut(cells.as_mut_bytes()))
+        };
+        let (dtype, loan) = (self.dtype.bind(py), self.table.get().world.get().loans.lend_view(&self.name));
+        let shape = [&[bytes.len() / array::size_bytes(dtype, &self.row_shape)], &self.row_shape[..]].concat();
+        let view = array::lend(bytes, Box::new((self.column.clone(), pin, loan)), dtype.clone(), &shape)?;
+        if is_read_only {
+            view.call_method1("setflags", (false,))?;
+        }
+        Ok(view)
     }
 
     #[setter]
     fn set_values(&self, values: &Bound<'_, PyAny>) -> PyResult<()> {
+        // The library's refusal says more than numpy's would.
+        drop(self.column.try_write().map_err(raise)?);
         self.values(values.py())?.set_item(PyEllipsis::get(values.py()), values)
     }
 }

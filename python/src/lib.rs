@@ -14,6 +14,7 @@ mod keys;
 mod layer;
 mod loans;
 mod number;
+mod parts;
 mod pickle;
 mod propagator;
 mod replay;

@@ -51,7 +51,7 @@ impl Loans {
 
 /// What `survivor` finds even once all garbage is gone, so that the collector's timing decides nothing. The young
 /// generations are tried first, since they are cheap.
-fn despite_collecting<T>(py: Python<'_>, survivor: impl Fn() -> Option<T>) -> PyResult<Option<T>> {
+pub fn despite_collecting<T>(py: Python<'_>, survivor: impl Fn() -> Option<T>) -> PyResult<Option<T>> {
     for generation in 0..3 {
         if survivor().is_none() {
             return Ok(None);

@@ -171,10 +171,7 @@ impl PyWorld {
     fn keep(&self, route: &PyRoute, sent: &Bound<'_, PyAny>, arrived: &Bound<'_, PyAny>) -> PyResult<PyRoute> {
         let (py, route) = (sent.py(), route.of(self)?);
         let flags = |name, object, rows| {
-            let flags = Array::new(name, object)?;
-            let dtype = flags.dtype(py);
-            ensure!(dtype.eq(numpy::dtype::<bool>(py))?, PyTypeError, "{name} must be bool, not {dtype}");
-            flags.check_flat(py)?;
+            let flags = Array::flags(name, object)?;
             flags.check_rows(rows, "record at that end").map(|()| flags)
         };
         let (sent, arrived) = (flags("sent", sent, route.sent())?, flags("arrived", arrived, route.arrived())?);

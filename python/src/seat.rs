@@ -98,16 +98,21 @@ impl PyWorld {
             session.seat = Some(Seat::Lent(Borrow(world.into())));
             let loan = Loan { py, world: self, sections: session.sections };
             drop(session);
+            self.parts.begin_step();
             let outcome = run(py);
             drop(loan);
-            // The step may have caught an exception that put the rank out of step.
-            let end =
-                || self.session().and_then(|session| session.check_ready()).and_then(|()| self.loans.take_back(py));
-            outcome.and_then(|result| end().map(|()| result)).map_err(|exception| {
+            outcome.and_then(|result| self.end_step(py).map(|()| result)).map_err(|exception| {
                 let error = report(exception.value(py));
                 let _earlier = self.awaited_session(py).failure.replace(exception);
                 error
             })
         })
+    }
+
+    fn end_step(&self, py: Python<'_>) -> PyResult<()> {
+        // The step may have caught an exception that put the rank out of step.
+        self.session()?.check_ready()?;
+        self.loans.take_back(py)?;
+        self.parts.end_step(py)
     }
 }

@@ -1,12 +1,14 @@
 //! Steps as Python functions. Their results take the same way in every run, through a pickle.
 
+use hashferry::{LoopEnd, Single, World};
 use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyBytes;
 
-use crate::error::{PORTING, UsageError, ensure};
+use crate::compare::digest;
+use crate::error::{PORTING, UsageError, ensure, in_python};
 use crate::pickle::{dumps, loads};
 use crate::world::PyWorld;
 
@@ -22,6 +24,15 @@ fn encode(result: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
 
 fn decode<'py>(py: Python<'py>, result: &[u8]) -> PyResult<Bound<'py, PyAny>> {
     if result.is_empty() { Ok(py.None().into_bound(py)) } else { loads(&PyBytes::new(py, result)) }
+}
+
+fn digest_of_result(result: &[u8]) -> u64 {
+    in_python(|py| digest(&decode(py, result)?))
+}
+
+/// The class that stands for a result that an earlier release did not save. Nothing shows whether the caller needs it.
+fn unrecorded(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
+    py.import(STEPS)?.getattr("Unrecorded")
 }
 
 /// Calling a generator function or a coroutine function runs none of its body.
@@ -53,7 +64,7 @@ fn stop_of(returned: &Bound<'_, PyAny>) -> PyResult<Option<Vec<u8>>> {
         return encode(&returned.getattr(intern!(py, "value"))?).map(Some);
     }
     // A step that is no more than an inner loop passes on what that gives.
-    if !returned.is_instance(&py.import(STEPS)?.getattr("Unrecorded")?)? {
+    if !returned.is_instance(&unrecorded(py)?)? {
         check_has_run(returned)?;
         return Err(UsageError::new_err(format!(
             "a step of a loop returned a value of type {}, which would be lost; return None to go on, or \
@@ -62,6 +73,21 @@ fn stop_of(returned: &Bound<'_, PyAny>) -> PyResult<Option<Vec<u8>>> {
         )));
     }
     Ok(None)
+}
+
+impl PyWorld {
+    fn single<'py>(&self, single: Single, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        check_is_function(step)?;
+        let (py, step, is_new) = (step.py(), step.as_unbound(), matches!(single, Single::New { .. }));
+        let run = |py: Python<'_>| match step.bind(py).call0()? {
+            // For a new step, no bytes mean that an earlier release did its work.
+            none if none.is_none() && is_new => Ok(dumps(&none)?.as_bytes().to_vec()),
+            result => encode(&result),
+        };
+        let result =
+            self.section(py, |world| world.encoded_once(single, digest_of_result, |world| self.step(world, run)))?;
+        if is_new && result.is_empty() { unrecorded(py)?.call0() } else { decode(py, &result) }
+    }
 }
 
 #[pymethods]
@@ -75,35 +101,24 @@ impl PyWorld {
             )));
         };
         check_is_function(step.bind(py))?;
-        let result = self.section(py, |world| {
-            world.once(|world| {
-                let mut stop = None;
-                world.steps_while(|world, number| {
-                    if count.is_some_and(|count| number >= count) {
-                        return Ok(false);
-                    }
-                    stop = self.step(world, |py| stop_of(&step.bind(py).call1((number,))?))?;
-                    Ok(stop.is_none())
-                })?;
-                Ok(stop.unwrap_or_default())
-            })
-        })?;
-        decode(py, &result)
+        let step = |world: &mut World, number| self.step(world, |py| stop_of(&step.bind(py).call1((number,))?));
+        match self.section(py, |world| world.encoded_steps(count.unwrap_or(u64::MAX), digest_of_result, step))? {
+            LoopEnd::RanOut => decode(py, &[]),
+            LoopEnd::Stopped(value) => decode(py, &value),
+            LoopEnd::Unrecorded => unrecorded(py)?.call0(),
+        }
     }
 
-    fn once<'py>(&self, py: Python<'py>, step: Py<PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        check_is_function(step.bind(py))?;
-        let step = |world: &mut _| self.step(world, |py| encode(&step.bind(py).call0()?));
-        decode(py, &self.section(py, |world| world.once(step))?)
+    #[pyo3(signature = (step, *, new=false))]
+    fn once<'py>(&self, step: &Bound<'py, PyAny>, new: bool) -> PyResult<Bound<'py, PyAny>> {
+        self.single(if new { Single::New { has_result: false } } else { Single::Once }, step)
     }
 
-    fn build<'py>(&self, py: Python<'py>, step: Py<PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        check_is_function(step.bind(py))?;
-        let step = |world: &mut _| self.step(world, |py| encode(&step.bind(py).call0()?));
-        decode(py, &self.section(py, |world| world.build(step))?)
+    fn build<'py>(&self, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        self.single(Single::Build, step)
     }
 
     fn checkpoint(&self, py: Python<'_>) -> PyResult<()> {
-        self.call(py, hashferry::World::checkpoint)
+        self.call(py, World::checkpoint)
     }
 }

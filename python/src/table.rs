@@ -74,7 +74,7 @@ impl PyTable {
     }
 
     fn find<'py>(&mut self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        self.slots(keys, Table::find)
+        self.slots(keys, |table, keys, slots| table.find(keys, slots))
     }
 
     #[pyo3(signature = (slots=None))]

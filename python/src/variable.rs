@@ -4,7 +4,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use hashferry::{Declared, Error, Part, Result, Save, Saved};
+use hashferry::{Kind, Result, Variable};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::compare::digest;
 use crate::error::{PORTING, UsageError, ensure, in_python, raise};
 use crate::loans::{Loans, locked};
+use crate::parts::Lease;
 use crate::pickle::{VALUES, dumps, is_as_good_as_a_copy, loads};
 use crate::world::PyWorld;
 
@@ -67,13 +68,18 @@ impl<'de> Deserialize<'de> for Value {
     }
 }
 
-impl Part for Value {
-    fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
-        save.value(name, self);
+impl Value {
+    fn digest(&self) -> u64 {
+        in_python(|py| digest(&self.object(py)?))
     }
 
-    fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
-        *self = saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))?;
+    fn add(&mut self, other: &Self) -> Result<()> {
+        *self = in_python(|py| Self::copy_of(self.object(py)?.add(other.object(py)?)?));
+        Ok(())
+    }
+
+    fn clear(&mut self) -> Result<()> {
+        *self = in_python(|py| Self::copy_of(zero_like(&self.object(py)?)?));
         Ok(())
     }
 }
@@ -85,7 +91,8 @@ fn zero_like<'py>(value: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
 
 #[pyclass(frozen, generic, name = "Variable", module = "hashferry")]
 pub struct PyVariable {
-    part: Declared<Value>,
+    part: Arc<Variable<Value>>,
+    _lease: Lease,
     name: String,
     is_sum: bool,
     loans: Arc<Loans>,
@@ -94,21 +101,12 @@ pub struct PyVariable {
 }
 
 impl PyVariable {
-    fn declare(world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>, is_sum: bool) -> PyResult<Self> {
-        let (py, pickle) = (initial.py(), dumps(initial)?);
-        // What cannot be read back should fail at once.
-        let object = loads(&pickle)?;
-        let value = if is_as_good_as_a_copy(&object)? {
-            Value::Object(object.unbind())
-        } else {
-            Value::Pickle(pickle.unbind())
-        };
-        let part = world.call(py, |world| Declared::new(world, name, value))?;
-        Ok(Self { part, name: name.to_owned(), is_sum, loans: world.loans.clone(), lent: Mutex::default() })
-    }
-
-    fn is_read_only(&self) -> bool {
-        false
+    fn declare(world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>, kind: Kind<Value>) -> PyResult<Self> {
+        // What cannot be saved and read back should fail at once.
+        let (value, is_sum) = (Value::copy_of(loads(&dumps(initial)?)?)?, matches!(kind, Kind::Sum { .. }));
+        let (part, _lease) = world
+            .declare_part(initial.py(), name, |world| Variable::of_kind(world, name, value, kind).map(Arc::new))?;
+        Ok(Self { part, _lease, name: name.to_owned(), is_sum, loans: world.loans.clone(), lent: Mutex::default() })
     }
 
     /// Gives the step this object, and returns the one that it had.
@@ -122,7 +120,7 @@ impl PyVariable {
 
     pub fn take_back(&self, py: Python<'_>) -> PyResult<()> {
         let Some(object) = locked(&self.lent).take().map(|object| object.into_bound(py)) else { return Ok(()) };
-        if self.is_read_only() {
+        if self.part.is_read_only() {
             let (name, held) = (&self.name, self.part.try_read().map_err(raise)?.clone_ref(py));
             let is_same = digest(&object)? == digest(&loads(&held.pickle(py)?)?)?;
             ensure!(is_same, UsageError, "a step that may only read, such as a `build`, has changed {name:?}");
@@ -152,18 +150,18 @@ impl PyVariable {
 
     #[classmethod]
     fn shared(_class: &Bound<'_, PyType>, world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>) -> PyResult<Self> {
-        Self::declare(world, name, initial, false)
+        Self::declare(world, name, initial, Kind::SharedSparsely { digest: Value::digest })
     }
 
     #[classmethod]
     fn sum(_class: &Bound<'_, PyType>, world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>) -> PyResult<Self> {
         zero_like(initial)?;
-        Self::declare(world, name, initial, true)
+        Self::declare(world, name, initial, Kind::Sum { add: Value::add, clear: Value::clear })
     }
 
     #[classmethod]
     fn own(_class: &Bound<'_, PyType>, world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>) -> PyResult<Self> {
-        Self::declare(world, name, initial, false)
+        Self::declare(world, name, initial, Kind::Own)
     }
 
     #[getter]
@@ -171,7 +169,7 @@ impl PyVariable {
         let (py, variable) = (this.py(), this.get());
         let lent = || locked(&variable.lent).as_ref().map(|object| object.bind(py).clone());
         // Nothing shows whether the step will change the object, so it counts as written.
-        let is_read_only = variable.is_read_only();
+        let is_read_only = variable.part.is_read_only();
         let held = match is_read_only {
             true => variable.part.try_read().map_err(raise)?.clone_ref(py),
             false => variable.part.try_write().map_err(raise)?.clone_ref(py),

@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 use crate::budget::PyBudget;
 use crate::error::{UsageError, ensure, raise, report};
 use crate::loans::Loans;
+use crate::parts::{Lease, Parts};
 use crate::seat::Seat;
 
 /// Another thread's call may last as long as a partner is busy. A launcher ends the rank sooner.
@@ -29,6 +30,7 @@ pub struct PyWorld {
     is_resumed: bool,
     pub budget: Budget,
     pub loans: Arc<Loans>,
+    pub parts: Arc<Parts>,
     pub session: Mutex<Session>,
     owner: u32,
     /// The end of the `with` block waits for another thread's call, and no further one may begin.
@@ -68,7 +70,7 @@ impl Session {
     pub fn check_ready(&self) -> PyResult<()> {
         if let Some(failure) = &self.failure {
             return Err(UsageError::new_err(format!(
-                "this rank is out of step, since an earlier call raised {failure}"
+                "this rank is out of step, since an earlier call or step raised {failure}"
             )));
         }
         ensure!(self.owner == std::process::id(), UsageError, "a forked child cannot act for its rank");
@@ -114,6 +116,7 @@ impl PyWorld {
             is_resumed,
             budget,
             loans: Arc::default(),
+            parts: Arc::default(),
             session: Mutex::new(session),
             owner,
             is_leaving: AtomicBool::new(false),
@@ -169,6 +172,17 @@ impl PyWorld {
 
     pub fn call<T: Send>(&self, py: Python<'_>, call: impl FnOnce(&mut World) -> Result<T> + Send) -> PyResult<T> {
         self.session()?.call(py, call)
+    }
+
+    /// For a call that declares a part.
+    pub fn declare_part<P: Clone + Send + 'static>(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        declare: impl FnOnce(&mut World) -> Result<P> + Send,
+    ) -> PyResult<(P, Lease)> {
+        self.parts.make_way(py, name)?;
+        self.call(py, declare).map(|part| (part.clone(), self.parts.lease(name, part)))
     }
 
     /// For what changes nothing, so that an error leaves the world as it was.

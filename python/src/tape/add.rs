@@ -1,13 +1,21 @@
 //! Tapes of layers that only add.
 
-use hashferry::{AddOptions, AddTape, Buffer, Declared, Direction, Entries, Error, Result, Sends, Targets, World};
-use pyo3::exceptions::{PyIndexError, PyValueError};
+use std::sync::Arc;
+
+use hashferry::{
+    AddOptions, AddTape, Buffer, Column, Declared, Direction, Entries, Error, Result, Sends, Targets, Untyped, World,
+};
+use pyo3::exceptions::{PyIndexError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 
+use super::given::Given;
 use super::{Values, indices, resolver};
 use crate::array::Array;
-use crate::error::{abandon, ensure};
-use crate::number::{Number, with_number};
+use crate::error::{PORTING, abandon, ensure, in_python};
+use crate::keys::PyColumn;
+use crate::loans::Loans;
+use crate::number::{Kind, Number, with_number};
+use crate::parts::Lease;
 use crate::replay::parse_direction;
 use crate::world::PyWorld;
 
@@ -20,13 +28,13 @@ struct Typed<V> {
 
 trait AnyTape: Send + Sync {
     fn record(&self, world: &mut World, sends: Sends<'_>, weights: Option<&Array>, resolve: &Py<PyAny>) -> Result<()>;
-    fn finish(&self, world: &mut World, resolve: &Py<PyAny>) -> Result<()>;
+    fn finish(&self, world: &mut World, resolve: &Py<PyAny>, loans: &Loans) -> Result<()>;
     fn replay(
         &self,
         world: &mut World,
         direction: Direction,
-        values: &mut Array,
-        factors: Option<&Array>,
+        values: &Column<Untyped>,
+        factors: Option<&Given<'_>>,
     ) -> Result<()>;
     fn clear(&self, world: &mut World) -> Result<()>;
 }
@@ -45,26 +53,22 @@ impl<V: Number> AnyTape for Typed<V> {
         self.tape.record(world, Sends { tags: &tags, ..sends }, resolve)
     }
 
-    fn finish(&self, world: &mut World, resolve: &Py<PyAny>) -> Result<()> {
-        self.tape.finish(world, resolver(resolve, self.words))
+    fn finish(&self, world: &mut World, resolve: &Py<PyAny>, loans: &Loans) -> Result<()> {
+        let mut resolve = resolver(resolve, self.words);
+        self.tape.finish(world, |keys, slots| resolve(keys, slots).map(|()| in_python(|py| loans.take_back(py))))
     }
 
     fn replay(
         &self,
         world: &mut World,
         direction: Direction,
-        values: &mut Array,
-        factors: Option<&Array>,
+        values: &Column<Untyped>,
+        factors: Option<&Given<'_>>,
     ) -> Result<()> {
-        world.steps_while(|world, _| {
-            let weights = self.weights.as_ref().map(Declared::try_read).transpose()?;
-            let factors = weights.as_deref().map(|weights| &weights[..]).or(factors.map(Array::elements));
-            self.tape.try_write()?.replay_some(world, direction, values.elements_mut(), |senders, from, to| {
-                match factors {
-                    Some(factors) => weigh(senders, factors, from, to),
-                    None => to.copy_from_slice(from),
-                }
-            })
+        self.tape.replay_viewed(world, direction, values, |senders, from, to| match (&self.weights, factors) {
+            (Some(weights), _) => weigh(senders, &weights.read(), from, to),
+            (_, Some(factors)) => weigh(senders, factors.array().elements(), from, to),
+            _ => to.copy_from_slice(from),
         })
     }
 
@@ -87,7 +91,8 @@ fn weigh<V: Number>(senders: Entries<'_>, factors: &[V], from: &[V], to: &mut [V
 #[pyclass(frozen, name = "AddTape", module = "hashferry")]
 pub struct PyAddTape {
     world: Py<PyWorld>,
-    tape: Box<dyn AnyTape>,
+    tape: Arc<dyn AnyTape>,
+    _lease: Lease,
     values: Values,
     words: usize,
     has_tags: bool,
@@ -126,12 +131,12 @@ impl PyAddTape {
         ensure!(!(has_tags && has_weights), PyValueError, "a tape has tags or weights, not both");
         let options = AddOptions { words, targets, has_tags: has_tags || has_weights, has_fixed_index, schedule: None };
         let name = values.name(py, name);
-        let tape = with_number!(values.kind, V => world.get().call(py, |world| {
+        let (tape, _lease) = with_number!(values.kind, V => world.get().declare_part(py, &name, |world| {
             let (tape, weights) = (AddTape::<V>::declare(world, &name, options)?, Buffer::new(world.budget()));
             let weights = has_weights.then(|| Declared::new(world, &format!("{name} weights"), weights)).transpose()?;
-            Ok(Box::new(Typed { tape, weights, words }) as Box<dyn AnyTape>)
+            Ok(Arc::new(Typed { tape, weights, words }) as Arc<dyn AnyTape>)
         }))?;
-        Ok(Self { world: world.unbind(), tape, values, words, has_tags, has_weights })
+        Ok(Self { world: world.unbind(), tape, _lease, values, words, has_tags, has_weights })
     }
 
     #[pyo3(signature = (slots, keys, hashes, resolve, *, tags=None, weights=None, shift=0))]
@@ -148,7 +153,7 @@ impl PyAddTape {
     ) -> PyResult<()> {
         let (py, slots, tags) = (slots.py(), indices("slots", Some(slots))?, indices("tags", tags)?);
         let (keys, hashes) = (Array::keys(keys, self.words)?, Array::hashes(hashes)?);
-        let weights = weights.map(|weights| self.values.check(py, Array::new("weights", weights)?)).transpose()?;
+        let weights = weights.map(|weights| self.values.check("weights", weights)).transpose()?;
         ensure!(weights.is_some() == self.has_weights, PyValueError, "weights are for a tape that has_weights");
         ensure!(tags.is_empty() || !self.has_weights, PyValueError, "a tape has tags or weights, not both");
         [&keys, &hashes].into_iter().chain(&weights).try_for_each(|array| array.check_rows(slots.len(), "slot"))?;
@@ -159,24 +164,24 @@ impl PyAddTape {
     }
 
     fn finish(&self, py: Python<'_>, resolve: Py<PyAny>) -> PyResult<()> {
-        self.world.get().call(py, |world| self.tape.finish(world, &resolve))
+        self.world.get().call(py, |world| self.tape.finish(world, &resolve, &self.world.get().loans))
     }
 
     #[pyo3(signature = (values, *, direction="forward", factors=None))]
-    fn replay(
-        &self,
-        values: &Bound<'_, crate::keys::PyColumn>,
-        direction: &str,
-        factors: Option<&Bound<'_, PyAny>>,
-    ) -> PyResult<()> {
+    fn replay(&self, values: &Bound<'_, PyAny>, direction: &str, factors: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
         let (py, direction) = (values.py(), parse_direction(direction)?);
-        let mut values = self.values.check(py, Array::writable("values", &values.getattr("values")?)?)?;
-        let factors = factors.map(|factors| self.values.check(py, Array::new("factors", factors)?)).transpose()?;
-        if let Some(factors) = &factors {
-            ensure!(!self.has_weights, PyValueError, "a tape that has weights takes no factors");
-            ensure!(!factors.overlaps(&values), PyValueError, "factors must not share memory with values");
-        }
-        super::run_pass(self.world.get(), py, |world| self.tape.replay(world, direction, &mut values, factors.as_ref()))
+        let Ok(PyColumn { column, dtype, row_shape, .. }) = values.cast::<PyColumn>().map(Bound::get) else {
+            return Err(PyTypeError::new_err(format!(
+                "a replay takes the column itself, as in `tape.replay(heat)`, and not its `.values`. {PORTING}"
+            )));
+        };
+        let (dtype, needed) = (dtype.bind(py), &self.values.dtype);
+        ensure!(Kind::of(dtype) == Some(self.values.kind), PyTypeError, "values must be {needed}, not {dtype}");
+        ensure!(row_shape.is_empty(), PyValueError, "values must have one axis, not {}", row_shape.len() + 1);
+        ensure!(!self.has_weights || factors.is_none(), PyValueError, "a tape that has weights takes no factors");
+        let (world, check) = (self.world.get(), |factors: &Bound<'_, PyAny>| self.values.check("factors", factors));
+        let factors = factors.map(|factors| Given::new(world, factors, &check)).transpose()?;
+        super::run_pass(world, py, |world| self.tape.replay(world, direction, column, factors.as_ref()))
     }
 
     fn clear(&self, py: Python<'_>) -> PyResult<()> {

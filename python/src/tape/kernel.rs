@@ -9,13 +9,15 @@ use zerocopy::IntoBytes;
 
 use super::key_rows;
 use crate::array::Array;
-use crate::error::{abandon, ensure};
+use crate::error::{ensure, in_python};
+use crate::loans::Loans;
 use crate::number::Number;
 
 pub struct Methods<'a> {
     pub object: &'a Py<PyAny>,
     pub dtype: &'a Py<PyArrayDescr>,
     pub words: usize,
+    pub loans: &'a Loans,
 }
 
 /// What a method is told before its values.
@@ -34,7 +36,7 @@ impl Methods<'_> {
         values: &mut [u8],
         back: Option<(&[u8], &mut [f64])>,
     ) -> Result<()> {
-        Python::attach(|py| {
+        in_python(|py| {
             let (numpy, numbers) =
                 (py.import("numpy")?, |numbers: &[u32]| PyArray1::from_slice(py, numbers).into_any());
             let (mut arguments, shape) = match subject {
@@ -58,9 +60,9 @@ impl Methods<'_> {
                 ensure!(lent.len()? == sums.len(), PyValueError, "{name} has resized the sums");
                 sums.copy_from_slice(lent.readonly().as_slice()?);
             }
-            Ok(())
-        })
-        .unwrap_or_else(|exception| abandon(exception));
+            drop(result);
+            self.loans.take_back(py)
+        });
         Ok(())
     }
 }

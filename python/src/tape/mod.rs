@@ -1,6 +1,7 @@
 //! Tapes over numpy arrays.
 
 mod add;
+mod given;
 mod kernel;
 mod pairs;
 
@@ -12,7 +13,7 @@ use pyo3::prelude::*;
 pub use self::add::PyAddTape;
 pub use self::pairs::PyPairTape;
 use crate::array::Array;
-use crate::error::{abandon, ensure};
+use crate::error::{ensure, in_python};
 use crate::number::Kind;
 use crate::world::PyWorld;
 
@@ -34,8 +35,8 @@ impl Values {
         format!("{name}: {}", self.dtype.bind(py))
     }
 
-    fn check(&self, py: Python<'_>, array: Array) -> PyResult<Array> {
-        let (name, dtype) = (array.name, self.dtype.bind(py));
+    fn check(&self, name: &'static str, values: &Bound<'_, PyAny>) -> PyResult<Array> {
+        let (py, array, dtype) = (values.py(), Array::new(name, values)?, self.dtype.bind(values.py()));
         ensure!(array.kind(py) == Some(self.kind), PyTypeError, "{name} must be {dtype}, not {}", array.dtype(py));
         array.check_flat(py).map(|()| array)
     }
@@ -55,7 +56,7 @@ fn resolver(resolve: &Py<PyAny>, words: usize) -> impl FnMut(&[u64], &mut Buffer
             found.check_rows(keys.len() / words, "key")?;
             Ok(slots.extend_from_slice(&found.indices(py)?))
         };
-        Python::attach(ask).unwrap_or_else(|exception| abandon(exception))
+        in_python(ask)
     }
 }
 

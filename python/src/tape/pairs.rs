@@ -1,6 +1,7 @@
 //! Tapes of layers that turn pairs of terms into each other.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hashferry::{Asks, Budget, Buffer, Layer, PairCounts, PairOptions, PairTape, Result, Terms, World};
 use numpy::PyArray1;
@@ -8,12 +9,14 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use zerocopy::IntoBytes;
 
+use super::given::Given;
 use super::kernel::Methods;
 use super::{Values, indices, resolver};
 use crate::array::{self, Array};
 use crate::error::{ensure, raise};
 use crate::hash::PyLinearHash;
 use crate::number::{Number, with_number};
+use crate::parts::Lease;
 use crate::world::PyWorld;
 
 /// A call into numpy costs as much as some thousand pairs do, so blocks are far larger than the cache would want.
@@ -21,9 +24,9 @@ const BLOCK_TERMS: u32 = 1 << 16;
 
 trait AnyTape: Send + Sync {
     fn record(&self, world: &mut World, asks: Asks<'_>, resolve: &Py<PyAny>) -> Result<Layer>;
-    fn compile(&self, world: &mut World, terms: Terms<'_>) -> Result<()>;
+    fn compile(&self, world: &mut World, terms: Terms<'_, Given<'_>, Given<'_>, Given<'_>>) -> Result<()>;
     /// A pass that goes backward has its number of sums.
-    fn pass(&self, world: &mut World, values: &Array, sums: Option<usize>, kernel: Methods<'_>) -> Result<()>;
+    fn pass(&self, world: &mut World, values: &Given<'_>, sums: Option<usize>, kernel: Methods<'_>) -> Result<()>;
     /// The outputs, or else the adjoints of the inputs.
     fn copy_ends(&self, budget: &Budget, are_outputs: bool) -> Result<Buffer<u8>>;
     fn sums_and_counts(&self) -> Result<(Vec<f64>, PairCounts)>;
@@ -35,14 +38,14 @@ impl<V: Number> AnyTape for PairTape<V> {
         self.record(world, asks, resolver(resolve, asks.shift.len()))
     }
 
-    fn compile(&self, world: &mut World, terms: Terms<'_>) -> Result<()> {
+    fn compile(&self, world: &mut World, terms: Terms<'_, Given<'_>, Given<'_>, Given<'_>>) -> Result<()> {
         self.compile(world, terms)
     }
 
-    fn pass(&self, world: &mut World, values: &Array, sums: Option<usize>, mut kernel: Methods<'_>) -> Result<()> {
+    fn pass(&self, world: &mut World, values: &Given<'_>, sums: Option<usize>, mut kernel: Methods<'_>) -> Result<()> {
         match sums {
-            Some(sums) => self.backward(world, values.elements(), sums, &mut kernel),
-            None => self.forward(world, values.elements(), &mut kernel),
+            Some(sums) => self.backward(world, values, sums, &mut kernel),
+            None => self.forward(world, values, &mut kernel),
         }
     }
 
@@ -61,10 +64,15 @@ impl<V: Number> AnyTape for PairTape<V> {
     }
 }
 
+fn slot_array(name: &'static str, slots: &Bound<'_, PyAny>) -> PyResult<Array> {
+    Array::new(name, &PyArray1::from_vec(slots.py(), indices(name, Some(slots))?))
+}
+
 #[pyclass(frozen, name = "PairTape", module = "hashferry")]
 pub struct PyPairTape {
     world: Py<PyWorld>,
-    tape: Box<dyn AnyTape>,
+    tape: Arc<dyn AnyTape>,
+    _lease: Lease,
     values: Values,
     words: usize,
 }
@@ -77,9 +85,11 @@ impl PyPairTape {
         sums: Option<usize>,
         kernel: Py<PyAny>,
     ) -> PyResult<()> {
-        let (py, values) = (values.py(), self.values.check(values.py(), Array::new(name, values)?)?);
-        let kernel = Methods { object: &kernel, dtype: &self.values.dtype, words: self.words };
-        super::run_pass(self.world.get(), py, |world| self.tape.pass(world, &values, sums, kernel))
+        let (py, world) = (values.py(), self.world.get());
+        let check = |values: &Bound<'_, PyAny>| self.values.check(name, values);
+        let values = Given::new(world, values, &check)?;
+        let kernel = Methods { object: &kernel, dtype: &self.values.dtype, words: self.words, loans: &world.loans };
+        super::run_pass(world, py, |world| self.tape.pass(world, &values, sums, kernel))
     }
 
     fn ends<'py>(&self, py: Python<'py>, are_outputs: bool) -> PyResult<Bound<'py, PyAny>> {
@@ -104,10 +114,10 @@ impl PyPairTape {
         let (py, values) = (world.py(), Values::new(world.py(), dtype)?);
         let options = PairOptions { hash: hash.hash.clone(), has_idle_terms, block_terms: BLOCK_TERMS };
         let name = values.name(py, name);
-        let tape = with_number!(values.kind, V => world.get().call(py, |world| {
-            Ok(Box::new(PairTape::<V>::declare(world, &name, options)?) as Box<dyn AnyTape>)
+        let (tape, _lease) = with_number!(values.kind, V => world.get().declare_part(py, &name, |world| {
+            Ok(Arc::new(PairTape::<V>::declare(world, &name, options)?) as Arc<dyn AnyTape>)
         }))?;
-        Ok(Self { world: world.unbind(), tape, values, words: hash.words })
+        Ok(Self { world: world.unbind(), tape, _lease, values, words: hash.words })
     }
 
     #[pyo3(signature = (shift, slots, keys, resolve, *, tags=None))]
@@ -135,10 +145,14 @@ impl PyPairTape {
     }
 
     fn compile(&self, keys: &Bound<'_, PyAny>, inputs: &Bound<'_, PyAny>, outputs: &Bound<'_, PyAny>) -> PyResult<()> {
-        let (py, keys) = (keys.py(), Array::keys(keys, self.words)?);
-        let (inputs, outputs) = (indices("inputs", Some(inputs))?, indices("outputs", Some(outputs))?);
-        let terms = Terms { keys: keys.elements(), inputs: &inputs, outputs: &outputs };
-        self.world.get().call(py, |world| self.tape.compile(world, terms))
+        let (py, world) = (keys.py(), self.world.get());
+        let check = |keys: &Bound<'_, PyAny>| Array::keys(keys, self.words);
+        let terms = Terms {
+            keys: &Given::new(world, keys, &check)?,
+            inputs: &Given::new(world, inputs, &|slots| slot_array("inputs", slots))?,
+            outputs: &Given::new(world, outputs, &|slots| slot_array("outputs", slots))?,
+        };
+        world.call(py, |world| self.tape.compile(world, terms))
     }
 
     fn forward(&self, inputs: &Bound<'_, PyAny>, kernel: Py<PyAny>) -> PyResult<()> {

@@ -1,0 +1,113 @@
+//! When declared state is freed.
+//!
+//! That must be at the same place on every rank and in every run. But the collector runs when it likes, and a resumed run
+//! skips a step that has dropped a handle. So a part goes with its handle only if the program drops that between the
+//! steps beside its declaration. Otherwise it is kept until the step that declared it ends.
+
+use std::any::Any;
+use std::cell::Cell;
+use std::sync::{Arc, Mutex};
+
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+
+use crate::loans::{despite_collecting, locked};
+
+thread_local!(static IS_COLLECTING: Cell<bool> = const { Cell::new(false) });
+
+#[pyfunction]
+fn note_collection(phase: &str, _details: &Bound<'_, PyAny>) {
+    IS_COLLECTING.set(phase == "start");
+}
+
+#[derive(Default)]
+pub struct Parts(Mutex<List>);
+
+#[derive(Default)]
+struct List {
+    /// The steps that are under way.
+    depth: usize,
+    declared: u64,
+    entries: Vec<Entry>,
+}
+
+struct Entry {
+    number: u64,
+    name: String,
+    depth: usize,
+    handle: Handle,
+    _part: Box<dyn Any + Send>,
+}
+
+#[derive(PartialEq)]
+enum Handle {
+    Alive,
+    Collected,
+    Dropped,
+}
+
+/// What the Python object of a part holds.
+pub struct Lease {
+    parts: Arc<Parts>,
+    number: u64,
+}
+
+impl Parts {
+    /// Call it before declaring a part. Garbage gives way if it has the name.
+    pub fn make_way(&self, py: Python<'_>, name: &str) -> PyResult<()> {
+        static IS_WATCHING: PyOnceLock<()> = PyOnceLock::new();
+        let watch = |gc: Bound<'_, PyModule>| {
+            gc.getattr("callbacks")?.call_method1("append", (wrap_pyfunction!(note_collection, py)?,)).map(drop)
+        };
+        IS_WATCHING.get_or_try_init(py, || watch(py.import("gc")?))?;
+        if locked(&self.0).entries.iter().any(|entry| entry.name == name) {
+            py.import("gc")?.call_method0("collect")?;
+            self.free(|entry, depth| entry.depth == depth && entry.handle == Handle::Collected);
+        }
+        Ok(())
+    }
+
+    pub fn lease(self: &Arc<Self>, name: &str, part: impl Any + Send) -> Lease {
+        let List { depth, declared, entries } = &mut *locked(&self.0);
+        *declared += 1;
+        let (number, name) = (*declared, name.to_owned());
+        entries.push(Entry { number, name, depth: *depth, handle: Handle::Alive, _part: Box::new(part) });
+        Lease { parts: self.clone(), number }
+    }
+
+    pub fn begin_step(&self) {
+        locked(&self.0).depth += 1;
+    }
+
+    /// Lets go of what the step has declared. The library refuses any that the program still holds.
+    pub fn end_step(&self, py: Python<'_>) -> PyResult<()> {
+        despite_collecting(py, || {
+            let List { depth, entries, .. } = &*locked(&self.0);
+            entries.iter().position(|entry| entry.depth == *depth && entry.handle == Handle::Alive)
+        })?;
+        self.free(|entry, depth| entry.depth == depth);
+        locked(&self.0).depth -= 1;
+        Ok(())
+    }
+
+    /// `is_chosen` also gets the number of steps that are under way.
+    fn free(&self, mut is_chosen: impl FnMut(&mut Entry, usize) -> bool) {
+        let mut list = locked(&self.0);
+        let depth = list.depth;
+        let freed: Vec<_> = list.entries.extract_if(.., |entry| is_chosen(entry, depth)).collect();
+        // Freeing a variable's object may run any code.
+        drop((list, freed));
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.parts.free(|entry, depth| {
+            if entry.number != self.number {
+                return false;
+            }
+            entry.handle = if IS_COLLECTING.get() { Handle::Collected } else { Handle::Dropped };
+            entry.handle == Handle::Dropped && entry.depth == depth
+        });
+    }
+}
