@@ -185,6 +185,12 @@ pub fn disk_patience(timeout: Duration) -> Duration {
 /// The most padding in a heartbeat. It fills a jumbo frame.
 pub const MAX_PADDING_BYTES: usize = 9216;
 
+/// So many damaged handshakes and messages of one machine are each reported. Then only each doubling is.
+pub const DAMAGE_NOTICES: u64 = 8;
+
+/// So many damaged messages from one machine end an attempt. Each is sent again, but a long one may never get through.
+pub const MAX_DAMAGED_MESSAGES: u32 = 5;
+
 /// Only a result makes a longer message between agents. It may take longer to come than any silence may last.
 pub const LONG_MESSAGE_BYTES: usize = 64 << 10;
 

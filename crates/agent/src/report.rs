@@ -39,6 +39,8 @@ pub enum Event {
     },
     /// Something that the user should know, such as a repaired copy or a take-over, as a sentence.
     Notice(String),
+    /// The same for something that only this machine knows, so that it must be told even in a shared log.
+    LocalNotice(String),
     /// A line that a rank wrote, without its newline.
     Output {
         /// Who wrote it.

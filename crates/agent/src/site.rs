@@ -167,6 +167,7 @@ impl Site {
             ips: listeners.iter().map(|listener| Ok(listener.local_addr()?.ip())).collect::<io::Result<_>>()?,
             directory: self.directory(),
             waits: Default::default(),
+            damage: Default::default(),
         })
     }
 

@@ -2,6 +2,7 @@
 //!
 //! They share a Unix socket, which carries [`ToAgent`] and [`ToRank`] messages, and a [`Board`] in shared memory,
 //! which carries what changes in every round. Solver traffic uses neither: see `hashferry-router`.
+//! Routers and agents share the [`seal`] on all that passes between machines.
 
 mod address_space;
 mod adopt;
@@ -10,6 +11,7 @@ mod exposure;
 mod identity;
 pub mod mapping;
 mod message;
+pub mod seal;
 mod secret;
 mod shared;
 mod streams;

@@ -54,6 +54,16 @@ pub const PARCEL_PART_BYTES: usize = if cfg!(test) { 700 } else { 58 << 10 };
 /// A rank's result of a spread is kept in parts of this size, which fit where a parcel's have been.
 pub const RESULT_PART_BYTES: usize = PARCEL_PART_BYTES / 2 - 32;
 
+/// Toward another machine, a record shorter than this is copied to share a seal with others, which costs less than a
+/// seal of its own. Tests make all three tiny.
+pub const BATCHED_RECORD_BYTES: usize = if cfg!(test) { 80 } else { 1000 };
+
+/// The most that shares a seal. None of it can be used before all has come.
+pub const BATCH_BYTES: usize = if cfg!(test) { 200 } else { 8 << 10 };
+
+/// A longer record does not fit under one seal, and is cut into batches.
+pub const LONE_RECORD_BYTES: usize = if cfg!(test) { 500 } else { hashferry_control::seal::MAX_BODY_BYTES };
+
 /// A record's head is trusted this far with memory. The rest is found as its bytes arrive.
 pub const MOST_RESERVED_BYTES: usize = 8 << 20;
 

@@ -10,6 +10,7 @@ use std::sync::atomic::fence;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use hashferry_control::seal::Damaged;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
@@ -21,7 +22,6 @@ use crate::limits::{HELD_BYTES, LONGEST_HOLD, PIECE_BYTES, QUIET_HOLD, ROUTER_PO
 use crate::machine::{Common, Desk, Loss, NewSocket};
 use crate::shared::{Reasons, Ring};
 use crate::switch::Switch;
-use crate::wire::{HEAD_BYTES, Head, Kind};
 
 const DOORBELL: u64 = u64::MAX;
 
@@ -34,10 +34,12 @@ struct Link {
     socket: Option<Arc<Socket>>,
     is_readable: bool,
     is_writable: bool,
-    /// Its caller has sent a first byte, to show that it has not given up and called again.
+    /// Its caller has sent a first beat, to show that it has not given up and called again.
     is_confirmed: bool,
     /// The other end has closed it, and no further edge will come.
     is_ending: bool,
+    /// It has brought damaged bytes, and the rest is thrown away. It beats on, so that nobody reports a cut instead.
+    is_damaged: bool,
     /// Its queue is being written, and no longer waits for more.
     is_flushing: bool,
     /// The beats since anything came.
@@ -151,9 +153,13 @@ impl Router {
             if let Ok(link) = self.switch.outlets.neighbours.binary_search(&neighbour)
                 && !self.links[link].is_confirmed
             {
-                // A new socket has room, and one that has broken shows that when it is read.
-                let is_confirmed = self.switch.outlets.router < neighbour;
-                let _ = is_confirmed.then(|| send(&socket, &[0], SendFlags::NOSIGNAL));
+                let outlets = &mut self.switch.outlets;
+                let is_caller = outlets.router < neighbour;
+                let is_confirmed = is_caller || outlets.machine_over(link).is_none();
+                if is_caller {
+                    outlets.to_links[link].push_beat();
+                    outlets.is_urgent = true;
+                }
                 let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
                 epoll::add(&self.epoll, &socket, EventData::new_u64(link as u64), flags)?;
                 self.links[link] = Link {
@@ -179,12 +185,11 @@ impl Router {
             link.silent_beats = link.silent_beats.saturating_add(1);
             silent.extend((link.silent_beats > SILENT_BEATS).then_some(machine));
             // Whatever waits to be written will show life as well, and an error shows when the link is read.
-            let (beat, queue) = (Head::new(Kind::Beat, 0, 0, 0, 0).record(), &mut outlets.to_links[index]);
-            if queue.bytes() == 0
-                && let Ok(count @ ..HEAD_BYTES) = send(socket, &beat, SendFlags::NOSIGNAL)
-            {
-                queue.push(beat);
-                queue.advance(count);
+            let outgoing = &mut outlets.to_links[index];
+            if outgoing.bytes() == 0 {
+                outgoing.push_beat();
+                let queue = outgoing.ready();
+                queue.advance(send(socket, queue.front().unwrap_or_default(), SendFlags::NOSIGNAL).unwrap_or(0));
             }
         }
         *desk.silent.lock().expect("nobody panics with it locked") = silent;
@@ -197,6 +202,7 @@ impl Router {
                 socket: Some(socket),
                 is_readable: is_readable @ true,
                 is_ending,
+                is_damaged,
                 is_confirmed,
                 silent_beats,
                 ..
@@ -207,16 +213,21 @@ impl Router {
             buffer.clear();
             let outcome = match rustix::io::read(&socket, spare_capacity(buffer)) {
                 Ok(0) => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the other end closed it")),
-                Ok(_) => self.switch.read_link(index, &buffer[usize::from(!std::mem::replace(is_confirmed, true))..]),
+                Ok(_) if *is_damaged => Ok(false),
+                Ok(_) => self.switch.read_link(index, buffer),
                 Err(Errno::AGAIN) => Ok(false),
                 Err(errno) => Err(errno.into()),
             };
+            *is_confirmed |= !buffer.is_empty();
             // A short read has emptied the socket, and more would bring a new edge.
             *is_readable = buffer.len() == buffer.capacity() || (*is_ending && !buffer.is_empty());
             *silent_beats = if buffer.is_empty() { *silent_beats } else { 0 };
             match outcome {
                 Ok(has_news) => has_moved |= has_news || *is_readable,
-                Err(error) => self.lose(index, error),
+                Err(error) => {
+                    has_moved |= *is_readable;
+                    self.lose(index, error);
+                }
             }
         }
         has_moved
@@ -304,7 +315,7 @@ impl Router {
             else {
                 continue;
             };
-            let queue = &mut self.switch.outlets.to_links[index];
+            let queue = self.switch.outlets.to_links[index].ready();
             let slices: Vec<_> = queue.slices().take(MOST_SLICES).map(IoSlice::new).collect();
             match sendmsg(&socket, &slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL) {
                 Ok(count) => {
@@ -320,7 +331,10 @@ impl Router {
     }
 
     fn lose(&mut self, link: usize, error: io::Error) {
-        self.links[link].socket = None;
+        match Damaged::caused(&error) {
+            true => self.links[link].is_damaged = true,
+            false => self.links[link].socket = None,
+        }
         let outlets = &self.switch.outlets;
         if self.links[link].is_confirmed {
             (self.report)(Loss { rank: outlets.ranks[0], partner: Some(outlets.first_rank_over(link)), error });

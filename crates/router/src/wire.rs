@@ -1,5 +1,6 @@
 //! What passes between a rank and its router, and between routers: records, each a [`Head`] and its bytes.
 
+use std::borrow::Cow;
 use std::io;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -37,8 +38,6 @@ pub enum Kind {
     LastOfParcel,
     /// Rank `from` has left, after `number` spreads.
     Gone,
-    /// Between routers: the link works.
-    Beat,
 }
 
 /// The start of a record.
@@ -68,7 +67,7 @@ impl Head {
     /// `None` if the head is damaged.
     pub fn kind(&self) -> Option<Kind> {
         use Kind::*;
-        [Frame, Want, Piece, LastPiece, Spread, Credit, PartOfParcel, LastOfParcel, Gone, Beat]
+        [Frame, Want, Piece, LastPiece, Spread, Credit, PartOfParcel, LastOfParcel, Gone]
             .get(self.kind.wrapping_sub(1) as usize)
             .copied()
     }
@@ -114,6 +113,20 @@ pub(crate) struct RecordReader {
 }
 
 impl RecordReader {
+    /// Hands over each record that these bytes end. If they are exactly one, they are not copied again.
+    pub fn take_all(
+        &mut self,
+        bytes: Cow<'_, [u8]>,
+        mut each: impl FnMut(Vec<u8>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let is_one_record = Head::read_from_prefix(&bytes).is_ok_and(|(head, rest)| head.bytes == rest.len() as u64);
+        if is_one_record && self.open.is_none() && self.head.read == 0 {
+            return each(bytes.into_owned());
+        }
+        let mut rest = &*bytes;
+        std::iter::from_fn(|| self.take(&mut rest)).try_for_each(each)
+    }
+
     pub fn take(&mut self, bytes: &mut &[u8]) -> Option<Vec<u8>> {
         if self.open.is_none() {
             self.open = self.head.take(bytes).map(|head| (head.record(), head.bytes));

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hashferry_control::random_bytes;
+use hashferry_control::seal::Damaged;
 
 use super::attempt::{Attempt, RANK_LISTENER_TOKEN};
 use super::disk_thread::DiskThread;
@@ -109,6 +110,7 @@ impl<'a> Agent<'a> {
             self.node.stop();
         }
         self.refuse_mismatch(now);
+        self.tell_of_damage();
         let mut is_beat = now >= self.node.next_beat();
         if is_beat {
             self.watch_waits(now);
@@ -309,7 +311,20 @@ impl<'a> Agent<'a> {
                 }
                 _ => {}
             },
+            Arrival::Damaged(machine) => {
+                if let Some((attempt, view, _)) = self.current() {
+                    attempt.tally.note_damaged_message(&attempt.crew, machine, view);
+                }
+            }
             Arrival::Mismatch(machine) => _ = self.mismatch.get_or_insert((machine, now)),
+        }
+    }
+
+    fn tell_of_damage(&self) {
+        for (machine, count) in self.endpoint.damage.take_untold() {
+            let (there, here) = (self.config.host(machine), self.config.host(self.config.machine));
+            let times = if count > 1 { format!(" ({count} times so far)") } else { String::new() };
+            self.tell(Event::LocalNotice(format!("{Damaged} between {there} and {here}{times}; connecting again")));
         }
     }
 

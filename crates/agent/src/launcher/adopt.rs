@@ -130,6 +130,7 @@ fn run(site: Site, listeners: Listeners) -> u8 {
     let (machine, tells_news) = (site.machine, site.machine == 0);
     let mut events = |event| match event {
         Event::Notice(notice) if tells_news => say(format_args!("{notice}")),
+        Event::LocalNotice(notice) => say(format_args!("{notice}")),
         Event::Waiting(culprit) if tells_news => say(format_args!("waiting, because {culprit}")),
         Event::Started { round: round @ 1.. } if tells_news => say(format_args!("resuming after round {round}")),
         _ => {}

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 
+use hashferry_control::seal::Chain;
 use hashferry_control::{random_bytes, wire};
 
 use super::hosts;
@@ -17,8 +18,8 @@ use crate::{Error, Hosts, Launch, Placement, mailbox};
 /// seconds: all may have refused. The others heed it only if they cannot do without this host.
 pub fn tell_refusal(launch: &Launch, takes_requests: bool, error: &Error) {
     let Placement::Hosts(hosts) = launch.placement.clone() else { return };
-    let (site, frame) =
-        (Site { takes_requests, ..Site::alone(launch.clone()) }, wire::encode(&Gossip::Refusal(error.clone())));
+    let site = Site { takes_requests, ..Site::alone(launch.clone()) };
+    let frame = Chain::default().chunk(&wire::encode(&Gossip::Refusal(error.clone())));
     let (told, first_told) = channel();
     // A resolver may hang.
     let _ = mailbox::spawn("refusal", move || drop(call_neighbours(site, hosts, frame.into(), &told)));

@@ -8,6 +8,7 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use hashferry_control::seal::Chain;
 use hashferry_control::wire;
 
 use super::flow::{Heartbeat, Inflow, Outflow, Timed};
@@ -134,7 +135,7 @@ impl Copier {
                 take_ranks(BufReader::new(near), &ranks, &store)?;
             } else {
                 let mut stream = copier.call(from, Purpose::Fetch(copier.epoch))?;
-                stream.write_all(&wire::encode(&ranks))?;
+                stream.write_all(&Chain::default().chunk(&wire::encode(&ranks)))?;
                 take_ranks(Inflow::new(copier.timed(stream, from, "the ranks that it fetches")), &ranks, &store)?;
             }
             (copier.tell)(CopyNews::Fetched(copier.epoch, from));
@@ -145,7 +146,7 @@ impl Copier {
     pub fn serve_fetch(self: &Arc<Self>, to: u16, stream: TcpStream, inventory: Arc<Inventory>) {
         self.spawn("serve", to, move |copier| {
             let stream = copier.keep_track(stream)?;
-            let ranks: Vec<u32> = wire::receive(copier.timed(&stream, to, "a list of ranks to fetch"))?;
+            let ranks: Vec<u32> = wire::receive(Inflow::new(copier.timed(&stream, to, "a list of ranks to fetch")))?;
             send_ranks(copier.outflow(stream), &ranks, &inventory)
         });
     }

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::{fmt, io};
 
+use hashferry_control::seal::Damaged;
+
 /// The calls since the last that was answered.
 #[derive(Default)]
 pub struct FailedCalls {
@@ -25,6 +27,7 @@ impl FailedCalls {
 
     pub fn note_error(&mut self, address: SocketAddr, error: &io::Error) {
         let error = match error.kind() {
+            _ if Damaged::caused(error) => Damaged.to_string(),
             io::ErrorKind::TimedOut => "no answer".into(),
             io::ErrorKind::UnexpectedEof | io::ErrorKind::PermissionDenied => "not this job's agent".into(),
             kind => kind.to_string(),

@@ -2,15 +2,20 @@
 //!
 //! The listener sends a nonce. The dialler answers with its own nonce, its greeting and a proof, and the listener with
 //! its greeting and a proof. Every piece has a fixed size, and no greeting is decoded before its proof is verified.
+//!
+//! Each piece is sealed, so damage is not taken for a wrong secret. Only the dialler knows whom it is talking to, so a
+//! listener that finds damage answers with a blank greeting, and the dialler reports it.
 
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::time::Duration;
 
+use hashferry_control::seal::{Chain, Damaged, SEAL_BYTES};
 use hashferry_control::{Secret, random_bytes};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
+use super::damage::DamageLog;
 use super::directory::Directory;
 use super::failed_calls::FailedCalls;
 use super::own_addresses::source_for;
@@ -22,6 +27,10 @@ use crate::store::Epoch;
 const NONCE_BYTES: usize = 16;
 const GREETING_BYTES: usize = 112;
 const SIGNED_GREETING_BYTES: usize = GREETING_BYTES + 32;
+
+/// Each piece starts with this. Bytes with neither it nor a sound seal are another program's.
+const MARK: &[u8] = b"hashferry";
+const BLANK_GREETING: [u8; SIGNED_GREETING_BYTES] = [0; SIGNED_GREETING_BYTES];
 
 type Nonce = [u8; NONCE_BYTES];
 
@@ -64,6 +73,7 @@ pub struct Endpoint {
     pub ips: Vec<IpAddr>,
     pub directory: Directory,
     pub waits: Waits,
+    pub damage: DamageLog,
 }
 
 impl Endpoint {
@@ -122,6 +132,8 @@ pub struct Handshake {
     own_nonce: Nonce,
     other_nonce: Option<Nonce>,
     received: Vec<u8>,
+    sent_chain: Chain,
+    received_chain: Chain,
 }
 
 impl Handshake {
@@ -133,58 +145,91 @@ impl Handshake {
             own_nonce: random_bytes(),
             other_nonce: None,
             received: Vec::new(),
+            sent_chain: Chain::default(),
+            received_chain: Chain::default(),
         }
     }
 
     pub fn answer(stream: &mut impl Write) -> io::Result<Self> {
-        let handshake = Self { dialled: None, ..Self::dial(0, Purpose::Gossip) };
-        stream.write_all(&handshake.own_nonce).map(|()| handshake)
+        let mut handshake = Self { dialled: None, ..Self::dial(0, Purpose::Gossip) };
+        let nonce = handshake.own_nonce;
+        handshake.send(stream, &nonce).map(|()| handshake)
     }
 
     /// Reads what has come, and no byte beyond the handshake. Returns the other side's greeting once it is proved.
     ///
     /// The pieces are far smaller than a new socket's buffer, so writing never has to wait.
     pub fn advance(&mut self, stream: &mut (impl Read + Write), endpoint: &Endpoint) -> io::Result<Option<Greeting>> {
-        loop {
-            let mut piece = [0; SIGNED_GREETING_BYTES];
-            let wanted = if self.other_nonce.is_none() { NONCE_BYTES } else { SIGNED_GREETING_BYTES };
-            match stream.read(&mut piece[self.received.len()..wanted]) {
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Ok(count) => self.received.extend_from_slice(&piece[self.received.len()..][..count]),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
-                Err(error) => return Err(error),
-            }
-            if self.received.len() < wanted {
-                continue;
-            }
-            let received = std::mem::take(&mut self.received);
-            let Some(other_nonce) = self.other_nonce else {
-                let other_nonce = *self.other_nonce.insert(received.try_into().expect("a nonce's worth has come"));
-                if let Some(machine) = self.dialled {
-                    stream.write_all(&[&self.own_nonce[..], &self.sign(endpoint, machine, other_nonce)].concat())?;
+        match self.dialled {
+            Some(machine) => self.hear_listener(stream, endpoint, machine).inspect_err(|error| {
+                if Damaged::caused(error) {
+                    endpoint.damage.note(machine);
                 }
-                continue;
-            };
-            let (greeting, proof) = received.split_last_chunk().expect("a signed greeting's worth has come");
-            let signed = [
-                &[u8::from(self.dialled.is_none())],
-                &endpoint.me.machine.to_le_bytes()[..],
-                &self.own_nonce,
-                &other_nonce,
-                greeting,
-            ];
-            let greeting = endpoint
-                .secret
-                .verify(&signed, proof)
-                .then(|| postcard::from_bytes::<Greeting>(greeting).ok())
-                .flatten();
-            let is_expected = |greeting: &Greeting| self.dialled.is_none_or(|machine| machine == greeting.from.machine);
-            let greeting = greeting.filter(is_expected).ok_or(io::ErrorKind::PermissionDenied)?;
-            if self.dialled.is_none() {
-                stream.write_all(&self.sign(endpoint, greeting.from.machine, other_nonce))?;
-            }
-            return Ok(Some(greeting));
+            }),
+            None => self.hear_dialler(stream, endpoint).inspect_err(|error| {
+                if Damaged::caused(error) {
+                    let _ = self.send(stream, &BLANK_GREETING);
+                }
+            }),
         }
+    }
+
+    fn hear_listener(
+        &mut self,
+        stream: &mut (impl Read + Write),
+        endpoint: &Endpoint,
+        machine: u16,
+    ) -> io::Result<Option<Greeting>> {
+        let other_nonce = match self.other_nonce {
+            Some(nonce) => nonce,
+            None => {
+                let Some(nonce) = self.receive(stream)? else { return Ok(None) };
+                self.send(stream, &[&self.own_nonce[..], &self.sign(endpoint, machine, nonce)].concat())?;
+                *self.other_nonce.insert(nonce)
+            }
+        };
+        match self.receive(stream)? {
+            None => Ok(None),
+            Some(BLANK_GREETING) => Err(Damaged.into()),
+            Some(signed) => self.verify(endpoint, &signed, other_nonce).map(Some),
+        }
+    }
+
+    fn hear_dialler(&mut self, stream: &mut (impl Read + Write), endpoint: &Endpoint) -> io::Result<Option<Greeting>> {
+        let Some(piece) = self.receive::<{ NONCE_BYTES + SIGNED_GREETING_BYTES }>(stream)? else { return Ok(None) };
+        let (&other_nonce, signed) = piece.split_first_chunk().expect("the piece starts with a nonce");
+        let greeting = self.verify(endpoint, signed, other_nonce)?;
+        self.send(stream, &self.sign(endpoint, greeting.from.machine, other_nonce))?;
+        Ok(Some(greeting))
+    }
+
+    fn send(&mut self, stream: &mut impl Write, piece: &[u8]) -> io::Result<()> {
+        stream.write_all(&self.sent_chain.chunk(&[MARK, piece].concat()))
+    }
+
+    /// The next piece, once it is whole and checked.
+    fn receive<const BYTES: usize>(&mut self, stream: &mut impl Read) -> io::Result<Option<[u8; BYTES]>> {
+        let missing = SEAL_BYTES + MARK.len() + BYTES - self.received.len();
+        match stream.take(missing as u64).read_to_end(&mut self.received) {
+            Ok(count) if count < missing => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
+            outcome => outcome?,
+        };
+        let received = std::mem::take(&mut self.received);
+        let (seal, body) = received.split_first_chunk().expect("a seal's worth has come");
+        match self.received_chain.open(seal) {
+            Err(_) if !body.starts_with(MARK) => Err(io::ErrorKind::PermissionDenied.into()),
+            opened => opened?.check([body]).map(|()| body.last_chunk().copied()),
+        }
+    }
+
+    fn verify(&self, endpoint: &Endpoint, signed_greeting: &[u8], other_nonce: Nonce) -> io::Result<Greeting> {
+        let (greeting, proof) = signed_greeting.split_last_chunk().expect("a signed greeting's worth has come");
+        let (side, reader) = ([u8::from(self.dialled.is_none())], endpoint.me.machine.to_le_bytes());
+        let is_proved = endpoint.secret.verify(&[&side, &reader, &self.own_nonce, &other_nonce, greeting], proof);
+        let greeting = is_proved.then(|| postcard::from_bytes::<Greeting>(greeting).ok()).flatten();
+        let is_expected = |greeting: &Greeting| self.dialled.is_none_or(|machine| machine == greeting.from.machine);
+        Ok(greeting.filter(is_expected).ok_or(io::ErrorKind::PermissionDenied)?)
     }
 
     /// The proof covers which side makes it and for whom, so it cannot be reflected or passed on.
@@ -216,6 +261,7 @@ mod tests {
             ips: Vec::new(),
             directory,
             waits: Waits::default(),
+            damage: DamageLog::default(),
         }
     }
 
@@ -233,6 +279,58 @@ mod tests {
         let greeting = answering.advance(&mut far, listener)?;
         assert_eq!(dialling.advance(&mut near, dialler)?.map(|greeting| greeting.from), Some(listener.me));
         Ok(greeting)
+    }
+
+    /// What a dialler makes of a call in which each piece passes through `change`.
+    fn call_through(
+        dialler: &Endpoint,
+        listener: &Endpoint,
+        mut change: impl FnMut(&mut [u8]),
+    ) -> io::Result<Greeting> {
+        let [(mut near, mut near_tap), (mut far, mut far_tap)] = [UnixStream::pair()?, UnixStream::pair()?];
+        [&near, &near_tap, &far, &far_tap].iter().try_for_each(|stream| stream.set_nonblocking(true))?;
+        let mut carry = |from: &mut UnixStream, to: &mut UnixStream| {
+            let mut piece = [0; 1000];
+            let count = from.read(&mut piece)?;
+            change(&mut piece[..count]);
+            to.write_all(&piece[..count])
+        };
+        let (mut dialling, mut answering) = (Handshake::dial(1, Purpose::Gossip), Handshake::answer(&mut far)?);
+        carry(&mut far_tap, &mut near_tap)?;
+        assert_eq!(dialling.advance(&mut near, dialler)?, None);
+        carry(&mut near_tap, &mut far_tap)?;
+        match answering.advance(&mut far, listener) {
+            Err(error) if Damaged::caused(&error) => {}
+            greeting => assert_eq!(greeting?.map(|greeting| greeting.terms), Some(dialler.terms)),
+        }
+        carry(&mut far_tap, &mut near_tap)?;
+        Ok(dialling.advance(&mut near, dialler)?.expect("all has come"))
+    }
+
+    #[test]
+    fn every_flipped_bit_is_reported_as_damage() {
+        let (dialler, listener, mut bytes) = (endpoint(0, b"right"), endpoint(1, b"right"), 0);
+        call_through(&dialler, &listener, |piece| bytes += piece.len()).unwrap();
+        for bit in 0..8 * bytes {
+            let (dialler, mut places) = (endpoint(0, b"right"), 0..);
+            let flip = |piece: &mut [u8]| {
+                piece.iter_mut().filter(|_| places.next() == Some(bit / 8)).for_each(|byte| *byte ^= 1 << (bit % 8))
+            };
+            let error = call_through(&dialler, &listener, flip).unwrap_err();
+            assert!(Damaged::caused(&error) && dialler.damage.take_untold() == [(1, 1)], "bit {bit}: {error}");
+        }
+    }
+
+    #[test]
+    fn neither_a_wrong_secret_nor_another_program_is_taken_for_damage() {
+        let dialler = endpoint(0, b"right");
+        let wrong_secret = call_through(&dialler, &endpoint(1, b"wrong"), |_| {});
+        let other_program = call_through(&dialler, &endpoint(1, b"right"), |piece| piece.fill(b'?'));
+        assert_eq!(
+            [wrong_secret, other_program].map(|call| call.unwrap_err().kind()),
+            [io::ErrorKind::PermissionDenied; 2]
+        );
+        assert_eq!(dialler.damage.take_untold(), []);
     }
 
     #[test]

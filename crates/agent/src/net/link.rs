@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashferry_control::seal::{Chain, ChunkReader};
 use hashferry_control::wire;
 use mio::net::TcpStream;
 use socket2::SockRef;
@@ -54,17 +55,19 @@ pub struct Link {
     pub dialled: Option<u16>,
     /// Where it did.
     pub address: Option<SocketAddr>,
-    /// Whether the other side's padding has begun to come. Until then only padding is sent, so that a link works both
+    /// Whether the other side's padding has come. Until then only padding is sent, so that a link works both
     /// ways or not at all: a leader that is heard and cannot hear would keep its followers from choosing another.
     pub has_spoken: bool,
-    /// When it was opened, or last brought anything from a proved agent.
+    /// When it was opened, or last brought a sound chunk from a proved agent.
     pub heard: Duration,
     /// When the other side last said that one is on its way to it.
     awaits_long_message: Option<Duration>,
+    chunks: ChunkReader,
     frames: Frames,
+    chain: Chain,
     waiting: VecDeque<(Topic, Arc<[u8]>)>,
     sending: VecDeque<u8>,
-    /// A frame that goes into that a block at a time, since many links may share a large one, and how far it has gone.
+    /// A frame that goes into that a chunk at a time, since many links may share a large one, and how far it has gone.
     current: Option<(Arc<[u8]>, usize)>,
 }
 
@@ -79,7 +82,9 @@ impl Link {
             has_spoken: false,
             heard: now,
             awaits_long_message: None,
+            chunks: ChunkReader::default(),
             frames: Frames::default(),
+            chain: Chain::default(),
             waiting: VecDeque::new(),
             sending: VecDeque::new(),
             current: None,
@@ -125,7 +130,9 @@ impl Link {
             while self.sending.len() < BLOCK_BYTES
                 && let Some((frame, start)) = self.current.take().or_else(|| Some((self.next_frame()?, 0)))
             {
-                let end = frame.len().min(start + BLOCK_BYTES);
+                // Only a whole chunk shows life, so none may take longer to come than a heartbeat.
+                let end = frame.len().min(start + MAX_PADDING_BYTES);
+                self.sending.extend(self.chain.seal([&frame[start..end]]));
                 self.sending.extend(&frame[start..end]);
                 self.current = (end < frame.len()).then_some((frame, end));
             }
@@ -150,15 +157,22 @@ impl Link {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
                 count => &buffer[..count?],
             };
-            (self.heard, self.has_spoken) = (now, true);
-            while !bytes.is_empty() {
-                let whole = self.frames.take(&mut bytes, wire::MAX_MESSAGE_BYTES)?;
-                if whole == Some(Gossip::Coming) {
-                    self.awaits_long_message = Some(now);
-                }
-                let is_long = self.frames.partial_bytes() > LONG_MESSAGE_BYTES;
-                deliver(whole.unwrap_or(if is_long { Gossip::Coming } else { Gossip::Beat }));
+            while let Some(body) = self.chunks.take(&mut bytes)? {
+                self.take_chunk(&body, now, &mut deliver)?;
             }
         }
+    }
+
+    fn take_chunk(&mut self, mut bytes: &[u8], now: Duration, mut deliver: impl FnMut(Gossip)) -> io::Result<()> {
+        (self.heard, self.has_spoken) = (now, true);
+        while !bytes.is_empty() {
+            let whole = self.frames.take(&mut bytes, wire::MAX_MESSAGE_BYTES)?;
+            if whole == Some(Gossip::Coming) {
+                self.awaits_long_message = Some(now);
+            }
+            let is_long = self.frames.partial_bytes() > LONG_MESSAGE_BYTES;
+            deliver(whole.unwrap_or(if is_long { Gossip::Coming } else { Gossip::Beat }));
+        }
+        Ok(())
     }
 }

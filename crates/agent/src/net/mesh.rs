@@ -6,6 +6,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashferry_control::seal::Damaged;
 use hashferry_control::wire;
 use mio::{Interest, Registry, Token};
 
@@ -27,6 +28,8 @@ pub enum Arrival {
     Bulk(Greeting, TcpStream),
     /// A machine that knows the secret, but runs another job.
     Mismatch(u16),
+    /// A message from this machine was damaged, and its link has been closed.
+    Damaged(u16),
 }
 
 #[derive(Default)]
@@ -36,6 +39,8 @@ struct Peer {
     link: Option<usize>,
     heard: Duration,
     dial_after: Duration,
+    /// When its last link closed.
+    closed: Option<Duration>,
     failed_calls: FailedCalls,
     /// Since when links have been proved and have brought nothing, though the first thing on each is padding.
     unspoken_since: Option<Duration>,
@@ -169,7 +174,9 @@ impl Mesh {
         let (here, there) = (config.host(config.machine), config.host(machine));
         // The first call may still be on its way.
         let is_answering = peer.failed_calls.count <= 1;
-        if is_answering && peer.unspoken_since.is_some_and(|since| now - since > 2 * config.beat()) {
+        if is_answering && self.endpoint.damage.has_any_within(machine, 3 * config.beat()) {
+            Some(format!("{Damaged} between {there} and {here}"))
+        } else if is_answering && peer.unspoken_since.is_some_and(|since| now - since > 2 * config.beat()) {
             let address = self.endpoint.directory.address(machine)?;
             Some(format!("{here} gets small packets from {there} at {address}, but no large ones: check the MTU"))
         } else if let Some(what) = self.endpoint.waits.overdue(machine, 3 * config.beat()) {
@@ -250,8 +257,9 @@ impl Mesh {
             let is_spare = |link: &Link| link.peer().is_some_and(|other| other.machine == machine);
             peer.link = self.links.iter().rfind(|(_, link)| is_spare(link)).map(|(token, _)| *token);
             self.arrivals.push(if peer.link.is_some() { Arrival::Up(machine) } else { Arrival::Down(machine) });
-            // Calling back at once shows whether its agent has died.
-            (peer.dial_after, self.next_tending) = (now, now);
+            // Calling back at once shows whether its agent has died. But every new link may break as soon as it opens.
+            let rested = peer.closed.replace(now).map_or(now, |last| now.max(last + self.config.beat() / 4));
+            (peer.dial_after, self.next_tending) = (rested, now);
         }
     }
 
@@ -261,6 +269,11 @@ impl Mesh {
             return self.accept(now);
         }
         if let Err(error) = self.try_serve(token, now) {
+            let sender = self.links.get(&token).and_then(Link::peer);
+            if let Some(Ident { machine, .. }) = sender.filter(|_| Damaged::caused(&error)) {
+                self.endpoint.damage.note(machine);
+                self.arrivals.push(Arrival::Damaged(machine));
+            }
             let call = self.links.get(&token).filter(|link| link.peer().is_none());
             if let Some((machine, address)) = call.and_then(|link| link.dialled.zip(link.address)) {
                 self.note_failed_dial(machine, address, &error);
@@ -382,10 +395,12 @@ mod tests {
     use std::io::{Read, Write};
 
     use hashferry_control::Secret;
+    use hashferry_control::seal::Chain;
 
     use super::*;
     use crate::Pace;
     use crate::net::Directory;
+    use crate::net::flow::Inflow;
     use crate::simulation::config;
 
     const PEER: Ident = Ident { machine: 1, life: 1 };
@@ -404,8 +419,16 @@ mod tests {
         let (me, terms) = (Ident { machine: 0, life: 1 }, [0; 32]);
         let (secret, address) = (Secret::from_text(b"secret"), listener.local_addr().unwrap());
         let directory = Directory::new(&[None; 2], None);
-        let endpoint =
-            Arc::new(Endpoint { me, terms, secret, address, ips: Vec::new(), directory, waits: Default::default() });
+        let endpoint = Arc::new(Endpoint {
+            me,
+            terms,
+            secret,
+            address,
+            ips: Vec::new(),
+            directory,
+            waits: Default::default(),
+            damage: Default::default(),
+        });
         let registry = mio::Poll::new().unwrap().registry().try_clone().unwrap();
         let mut mesh = Mesh::new(Arc::new(config(2, 2, Pace::Timed)), endpoint, &[listener], registry, 0).unwrap();
         let handshake = Handshake::dial(PEER.machine, Purpose::Gossip);
@@ -419,7 +442,7 @@ mod tests {
     #[track_caller]
     fn assert_gets_the_last_words(far: &mut TcpStream) {
         let mut bytes = Vec::new();
-        far.read_to_end(&mut bytes).unwrap();
+        Inflow::new(far).read_to_end(&mut bytes).unwrap();
         let mut rest = &bytes[..];
         let words = [(); 2].map(|()| wire::receive::<Gossip>(&mut rest).unwrap());
         assert_eq!((words, rest), ([Gossip::Beat, Gossip::Gone(PEER)], &[][..]));
@@ -427,7 +450,7 @@ mod tests {
 
     #[test]
     fn an_agent_that_has_stalled_still_waits_for_its_last_words_to_be_read() {
-        let (mut mesh, mut far) = parting(&wire::encode(&Gossip::Beat));
+        let (mut mesh, mut far) = parting(&Chain::default().chunk(&wire::encode(&Gossip::Beat)));
         let lull = 3 * mesh.config.beat();
         assert!(mesh.say_farewell(AFTER_A_STALL));
         assert_gets_the_last_words(&mut far);

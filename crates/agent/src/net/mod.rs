@@ -1,6 +1,7 @@
 //! The connections between agents: a mesh of links for the protocol, and one connection for each stream of copies.
 
 mod copies;
+mod damage;
 mod directory;
 mod failed_calls;
 mod flow;

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use super::rank_listener::RankListener;
+use hashferry_control::seal::Damaged;
 use hashferry_control::{Board, Failure, Order, ToRank, wire};
 use hashferry_router::{Call as RouterCall, Loss, Placement, Routers};
 
@@ -122,6 +123,7 @@ impl Crew {
         self.shared.routers.start(Arc::new(placement), machine, legs, move |Loss { rank, partner, error }| {
             let Some(shared) = shared.upgrade() else { return };
             let news = match partner {
+                Some(partner) if Damaged::caused(&error) => News::Damaged(partner),
                 Some(partner) => News::Failed(Failure::LinkLost { partner, detail: error.to_string() }),
                 None => News::Failed(Failure::Fatal(format!("its router has failed: {error}"))),
             };

@@ -20,6 +20,8 @@ pub enum News {
     Ready,
     Done(Stats),
     Failed(Failure),
+    /// Its router has had damaged bytes from the router of this rank.
+    Damaged(u32),
     HungUp,
     /// With the end of its standard error.
     Exited(ExitStatus, String),

@@ -1,16 +1,18 @@
 //! Keeps the protocol's view of a crew up to date.
 
+use std::collections::BTreeMap;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashferry_control::seal::Damaged;
 use hashferry_control::{Failure, Stats};
 
 use super::crew::Crew;
 use super::shared::News;
 use super::watch::Watch;
-use crate::bounds::SYMPTOM_GRACE;
+use crate::bounds::{MAX_DAMAGED_MESSAGES, SYMPTOM_GRACE};
 use crate::protocol::{Config, CrewStage, CrewView, Layout};
 use crate::{Culprit, Error, ErrorKind, Fault, system};
 
@@ -27,6 +29,8 @@ pub struct Tally {
     /// A rank that has closed its socket too soon, and when. Its exit status should follow and say more.
     hung_up: Option<(usize, Duration)>,
     is_released: bool,
+    /// By the machine that sent them.
+    damaged_messages: BTreeMap<u16, u32>,
     kernel_kills: system::KernelKills,
 }
 
@@ -43,6 +47,7 @@ impl Tally {
             bystander: None,
             hung_up: None,
             is_released: false,
+            damaged_messages: BTreeMap::new(),
             kernel_kills: system::KernelKills::watch(),
         }
     }
@@ -73,6 +78,25 @@ impl Tally {
         self.is_released = true;
         if crew.spawner.is_none() || self.stages.is_empty() {
             view.stage = CrewStage::Exited;
+        }
+    }
+
+    /// A message from this machine's agent was damaged.
+    pub fn note_damaged_message(&mut self, crew: &Crew, machine: u16, view: &mut CrewView) {
+        let count = self.damaged_messages.entry(machine).or_default();
+        *count += 1;
+        if *count >= MAX_DAMAGED_MESSAGES && self.layout.members.contains(&machine) {
+            self.note_damage(crew, machine, view);
+        }
+    }
+
+    /// Ends the attempt for bytes from this machine, unless all work is done.
+    fn note_damage(&self, crew: &Crew, machine: u16, view: &mut CrewView) {
+        if !self.is_released {
+            let (config, round) = (&self.config, crew.ranks().first().map_or(0, |_| crew.shared.board.read(0).round));
+            let detail = format!("{Damaged} from its machine to {}", config.host(config.machine));
+            let culprit = config.culprit(self.layout.first_rank(machine), machine, round, Fault::CutOff, detail);
+            view.symptom.get_or_insert(culprit);
         }
     }
 
@@ -124,6 +148,8 @@ impl Tally {
                     self.culprit(crew, post, Fault::CutOff, format!("its link to rank {rank} broke: {detail}"));
                 view.symptom.get_or_insert(self.config.culprit(partner, machine, round, Fault::CutOff, detail));
             }
+            // A router may still relay for others when its own ranks are done.
+            News::Damaged(partner) => self.note_damage(crew, self.layout.machine_of[partner as usize], view),
             News::HungUp if self.is_released => {}
             News::HungUp => {
                 self.hung_up.get_or_insert((post, now));

@@ -80,6 +80,7 @@ impl Monitor {
             Event::Restarting { culprit, restarts } if self.reports(culprit) => {
                 self.line(format!("restart {restarts}: {culprit}"));
             }
+            Event::LocalNotice(notice) => self.line(notice.clone()),
             _ if self.place_in_log > 0 => {}
             Event::Started { round } => {
                 // The ranks have yet to say where they are.

@@ -2,17 +2,21 @@
 
 mod choice;
 mod frames;
+mod outgoing;
 mod queue;
 #[cfg(test)]
 mod simulation;
 mod spread;
 
+use std::borrow::Cow;
 use std::io;
 use std::sync::Arc;
 
+use hashferry_control::seal::ChunkReader;
 use hashferry_control::trace::LegKind;
 
 use self::frames::Frames;
+use self::outgoing::Outgoing;
 pub(crate) use self::queue::Queue;
 use self::spread::Spread;
 use crate::wire::{EVERYONE, Head, HeadReader, Kind, RecordReader, malformed, take};
@@ -27,7 +31,7 @@ pub(crate) struct Outlets {
     /// By link, ascending.
     pub neighbours: Vec<u32>,
     pub to_ranks: Vec<Queue>,
-    pub to_links: Vec<Queue>,
+    pub to_links: Vec<Outgoing>,
     /// The link that leads toward each router.
     next_links: Vec<u16>,
     /// Records for this router itself, which are yet to be looked at.
@@ -99,6 +103,8 @@ enum Presence {
 pub(crate) struct Switch {
     pub outlets: Outlets,
     intakes: Vec<Intake>,
+    /// By link. There is none within a machine.
+    chunk_readers: Vec<Option<ChunkReader>>,
     readers: Vec<RecordReader>,
     frames: Frames,
     spread: Spread,
@@ -114,7 +120,7 @@ impl Switch {
             let next = [goal].into_iter().chain(steps).find(|next| neighbours.binary_search(next).is_ok());
             next.and_then(|next| neighbours.binary_search(&next).ok()).unwrap_or(0) as u16
         };
-        let outlets = Outlets {
+        let mut outlets = Outlets {
             next_links: (0..placement.routers.len() as u32).map(next_link).collect(),
             to_ranks: defaults(ranks.len()),
             to_links: defaults(neighbours.len()),
@@ -126,7 +132,14 @@ impl Switch {
             ranks,
             neighbours,
         };
+        let mut chunk_readers = defaults(outlets.neighbours.len());
+        for (link, reader) in chunk_readers.iter_mut().enumerate() {
+            if outlets.machine_over(link).is_some() {
+                (outlets.to_links[link], *reader) = (Outgoing::sealed(), Some(ChunkReader::default()));
+            }
+        }
         Self {
+            chunk_readers,
             intakes: defaults(outlets.ranks.len()),
             readers: defaults(outlets.neighbours.len()),
             frames: Frames::new(&outlets, credit_bytes),
@@ -165,19 +178,27 @@ impl Switch {
 
     /// Takes what has come over a link. Returns whether that was more than beats.
     pub fn read_link(&mut self, link: usize, mut bytes: &[u8]) -> io::Result<bool> {
-        let mut other_bytes = bytes.len();
-        while let Some(record) = self.readers[link].take(&mut bytes) {
-            let head = Head::of(&record);
-            if matches!(head.kind(), Some(Kind::PartOfParcel | Kind::LastOfParcel)) {
-                self.spread.take_part(&mut self.outlets, link, record)?;
-            } else if head.kind() == Some(Kind::Beat) {
-                other_bytes = other_bytes.saturating_sub(record.len());
-            } else {
-                self.outlets.forward(self.outlets.router_of(head.to)?, record);
-                self.settle()?;
-            }
+        let (mut reader, mut has_news) = (std::mem::take(&mut self.readers[link]), false);
+        while !bytes.is_empty() {
+            let sound = match &mut self.chunk_readers[link] {
+                Some(chunks) => chunks.take(&mut bytes)?,
+                None => Some(std::mem::take(&mut bytes).into()),
+            };
+            // On a slow link, a part of a chunk is all that shows that the ranks are not in a deadlock.
+            has_news |= sound.as_ref().is_none_or(|sound| !sound.is_empty());
+            reader.take_all(sound.unwrap_or(Cow::Borrowed(&[])), |record| self.take_record(link, record))?;
         }
-        Ok(other_bytes > 0)
+        self.readers[link] = reader;
+        Ok(has_news)
+    }
+
+    fn take_record(&mut self, link: usize, record: Vec<u8>) -> io::Result<()> {
+        let head = Head::of(&record);
+        if matches!(head.kind(), Some(Kind::PartOfParcel | Kind::LastOfParcel)) {
+            return self.spread.take_part(&mut self.outlets, link, record);
+        }
+        self.outlets.forward(self.outlets.router_of(head.to)?, record);
+        self.settle()
     }
 
     /// Offers a rank's bytes to `write` until that takes no more. Returns whether it took any.

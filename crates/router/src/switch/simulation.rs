@@ -6,9 +6,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use fastrand::Rng;
+use hashferry_control::seal::Damaged;
 use zerocopy::IntoBytes;
 
-use super::{Queue, Switch};
+use super::{Outgoing, Switch};
 use crate::Placement;
 use crate::wire::{EVERYONE, HEAD_BYTES, Head, Kind, RecordReader, SegmentWriter, TERMS_BYTES};
 
@@ -100,6 +101,9 @@ struct World {
     exchanges: Vec<Exchange>,
     /// Flips one bit in so many of the portions that move, after which nothing is checked but that no switch panics.
     damage_one_in: Option<u32>,
+    /// The bits that have passed between machines, and which of them is to be flipped.
+    crossed_bits: usize,
+    flipped_bit: Option<usize>,
     /// The most that one router has had waiting for its links.
     most_queued_bytes: usize,
 }
@@ -129,6 +133,8 @@ impl World {
             switches: (0..placement.routers.len() as u32).map(switch).collect(),
             ranks: super::defaults(placement.ranks() as usize),
             damage_one_in: None,
+            crossed_bits: 0,
+            flipped_bit: None,
             most_queued_bytes: 0,
             placement,
             rng,
@@ -163,10 +169,15 @@ impl World {
 
     fn step_link(&mut self, router: usize, link: usize) -> std::io::Result<bool> {
         let outlets = &mut self.switches[router].outlets;
-        self.most_queued_bytes = self.most_queued_bytes.max(outlets.to_links.iter().map(Queue::bytes).sum());
-        let (queue, other) = (&mut outlets.to_links[link], outlets.neighbours[link] as usize);
+        self.most_queued_bytes = self.most_queued_bytes.max(outlets.to_links.iter().map(Outgoing::bytes).sum());
+        let (queue, other) = (outlets.to_links[link].ready(), outlets.neighbours[link] as usize);
         let mut bytes: Vec<u8> = queue.slices().flatten().take(self.rng.usize(1..600)).copied().collect();
         queue.advance(bytes.len());
+        if outlets.machine_over(link).is_some() {
+            let bit = self.flipped_bit.and_then(|bit| bit.checked_sub(self.crossed_bits));
+            bit.filter(|bit| bit / 8 < bytes.len()).inspect(|bit| bytes[*bit / 8] ^= 1 << (*bit % 8));
+            self.crossed_bits += 8 * bytes.len();
+        }
         self.damage(&mut bytes);
         let back = self.switches[other].outlets.link_to(router as u32);
         self.switches[other].read_link(back, &bytes).map(|_| !bytes.is_empty())
@@ -286,6 +297,20 @@ fn known_issue_a_relay_holds_little_when_its_row_sends_to_one_column() {
     assert!(shifted < 8, "{shifted} passes, though no two meet");
     let transposed = passes_at_the_fullest_router(|from| from % 16 * 16 + from / 16);
     assert!(transposed < 8, "a relay holds its row's traffic: {transposed} passes");
+}
+
+/// The ranks compare each byte that they get with what was sent.
+#[test]
+fn a_bit_that_flips_between_machines_is_found_and_reaches_no_rank() {
+    for seed in 0..150 {
+        let mut sound = World::new(seed, 2);
+        sound.run().unwrap();
+        for _ in 0..sound.crossed_bits.min(8) {
+            let mut world = World::new(seed, 2);
+            world.flipped_bit = Some(sound.rng.usize(..sound.crossed_bits));
+            assert!(world.run().is_err_and(|error| Damaged::caused(&error)), "bit {:?}", world.flipped_bit);
+        }
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod batch;
 mod cuts;
+mod damaged_bytes;
 mod disks;
 mod dropped_frames;
 mod large_results;
@@ -12,6 +13,7 @@ mod names;
 pub mod namespace;
 mod networks;
 mod pauses;
+mod proxy;
 mod resumed_builds;
 mod schedules;
 mod short_lives;

@@ -1,0 +1,128 @@
+//! Stands between the hosts of a job, in a namespace, and flips bits in what they send each other.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use hashferry_control::seal::SEAL_BYTES;
+
+use super::namespace::Namespace;
+use crate::support::Scratch;
+
+const INSIDE: &str = "HASHFERRY_TEST_BEHIND_PROXY";
+
+/// Calls to the agents' port go to the proxy, and the proxy's own calls go to the agents.
+const RULES: &str = "tcp dport 7431 dnat to :7432; tcp dport 7433 dnat to :7431;";
+
+/// The seal, the mark and the nonce before a caller's greeting.
+const GREETING_OFFSET: usize = SEAL_BYTES + 9 + 16;
+
+/// What a connection is for, as its greeting numbers it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Link {
+    Agents = 0,
+    Copies = 1,
+    Fetch = 2,
+    Routers = 3,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Place {
+    Handshake,
+    /// The chunk seems a MiB longer.
+    Length,
+    Body,
+}
+
+#[derive(Clone, Copy)]
+struct Order {
+    link: Link,
+    place: Place,
+    least_bytes: usize,
+    times: usize,
+}
+
+#[derive(Clone, Default)]
+pub struct Proxy(Arc<Mutex<Option<Order>>>);
+
+impl Proxy {
+    /// Runs the calling test again in a namespace, and returns a proxy only there.
+    pub fn enter(test: &str) -> Option<Self> {
+        if std::env::var_os(INSIDE).is_none() {
+            let scratch = Scratch::new();
+            let network = Namespace::new(&scratch)?;
+            network
+                .run(&format!("nft 'table ip proxy {{ chain out {{ type nat hook output priority 0; {RULES} }}; }}'"));
+            let program = std::env::current_exe().unwrap();
+            network.run(&format!("{INSIDE}=1 '{}' --exact faults::{test} >&2 && test -e entered", program.display()));
+            return None;
+        }
+        std::fs::write("entered", "").unwrap();
+        let proxy = Self::default();
+        for host in ["127.0.0.1", "127.0.0.2"] {
+            let (listener, proxy) = (TcpListener::bind((host, 7432)).unwrap(), proxy.clone());
+            thread::spawn(move || {
+                for caller in listener.incoming().flatten() {
+                    let proxy = proxy.clone();
+                    thread::spawn(move || proxy.serve(&caller, &TcpStream::connect((host, 7433))?));
+                }
+            });
+        }
+        Some(proxy)
+    }
+
+    /// Flips a bit in each of the next chunks whose bodies are long enough.
+    pub fn flip(&self, link: Link, place: Place, least_bytes: usize, times: usize) {
+        *self.0.lock().unwrap() = Some(Order { link, place, least_bytes, times });
+    }
+
+    pub fn heal(&self) {
+        *self.0.lock().unwrap() = None;
+    }
+
+    pub fn has_flipped(&self) -> bool {
+        self.0.lock().unwrap().is_some_and(|order| order.times == 0)
+    }
+
+    fn serve(&self, mut caller: &TcpStream, mut agent: &TcpStream) -> io::Result<()> {
+        caller.set_nodelay(true).and(agent.set_nodelay(true))?;
+        caller.write_all(&read_chunk(agent)?)?;
+        let greeting = read_chunk(caller)?;
+        let (.., link): (u16, u64, SocketAddr, [u8; 32], u8) =
+            postcard::from_bytes(&greeting[GREETING_OFFSET..]).unwrap();
+        agent.write_all(&self.damage(greeting, link, &[Place::Handshake]))?;
+        caller.write_all(&read_chunk(agent)?)?;
+        thread::scope(|scope| {
+            for (from, mut to) in [(caller, agent), (agent, caller)] {
+                scope.spawn(move || {
+                    let damage = |chunk| self.damage(chunk, link, &[Place::Length, Place::Body]);
+                    while read_chunk(from).and_then(|chunk| to.write_all(&damage(chunk))).is_ok() {}
+                    to.shutdown(Shutdown::Write)
+                });
+            }
+        });
+        Ok(())
+    }
+
+    fn damage(&self, mut chunk: Vec<u8>, link: u8, places: &[Place]) -> Vec<u8> {
+        if let Some(order) = &mut *self.0.lock().unwrap()
+            && order.link as u8 == link
+            && places.contains(&order.place)
+            && chunk.len() >= SEAL_BYTES + order.least_bytes
+            && order.times > 0
+        {
+            let byte = if order.place == Place::Length { 2 } else { chunk.len() - 1 };
+            chunk[byte] ^= 0x10;
+            order.times -= 1;
+        }
+        chunk
+    }
+}
+
+fn read_chunk(mut from: &TcpStream) -> io::Result<Vec<u8>> {
+    let mut chunk = vec![0; SEAL_BYTES];
+    from.read_exact(&mut chunk)?;
+    chunk.resize(SEAL_BYTES + u32::from_le_bytes(*chunk.first_chunk().unwrap()) as usize, 0);
+    from.read_exact(&mut chunk[SEAL_BYTES..]).map(|()| chunk)
+}
