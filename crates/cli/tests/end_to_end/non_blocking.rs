@@ -72,7 +72,7 @@ fn every_writer_waits_for_room() {
         ("--help", 0, "Usage:"),
         ("--version", 0, "hashferry"),
         ("solve --no-such-option", 2, "unexpected argument"),
-        ("solve no-such-file", 2, "cannot read"),
+        ("solve no-such-file -n 2", 2, "cannot read"),
         ("solve three-qubits.json -n 2", 0, "gradient"),
         ("reference three-qubits.json", 0, "gradient"),
         ("plan three-qubits.json -n 2 --json", 0, "processes"),
