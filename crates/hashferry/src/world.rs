@@ -81,7 +81,10 @@ impl World {
     }
 
     /// The rounds since the job began or was last resized. Replays count; reductions and broadcasts do not.
+    ///
+    /// A solver with steps may ask only where it may run a round.
     pub fn rounds(&self) -> u64 {
+        self.state.note_look();
         self.round
     }
 
@@ -192,7 +195,7 @@ impl World {
 
     /// Leaves the job in good order, once every rank has finished.
     pub fn finish(mut self) -> Result<()> {
-        match self.check_has_arrived().and_then(|()| self.report_what_was_read()) {
+        match self.finish_steps().and_then(|()| self.report_what_was_read()) {
             Ok(()) => self.leave(),
             Err(error) => Err(self.fail(error)),
         }

@@ -207,9 +207,9 @@ impl Solver {
     fn build(&self, world: &mut World, seed: u64) -> Result<()> {
         let last = world.build(|world| {
             world.steps(2, |world, number| self.retain(world, mix(seed, number)).map(drop))?;
-            let scaffold = self.retain(world, 0)?;
+            let scaffold = world.once(|world| self.retain(world, 0))?;
             world.drop_layers_from(scaffold);
-            self.retain(world, seed)
+            world.once(|world| self.retain(world, seed))
         })?;
         world.once(|_| self.chosen.try_write().map(|mut chosen| *chosen = last))
     }

@@ -38,7 +38,7 @@ fn everything(world: &mut World) -> Result<()> {
     let keys = Keys::declare(world, "keys", 2)?;
     let pairs = keys.wide_column(world, "pairs", &[1u64, 2])?;
     let trail = Variable::shared(world, "trail", Vec::<u64>::new())?;
-    world.once(|world| keys.insert_own(world, (0..20).flat_map(|key| [key, 7])))?;
+    world.new_once(|world| keys.insert_own(world, (0..20).flat_map(|key| [key, 7])))?;
     world.steps(4, |world, _| {
         let next: Vec<u64> =
             keys.table().keys().chunks(2).flat_map(|key| [0, 1].map(|bit| [2 * key[0] + bit, 7])).flatten().collect();
@@ -49,10 +49,10 @@ fn everything(world: &mut World) -> Result<()> {
     world.steps_while(|world, sweep| {
         let scale = world.once(|world| {
             assert_eq!(own_keys, keys.len());
-            sums.write().fill(sweep);
             let mut total = [pairs.read().iter().fold(0, |sum: u64, value| sum.wrapping_add(*value))];
             world.all_reduce(&mut total, u64::wrapping_add).map(|()| total[0] | 1)
         })?;
+        world.new_once(|_| sums.try_write().map(|mut sums| sums.fill(sweep)))?;
         world.steps(3, |world, step| {
             let (mut pairs, mut sums) = (pairs.write(), sums.write());
             let replay = world.begin_wide(thirds, Direction::Forward, 2, |from, sent| from.read(2, &pairs, sent))?;
@@ -65,7 +65,7 @@ fn everything(world: &mut World) -> Result<()> {
         if sweep == 1 {
             stop_if_asked(world)?;
         }
-        world.once(|world| {
+        world.new_once(|world| {
             let mut total = [sums.read().iter().fold(0, |all, sum| all ^ sum)];
             world.all_reduce(&mut total, |a, b| a ^ b)?;
             trail.update(|trail| trail.push(total[0]));

@@ -5,6 +5,7 @@ use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard, TryLockError, Tr
 
 use super::Part;
 use super::gate::{Access, Role};
+use crate::error::require;
 use crate::memory::{Buffer, Plain};
 use crate::{Error, Result, World};
 
@@ -136,7 +137,10 @@ sources! {
     [T, const N: usize] [T; N]: |array| &array[..];
     [T] Vec<T>: |vector| &vector[..];
     [T: Plain] Buffer<T>: |buffer| &buffer[..];
-    [T, P: Deref<Target = [T]>] Declared<P>: |part| Lent(part.try_read()?, |part: &P| &part[..]);
+    [T, P: Deref<Target = [T]>] Declared<P>: |part| {
+        require!(part.is_saved(), "a scratch column holds nothing of earlier steps; give the column a name");
+        Lent(part.try_read()?, |part: &P| &part[..])
+    };
     [T, F: Fn() -> Result<Vec<T>>] F: |work_out| work_out()?;
 }
 

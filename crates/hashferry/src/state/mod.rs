@@ -50,6 +50,8 @@ pub(crate) struct State {
     gate: Arc<Gate>,
     /// The parts of the commit that the solver is catching up with.
     expected_parts: Vec<String>,
+    /// Those of them that have not been read back.
+    unread_parts: Vec<String>,
     /// That commit was made before the program was ported.
     lacks_new_steps: bool,
     /// That commit has layers that no build would bring back at another P, and they have not been moved.

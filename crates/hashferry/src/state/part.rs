@@ -122,6 +122,7 @@ impl World {
             Some(_) => world.apart_from_steps(|world| part.inherit(name, world)),
             None => part.restore(name, &mut world.saved()),
         })?;
+        self.state.unread_parts.retain(|unread| outcome.is_err() || unread != name);
         Ok(outcome.map_or_else(Reading::Misfit, |()| Reading::Done))
     }
 
@@ -173,8 +174,8 @@ impl World {
                 Reading::Done => {}
             }
         }
-        let is_missing = |name: &&String| parts.live().all(|part| part.access.name != **name);
-        let Some(name) = expected.iter().find(is_missing).filter(|_| !restarts_build) else { return Ok(()) };
+        // One that has been freed since it was read is out of reach, as when a garbage collector comes sooner.
+        let Some(name) = self.state.unread_parts.first().filter(|_| !restarts_build) else { return Ok(()) };
         Err(Error::Usage(format!(
             "the commit has {name:?}, which was not declared again; declare it outside the steps that are skipped"
         )))

@@ -58,8 +58,22 @@ struct Level {
     /// The checkpoints that came before the commit, which the solver has arrived at without passing them.
     #[serde(skip)]
     owed_checkpoints: usize,
+    /// A new step has been skipped, which is right only if it comes before the commit's checkpoint.
+    #[serde(skip)]
+    needs_checkpoint: bool,
     #[serde(skip)]
     is_of_new_step: bool,
+}
+
+impl Level {
+    fn check_may_end(&self) -> Result<()> {
+        require!(
+            !self.needs_checkpoint,
+            "the commit was made at a checkpoint that this program lacks, so nothing tells whether it holds the work of a \
+             new step; keep each checkpoint where it was, and {SEE_PORTING}"
+        );
+        Ok(())
+    }
 }
 
 /// A place as a commit holds it.
@@ -146,6 +160,7 @@ impl Place {
 
     /// Makes the commit have a single step here, with no result.
     pub fn add_finished_step(&mut self) -> Result<()> {
+        self.level().needs_checkpoint = self.checkpoints_to_go().is_some();
         let (depth, index) = (self.depth(), self.level().done.len());
         let goal = self.target.as_mut().and_then(|target| target.get_mut(depth)).ok_or_else(another_way)?;
         let (result, inputs, other_results) = Default::default();
@@ -225,6 +240,7 @@ impl Place {
         if self.is_skipping() {
             return Err(another_way());
         }
+        self.level().check_may_end()?;
         self.levels.pop();
         let running = self.running();
         running.step += 1;
@@ -248,7 +264,8 @@ impl Place {
         (sources, inputs): (u64, Inputs),
     ) -> Result<(Vec<u8>, Option<Section>)> {
         if self.running().section == Section::Commit {
-            self.level().owed_checkpoints = self.level().owed_checkpoints.saturating_sub(1);
+            let level = self.level();
+            (level.owed_checkpoints, level.needs_checkpoint) = (level.owed_checkpoints.saturating_sub(1), false);
         }
         let (depth, has_run) = (self.depth(), self.is_beyond_commit());
         let level = &mut self.levels[depth];
@@ -290,7 +307,7 @@ impl Place {
     }
 
     pub fn check_has_arrived(&self) -> Result<()> {
-        if self.target.is_some() { Err(another_way()) } else { Ok(()) }
+        if self.target.is_some() { Err(another_way()) } else { self.levels[0].check_may_end() }
     }
 
     fn is_beyond_commit(&self) -> bool {

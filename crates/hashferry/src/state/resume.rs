@@ -41,7 +41,7 @@ impl World {
         } else {
             return Ok(());
         }
-        self.state.expected_parts = bookmark.parts.clone();
+        (self.state.expected_parts, self.state.unread_parts) = (bookmark.parts.clone(), bookmark.parts.clone());
         self.state.lacks_layers = is_resized && bookmark.has_layers_outside_builds;
         self.state.place.head_for(bookmark, is_resized);
         Ok(())
@@ -58,10 +58,12 @@ impl World {
     /// Has the next single step skipped, if the commit lies beyond it and was made before it was a step.
     pub(super) fn allow_for_new_step(&mut self, has_result: bool) -> Result<()> {
         self.use_state()?;
-        if !self.state.lacks_new_steps || !self.is_repeating_code_between_steps() {
+        if !self.state.lacks_new_steps || !self.state.place.is_skipping() {
             return Ok(());
         }
         self.all_or_fail("a step", |world| match has_result {
+            // It runs on the commit's state, and any change before those checkpoints is refused.
+            true if world.state.place.checkpoints_to_go().is_some() => Ok(()),
             true => Err(lacks_result("a new step")),
             false => world.state.place.add_finished_step(),
         })
@@ -78,6 +80,10 @@ impl World {
         let parts = format!("{:?}", self.state.expected_parts);
         self.check_has_parts_of_commit(restarted_build.is_some())?;
         self.finish_rebuilds(restarted_build)?;
+        // If a port is wrong to call a variable shared, that shows before a commit replaces the earlier release's.
+        if self.state.lacks_new_steps {
+            self.barrier()?;
+        }
         let layers = match (self.commits.has_moved_layers, self.layers().next()) {
             (true, _) => ", and the layers",
             (_, Some(_)) => "; the layers were built again",

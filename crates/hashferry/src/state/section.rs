@@ -81,7 +81,7 @@ impl World {
         let result = step(self, number);
         self.state.gate.is_open.set(false);
         let result = result?;
-        self.links.check_nothing_has_failed()?;
+        self.links.check_no_round_is_unfinished()?;
         self.state.steps_ended += 1;
         if self.state.gate.was_passed.take() {
             self.close_parts()?;
@@ -135,7 +135,7 @@ impl World {
     }
 
     /// Checks that the program has come to its commit, and compares what no frame has followed.
-    pub(crate) fn check_has_arrived(&mut self) -> Result<()> {
+    pub(crate) fn finish_steps(&mut self) -> Result<()> {
         if !self.state.is_used {
             return Ok(());
         }

@@ -289,7 +289,8 @@ fn each_misuse_is_an_error() {
         record(world, keys, tape, ONE)?;
         tape.compile(world, Terms { keys, inputs, outputs: &[1] })
     }
-    let misuses: [(&str, Misuse); 10] = [
+    let misuses: [(&str, Misuse); 11] = [
+        ("a scratch column", |world, keys, tape| tape.forward(world, &keys.scratch(&[0])?, &mut Kernel)),
         ("asks twice", |world, keys, tape| record(world, keys, tape, Asks { slots: &[0, 0], keys: &[8; 4], ..ONE })),
         ("with itself", |world, keys, tape| record(world, keys, tape, Asks { shift: &[0, 0], ..ONE })),
         ("below 65536", |world, keys, tape| record(world, keys, tape, Asks { tags: &[1 << 16], ..ONE })),

@@ -92,7 +92,8 @@ fn what_tells_nothing_of_the_state_is_allowed_between_steps() {
 
 #[test]
 fn no_section_follows_a_look_at_the_layers() {
-    let looks: [fn(&mut World); 3] = [
+    let looks: [fn(&mut World); 4] = [
+        |world| _ = world.rounds(),
         |world| _ = world.layers(),
         |world| _ = world.open_layer(Layer(1)),
         |world| _ = world.begin::<u8>(Layer(1), Direction::Forward, |_, _| {}),
@@ -224,6 +225,15 @@ fn a_loop_returns_the_value_that_stopped_it() {
         Ok(())
     })
     .unwrap();
+}
+
+#[test]
+fn a_replay_ends_within_the_step_that_stops_a_loop() {
+    assert_refused("did not finish round", |world| {
+        let layer = world.build(World::retain_nothing)?;
+        let begin = |world: &mut World, _| world.begin::<u8>(layer, Direction::Forward, |_, _| {}).map(|_| false);
+        Err(world.steps_while(begin).unwrap_err())
+    });
 }
 
 #[test]

@@ -1,0 +1,105 @@
+//! Folders that release 30f970d made with Rust solvers open under their ports. See `tests/folders/README.md`.
+
+use serde_json::Value;
+
+use crate::own_solvers::example;
+use crate::support::{Finished, Running, Scratch};
+
+const STORE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/folders/30f970d");
+
+/// They were made by two processes.
+const SIZES: [&str; 2] = ["-n 2", "-n 3 --resize"];
+
+struct Folder {
+    scratch: Scratch,
+    listed: Value,
+}
+
+impl Folder {
+    fn copy(name: &str) -> Self {
+        let (scratch, name) = (Scratch::new(), format!("rust-{name}"));
+        assert!(scratch.program("cp").args(["-R", &format!("{STORE}/{name}"), "state"]).status().unwrap().success());
+        Self { listed: scratch.read_json(&format!("{STORE}/rust-folders.json"))[name].take(), scratch }
+    }
+
+    fn open(&self, size: &str, port: &str, liberty: &str) -> Finished {
+        // The program's name belongs to the job.
+        let words = self.listed["program"].as_str().unwrap();
+        let name = words.split(' ').next().unwrap();
+        assert!(self.scratch.program("ln").args(["-sf", port, name]).status().unwrap().success());
+        let mut command = self.scratch.command(&format!("run {size} --dir state --accept-changes -- ./{words}"));
+        Running::start(command.env("PORT", liberty)).finish()
+    }
+
+    /// The second launch reads what the first has committed.
+    #[track_caller]
+    fn assert_gives_the_answer(&self, size: &str, port: &str, liberty: &str) {
+        for _ in 0..2 {
+            assert_eq!(self.open(size, port, liberty).expect(0, &[]).stdout.trim(), self.listed["answer"]);
+        }
+    }
+}
+
+#[test]
+fn stored_folders_of_an_example_keep_their_bits_and_move() {
+    let port = example("pagerank");
+    for name in ["pagerank-building", "pagerank-iterating", "pagerank-finished"] {
+        for (size, tolerance) in SIZES.into_iter().zip([0.0, 1e-14]) {
+            let folder = Folder::copy(name);
+            let printed =
+                folder.open(size, &port, "").expect(0, &[if tolerance > 0.0 { "resized" } else { "resumed" }]);
+            let [got, right] = [&printed.stdout, folder.listed["answer"].as_str().unwrap()]
+                .map(|text| serde_json::from_str::<[f64; 3]>(text).unwrap());
+            assert!(got.iter().zip(right).all(|(got, right)| (got - right).abs() <= tolerance), "{name}: {got:?}");
+        }
+    }
+}
+
+#[test]
+fn stored_folders_get_each_new_steps_change_exactly_once() {
+    let port = example("stepping");
+    for place in ["growing", "before-a-change", "after-a-change", "at-a-checkpoint", "after-the-last-step"] {
+        SIZES
+            .iter()
+            .for_each(|size| Folder::copy(&format!("everything-{place}")).assert_gives_the_answer(size, &port, ""));
+    }
+}
+
+#[test]
+fn stored_folders_give_the_results_that_their_state_still_tells() {
+    let port = example("ported");
+    for (name, liberty) in [
+        ("sums-finished", ""),
+        ("sums-finished", "no-checkpoint"),
+        ("look-to-come", ""),
+        ("change-finished", ""),
+        ("loop-under-way", ""),
+    ] {
+        SIZES.iter().for_each(|size| Folder::copy(name).assert_gives_the_answer(size, &port, liberty));
+    }
+}
+
+#[test]
+fn stored_folders_that_lack_a_result_are_refused() {
+    let port = example("ported");
+    for (name, reason) in [("look-passed", "the result of a new step"), ("loop-passed", "the result of a loop")] {
+        for size in SIZES {
+            Folder::copy(name).open(size, &port, "").expect(2, &[reason, "Porting a solver"]);
+        }
+    }
+}
+
+#[test]
+fn stored_folders_outlast_a_wrong_port() {
+    let port = example("ported");
+    for (name, liberty, status, reason) in [
+        ("sums-finished", "shared", 1, "differ in a shared variable"),
+        ("change-finished", "unmarked", 2, "may hold that change already"),
+        ("change-finished", "no-checkpoint", 1, "keep each checkpoint where it was"),
+        ("loop-under-way", "unmarked", 1, "mark it as new"),
+    ] {
+        let folder = Folder::copy(name);
+        folder.open("-n 2", &port, liberty).expect(status, &[reason]);
+        folder.assert_gives_the_answer("-n 2", &port, "");
+    }
+}
