@@ -41,3 +41,4 @@ mod stored_folders;
 mod support;
 mod tracing;
 mod wrappers;
+mod written_files;

@@ -18,7 +18,7 @@ const DRAFTS_END: &str = ".unfinished";
 /// Starts the names of what has been taken away, while that lies among the drafts.
 pub(crate) const TAKEN_START: &str = ".old-";
 
-/// One writing's folder of drafts. It is for solvers that keep their own place; others have `World::write`.
+/// One writing's folder of drafts. It is for solvers that keep their own place; others have [`World::write`].
 ///
 /// All ranks must make each call that takes the world.
 pub struct Drafts {

@@ -56,6 +56,14 @@ impl World {
         Ok(has_changed != [0] && passed > 1)
     }
 
+    /// For a safe point that a resumed solver passes again. A rehearsal that stopped there would never get past it.
+    pub(crate) fn unrehearsed(&mut self, pass: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let rehearsal = self.commits.rehearsal.take();
+        let outcome = pass(self);
+        self.commits.rehearsal = rehearsal;
+        outcome
+    }
+
     /// Ends the process after a commit, so that all is forgotten that the commit lacks.
     pub(super) fn stop_rehearsal(&mut self) -> Result<()> {
         if let (0, Some(rehearsal)) = (self.rank(), &self.commits.rehearsal) {

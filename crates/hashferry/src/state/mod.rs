@@ -18,6 +18,7 @@ mod resume;
 mod section;
 mod steps;
 mod variable;
+mod write;
 
 use std::sync::Arc;
 

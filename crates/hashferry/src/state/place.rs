@@ -62,7 +62,7 @@ struct Level {
     #[serde(skip)]
     needs_checkpoint: bool,
     #[serde(skip)]
-    is_of_new_step: bool,
+    forbids_sections: bool,
 }
 
 impl Level {
@@ -171,7 +171,7 @@ impl Place {
 
     /// Says that the step under way is one that earlier commits lack. They would have its sections at another level.
     pub fn forbid_sections(&mut self) {
-        self.level().is_of_new_step = true;
+        self.level().forbids_sections = true;
     }
 
     /// The [`depth`](Self::depth) just within the innermost build, or 0.
@@ -205,7 +205,10 @@ impl Place {
     pub fn begin(&mut self, section: Section, first_layer: u64) -> Result<Option<u64>> {
         let depth = self.levels.len() - 1;
         let level = &self.levels[depth];
-        require!(!level.is_of_new_step, "a step that is marked as new cannot start a section; {SEE_PORTING}");
+        require!(
+            !level.forbids_sections,
+            "a step that writes a file or is marked as new cannot start a section; {SEE_PORTING}"
+        );
         let (mut running, mut old_first_layer) = (Running { section, step: 0, first_layer, skipped: None }, None);
         if let (Some(target), None) = (&self.target, self.rebuilding) {
             let goal = target.get(depth).ok_or_else(another_way)?;

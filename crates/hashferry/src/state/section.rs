@@ -22,11 +22,23 @@ impl World {
         &mut self,
         section: Section,
         digest: Digest<'_>,
+        step: impl FnMut(&mut Self, u64) -> Result<Option<Vec<u8>>>,
+    ) -> Result<Vec<u8>> {
+        self.run_prepared_section(section, digest, |_| Ok(()), step)
+    }
+
+    /// Calls `prepare` once the section has begun, and before its first step.
+    pub(super) fn run_prepared_section(
+        &mut self,
+        section: Section,
+        digest: Digest<'_>,
+        prepare: impl FnOnce(&mut Self) -> Result<()>,
         mut step: impl FnMut(&mut Self, u64) -> Result<Option<Vec<u8>>>,
     ) -> Result<Vec<u8>> {
         self.use_state()?;
         self.all_or_fail("a step", |world| {
             world.begin_section(section)?;
+            prepare(world)?;
             let place = &world.state.place;
             let only_reads = place.running_build().is_some() || place.is_before_checkpoint();
             let inputs = if only_reads { world.digest_parts()? } else { Vec::new() };
@@ -115,7 +127,7 @@ impl World {
         Ok(result)
     }
 
-    fn pass_with_state(&mut self, occasion: Occasion) -> Result<()> {
+    pub(super) fn pass_with_state(&mut self, occasion: Occasion) -> Result<()> {
         let parts: Vec<_> = self.state.parts.live().collect();
         let guards = parts.iter().map(|part| part.read()).collect::<Result<Vec<_>>>()?;
         self.pass(occasion, |world, save| {

@@ -217,7 +217,7 @@ fn write_mail(
     let asked = mail.asked.extend_by(notices.len())?;
     let tails = mail.unsent.tails.get(notices.clone()).unwrap_or_default();
     for (number, &notice) in mail.unsent.notices[notices].iter().enumerate() {
-        let (rank, tail) = (packing.owner(notice), tails.get(number).copied().unwrap_or_default());
+        let (rank, tail) = (packing.owner(notice), tails.get(number).map_or(0, |tail| packing.width.read(tail)));
         packing.write(notice, tail, &mut frame[cursors[rank] as usize..][..packing.notice_bytes()]);
         cursors[rank] += packing.notice_bytes() as u32;
         asked[count] = rank as u32;

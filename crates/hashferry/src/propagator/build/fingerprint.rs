@@ -40,16 +40,16 @@ impl Width {
         if self == Self::Wide { size_of::<Tail>() } else { 0 }
     }
 
-    /// Reads the tail that starts these bytes, if fingerprints have one.
+    /// The tail that starts these bytes, as a number, or 0 if fingerprints have none.
     #[inline(always)]
-    pub fn read(self, bytes: &[u8]) -> Tail {
-        if self == Self::Wide { *bytes.first_chunk().expect("there is room for a tail") } else { Tail::default() }
+    pub fn read(self, bytes: &[u8]) -> u32 {
+        if self == Self::Wide { u32::from_le_bytes([bytes[0], bytes[1], bytes[2], 0]) } else { 0 }
     }
 
     #[inline(always)]
-    pub fn write(self, tail: Tail, bytes: &mut [u8]) {
+    pub fn write(self, tail: u32, bytes: &mut [u8]) {
         if self == Self::Wide {
-            *bytes.first_chunk_mut().expect("there is room for a tail") = tail;
+            bytes[..size_of::<Tail>()].copy_from_slice(&tail.to_le_bytes()[..size_of::<Tail>()]);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::fingerprint::{Fingerprint, HIGH_BITS, Tail, Width};
+use super::fingerprint::{Fingerprint, HIGH_BITS, Width};
 use crate::propagator::data::bits::{low_bits, width_of};
 
 /// In the low word: the sender wants the term's latest visit.
@@ -16,12 +16,12 @@ pub struct Notice {
     pub high: u64,
 }
 
-/// A notice at its owner. It lacks the bits that picked that owner, and has the fingerprint's tail, or zeros.
+/// A notice at its owner. It lacks the bits that picked that owner, and has the fingerprint's tail, or 0.
 #[derive(Clone, Copy, Default)]
 pub struct Delivered {
     pub low: u64,
     pub high: u64,
-    pub tail: Tail,
+    pub tail: u32,
 }
 
 impl Delivered {
@@ -108,7 +108,7 @@ impl Packing {
 
     /// Fills `bytes` with a notice for its owner.
     #[inline(always)]
-    pub fn write(self, notice: Notice, tail: Tail, bytes: &mut [u8]) {
+    pub fn write(self, notice: Notice, tail: u32, bytes: &mut [u8]) {
         // An owner's fingerprints are P apart in this product, so its lowest bits tell none of them apart.
         let product = ((notice.high & low_bits(HIGH_BITS)) * self.processes) & low_bits(HIGH_BITS);
         let high = notice.high >> HIGH_BITS << self.print_bits | product >> (HIGH_BITS - self.print_bits);
@@ -149,9 +149,9 @@ mod tests {
             let (packing, filing) = (Packing::new(processes, visit, width), Filing::new(visit, true));
             let arrived = |print: u64| {
                 let (notice, mut bytes) = (Notice { low: !print, high: filing.0 << HIGH_BITS | print }, [0; 19]);
-                packing.write(notice, [1, 2, 3], &mut bytes[..packing.notice_bytes()]);
+                packing.write(notice, 0xAB_CDEF, &mut bytes[..packing.notice_bytes()]);
                 let Delivered { low, high, tail } = packing.read(&bytes[..packing.notice_bytes()]);
-                assert_eq!(tail == [1, 2, 3], width == Width::Wide);
+                assert_eq!(tail == 0xAB_CDEF, width == Width::Wide);
                 assert_eq!((low, high >> packing.print_bits), (!print, filing.0));
                 (packing.owner(notice), high & low_bits(packing.print_bits))
             };

@@ -97,6 +97,12 @@ impl Shape {
 }
 
 impl Slots<'_> {
+    /// Makes the width a constant, so that no lookup tests it.
+    #[inline(always)]
+    fn fix_width(&mut self, is_wide: bool) {
+        self.shape.width = if is_wide { Width::Wide } else { Width::Narrow };
+    }
+
     /// The first slot from `start` on that is vacant or has this tag.
     #[inline(always)]
     fn next(&self, mut start: usize, tag: u8) -> usize {
@@ -126,7 +132,7 @@ impl Slots<'_> {
     fn swap(&mut self, mut slot: usize, notice: Delivered) -> Filing {
         let (print, filing) = (low_bits(self.shape.print_bits), self.shape.filing(notice));
         let is_same = |other: Delivered| {
-            ((other.low ^ notice.low) | (other.high ^ notice.high) & print == 0) & (other.tail == notice.tail)
+            (other.low ^ notice.low) | (other.high ^ notice.high) & print | u64::from(other.tail ^ notice.tail) == 0
         };
         let mut found = self.get(slot);
         while (found.low as u8 != 0) & !is_same(found) {
@@ -179,7 +185,10 @@ impl Zeros {
             self.grow()?;
         }
         self.keep_end_vacant(self.shape.slots, notices.len())?;
-        self.shape = apply(self.slots(), notices, earlier);
+        self.shape = match self.shape.width {
+            Width::Narrow => apply::<false>(self.slots(), notices, earlier),
+            Width::Wide => apply::<true>(self.slots(), notices, earlier),
+        };
         Ok(())
     }
 
@@ -215,7 +224,10 @@ impl Zeros {
         while end > 0 {
             let start = end.saturating_sub(MOVED_SLOTS);
             self.keep_end_vacant(grown, early.len() + end - start)?;
-            move_up(self.slots(), start, end, &mut early);
+            match self.shape.width {
+                Width::Narrow => move_up::<false>(self.slots(), start, end, &mut early),
+                Width::Wide => move_up::<true>(self.slots(), start, end, &mut early),
+            }
             end = start;
         }
         Ok(())
@@ -223,7 +235,8 @@ impl Zeros {
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn apply<'a>(mut table: Slots<'a>, notices: &[Delivered], earlier: &mut [Filing]) -> Shape {
+fn apply<'a, const IS_WIDE: bool>(mut table: Slots<'a>, notices: &[Delivered], earlier: &mut [Filing]) -> Shape {
+    table.fix_width(IS_WIDE);
     let (shape, mut slots) = (table.shape, [0; LOOKUPS]);
     // Each takes two dependent reads of far memory, so all make the first before any makes the second.
     for (slot, &notice) in slots.iter_mut().zip(notices) {
@@ -244,7 +257,8 @@ fn apply<'a>(mut table: Slots<'a>, notices: &[Delivered], earlier: &mut [Filing]
 
 /// Empties the slots from `start` to `end`. A term whose search would start before them waits in `early`.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn move_up<'a>(mut table: Slots<'a>, start: usize, end: usize, early: &mut Vec<Delivered>) {
+fn move_up<'a, const IS_WIDE: bool>(mut table: Slots<'a>, start: usize, end: usize, early: &mut Vec<Delivered>) {
+    table.fix_width(IS_WIDE);
     let (shape, mut count) = (table.shape, early.len());
     early.resize(count + end - start, Delivered::default());
     for slot in start..end {
@@ -290,12 +304,12 @@ mod tests {
                         Filing::new(visit + 1000 * batch * batch, true).0
                     };
                     match width {
-                        Width::Narrow => {
-                            Delivered { low, high: filing << packing.print_bits | (term % 2), tail: [0; 3] }
-                        }
-                        Width::Wide => {
-                            Delivered { low, high: filing << packing.print_bits, tail: [7, 7, term as u8 % 2] }
-                        }
+                        Width::Narrow => Delivered { low, high: filing << packing.print_bits | (term % 2), tail: 0 },
+                        Width::Wide => Delivered {
+                            low,
+                            high: filing << packing.print_bits,
+                            tail: 0x0707 | (term as u32 % 2) << 23,
+                        },
                     }
                 }));
                 let mut earlier = [Filing::NONE; LOOKUPS];

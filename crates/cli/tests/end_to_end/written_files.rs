@@ -1,0 +1,85 @@
+//! The files that a solver writes with `World::write`.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::own_solvers::example;
+use crate::support::{Running, Scratch, eventually};
+
+const PLACES: [&str; 3] = ["before-the-write", "before-the-draft", "after-the-draft"];
+
+/// All that `out` holds, as `name=content`.
+fn written(scratch: &Scratch) -> Vec<String> {
+    let describe = |path: &std::path::PathBuf| {
+        format!("{}={}", path.file_name().unwrap().display(), fs::read_to_string(path).unwrap_or_default())
+    };
+    scratch.tree("out")[1..].iter().map(describe).collect()
+}
+
+fn start_and_wait_at(scratch: &Scratch, place: &str, command: &str) -> Running {
+    scratch.write(place, "");
+    let mut run = scratch.start(command);
+    run.wait_for(place, |_| scratch.path("waiting").exists().then_some(()));
+    run
+}
+
+#[test]
+fn a_crash_leaves_the_last_whole_files_and_the_resumed_job_writes_the_rest() {
+    let solver = example("writing");
+    for (place, options) in PLACES.into_iter().zip(["", "--commit-every 1", "--machines 2"]) {
+        let (scratch, command) = (Scratch::new(), format!("run -n 2 --dir state {options} -- {solver} out/RANK"));
+        start_and_wait_at(&scratch, place, &command).kill_all();
+        assert!(["out/0", "out/1"].iter().all(|name| fs::read(scratch.path(name)).unwrap() == b"3"));
+        for _ in 0..2 {
+            scratch.run(&command).expect(0, &[]);
+            assert_eq!(written(&scratch), ["0=15", "0.step=5", "1=15", "1.step=5"]);
+        }
+    }
+}
+
+/// With one rank, no barrier tells the woken machine that it is alone.
+#[test]
+fn a_machine_that_wakes_after_it_was_taken_over_changes_no_file() {
+    let solver = example("writing");
+    for place in PLACES {
+        let scratch = Scratch::new();
+        let command = format!("run -n 1 --machines 3 --dir state --timeout 2s -- {solver} out/sum");
+        let mut run = start_and_wait_at(&scratch, place, &command);
+        scratch.write("linger", "");
+        let rank = run.rank(0);
+        let agents: Vec<_> = run.family().into_iter().filter(|one| one.machine() == Some(0) && *one != rank).collect();
+        agents.iter().for_each(|agent| agent.signal(Signal::STOP));
+        let sum = || fs::read_to_string(scratch.path("out/sum")).unwrap();
+        run.wait_for("the last file", |_| (sum() == "15").then_some(()));
+
+        fs::remove_file(scratch.path("waiting")).unwrap();
+        let has_stopped = || {
+            let stat = fs::read_to_string(format!("/proc/{}/stat", rank.pid)).unwrap_or_default();
+            !stat.contains(") R ") && !stat.contains(") D ")
+        };
+        eventually("the rank to have tried", || (scratch.path("woken").exists() && has_stopped()).then_some(()));
+        agents.iter().for_each(|agent| agent.signal(Signal::CONT));
+        eventually("the rank's end", || (!run.processes().contains(&rank)).then_some(()));
+        assert_eq!(sum(), "15", "{place}");
+        fs::remove_file(scratch.path("linger")).unwrap();
+        run.finish().expect(0, &["take over"]);
+    }
+}
+
+#[test]
+fn a_rehearsal_gets_past_each_write() {
+    let scratch = Scratch::new();
+    scratch.run(&format!("test-resume -n 2 -- {} out/RANK", example("writing"))).expect(0, &[]);
+    assert_eq!(written(&scratch), ["0=15", "0.step=5", "1=15", "1.step=5"]);
+}
+
+#[test]
+fn a_link_is_followed_and_only_a_plain_file_is_replaced() {
+    let (scratch, solver) = (Scratch::new(), example("writing"));
+    std::os::unix::fs::symlink("out/sum", scratch.path("link")).unwrap();
+    scratch.run(&format!("run -n 3 --no-commit -- {solver} link")).expect(0, &[]);
+    assert!(scratch.path("link").is_symlink());
+    scratch.run(&format!("run -n 3 -- {solver} out")).expect(2, &["cannot write to out: it is not a plain file"]);
+    assert_eq!(written(&scratch), ["sum=15", "sum.step=5"]);
+}
