@@ -1,4 +1,4 @@
-"""Maturin's build backend, with the `hashferry` executable and the files of `python/startup` added to the wheel.
+"""Maturin's build backend, with the `hashferry` executable added to the wheel.
 
 Maturin packs an extension module or a binary, never both. Ranks of the bundled workloads must be the plain
 executable, since an interpreter would be most of their memory.
@@ -18,8 +18,6 @@ __all__ = ["build_wheel", "get_requires_for_build_wheel"]
 
 # Installers copy a wheel's scripts to the environment's bin folder.
 SCRIPTS = Path("target/python/data/scripts")
-# And these files to the folder that holds the package.
-BESIDE_PACKAGE = Path("target/python/data/platlib")
 
 
 def build_wheel(
@@ -28,7 +26,8 @@ def build_wheel(
     command = ["cargo", "build", "--release", "--package=hashferry-cli", "--message-format=json-render-diagnostics"]
     messages = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.splitlines()
     (executable,) = filter(None, (json.loads(message).get("executable") for message in messages))
-    SCRIPTS.mkdir(parents=True, exist_ok=True)
+    # Whatever an earlier build has left there would go into the wheel too.
+    shutil.rmtree(SCRIPTS.parent, ignore_errors=True)
+    SCRIPTS.mkdir(parents=True)
     shutil.copy(executable, SCRIPTS)
-    shutil.copytree("python/startup", BESIDE_PACKAGE, ignore=shutil.ignore_patterns("__pycache__"), dirs_exist_ok=True)
     return maturin.build_wheel(wheel_directory, config_settings, metadata_directory)

@@ -6,7 +6,6 @@ from datetime import timedelta
 from typing import Protocol
 
 from hashferry._launcher import executable
-from hashferry._modules import list_from_now_on
 from hashferry._native import World, join_gathered
 
 
@@ -36,13 +35,17 @@ def join_among(
     accept_loss: bool = False,
     resize: bool = False,
     accept_changes: bool = False,
+    inputs: Sequence[str | os.PathLike[str]] = (),
+    host_inputs: Sequence[str | os.PathLike[str]] = (),
+    outputs: Sequence[str | os.PathLike[str]] = (),
+    env: Sequence[str] = (),
 ) -> World:
     """Forms a job from the ranks of an mpi4py communicator, and starts an agent on each machine. Collective.
 
     The settings are those of `hashferry run`, with `timeout` in seconds. `host` is this machine's name or address,
     which picks the network. Nobody restarts these ranks: a fault ends the job, and launching it again resumes.
+    Unless `no_commit` is set, Python must have started with `PYTHONHASHSEED`, as by `mpirun -x PYTHONHASHSEED=0`.
     """
-    list_from_now_on()
     settings: dict[str, object] = {
         "dir": dir,
         "memory_bytes": memory_bytes,
@@ -57,6 +60,10 @@ def join_among(
         "accept_loss": accept_loss,
         "resize": resize,
         "accept_changes": accept_changes,
+        "inputs": inputs,
+        "host_inputs": host_inputs,
+        "outputs": outputs,
+        "env": env,
     }
     return join_gathered(
         communicator.rank, communicator.size, settings, fingerprint, lambda mine: b"".join(communicator.allgather(mine))

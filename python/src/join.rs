@@ -1,14 +1,18 @@
 //! Entering a job, and leaving it at the end of a `with` block.
 
+mod modules;
+
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hashferry::{Settings, World, local};
+use hashferry::{Listing, Settings, World, local};
 use pyo3::exceptions::{PySystemExit, PyValueError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{IntoPyDict, PyBytes};
 
+use self::modules::{check_hash_seed, report_modules};
 use crate::error::{ensure, raise, report};
 use crate::seat::Seat;
 use crate::world::PyWorld;
@@ -33,7 +37,16 @@ impl AsRef<[u8]> for Fingerprint {
 #[pyfunction]
 pub fn join(py: Python<'_>, fingerprint: Fingerprint) -> PyResult<PyWorld> {
     print_line_by_line(py);
-    py.detach(|| World::join(&fingerprint)).map(PyWorld::new).map_err(raise)
+    enter(py, || World::join(&fingerprint)).map_err(raise)
+}
+
+fn enter(py: Python<'_>, join: impl FnOnce() -> hashferry::Result<World> + Send) -> hashferry::Result<PyWorld> {
+    report_modules();
+    let world = py.detach(join)?;
+    match check_hash_seed(py) {
+        Err(error) if world.commits() => Err(py.detach(|| world.fail(error))),
+        _ => Ok(PyWorld::new(world)),
+    }
 }
 
 /// Python holds back what goes to a pipe, and a stop or a restart kills the rank with it.
@@ -63,10 +76,16 @@ pub struct GivenSettings {
     accept_loss: bool,
     resize: bool,
     accept_changes: bool,
+    inputs: Vec<PathBuf>,
+    host_inputs: Vec<PathBuf>,
+    outputs: Vec<PathBuf>,
+    env: Vec<OsString>,
 }
 
 impl From<GivenSettings> for Settings {
     fn from(given: GivenSettings) -> Self {
+        let [inputs, host_inputs, outputs] = [given.inputs, given.host_inputs, given.outputs]
+            .map(|paths| paths.into_iter().map(OsString::from).collect());
         Self {
             dir: given.dir,
             memory_bytes: given.memory_bytes,
@@ -81,6 +100,7 @@ impl From<GivenSettings> for Settings {
             accept_loss: given.accept_loss,
             resize: given.resize,
             accept_changes: given.accept_changes,
+            listing: Listing { env: given.env, inputs, host_inputs, outputs },
         }
     }
 }
@@ -110,8 +130,8 @@ pub fn join_gathered(
         });
         gathered.map_err(|raised| hashferry::Error::Solver(exception.insert(raised).to_string()))
     };
-    let joined = py.detach(|| World::join_among(rank, size, &settings.into(), &fingerprint, gather));
-    joined.map(PyWorld::new).map_err(|error| exception.unwrap_or_else(|| raise(error)))
+    let joined = enter(py, || World::join_among(rank, size, &settings.into(), &fingerprint, gather));
+    joined.map_err(|error| exception.unwrap_or_else(|| raise(error)))
 }
 
 #[pyfunction]

@@ -132,7 +132,7 @@ def test_a_job_grows_with_its_state_and_layers(tmp_path: Path) -> None:
 
 def test_ranks_under_mpirun_join_and_resume(tmp_path: Path) -> None:
     mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "-n", "3"]
-    mpirun += ["--mca", "btl", "self,vader", "--mca", "oob_tcp_if_include", "lo"]
+    mpirun += ["--mca", "btl", "self,vader", "--mca", "oob_tcp_if_include", "lo", "-x", "PYTHONHASHSEED=0"]
     program = [*mpirun, sys.executable, SOLVERS / "under_mpi.py", tmp_path / "state"]
     failed, resumed = (subprocess.run(program, capture_output=True, text=True, timeout=50) for _ in range(2))
     assert failed.returncode != 0

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hashferry::{Error, Settings, World, print_line_by_line};
+use hashferry::{Error, Listing, Settings, World, print_line_by_line};
 
 use crate::foreign::{array, one, optional_text, out_handle, present};
 use crate::status::{Failure, guard, hf_error_message, hf_status, returned};
@@ -87,9 +87,7 @@ impl hf_settings {
             let texts = (0..).take_while(|_| !texts.is_null()).map_while(|place| optional_text(*texts.add(place)));
             texts.map(|text| OsStr::from_bytes(text.to_bytes()).to_owned()).collect()
         };
-        let mut listing = Settings::default().listing;
-        [listing.inputs, listing.host_inputs, listing.outputs, listing.env] =
-            [self.inputs, self.host_inputs, self.outputs, self.env].map(list);
+        let [inputs, host_inputs, outputs, env] = [self.inputs, self.host_inputs, self.outputs, self.env].map(list);
         Settings {
             dir: path(self.dir),
             memory_bytes: given(self.memory_bytes),
@@ -105,7 +103,7 @@ impl hf_settings {
             accept_loss: self.accept_loss,
             resize: self.resize,
             accept_changes: self.accept_changes,
-            listing,
+            listing: Listing { env, inputs, host_inputs, outputs },
         }
     }
 }

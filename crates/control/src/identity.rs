@@ -61,6 +61,6 @@ pub struct Code {
     pub name: String,
     /// As the rank sees it.
     pub path: OsString,
-    /// What is at that path now, or why the rank cannot tell.
-    pub stamp: Result<Stamp, String>,
+    /// What is at that path now, or the number of the system's error.
+    pub stamp: Result<Stamp, i32>,
 }

@@ -155,8 +155,10 @@ impl Check {
             if self.inputs.is_output(path) {
                 continue;
             }
-            let unknown = |why: &str| self.refuse().unknown_code(path, why);
-            let stamp = stamp.map_err(|why| unknown(&why))?;
+            let stamp = stamp.map_err(|number| match io::Error::from_raw_os_error(number) {
+                error if error.kind() == io::ErrorKind::NotFound => self.refuse().unknown_code(path),
+                error => self.refuse().unreadable(path, &error),
+            })?;
             if state.listed.contains(&stamp) {
                 // A rank does not read its code again, so an edit matters only to the next attempt.
                 state
@@ -174,9 +176,9 @@ impl Check {
             }
             // In a container, the same path may lead to another file.
             let inside = Path::new(&format!("/proc/{pid}/root")).join(whole_path.strip_prefix("/").unwrap_or(path));
-            let outside = Some(path).filter(|path| self.stamp_of(path).is_ok_and(|own| own == Some(stamp)));
+            let outside = (self.stamp_of(path)? == Some(stamp)).then_some(path);
             let digest = self.digest(outside.unwrap_or(&inside), stamp)?.filter(|_| !is_newer(stamp, started));
-            let digest = digest.ok_or_else(|| unknown("it has changed since the rank started"))?;
+            let digest = digest.ok_or_else(|| self.refuse().unknown_code(path))?;
             self.list(state, Entry { name, digest }, outside)?;
         }
         Ok(self.news(state))

@@ -51,10 +51,10 @@ impl Refusals<'_> {
         self.here(format_args!("ranks have loaded different files as {name}. If that is meant, name each with {input}"))
     }
 
-    pub fn unknown_code(&self, path: &Path, why: &str) -> Error {
+    pub fn unknown_code(&self, path: &Path) -> Error {
         self.here(format_args!(
-            "nothing shows which code a rank has loaded from {}: {why}. Launch again, and if the job generates that \
-             file, name it or its folder with {}",
+            "a rank has loaded {}, which has changed or gone since that rank started. Launch again, and if the job \
+             generates that file, name it or its folder with {}",
             path.display(),
             self.list("output")
         ))

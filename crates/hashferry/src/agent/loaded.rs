@@ -21,21 +21,24 @@ const NOT_THE_USERS: [&str; 7] =
 const OWN_EXECUTABLE: &str = "/proc/self/exe";
 
 /// Gives the name and the file of each module that has been loaded since its last call.
-type NewModules = fn() -> Result<Vec<(String, PathBuf)>>;
+type NewModules = Box<dyn FnMut() -> Result<Vec<(String, PathBuf)>> + Send + Sync>;
 
-static NEW_MODULES: OnceLock<NewModules> = OnceLock::new();
+/// Makes one for each job that this process joins.
+static FIND_MODULES: OnceLock<fn() -> NewModules> = OnceLock::new();
 
 impl World {
     /// An interpreter's binding calls this before it joins. The module `__main__` is the program.
     #[doc(hidden)]
-    pub fn find_modules_with(new_modules: NewModules) {
-        NEW_MODULES.get_or_init(|| new_modules);
+    pub fn find_modules_with(find: fn() -> NewModules) {
+        FIND_MODULES.get_or_init(|| find);
     }
 }
 
 /// What has been reported so far.
 #[derive(Default)]
 pub struct LoadedCode {
+    new_modules: Option<NewModules>,
+    /// `None` before the first report.
     library_loads: Option<u64>,
     /// The inode and the path of each mapping, as the kernel prints them.
     mapped: HashSet<(Vec<u8>, PathBuf)>,
@@ -46,10 +49,11 @@ impl LoadedCode {
     pub fn news(&mut self) -> Result<Vec<Code>> {
         let mut news = Vec::new();
         if self.library_loads.is_none() {
+            self.new_modules = FIND_MODULES.get().map(|find| find());
             let (path, stamp) = (fs::read_link(OWN_EXECUTABLE)?, look(OWN_EXECUTABLE.as_ref()));
             news.push(Code { stamp, ..code(CodeKind::Program, file_name(&path), path) });
         }
-        for (name, path) in NEW_MODULES.get().map_or(Ok(Vec::new()), |new_modules| new_modules())? {
+        for (name, path) in self.new_modules.as_mut().map_or(Ok(Vec::new()), |new_modules| new_modules())? {
             news.push(match &*name {
                 "__main__" => code(CodeKind::Program, file_name(&path), path),
                 _ => code(CodeKind::Module, name, path),
@@ -75,8 +79,7 @@ impl LoadedCode {
             let path = Path::new(OsStr::from_bytes(unlinked.unwrap_or(path).trim_ascii_start()));
             if is_users(path) && self.mapped.insert((inode.into(), path.into())) {
                 let library = code(CodeKind::Library, library_name(path), path.into());
-                let stamp =
-                    if unlinked.is_some() { Err("it has been removed or replaced".into()) } else { library.stamp };
+                let stamp = if unlinked.is_some() { Err(libc::ENOENT) } else { library.stamp };
                 libraries.push(Code { stamp, ..library });
             }
         }
@@ -88,10 +91,10 @@ fn code(kind: CodeKind, name: String, path: PathBuf) -> Code {
     Code { kind, name, stamp: look(&path), path: std::path::absolute(&path).unwrap_or(path).into() }
 }
 
-fn look(path: &Path) -> Result<Stamp, String> {
+fn look(path: &Path) -> Result<Stamp, i32> {
     // The working folder may lie below one that the user cannot search, as after `sudo -u`.
     let from_here = || path.strip_prefix(std::env::current_dir().ok()?).ok()?.metadata().ok();
-    path.metadata().or_else(|error| from_here().ok_or(error.to_string())).map(Stamp::from)
+    path.metadata().or_else(|error| from_here().ok_or(error.raw_os_error().unwrap_or(libc::EINVAL))).map(Stamp::from)
 }
 
 fn is_users(path: &Path) -> bool {
