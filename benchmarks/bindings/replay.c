@@ -52,7 +52,7 @@ static void build(uint64_t first, uint64_t entries, uint64_t slots) {
         hashes[entry] = (uint32_t)(y >> 32);
         data[entry] = (uint32_t)((uint32_t)y % slots);
     }
-    hf_records records = {.count = entries, .hashes = hashes, .data = data, .width = sizeof(uint32_t)};
+    hf_records records = {.count = entries, .hashes = hashes, .data = data, .width = sizeof(uint32_t), .type = "slot"};
     struct list targets = {0};
     hf_route* route;
     hf_layer layer;

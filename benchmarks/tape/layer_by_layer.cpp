@@ -9,11 +9,13 @@
 class LayerByLayer {
 public:
     // Finds, from the last layer to the first, until when each term is needed.
-    LayerByLayer(hf::World& world, const Solver& solver)
-        : keys_(solver.keys.span()), inputs_(solver.inputs), outputs_(solver.outputs), layers_(world.layers()) {
-        needed_until_.assign(keys_.size(), 0), pairs_.assign(layers_.size(), 0);
-        for (uint32_t slot : outputs_) needed_until_[slot] = layers_.size();
+    // It never resumes, so it may keep copies of declared state.
+    LayerByLayer(hf::World& world, Solver& solver) : inputs_(solver.inputs) {
         world.once([&] {
+            keys_.assign(solver.keys.begin(), solver.keys.end()), outputs_ = solver.outputs(), layers_ = world.layers();
+            solver.keys.resize(0);
+            needed_until_.assign(keys_.size(), 0), pairs_.assign(layers_.size(), 0);
+            for (uint32_t slot : outputs_) needed_until_[slot] = layers_.size();
             for (uint32_t gate = layers_.size(); gate-- > 0;)
                 world.begin(layers_[gate], hf::Direction::both, needed_until_)
                     .scatter([&](hf::Entries ends, std::span<const uint32_t> partners) {
@@ -106,7 +108,7 @@ private:
             });
     }
 
-    std::span<const Key> keys_;
+    std::vector<Key> keys_;
     hf::Slots inputs_, outputs_;
     std::vector<hf::Layer> layers_;
     std::vector<uint32_t> needed_until_, reached_;

@@ -7,6 +7,8 @@
 enum { NODES = 20000, STEPS = 200 };
 
 static hf_world* world;
+static hf_keys* nodes;
+static hf_array *heat_column, *share_column;
 
 static void check(hf_status status) {
     if (status == HF_OK) return;
@@ -15,52 +17,61 @@ static void check(hf_status status) {
     exit(1);
 }
 
+static hf_status insert_nodes(void* context, void* result) {
+    (void)context, (void)result;
+    for (uint64_t node = 0; node < NODES; node++) check(hf_keys_insert_own(world, nodes, &node, 1));
+    return HF_OK;
+}
+
 // Routes the two edges of each of this rank's nodes, and retains them.
-static hf_layer retain_edges(hf_keys* nodes) {
+static hf_status retain_edges(void* context, void* layer) {
+    (void)context;
+    const uint64_t* own = hf_keys_data(nodes);
     size_t count = 2 * hf_keys_count(nodes);
     uint32_t* sources = calloc(count + 1, sizeof *sources);
     uint64_t* ends = calloc(count + 1, sizeof *ends);
     for (size_t edge = 0; edge < count; edge++) {
-        uint64_t node = hf_keys_data(nodes)[sources[edge] = (uint32_t)(edge / 2)];
+        uint64_t node = own[sources[edge] = (uint32_t)(edge / 2)];
         ends[edge] = edge % 2 ? (3 * node + 1) % NODES : node / 2;
     }
     hf_route* route;
     hf_ends from = {.count = count, .slots = sources}, to = {0};
     check(hf_keys_send(world, nodes, ends, count, true, &route, &to.slots));
     to.count = hf_route_arrived(route);
-    hf_layer layer;
-    check(hf_retain(world, route, &from, &to, &layer));
+    check(hf_retain(world, route, &from, &to, layer));
     hf_route_free(route), free(sources), free(ends);
-    return layer;
+    return HF_OK;
+}
+
+static hf_status spread(void* edges, uint64_t number, void* result) {
+    (void)number, (void)result;
+    size_t count = hf_keys_count(nodes);
+    double *heat = hf_array_data(heat_column), *shares = hf_array_data(share_column);
+    for (size_t slot = 0; slot < count; slot++) shares[slot] = 0.01 * heat[slot], heat[slot] *= 0.98;
+    return hf_replay(world, *(hf_layer*)edges, HF_FORWARD, HF_F64, 1, shares, heat, count);
+}
+
+static hf_status find_hottest(void* context, void* result) {
+    (void)context;
+    double *heat = hf_array_data(heat_column), *hottest = result;
+    for (size_t slot = hf_keys_count(nodes); slot-- > 0;) *hottest = heat[slot] > *hottest ? heat[slot] : *hottest;
+    return hf_all_reduce(world, HF_MAX, HF_F64, hottest, 1);
 }
 
 int main(void) {
     if (hf_join("heat", 4, &world) != HF_OK) return fprintf(stderr, "%s\n", hf_error_message()), 1;
-    hf_keys* nodes;
-    hf_array *heat_column, *share_column;
     check(hf_keys_declare(world, "nodes", 1, NULL, &nodes));
     check(hf_column_declare(world, nodes, "heat", HF_F64, 1, &(double){1}, &heat_column));
     check(hf_column_declare(world, nodes, NULL, HF_F64, 1, NULL, &share_column));
 
-    if (hf_begin_once(world))
-        for (uint64_t node = 0; node < NODES; node++) check(hf_keys_insert_own(world, nodes, &node, 1));
-    check(hf_end_once(world, NULL, 0));
-
-    hf_layer edges = hf_begin_build(world) ? retain_edges(nodes) : 0;
-    check(hf_end_once(world, &edges, sizeof edges));
-
-    size_t count = hf_keys_count(nodes);
-    double *heat = hf_array_data(heat_column), *shares = hf_array_data(share_column), hottest = 0;
-    check(hf_begin_steps(world, STEPS));
-    while (hf_next_step(world, NULL)) {
-        for (size_t slot = 0; slot < count; slot++) shares[slot] = 0.01 * heat[slot], heat[slot] *= 0.98;
-        check(hf_replay(world, edges, HF_FORWARD, HF_F64, 1, shares, heat, count));
-    }
-    check(hf_end_steps(world));
-
+    hf_layer edges;
+    double hottest;
+    check(hf_once(world, insert_nodes, NULL, NULL, 0));
+    check(hf_build(world, retain_edges, NULL, &edges, sizeof edges));
+    check(hf_steps(world, STEPS, spread, &edges, NULL, 0));
+    check(hf_once(world, find_hottest, NULL, &hottest, sizeof hottest));
     check(hf_checkpoint(world));
-    for (size_t slot = 0; slot < count; slot++) hottest = heat[slot] > hottest ? heat[slot] : hottest;
-    check(hf_all_reduce(world, HF_MAX, HF_F64, &hottest, 1));
+
     char line[64];
     if (hf_rank(world) == 0)
         check(hf_publish(world, line, (size_t)sprintf(line, "the hottest node has %.9f", hottest)));

@@ -62,7 +62,8 @@ static void build_layer(hf_world* world, const Problem& problem, uint64_t number
             slots.push_back(index.find_or_insert(static_cast<const uint64_t*>(keys)[entry]));
         return 0;
     };
-    const hf_records records{senders.size(), hashes.data(), destinations.data(), sizeof(uint64_t), HF_FIXED, nullptr};
+    const hf_records records{senders.size(), hashes.data(), destinations.data(), sizeof(uint64_t), HF_FIXED,
+                             nullptr,        "key"};
     hf_route* route;
     check(world, hf_open_round(world, &records, false, receive, &arrivals, &route));
 

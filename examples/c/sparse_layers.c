@@ -7,11 +7,16 @@
 #include <inttypes.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <time.h>
 
 enum { PHASE = 1, START = 2, DESTINATION = 5, INITIAL = 7, WEIGHT = 8, READOUT = 9, ADJOINT = 10 };
 
+static uint64_t terms, one_in;
 static hf_world* world;
+static hf_keys* table;
+static hf_array *column, *last;
+static hf_add_tape* tape;
 
 static void check(hf_status status) {
     if (status == HF_OK) return;
@@ -35,7 +40,8 @@ static int by_phase(const void* a, const void* b) {
 }
 
 // With slots in order of phase, a layer's senders are consecutive.
-static void load(hf_keys* table, uint64_t terms) {
+static hf_status load(void* context, void* result) {
+    (void)context, (void)result;
     uint64_t* keys = NULL;
     size_t count = 0;
     for (uint64_t key = 0; key < terms; key++) {
@@ -46,13 +52,15 @@ static void load(hf_keys* table, uint64_t terms) {
     if (count) qsort(keys, count, sizeof *keys, by_phase);
     check(hf_keys_insert_own(world, table, keys, count));
     free(keys);
+    return HF_OK;
 }
 
-static int find(void* table, size_t count, const uint64_t* keys, uint32_t* slots) {
-    return hf_keys_find(table, keys, count, slots);
+static int find(void* among, size_t count, const uint64_t* keys, uint32_t* slots) {
+    return hf_keys_find(among, keys, count, slots);
 }
 
-static void record(hf_add_tape* tape, hf_keys* table, uint64_t layer, uint64_t terms, uint64_t one_in) {
+static hf_status record(void* context, uint64_t layer, void* result) {
+    (void)context, (void)result;
     const uint64_t *keys = hf_keys_data(table), start = (uint32_t)draw(START, layer, 0), width = (1ull << 32) / one_in;
     size_t own = hf_keys_count(table), first = 0, count = 0;
     for (size_t end = own; first < end;) {
@@ -71,11 +79,12 @@ static void record(hf_add_tape* tape, hf_keys* table, uint64_t layer, uint64_t t
     check(hf_keys_hash(table, targets, count, hashes));
     check(hf_add_tape_record(world, tape, &(hf_sends){count, slots, targets, hashes, NULL, 0}, find, table));
     free(slots), free(hashes), free(targets);
+    return HF_OK;
 }
 
 // A sender's tag is its layer. Short loops keep the vector units busy, where one long chain of products would not.
 static int weigh(void* context, const hf_entries* senders, const void* from, void* to) {
-    const uint64_t *keys = context, *values = from;
+    const uint64_t *keys = hf_keys_data(context), *values = from;
     uint64_t* restrict weighed = to;
     const hf_entries run = *senders;
     for (size_t at = 0; at < run.count; at++) weighed[at] = keys[run.slots[at]];
@@ -84,23 +93,47 @@ static int weigh(void* context, const hf_entries* senders, const void* from, voi
     return 0;
 }
 
-// One pass from drawn values, and the sum of its results with drawn weights.
-static uint64_t pass(hf_add_tape* tape, hf_direction direction, hf_keys* table, uint64_t* restrict values,
-                     uint64_t evaluation) {
-    const uint64_t *keys = hf_keys_data(table), is_forward = direction == HF_FORWARD;
-    const uint64_t before = is_forward ? INITIAL : READOUT, after = is_forward ? READOUT : ADJOINT;
-    size_t count = hf_keys_count(table);
-    uint64_t result = 0;
-    if (hf_begin_once(world)) {
-        for (size_t slot = 0; slot < count; slot++) values[slot] = draw(before, keys[slot], evaluation) | 1;
-        check(hf_add_tape_replay(world, tape, direction, values, count, weigh, (void*)keys));
-        uint64_t sum = 0;
-        for (size_t slot = 0; slot < count; slot++) sum += (draw(after, keys[slot], evaluation) | 1) * values[slot];
-        result = sum;
-        check(hf_all_reduce(world, HF_SUM, HF_U64, &result, 1));
-    }
-    check(hf_end_once(world, &result, sizeof result));
-    return result;
+struct pass {
+    hf_direction direction;
+    uint64_t before, after, evaluation;
+};
+
+static hf_status draw_values(void* context, void* result) {
+    (void)result;
+    const struct pass pass = *(struct pass*)context;
+    const uint64_t* keys = hf_keys_data(table);
+    uint64_t* restrict values = hf_array_data(column);
+    for (size_t slot = 0, count = hf_keys_count(table); slot < count; slot++)
+        values[slot] = draw(pass.before, keys[slot], pass.evaluation) | 1;
+    return HF_OK;
+}
+
+static hf_status add_up(void* context, void* result) {
+    const struct pass pass = *(struct pass*)context;
+    const uint64_t *keys = hf_keys_data(table), *values = hf_array_data(column);
+    uint64_t sum = 0;
+    for (size_t slot = 0, count = hf_keys_count(table); slot < count; slot++)
+        sum += (draw(pass.after, keys[slot], pass.evaluation) | 1) * values[slot];
+    *(uint64_t*)result = sum;
+    return hf_all_reduce(world, HF_SUM, HF_U64, result, 1);
+}
+
+// One pass from drawn values, and the sum of its results with drawn weights. A new program would call hf_once:
+// hf_new_once also opens the folders that this one made before it had those steps.
+static hf_status run_pass(void* pass, void* sum) {
+    check(hf_new_once(world, draw_values, pass, NULL, 0));
+    check(hf_add_tape_replay(world, tape, ((struct pass*)pass)->direction, column, weigh, table));
+    return hf_new_once(world, add_up, pass, sum, sizeof(uint64_t));
+}
+
+static hf_status store_results(void* results, void* result) {
+    (void)result;
+    return memcpy(hf_array_data(last), results, 2 * sizeof(uint64_t)), HF_OK;
+}
+
+static hf_status read_results(void* context, void* results) {
+    (void)context;
+    return memcpy(results, hf_array_data(last), 2 * sizeof(uint64_t)), HF_OK;
 }
 
 static double now(void) {
@@ -109,44 +142,42 @@ static double now(void) {
     return (double)time.tv_sec + 1e-9 * (double)time.tv_nsec;
 }
 
+static hf_status evaluate(void* context, uint64_t evaluation, void* result) {
+    (void)context, (void)result;
+    const double start = now();
+    struct pass passes[] = {{HF_FORWARD, INITIAL, READOUT, evaluation}, {HF_BACKWARD, READOUT, ADJOINT, evaluation}};
+    uint64_t results[2];
+    for (int at = 0; at < 2; at++) check(hf_once(world, run_pass, &passes[at], &results[at], sizeof *results));
+    if (hf_rank(world) == 0) fprintf(stderr, "evaluation %" PRIu64 " took %.3f s\n", evaluation, now() - start);
+    return hf_new_once(world, store_results, results, NULL, 0);
+}
+
 int main(int count, char** arguments) {
     uint64_t job[4] = {0};
     for (int at = 1; at < count && at <= 4; at++) job[at - 1] = strtoull(arguments[at], NULL, 10);
-    const uint64_t terms = job[0], layers = job[1], one_in = job[2], evaluations = job[3];
+    const uint64_t layers = job[1], evaluations = job[3];
+    terms = job[0], one_in = job[2];
     if (!terms || !one_in || !evaluations)
         return fputs("usage: sparse_layers TERMS LAYERS ONE_IN EVALUATIONS\n", stderr), 2;
     if (hf_join(job, sizeof job, &world) != HF_OK) return fprintf(stderr, "%s\n", hf_error_message()), 1;
 
-    hf_keys* table;
-    hf_array *values, *last;
-    hf_add_tape* tape;
     check(hf_keys_declare(world, "keys", 1, NULL, &table));
-    check(hf_column_declare(world, table, "values", HF_U64, 1, NULL, &values));
-    check(hf_variable_declare(world, "last results", HF_U64, 2, NULL, &last));
+    check(hf_column_declare(world, table, "values", HF_U64, 1, NULL, &column));
+    check(hf_variable_shared(world, "last results", HF_U64, 2, NULL, &last));
     check(hf_add_tape_declare(world, "tape", HF_U64, 1, &(hf_add_options){.words = 1, .has_fixed_index = true}, &tape));
 
-    if (hf_begin_once(world)) load(table, terms);
-    check(hf_end_once(world, NULL, 0));
-    uint64_t step, *results = hf_array_data(last);
-    check(hf_begin_steps(world, layers));
-    while (hf_next_step(world, &step)) record(tape, table, step, terms, one_in);
-    check(hf_end_steps(world));
+    check(hf_once(world, load, NULL, NULL, 0));
+    check(hf_steps(world, layers, record, NULL, NULL, 0));
     check(hf_add_tape_finish(world, tape, find, table));
     check(hf_keys_drop_index(table));
 
-    check(hf_begin_steps(world, evaluations));
-    while (hf_next_step(world, &step)) {
-        const double start = now();
-        const uint64_t value = pass(tape, HF_FORWARD, table, hf_array_data(values), step);
-        results[1] = pass(tape, HF_BACKWARD, table, hf_array_data(values), step), results[0] = value;
-        if (hf_rank(world) == 0) fprintf(stderr, "evaluation %" PRIu64 " took %.3f s\n", step, now() - start);
-    }
-    check(hf_end_steps(world));
-
+    uint64_t results[2];
+    check(hf_steps(world, evaluations, evaluate, NULL, NULL, 0));
+    check(hf_once(world, read_results, NULL, results, sizeof results));
     check(hf_checkpoint(world));
     char line[96];
     int length = sprintf(line, "{\"value\": \"%" PRIu64 "\", \"adjoint\": \"%" PRIu64 "\"}", results[0], results[1]);
     if (hf_rank(world) == 0) check(hf_publish(world, line, (size_t)length));
-    hf_add_tape_free(tape), hf_array_free(last), hf_array_free(values), hf_keys_free(table);
+    hf_add_tape_free(tape), hf_array_free(last), hf_array_free(column), hf_keys_free(table);
     return hf_finish(world) != HF_OK;
 }

@@ -32,8 +32,9 @@ int main() {
             replay.add(heat);
         });
 
+        const double hottest =
+            world.once([&] { return world.all_reduce(heat.size() ? std::ranges::max(heat) : 0, hf::Operation::max); });
         world.checkpoint();
-        const double hottest = world.all_reduce(heat.size() ? std::ranges::max(heat) : 0, hf::Operation::max);
         if (world.rank() == 0) world.publish("the hottest node has " + std::to_string(hottest));
     });
 }

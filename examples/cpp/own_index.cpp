@@ -102,14 +102,15 @@ struct Solver {
     hf::Array<Key> keys{world, "keys"};
     hf::Array<double> coefficients{world, "coefficients"};
     std::unordered_map<Key, uint32_t, Hash> index = {};
-    std::vector<uint32_t> inputs = {}, outputs = {};
+    std::vector<uint32_t> inputs = {}, found_outputs = {};
+    uint32_t searched = 0;
 
     // The arrays are declared state. The index is not, and catches up with them here.
     uint32_t find_or_add(Key key) {
-        const uint32_t count = keys.size();
-        for (uint32_t slot = index.size(); slot < count; slot++) index.emplace(keys[slot], slot);
-        const auto [found, is_new] = index.emplace(key, count);
-        if (is_new) keys.resize(count + 1), coefficients.resize(count + 1), keys[count] = key;
+        const std::span<Key> all = keys.span();
+        for (uint32_t slot = index.size(); slot < all.size(); slot++) index.emplace(all[slot], slot);
+        const auto [found, is_new] = index.emplace(key, all.size());
+        if (is_new) keys.resize(index.size()), coefficients.resize(index.size()), keys[all.size()] = key;
         return found->second;
     }
 
@@ -144,9 +145,13 @@ struct Solver {
         circuit.move_to(0);
         world.steps(circuit.gates.size(), [&](uint64_t gate) { apply(gate, least); });
         index = {};
-        // In the state |0...0>, a string is worth 1 if it has no X, and else 0.
-        for (uint32_t slot = 0, count = keys.size(); slot < count; slot++)
-            if (keys[slot][0] == 0) outputs.push_back(slot);
+    }
+
+    // In the state |0...0>, a string is worth 1 if it has no X, and else 0.
+    const std::vector<uint32_t>& outputs() {
+        for (const std::span<Key> all = keys.span(); searched < all.size(); searched++)
+            if (all[searched][0] == 0) found_outputs.push_back(searched);
+        return found_outputs;
     }
 };
 
@@ -162,27 +167,32 @@ int main(int count, char** arguments) {
         Solver solver{world, Circuit(side, kicks)};
         Tape& tape = solver.tape;
         solver.record(number(3, 1e-15, 1));
-        tape.compile(solver.keys.span(), solver.inputs, solver.outputs);
+        tape.compile(solver.keys, solver.inputs, [&] { return hf::Slots(solver.outputs()); });
 
         world.steps(points, [&](uint64_t point) {
             const auto start = std::chrono::steady_clock::now();
             solver.circuit.move_to(point);
             tape.forward(std::vector(solver.inputs.size(), 1.0), solver.circuit);
-            tape.backward(std::vector(solver.outputs.size(), 1.0), 2 * kicks, solver.circuit);
-            const size_t first = results.size();
-            results.resize(first + 1 + 2 * kicks);
-            results[first] = world.all_reduce(std::accumulate(tape.outputs().begin(), tape.outputs().end(), 0.0));
-            std::ranges::copy(tape.sums(), &results[first + 1]);
+            tape.backward([&] { return std::vector(solver.outputs().size(), 1.0); }, 2 * kicks, solver.circuit);
+            world.new_once([&] {
+                const size_t first = results.size();
+                results.resize(first + 1 + 2 * kicks);
+                results[first] = world.all_reduce(std::accumulate(tape.outputs().begin(), tape.outputs().end(), 0.0));
+                std::ranges::copy(tape.sums(), &results[first + 1]);
+            });
             const std::chrono::duration<double> took = std::chrono::steady_clock::now() - start;
             if (world.rank() == 0) std::fprintf(stderr, "point %d took %.3f s\n", int(point), took.count());
         });
 
+        const std::string report = world.once([&] {
+            std::ostringstream json;
+            json.precision(17);
+            json << R"({"terms": )" << world.all_reduce(solver.keys.size()) << R"(, "pairs": )" << tape.results().pairs
+                 << R"(, "stages": )" << tape.results().stages << R"(, "results": [)";
+            for (const char* comma = ""; double result : results) json << std::exchange(comma, ", ") << result;
+            return json.str() + "]}";
+        });
         world.checkpoint();
-        std::ostringstream json;
-        json.precision(17);
-        json << R"({"terms": )" << world.all_reduce(solver.keys.size()) << R"(, "pairs": )" << tape.results().pairs
-             << R"(, "stages": )" << tape.results().stages << R"(, "results": [)";
-        for (const char* comma = ""; double result : results) json << std::exchange(comma, ", ") << result;
-        if (world.rank() == 0) world.publish(json.str() + "]}");
+        if (world.rank() == 0) world.publish(report);
     });
 }

@@ -4,6 +4,7 @@
 // - An array is a pointer and a count. The pointer may be NULL if the count is 0. Text is UTF-8.
 // - No pointer is kept after a call returns, but for an hf_algebra's. One that a callback gets lasts until it returns.
 // - A callback returns 0, or anything else to fail the call. It must not throw or longjmp.
+// - Declared state opens only within a step that holds no further steps. A pointer to it is dead once that step ends.
 // - "Collective" means that all ranks make the call, in the same order.
 // - A bad pointer, code or count is refused before anything changes. After a failure in the middle of a collective
 //   call, every later call on that world fails in the same way, and hf_fail() ends the job.
@@ -20,8 +21,22 @@
 // The `change` of an hf_region whose elements have this hf_type.
 #define HF_ARRAY_OF(type) ((hf_change)(type) << HF_TYPE_SHIFT)
 
+// The names of earlier releases that let a resumed job go wrong.
+#define HF_GONE _Pragma("GCC error \"this is gone from hashferry: see 'Porting a solver' in its CHANGELOG.md\"")
+#define hf_begin_steps HF_GONE hf_begin_steps
+#define hf_next_step HF_GONE hf_next_step
+#define hf_end_steps HF_GONE hf_end_steps
+#define hf_begin_once HF_GONE hf_begin_once
+#define hf_begin_build HF_GONE hf_begin_build
+#define hf_end_once HF_GONE hf_end_once
+#define hf_variable_declare HF_GONE hf_variable_declare
+#define hf_terms HF_GONE hf_terms
+
 // What `hf_keys_find` gives for a key that is not there.
 #define HF_ABSENT 4294967295u
+
+// The `bytes` of a single step whose result has no fixed size. Its `result` is then an `hf_bytes`.
+#define HF_ANY_SIZE 18446744073709551615ull
 
 // The `parameter` of a gate whose angle is the same at every point.
 #define HF_NO_PARAMETER 4294967295u
@@ -151,6 +166,8 @@ typedef struct hf_records {
     hf_form form;
     // One for each, unless they are fixed.
     const uint32_t *marks;
+    // The name of their type, such as "uint64_t" or "struct walker". Ranks that differ in it get an error.
+    const char *type;
 } hf_records;
 
 // Takes a bounded share of the records that arrive, in an order that depends only on the job and P. `data` is
@@ -210,6 +227,13 @@ typedef struct hf_round_kind {
 
 // Fills in `kind`, which starts as an open round that does not combine.
 typedef int (*hf_describe)(void *context, hf_layer layer, struct hf_round_kind *kind);
+
+// A step of a loop. It returns `HF_OK` or `HF_STOP`. Anything else, such as the status of a failed call, ends the
+// attempt. `result` is zeroed room for the loop's result, which counts only with `HF_STOP`.
+typedef hf_status (*hf_step)(void *context, uint64_t number, void *result);
+
+// A single step. It fills in `result`, which starts as zeros, and returns `HF_OK`. Anything else ends the attempt.
+typedef hf_status (*hf_single_step)(void *context, void *result);
 
 // Sets whether the partner `key ^ shift` gains `-sin θ` times the key's coefficient, and not `+sin θ` times it. The
 // gate acts on every key that is given.
@@ -299,21 +323,14 @@ typedef struct hf_asks {
     const uint32_t *tags;
 } hf_asks;
 
-// One rank's terms, once all layers are recorded.
-typedef struct hf_terms {
-    // The number of slots.
-    size_t count;
-    // Their keys, back to back.
-    const uint64_t *keys;
-    // The length of `inputs`.
-    size_t input_count;
-    // The slots that have a value before the first layer. All others start as 0.
-    const uint32_t *inputs;
-    // The length of `outputs`.
-    size_t output_count;
-    // The slots whose values are wanted after the last layer.
-    const uint32_t *outputs;
-} hf_terms;
+// An array that a tape asks for within its own steps, where it may come from declared state.
+typedef struct hf_source {
+    // Gives its items and their number. They must lie there until it is called again, or the tape's call returns. It
+    // may be called in every step, and in a resumed run not at all.
+    int (*open)(void *context, const void **data, size_t *count);
+    // Passed to it.
+    void *context;
+} hf_source;
 
 // Some pairs, no two of which share a term. Each has two values, of which the first is that of a term that asked.
 typedef struct hf_pairs {
@@ -352,7 +369,7 @@ typedef struct hf_pair_kernel {
     void *context;
 } hf_pair_kernel;
 
-// What a tape of pairs holds. The pointers last until the next call that takes the tape and a world.
+// What a tape of pairs holds. The pointers are dead once the step ends, or a call takes the tape and a world.
 typedef struct hf_pair_results {
     // The pairs that all ranks recorded. It is 0 until the tape is compiled, as are the next two.
     uint64_t pairs;
@@ -446,6 +463,15 @@ typedef struct hf_budget {
     uint64_t peak_bytes;
 } hf_budget;
 
+// A result of any size. The step points it at bytes that outlast the step's return. Its caller gets a copy, which lasts
+// until that thread's next step.
+typedef struct hf_bytes {
+    // They have no alignment.
+    const void *data;
+    // Their number.
+    size_t bytes;
+} hf_bytes;
+
 // It succeeded.
 #define HF_OK 0
 
@@ -518,6 +544,9 @@ typedef struct hf_budget {
 // The larger. A NaN loses to any number.
 #define HF_MAX 3
 
+// What a step returns, on all ranks at once, to end its loop. It is no number that a failure would give.
+#define HF_STOP 1398034256
+
 // Anywhere.
 #define HF_SPREAD 0
 
@@ -573,10 +602,12 @@ hf_status hf_finish(struct hf_world *world);
 
 // Ends the job for all ranks, and frees the world. The launcher shows `message` once, or `hf_error_message()` if it
 // is NULL, and takes its exit status from `status`. It may kill this process before the call returns.
+//
+// Within a step it frees nothing, and every later call on the world fails.
 hf_status hf_fail(struct hf_world *world, hf_status status, const char *message);
 
-// Names the type of what the next collective call sends as mere bytes, such as records. Ranks that differ in that name,
-// or in whether they give one, get an error.
+// Names the type of what the next `hf_broadcast`, `hf_forward` or `hf_backward` sends as mere bytes. Ranks that differ
+// in that name, or in whether they give one, get an error.
 hf_status hf_name_type(struct hf_world *world, const char *name);
 
 // Makes the next commit hold the state, and no journal. Call it before sending bytes that may differ when the round
@@ -759,11 +790,15 @@ hf_status hf_keys_declare(struct hf_world *world,
                           const struct hf_linear_hash *hash,
                           struct hf_keys **keys);
 
-// The number of keys. 0 if `keys` is NULL.
-size_t hf_keys_count(const struct hf_keys *keys);
+// Gives all keys in slot order, and their number. It is refused outside a step. The pointer is dead once that step ends
+// or the keys change.
+hf_status hf_keys_open(const struct hf_keys *keys, const uint64_t **data, size_t *count);
 
-// All keys, in slot order. They lie there until a key is added.
+// The keys alone, or NULL if `keys` is. Where `hf_keys_open` is refused, this prints why and exits with 1.
 const uint64_t *hf_keys_data(const struct hf_keys *keys);
+
+// Likewise their number, or 0 if `keys` is NULL.
+size_t hf_keys_count(const struct hf_keys *keys);
 
 // The owner hash of each of `count` keys that lie back to back.
 hf_status hf_keys_hash(const struct hf_keys *keys, const uint64_t *data, size_t count, uint32_t *hashes);
@@ -787,6 +822,10 @@ hf_status hf_keys_send(struct hf_world *world,
                        struct hf_route **route,
                        const uint32_t **slots);
 
+// Erases the keys whose flags are false, with their rows in all columns. There is a flag for each slot. The others keep
+// their order and are numbered anew, so layers with the old slots no longer fit.
+hf_status hf_keys_retain(struct hf_keys *keys, const bool *is_kept, size_t count);
+
 // Removes all keys, and empties the columns.
 hf_status hf_keys_clear(struct hf_keys *keys);
 
@@ -802,7 +841,7 @@ void hf_keys_free(struct hf_keys *keys);
 
 // Declares an array with a row of `width` elements for each key. Collective. It grows with the table, where a new key
 // gets the row `fill`, or zeros if that is NULL, and moves with it when P changes. If `name` is NULL it is never
-// saved, and suits values that last no longer than a step.
+// saved, and each step finds it filled anew.
 hf_status hf_column_declare(struct hf_world *world,
                             struct hf_keys *keys,
                             const char *name,
@@ -811,22 +850,42 @@ hf_status hf_column_declare(struct hf_world *world,
                             const void *fill,
                             struct hf_array **array);
 
-// Declares `count` elements that start as `initial`, or as zeros if that is NULL, and never move in memory.
-// Collective. P can change only while they are the same on all ranks, and every new rank then gets them.
-hf_status hf_variable_declare(struct hf_world *world,
-                              const char *name,
-                              hf_type type,
-                              size_t count,
-                              const void *initial,
-                              struct hf_array **array);
+// Declares `count` elements that start as `initial`, or as zeros if that is NULL. Collective. Ranks that differ in them
+// after a step get an error. After a resize, every rank has them.
+hf_status hf_variable_shared(struct hf_world *world,
+                             const char *name,
+                             hf_type type,
+                             size_t count,
+                             const void *initial,
+                             struct hf_array **array);
+
+// Like `hf_variable_shared`, for each rank's part of `count` sums. A resize keeps their totals over the ranks.
+hf_status hf_variable_sum(struct hf_world *world,
+                          const char *name,
+                          hf_type type,
+                          size_t count,
+                          const void *initial,
+                          struct hf_array **array);
+
+// Like `hf_variable_shared`, for elements that are a rank's own. P cannot change while they are declared.
+hf_status hf_variable_own(struct hf_world *world,
+                          const char *name,
+                          hf_type type,
+                          size_t count,
+                          const void *initial,
+                          struct hf_array **array);
 
 // Declares a rank's own array, which starts empty. Collective. P can change only while it is empty.
 hf_status hf_array_declare(struct hf_world *world, const char *name, hf_type type, struct hf_array **array);
 
-// The elements, which may be written. They lie there until the array grows. NULL if `array` is.
+// Gives the elements, which may be written, and their number. It is refused outside a step. The pointer is dead once
+// that step ends or the number changes.
+hf_status hf_array_open(struct hf_array *array, void **data, size_t *count);
+
+// The elements alone, or NULL if `array` is. Where `hf_array_open` is refused, this prints why and exits with 1.
 void *hf_array_data(struct hf_array *array);
 
-// The number of elements. 0 if `array` is NULL.
+// Likewise their number, or 0 if `array` is NULL.
 size_t hf_array_count(const struct hf_array *array);
 
 // Sets the number of elements of a rank's own array. New ones are zero.
@@ -835,29 +894,24 @@ hf_status hf_array_resize(struct hf_array *array, size_t count);
 // Frees an array, or NULL.
 void hf_array_free(struct hf_array *array);
 
-// Begins a loop of at most `count` steps. Collective. Call `hf_next_step` before each, and then `hf_end_steps`.
+// Calls `step` for each number below `count`, or until it returns `HF_STOP`. Collective. Only a stop fills in the
+// `bytes` of `result`, which must be the same on all ranks.
 //
 // A safe point follows each step, and saves all declared state, the layers and the solver's place. A resumed program
-// runs from its top and skips what is done. Steps nest, and rounds may be run only within them.
-hf_status hf_begin_steps(struct hf_world *world, uint64_t count);
+// runs from its top, skips what is done, and gets the saved results. A step either opens declared state and runs
+// rounds, or holds further steps. Unlike other callbacks, it may make any call on the world but `hf_finish`.
+hf_status hf_steps(struct hf_world *world, uint64_t count, hf_step step, void *context, void *result, size_t bytes);
 
-// Whether the loop has another step to run. If so, `step` gets its number, unless it is NULL. Collective. A failure
-// gives false, and `hf_end_steps` returns it.
-bool hf_next_step(struct hf_world *world, uint64_t *step);
+// A single step. Collective. The `bytes` of its result must be the same on all ranks. They are saved, so `result` gets
+// them also when the step is skipped.
+hf_status hf_once(struct hf_world *world, hf_single_step step, void *context, void *result, size_t bytes);
 
-// Ends the loop, which all ranks may also leave early. Collective.
-hf_status hf_end_steps(struct hf_world *world);
+// An `hf_once` that a port has added, and that the folders of earlier releases therefore lack.
+hf_status hf_new_once(struct hf_world *world, hf_single_step step, void *context, void *result, size_t bytes);
 
-// Begins a single step, and returns whether it has yet to be run. Collective. Either way, call `hf_end_once`, which
-// also returns any failure.
-bool hf_begin_once(struct hf_world *world);
-
-// Like `hf_begin_once`, for a step that retains layers and is run again after a resize. It must change no declared
-// state, and follow only from state that later steps leave alone.
-bool hf_begin_build(struct hf_world *world);
-
-// Ends a single step. Collective. `result` is saved if the step was run, and filled in if it was skipped.
-hf_status hf_end_once(struct hf_world *world, void *result, size_t bytes);
+// Like `hf_once`, for a step that retains layers and is run again after a resize. Its result may differ between ranks.
+// It only reads declared state, and a resize is refused if what it opened has changed since.
+hf_status hf_build(struct hf_world *world, hf_single_step step, void *context, void *result, size_t bytes);
 
 // Commits the declared state, and returns once that is durable everywhere. Collective, and between steps.
 hf_status hf_checkpoint(struct hf_world *world);
@@ -940,13 +994,12 @@ hf_status hf_add_tape_record(struct hf_world *world,
 // Ends the recording, in steps of its own. Collective. More layers may be recorded later.
 hf_status hf_add_tape_finish(struct hf_world *world, struct hf_add_tape *tape, hf_resolve resolve, void *context);
 
-// Takes `values`, which are `slots` values within a declared array, through all layers, in steps of its own.
-// Collective. If `weigh` is NULL, every weight is 1.
+// Takes the values of a saved array, by slot, through all layers, in steps of its own. Collective. If `weigh` is NULL,
+// every weight is 1. It may open any other declared state.
 hf_status hf_add_tape_replay(struct hf_world *world,
                              struct hf_add_tape *tape,
                              hf_direction direction,
-                             void *values,
-                             size_t slots,
+                             struct hf_array *values,
                              hf_weigh weigh,
                              void *context);
 
@@ -977,27 +1030,30 @@ hf_status hf_pair_tape_record(struct hf_world *world,
                               void *context,
                               hf_layer *layer);
 
-// Ends the recording, drops what cannot reach an output, and cuts stages, in steps of its own. Collective. Passes need
-// none of the solver's keys or slots, so it may then free them.
-hf_status hf_pair_tape_compile(struct hf_world *world, struct hf_pair_tape *tape, const struct hf_terms *terms);
+// Ends the recording, drops what cannot reach an output, and cuts stages, in steps of its own. Collective. `keys` are
+// those of all slots. `inputs` are the slots that have a value before the first layer, where all others start as 0, and
+// `outputs` those whose values are wanted after the last. Passes need none of these, so they may then be freed.
+hf_status hf_pair_tape_compile(struct hf_world *world,
+                               struct hf_pair_tape *tape,
+                               struct hf_source keys,
+                               struct hf_source inputs,
+                               struct hf_source outputs);
 
 // Takes a value for each input to the outputs, in steps of its own. Collective.
 hf_status hf_pair_tape_forward(struct hf_world *world,
                                struct hf_pair_tape *tape,
-                               const void *values,
-                               size_t count,
+                               struct hf_source values,
                                const struct hf_pair_kernel *kernel);
 
 // Follows a forward pass back from the adjoint of each output, in steps of its own. Collective. The kernel adds to so
 // many `sums`, such as the slope for each parameter.
 hf_status hf_pair_tape_backward(struct hf_world *world,
                                 struct hf_pair_tape *tape,
-                                const void *values,
-                                size_t count,
+                                struct hf_source values,
                                 size_t sums,
                                 const struct hf_pair_kernel *kernel);
 
-// Reads the tape's sizes, and what its last passes gave.
+// Reads the tape's sizes, and what its last passes gave, within a step.
 hf_status hf_pair_tape_results(const struct hf_pair_tape *tape, struct hf_pair_results *results);
 
 // Forgets all layers, so that others can be recorded. Collective, and within a step.

@@ -1,55 +1,72 @@
 //! Arrays that are declared as state.
 
+use std::any::Any;
 use std::ffi::{c_char, c_void};
-use std::ops::Deref;
+use std::ops::DerefMut;
 use std::ptr;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Mutex, PoisonError};
 
-use hashferry::{Buffer, Cells, Declared, Error, Plain, Replicated, Result, World};
+use hashferry::{Budget, Buffer, Cells, Declared, Error, Plain, Replicated, Result, World};
 
-use crate::foreign::{free, one, optional_array, out_handle, text};
+use crate::foreign::{free, one, optional_array, out, out_handle, text};
 use crate::keys::hf_keys;
-use crate::status::{guard, hf_status};
+use crate::status::{guard, hf_status, or_exit};
 use crate::value::{elements, hf_type, with_type};
 use crate::world::{enter, hf_world};
 
 /// A column, a variable or a rank's own array. It is charged to the budget, and saved until it is freed.
-pub struct hf_array(Box<dyn AnyArray>, Loan);
+pub struct hf_array {
+    part: Box<dyn AnyArray>,
+    /// The threads of a step take turns at opening it.
+    turn: Mutex<()>,
+}
 
-/// It is taken when the solver first asks where the elements lie.
-type Loan = OnceLock<Arc<()>>;
+/// Where the elements lie, and how many there are.
+type Span = (*mut c_void, usize);
 
-trait AnyArray {
-    /// Where the elements lie, and how many there are. With a `loan`, the caller may go on to read them.
-    fn span(&self, loan: Option<&Loan>) -> (*mut c_void, usize);
+impl hf_array {
+    fn open(&self) -> Result<Span> {
+        let _turn = self.turn.lock().unwrap_or_else(PoisonError::into_inner);
+        self.part.open()
+    }
+
+    pub(crate) fn part<P: 'static>(&self) -> Option<&Declared<P>> {
+        (&*self.part as &dyn Any).downcast_ref()
+    }
+}
+
+trait AnyArray: Any {
+    fn open(&self) -> Result<Span>;
 
     fn resize(&self, _count: usize) -> Result<()> {
         Err(Error::Usage("only an array from hf_array_declare can be resized".to_owned()))
     }
 }
 
-/// A shared borrow serves any number of threads. The elements lie in pages of their own, which the caller may write.
-fn span<V, P: Deref<Target = [V]>>(part: &Declared<P>, loan: Option<&Loan>) -> (*mut c_void, usize) {
-    let is_lent = loan.map(|loan| loan.get_or_init(|| part.lend())).is_some();
-    let values = if is_lent { part.point() } else { part.measure() };
-    values.map_or((ptr::null_mut(), 0), |values| (values.as_ptr().cast_mut().cast(), values.len()))
+/// The elements lie in pages of their own, so the pointer outlasts the borrow. A build that writes through it is refused
+/// when it ends.
+fn open<V, P: DerefMut<Target = [V]>>(part: &Declared<P>) -> Result<Span> {
+    if part.is_read_only() {
+        return part.try_read().map(|values| (values.as_ptr().cast_mut().cast(), values.len()));
+    }
+    part.try_write().map(|mut values| (values.as_mut_ptr().cast(), values.len()))
 }
 
 impl<V: Plain> AnyArray for Declared<Cells<V>> {
-    fn span(&self, loan: Option<&Loan>) -> (*mut c_void, usize) {
-        span(self, loan)
+    fn open(&self) -> Result<Span> {
+        open(self)
     }
 }
 
 impl<V: Plain> AnyArray for Declared<Replicated<V>> {
-    fn span(&self, loan: Option<&Loan>) -> (*mut c_void, usize) {
-        span(self, loan)
+    fn open(&self) -> Result<Span> {
+        open(self)
     }
 }
 
 impl<V: Plain> AnyArray for Declared<Buffer<V>> {
-    fn span(&self, loan: Option<&Loan>) -> (*mut c_void, usize) {
-        span(self, loan)
+    fn open(&self) -> Result<Span> {
+        open(self)
     }
 
     fn resize(&self, count: usize) -> Result<()> {
@@ -67,7 +84,7 @@ unsafe fn declare<'a>(
 ) -> hf_status {
     enter(world, |state| {
         let handle = out_handle(array, "array")?;
-        *handle = Box::into_raw(Box::new(hf_array(state.exchange(check()?)?, Loan::new())));
+        *handle = Box::into_raw(Box::new(hf_array { part: state.exchange(check()?)?, turn: Mutex::default() }));
         Ok(())
     })
 }
@@ -78,7 +95,7 @@ fn boxed<'a, A: AnyArray + 'static>(declare: impl FnOnce(&mut World) -> Result<A
 
 /// Declares an array with a row of `width` elements for each key. Collective. It grows with the table, where a new key
 /// gets the row `fill`, or zeros if that is NULL, and moves with it when P changes. If `name` is NULL it is never
-/// saved, and suits values that last no longer than a step.
+/// saved, and each step finds it filled anew.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_column_declare(
     world: *mut hf_world,
@@ -99,10 +116,41 @@ pub unsafe extern "C" fn hf_column_declare(
     })
 }
 
-/// Declares `count` elements that start as `initial`, or as zeros if that is NULL, and never move in memory.
-/// Collective. P can change only while they are the same on all ranks, and every new rank then gets them.
+enum Kind {
+    Shared,
+    Sum,
+    Own,
+}
+
+unsafe fn declare_variable(
+    world: *mut hf_world,
+    name: *const c_char,
+    kind: Kind,
+    (element, count, initial): (hf_type, usize, *const c_void),
+    array: *mut *mut hf_array,
+) -> hf_status {
+    declare(world, array, || {
+        let name = text(name, "name")?;
+        with_type!(element, V => {
+            let initial = optional_array(initial.cast::<V>(), count, "initial")?;
+            let zeroed: fn(&Budget, usize) -> Result<Replicated<V>> = match kind {
+                Kind::Shared => Replicated::shared,
+                Kind::Sum => Replicated::sum,
+                Kind::Own => Replicated::own,
+            };
+            boxed(move |world| {
+                let mut values = zeroed(world.budget(), count)?;
+                initial.into_iter().for_each(|initial| values.copy_from_slice(initial));
+                Declared::new(world, name, values)
+            })
+        })
+    })
+}
+
+/// Declares `count` elements that start as `initial`, or as zeros if that is NULL. Collective. Ranks that differ in them
+/// after a step get an error. After a resize, every rank has them.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_variable_declare(
+pub unsafe extern "C" fn hf_variable_shared(
     world: *mut hf_world,
     name: *const c_char,
     r#type: hf_type,
@@ -110,17 +158,33 @@ pub unsafe extern "C" fn hf_variable_declare(
     initial: *const c_void,
     array: *mut *mut hf_array,
 ) -> hf_status {
-    declare(world, array, || {
-        let name = text(name, "name")?;
-        with_type!(r#type, V => {
-            let initial = optional_array(initial.cast::<V>(), count, "initial")?;
-            boxed(move |world| {
-                let mut values = Replicated::zeroed(world.budget(), count)?;
-                initial.into_iter().for_each(|initial| values.copy_from_slice(initial));
-                Declared::new(world, name, values)
-            })
-        })
-    })
+    declare_variable(world, name, Kind::Shared, (r#type, count, initial), array)
+}
+
+/// Like `hf_variable_shared`, for each rank's part of `count` sums. A resize keeps their totals over the ranks.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_variable_sum(
+    world: *mut hf_world,
+    name: *const c_char,
+    r#type: hf_type,
+    count: usize,
+    initial: *const c_void,
+    array: *mut *mut hf_array,
+) -> hf_status {
+    declare_variable(world, name, Kind::Sum, (r#type, count, initial), array)
+}
+
+/// Like `hf_variable_shared`, for elements that are a rank's own. P cannot change while they are declared.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_variable_own(
+    world: *mut hf_world,
+    name: *const c_char,
+    r#type: hf_type,
+    count: usize,
+    initial: *const c_void,
+    array: *mut *mut hf_array,
+) -> hf_status {
+    declare_variable(world, name, Kind::Own, (r#type, count, initial), array)
 }
 
 /// Declares a rank's own array, which starts empty. Collective. P can change only while it is empty.
@@ -137,22 +201,35 @@ pub unsafe extern "C" fn hf_array_declare(
     })
 }
 
-/// The elements, which may be written. They lie there until the array grows. NULL if `array` is.
+/// Gives the elements, which may be written, and their number. It is refused outside a step. The pointer is dead once
+/// that step ends or the number changes.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_array_data(array: *mut hf_array) -> *mut c_void {
-    array.as_ref().map_or(ptr::null_mut(), |array| array.0.span(Some(&array.1)).0)
+pub unsafe extern "C" fn hf_array_open(array: *mut hf_array, data: *mut *mut c_void, count: *mut usize) -> hf_status {
+    guard(|| {
+        let (data, count) = (out(data, "data")?, out(count, "count")?);
+        let span = one(array, "array")?.open()?;
+        data.write(span.0);
+        count.write(span.1);
+        Ok(())
+    })
 }
 
-/// The number of elements. 0 if `array` is NULL.
+/// The elements alone, or NULL if `array` is. Where `hf_array_open` is refused, this prints why and exits with 1.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_array_data(array: *mut hf_array) -> *mut c_void {
+    array.as_ref().map_or(ptr::null_mut(), |array| or_exit("hf_array_data", array.open()).0)
+}
+
+/// Likewise their number, or 0 if `array` is NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_array_count(array: *const hf_array) -> usize {
-    array.as_ref().map_or(0, |array| array.0.span(None).1)
+    array.as_ref().map_or(0, |array| or_exit("hf_array_count", array.open()).1)
 }
 
 /// Sets the number of elements of a rank's own array. New ones are zero.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_array_resize(array: *mut hf_array, count: usize) -> hf_status {
-    guard(|| one(array, "array")?.0.resize(count))
+    guard(|| one(array, "array")?.part.resize(count))
 }
 
 /// Frees an array, or NULL.

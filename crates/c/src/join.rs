@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hashferry::{Error, Listing, Settings, World, print_line_by_line};
+use hashferry::{Listing, Settings, World, print_line_by_line};
 
 use crate::foreign::{array, one, optional_text, out_handle, present};
 use crate::status::{Failure, guard, hf_error_message, hf_status, returned};
@@ -133,22 +133,27 @@ pub unsafe extern "C" fn hf_join_among(
 /// Leaves the job in good order, once every rank has called this, and frees the world, also if it fails.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_finish(world: *mut hf_world) -> hf_status {
-    guard(|| {
-        let mut state = hf_world::take(world)?;
-        match state.failure.take().map(Error::from).or_else(|| state.idle().err()) {
-            Some(error) => Err(state.world.fail(error)),
-            None => state.world.finish(),
-        }
+    guard(|| match hf_world::take(world)? {
+        (world, Some(error)) => Err(world.fail(error)),
+        (world, None) => world.finish(),
     })
 }
 
 /// Ends the job for all ranks, and frees the world. The launcher shows `message` once, or `hf_error_message()` if it
 /// is NULL, and takes its exit status from `status`. It may kill this process before the call returns.
+///
+/// Within a step it frees nothing, and every later call on the world fails.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_fail(world: *mut hf_world, status: hf_status, message: *const c_char) -> hf_status {
     guard(|| {
         let message = optional_text(message).unwrap_or_else(|| CStr::from_ptr(hf_error_message()));
         let failure = Failure { status, message: message.to_string_lossy().into_owned() };
-        Err(hf_world::take(world)?.world.fail(failure.into()))
+        let mut state = hf_world::lock(world)?;
+        if state.is_within_step() {
+            let verdict = Failure::from(state.world.report_failure(failure.into()));
+            return Err(state.failure.insert(verdict).clone().into());
+        }
+        drop(state);
+        Err(hf_world::take(world)?.0.fail(failure.into()))
     })
 }

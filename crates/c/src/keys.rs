@@ -10,7 +10,7 @@ use crate::limits::MAX_KEY_WORDS;
 use crate::owner::hf_linear_hash;
 use crate::resize::{hf_describe, kind_of};
 use crate::round::hf_route;
-use crate::status::{guard, hf_status, require};
+use crate::status::{guard, hf_status, or_exit, require};
 use crate::world::{enter, hf_world};
 
 /// What `hf_keys_find` gives for a key that is not there.
@@ -56,16 +56,29 @@ pub unsafe extern "C" fn hf_keys_declare(
     })
 }
 
-/// The number of keys. 0 if `keys` is NULL.
+/// Gives all keys in slot order, and their number. It is refused outside a step. The pointer is dead once that step ends
+/// or the keys change.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_keys_count(keys: *const hf_keys) -> usize {
-    keys.as_ref().map_or(0, |keys| keys.keys.len())
+pub unsafe extern "C" fn hf_keys_open(keys: *const hf_keys, data: *mut *const u64, count: *mut usize) -> hf_status {
+    guard(|| {
+        let (data, count) = (out(data, "data")?, out(count, "count")?);
+        let table = one(keys, "keys")?.keys.try_table()?;
+        data.write(table.keys().as_ptr());
+        count.write(table.len());
+        Ok(())
+    })
 }
 
-/// All keys, in slot order. They lie there until a key is added.
+/// The keys alone, or NULL if `keys` is. Where `hf_keys_open` is refused, this prints why and exits with 1.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_keys_data(keys: *const hf_keys) -> *const u64 {
-    keys.as_ref().map_or(ptr::null(), |keys| keys.keys.table().keys().as_ptr())
+    keys.as_ref().map_or(ptr::null(), |keys| or_exit("hf_keys_data", keys.keys.try_table()).keys().as_ptr())
+}
+
+/// Likewise their number, or 0 if `keys` is NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_count(keys: *const hf_keys) -> usize {
+    keys.as_ref().map_or(0, |keys| or_exit("hf_keys_count", keys.keys.try_table()).len())
 }
 
 /// The owner hash of each of `count` keys that lie back to back.
@@ -150,7 +163,7 @@ pub unsafe extern "C" fn hf_keys_send(
         let (handle, slots, keys) = (out_handle(route, "route")?, out(slots, "slots")?, one_mut(keys, "keys")?);
         let (data, combine) = (keys.read(data, count)?, if combine { Combine::Equal } else { Combine::No });
         // The table's own keys would move while they are being sent.
-        let is_own = keys.keys.table().keys().as_ptr_range().contains(&data.as_ptr());
+        let is_own = keys.keys.try_table()?.keys().as_ptr_range().contains(&data.as_ptr());
         let route;
         (route, keys.slots) = state.exchange(|world| {
             let copy = is_own.then(|| Buffer::collect(world.budget(), data.iter().copied())).transpose()?;
@@ -160,6 +173,13 @@ pub unsafe extern "C" fn hf_keys_send(
         slots.write(keys.slots.as_ptr());
         Ok(())
     })
+}
+
+/// Erases the keys whose flags are false, with their rows in all columns. There is a flag for each slot. The others keep
+/// their order and are numbered anew, so layers with the old slots no longer fit.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_retain(keys: *mut hf_keys, is_kept: *const bool, count: usize) -> hf_status {
+    guard(|| one(keys, "keys")?.keys.retain(array(is_kept, count, "is_kept")?))
 }
 
 /// Removes all keys, and empties the columns.

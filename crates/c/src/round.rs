@@ -1,11 +1,11 @@
 //! Rounds, and values that follow their routes.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{c_char, c_int, c_void};
 use std::ptr;
 
 use hashferry::{Arrivals, Buffer, Combine, Records, Result, Route, Value, World};
 
-use crate::foreign::{array, array_mut, free, one, one_mut, out_handle, present};
+use crate::foreign::{array, array_mut, free, one, one_mut, optional_text, out_handle, present};
 use crate::limits::MAX_WIDTH_BYTES;
 use crate::status::{guard, hf_status, require, returned};
 use crate::value::{elements, hf_type, with_type};
@@ -35,6 +35,8 @@ pub struct hf_records {
     pub form: hf_form,
     /// One for each, unless they are fixed.
     pub marks: *const u32,
+    /// The name of their type, such as "uint64_t" or "struct walker". Ranks that differ in it get an error.
+    pub r#type: *const c_char,
 }
 
 impl hf_records {
@@ -72,8 +74,11 @@ unsafe fn run_round(
     round: impl FnOnce(&mut World, Records<'_>, Receiver<'_>) -> Result<Route>,
 ) -> Result<()> {
     let wanted = (!route.is_null()).then(|| out_handle(route, "route")).transpose()?;
-    let (records, receive) = (one(records, "records")?.read()?, present(receive, "receive")?);
+    let (records, receive) = (one(records, "records")?, present(receive, "receive")?);
+    let (type_name, records) = (optional_text(records.r#type).unwrap_or_default(), records.read()?);
+    require!(!type_name.is_empty(), "an hf_records must name its `type`; see \"Porting a solver\" in CHANGELOG.md");
     let route = state.exchange(|world| {
+        world.expect_alike(type_name.to_bytes());
         round(world, records, &mut |arrivals| {
             let marks = if arrivals.tags().is_empty() { ptr::null() } else { arrivals.tags().as_ptr() };
             returned(receive(context, arrivals.len(), arrivals.elements::<u8>().as_ptr().cast(), marks), "receive")

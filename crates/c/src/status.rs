@@ -1,9 +1,9 @@
 //! Errors as codes with a message, and the guard that every call runs under.
 
 use std::any::Any;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CString, c_char, c_int};
-use std::io;
+use std::io::{self, Write};
 use std::panic::{self, AssertUnwindSafe};
 
 use hashferry::{Error, Result};
@@ -30,6 +30,8 @@ pub const HF_ERROR_INTERNAL: hf_status = 7;
 
 thread_local! {
     static MESSAGE: RefCell<CString> = RefCell::default();
+    /// The status that goes with the message, unless a step has begun since.
+    static STATUS: Cell<hf_status> = const { Cell::new(HF_OK) };
 }
 
 /// Why this thread's last failed call failed, or "". The text lasts until its next failure.
@@ -93,6 +95,7 @@ impl Failure {
         let text = CString::new(self.message.replace('\0', "\\0")).unwrap_or_default();
         // A call from a thread's exit handler has no place left for it.
         let _ = MESSAGE.try_with(|message| message.replace(text));
+        STATUS.set(self.status);
         self.status
     }
 }
@@ -109,6 +112,15 @@ pub(crate) fn guard(body: impl FnOnce() -> Result<()>) -> hf_status {
     catch(body).map_or_else(Failure::report, |()| HF_OK)
 }
 
+/// The whole of a call that has no status to return. A made-up NULL or 0 could pass for an empty array.
+#[inline]
+pub(crate) fn or_exit<T>(call: &str, result: Result<T>) -> T {
+    result.unwrap_or_else(|error| {
+        let _ = io::stderr().write_all(format!("error: {call}: {error}\n").as_bytes());
+        std::process::exit(1)
+    })
+}
+
 /// Leaves a closure that cannot return an error, for the nearest [`catch`]. It prints nothing.
 ///
 /// Carrying on would send values that were never gathered, or commit regions that were never named.
@@ -121,6 +133,19 @@ pub(crate) fn escape_on_error<T>(result: Result<T>) -> T {
 #[inline]
 pub(crate) fn returned(code: c_int, callback: &str) -> Result<()> {
     if code == 0 { Ok(()) } else { Err(Error::Solver(format!("the callback `{callback}` returned {code}"))) }
+}
+
+/// Calls a step. One that hands on the status of its last failed call hands on that call's message too.
+#[inline]
+pub(crate) fn outcome_of(step: impl FnOnce() -> hf_status) -> Result<()> {
+    STATUS.set(HF_OK);
+    let status = step();
+    let message = match status {
+        HF_OK => return Ok(()),
+        _ if status == STATUS.get() => MESSAGE.with_borrow(|message| message.to_string_lossy().into_owned()),
+        _ => format!("a failure with the status {status} left a step half done"),
+    };
+    Err(Failure { status, message }.into())
 }
 
 /// Refuses the call unless the condition holds.

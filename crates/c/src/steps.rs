@@ -1,76 +1,184 @@
 //! Steps that resume by themselves.
 
+use std::cell::Cell;
 use std::ffi::c_void;
 
-use hashferry::{Result, Section, World};
+use hashferry::{Result, Single, World, digest_of_bytes};
 
-use crate::foreign::array_mut;
-use crate::status::{hf_status, require};
+use crate::foreign::{array, array_mut, out, present};
+use crate::status::{HF_OK, hf_status, outcome_of, require};
 use crate::world::{enter, hf_world};
 
-/// Begins a loop of at most `count` steps. Collective. Call `hf_next_step` before each, and then `hf_end_steps`.
+/// What a step returns, on all ranks at once, to end its loop. It is no number that a failure would give.
+pub const HF_STOP: hf_status = 0x5354_4F50;
+
+/// The `bytes` of a single step whose result has no fixed size. Its `result` is then an `hf_bytes`.
+pub const HF_ANY_SIZE: usize = 0xFFFF_FFFF_FFFF_FFFF;
+
+/// A result of any size. The step points it at bytes that outlast the step's return. Its caller gets a copy, which lasts
+/// until that thread's next step.
+#[repr(C)]
+pub struct hf_bytes {
+    /// They have no alignment.
+    pub data: *const c_void,
+    /// Their number.
+    pub bytes: usize,
+}
+
+thread_local! {
+    /// What the last `hf_bytes` that was handed over points to.
+    static LAST_RESULT: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// A step of a loop. It returns `HF_OK` or `HF_STOP`. Anything else, such as the status of a failed call, ends the
+/// attempt. `result` is zeroed room for the loop's result, which counts only with `HF_STOP`.
+pub type hf_step = Option<unsafe extern "C" fn(context: *mut c_void, number: u64, result: *mut c_void) -> hf_status>;
+
+/// A single step. It fills in `result`, which starts as zeros, and returns `HF_OK`. Anything else ends the attempt.
+pub type hf_single_step = Option<unsafe extern "C" fn(context: *mut c_void, result: *mut c_void) -> hf_status>;
+
+/// A step writes its result here, so that the caller's own gets the saved bytes and no others, in every run.
+struct Room {
+    aligned: Vec<u128>,
+    result: *mut u8,
+    bytes: usize,
+}
+
+impl Room {
+    unsafe fn new(result: *mut c_void, bytes: usize) -> Result<Self> {
+        array(result.cast::<u8>(), bytes, "result")?;
+        Ok(Self { aligned: vec![0; bytes.div_ceil(size_of::<u128>())], result: result.cast(), bytes })
+    }
+
+    fn zeroed(&mut self) -> *mut c_void {
+        if self.bytes == 0 {
+            return std::ptr::null_mut();
+        }
+        self.aligned.fill(0);
+        self.aligned.as_mut_ptr().cast()
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        self.aligned.iter().flat_map(|word| word.to_ne_bytes()).take(self.bytes).collect()
+    }
+
+    unsafe fn hand_over(&self, saved: &[u8]) -> Result<()> {
+        require!(saved.len() == self.bytes, "the step's saved result has {} bytes, not {}", saved.len(), self.bytes);
+        array_mut(self.result, self.bytes, "result").map(|result| result.copy_from_slice(saved))
+    }
+}
+
+/// Calls `step` for each number below `count`, or until it returns `HF_STOP`. Collective. Only a stop fills in the
+/// `bytes` of `result`, which must be the same on all ranks.
 ///
 /// A safe point follows each step, and saves all declared state, the layers and the solver's place. A resumed program
-/// runs from its top and skips what is done. Steps nest, and rounds may be run only within them.
+/// runs from its top, skips what is done, and gets the saved results. A step either opens declared state and runs
+/// rounds, or holds further steps. Unlike other callbacks, it may make any call on the world but `hf_finish`.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_begin_steps(world: *mut hf_world, count: u64) -> hf_status {
-    enter(world, |state| state.exchange(|world| Section::Steps(count).begin(world)))
-}
-
-/// A failure gives `None`, and is kept for the call that ends the section.
-unsafe fn next_step(world: *mut hf_world, before: impl FnOnce(&mut World) -> Result<()>) -> Option<u64> {
-    let mut step = None;
-    enter(world, |state| {
-        state.is_out_of_step = true;
-        step = state.exchange(|world| before(world).and_then(|()| Section::next_step(world)))?;
-        Ok(())
-    });
-    step
-}
-
-/// Whether the loop has another step to run. If so, `step` gets its number, unless it is NULL. Collective. A failure
-/// gives false, and `hf_end_steps` returns it.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_next_step(world: *mut hf_world, step: *mut u64) -> bool {
-    let number = next_step(world, |_| Ok(()));
-    if let (Some(number), false) = (number, step.is_null()) {
-        step.write_unaligned(number);
-    }
-    number.is_some()
-}
-
-/// Ends the loop, which all ranks may also leave early. Collective.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_end_steps(world: *mut hf_world) -> hf_status {
-    hf_end_once(world, std::ptr::null_mut(), 0)
-}
-
-/// Begins a single step, and returns whether it has yet to be run. Collective. Either way, call `hf_end_once`, which
-/// also returns any failure.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_begin_once(world: *mut hf_world) -> bool {
-    next_step(world, |world| Section::Once.begin(world)).is_some()
-}
-
-/// Like `hf_begin_once`, for a step that retains layers and is run again after a resize. It must change no declared
-/// state, and follow only from state that later steps leave alone.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_begin_build(world: *mut hf_world) -> bool {
-    next_step(world, |world| Section::Build.begin(world)).is_some()
-}
-
-/// Ends a single step. Collective. `result` is saved if the step was run, and filled in if it was skipped.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_end_once(world: *mut hf_world, result: *mut c_void, bytes: usize) -> hf_status {
-    enter(world, |state| {
-        let result = array_mut(result.cast::<u8>(), bytes, "result")?;
-        state.exchange(|world| {
-            let saved = Section::end(world, result.to_vec())?;
-            require!(saved.len() == bytes, "the step's saved result has {} bytes, not {bytes}", saved.len());
-            result.copy_from_slice(&saved);
-            Ok(())
+pub unsafe extern "C" fn hf_steps(
+    world: *mut hf_world,
+    count: u64,
+    step: hf_step,
+    context: *mut c_void,
+    result: *mut c_void,
+    bytes: usize,
+) -> hf_status {
+    enter(world, |call| {
+        let (step, mut room) = (present(step, "step")?, Room::new(result, bytes)?);
+        call.section(|world, call| {
+            let end = world.encoded_steps(count, digest_of_bytes, |world, number| {
+                let mut status = HF_OK;
+                call.lend(world, || {
+                    outcome_of(|| {
+                        status = step(context, number, room.zeroed());
+                        if status == HF_STOP { HF_OK } else { status }
+                    })
+                })?;
+                Ok((status == HF_STOP).then(|| room.to_bytes()))
+            })?;
+            let saved = if bytes == 0 { None } else { end.value()? };
+            saved.map_or(Ok(()), |saved| room.hand_over(&saved))
         })
     })
+}
+
+unsafe fn run_single(
+    world: *mut hf_world,
+    single: Single,
+    (step, context): (hf_single_step, *mut c_void),
+    (result, bytes): (*mut c_void, usize),
+) -> hf_status {
+    if bytes == HF_ANY_SIZE {
+        return run_single_of_any_size(world, single, (step, context), result.cast());
+    }
+    enter(world, |call| {
+        let (step, mut room) = (present(step, "step")?, Room::new(result, bytes)?);
+        call.section(|world, call| {
+            let saved = world.encoded_once(single, digest_of_bytes, |world| {
+                call.lend(world, || outcome_of(|| step(context, room.zeroed()))).map(|()| room.to_bytes())
+            })?;
+            room.hand_over(&saved)
+        })
+    })
+}
+
+unsafe fn run_single_of_any_size(
+    world: *mut hf_world,
+    single: Single,
+    (step, context): (hf_single_step, *mut c_void),
+    result: *mut hf_bytes,
+) -> hf_status {
+    enter(world, |call| {
+        let (step, _) = (present(step, "step")?, out(result, "result")?);
+        let saved = call.section(|world, call| {
+            world.encoded_once(single, digest_of_bytes, |world| {
+                let mut given = hf_bytes { data: std::ptr::null(), bytes: 0 };
+                call.lend(world, || outcome_of(|| step(context, (&raw mut given).cast())))?;
+                array(given.data.cast(), given.bytes, "data").map(<[u8]>::to_vec)
+            })
+        })?;
+        result.write(hf_bytes { data: saved.as_ptr().cast(), bytes: saved.len() });
+        LAST_RESULT.set(saved);
+        Ok(())
+    })
+}
+
+/// A single step. Collective. The `bytes` of its result must be the same on all ranks. They are saved, so `result` gets
+/// them also when the step is skipped.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_once(
+    world: *mut hf_world,
+    step: hf_single_step,
+    context: *mut c_void,
+    result: *mut c_void,
+    bytes: usize,
+) -> hf_status {
+    run_single(world, Single::Once, (step, context), (result, bytes))
+}
+
+/// An `hf_once` that a port has added, and that the folders of earlier releases therefore lack.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_new_once(
+    world: *mut hf_world,
+    step: hf_single_step,
+    context: *mut c_void,
+    result: *mut c_void,
+    bytes: usize,
+) -> hf_status {
+    run_single(world, Single::New { has_result: bytes > 0 }, (step, context), (result, bytes))
+}
+
+/// Like `hf_once`, for a step that retains layers and is run again after a resize. Its result may differ between ranks.
+/// It only reads declared state, and a resize is refused if what it opened has changed since.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_build(
+    world: *mut hf_world,
+    step: hf_single_step,
+    context: *mut c_void,
+    result: *mut c_void,
+    bytes: usize,
+) -> hf_status {
+    run_single(world, Single::Build, (step, context), (result, bytes))
 }
 
 /// Commits the declared state, and returns once that is durable everywhere. Collective, and between steps.

@@ -1,6 +1,8 @@
 //! The handle of a world, which refuses what Rust's borrows would have ruled out.
 
 use std::ffi::{c_char, c_void};
+use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
 use std::sync::{Mutex, MutexGuard};
 
 use hashferry::{Budget, Error, Reservation, Result, World};
@@ -22,15 +24,36 @@ pub struct hf_world {
 }
 
 pub(crate) struct State {
-    pub world: World,
+    pub world: Current,
+    /// The steps that are under way.
+    depth: usize,
     /// A replay that has begun.
     pub replay: Option<Pending>,
     /// Stays set if an exchange is left halfway.
-    pub is_out_of_step: bool,
+    is_out_of_step: bool,
     /// What left it.
     pub failure: Option<Failure>,
     /// What `hf_name_type` has said of the next call.
     type_name: Option<String>,
+}
+
+/// The world as the innermost step has borrowed it. Outside all steps, it is the box that the handle owns.
+pub(crate) struct Current(NonNull<World>);
+
+impl Deref for Current {
+    type Target = World;
+
+    fn deref(&self) -> &World {
+        // SAFETY: whoever lent the world waits for its step to return, and then takes the pointer back under the lock.
+        unsafe { self.0.as_ref() }
+    }
+}
+
+impl DerefMut for Current {
+    fn deref_mut(&mut self) -> &mut World {
+        // SAFETY: as above.
+        unsafe { self.0.as_mut() }
+    }
 }
 
 impl hf_world {
@@ -42,25 +65,43 @@ impl hf_world {
             inherited_size: world.inherited_size().unwrap_or(0),
             budget: world.budget().clone(),
             reserved: Mutex::new(world.budget().reserve(0)?),
-            state: Mutex::new(State { world, replay: None, is_out_of_step: false, failure: None, type_name: None }),
+            state: Mutex::new(State {
+                world: Current(Box::leak(Box::new(world)).into()),
+                depth: 0,
+                replay: None,
+                is_out_of_step: false,
+                failure: None,
+                type_name: None,
+            }),
         })))
     }
 
     #[inline]
-    unsafe fn lock<'a>(world: *const Self) -> Result<MutexGuard<'a, State>> {
+    pub(crate) unsafe fn lock<'a>(world: *const Self) -> Result<Call<'a>> {
         let in_use =
             |_| Error::Usage("the world is in use, by another thread or by the call that runs this callback".into());
-        one(world, "world")?.state.try_lock().map_err(in_use)
+        let lock = &one(world, "world")?.state;
+        Ok(Call { lock, guard: Some(lock.try_lock().map_err(in_use)?) })
     }
 
-    /// Frees the handle, unless it is in use.
-    pub(crate) unsafe fn take(world: *mut Self) -> Result<State> {
-        drop(Self::lock(world)?);
-        Ok(Box::from_raw(world).state.into_inner().expect("no unwinding passes the lock"))
+    /// Frees the handle, unless it is in use. Returns the world, and why it cannot go on if that is so.
+    pub(crate) unsafe fn take(world: *mut Self) -> Result<(World, Option<Error>)> {
+        require!(!Self::lock(world)?.is_within_step(), "a job cannot finish within a step");
+        let mut state = Box::from_raw(world).state.into_inner().expect("no unwinding passes the lock");
+        let error = state.check_can_go_on().err();
+        Ok((*Box::from_raw(state.world.0.as_ptr()), error))
     }
 }
 
 impl State {
+    pub fn is_within_step(&self) -> bool {
+        self.depth > 0
+    }
+
+    fn check_can_go_on(&mut self) -> Result<()> {
+        self.failure.clone().map_or_else(|| self.idle().map(drop), |failure| Err(failure.into()))
+    }
+
     /// The world, for a call that may not come between the two halves of a replay.
     #[inline]
     pub fn idle(&mut self) -> Result<&mut World> {
@@ -87,9 +128,61 @@ impl State {
     }
 }
 
+/// A call's hold on a world. It lets go only while the solver's step runs, so that the step can make calls of its own.
+pub(crate) struct Call<'a> {
+    lock: &'a Mutex<State>,
+    guard: Option<MutexGuard<'a, State>>,
+}
+
+impl Call<'_> {
+    /// Like [`State::exchange`], for a body that will [`lend`](Self::lend) the world to steps.
+    pub fn section<T>(&mut self, body: impl FnOnce(&mut World, &mut Self) -> Result<T>) -> Result<T> {
+        self.idle()?;
+        self.is_out_of_step = true;
+        // SAFETY: the body uses `self` only to lend this very borrow.
+        let result = body(unsafe { self.world.0.as_mut() }, self)?;
+        self.is_out_of_step = false;
+        Ok(result)
+    }
+
+    /// Runs a step. It fails if one of its calls broke the world, even if it has ignored that call's status.
+    pub fn lend<T>(&mut self, world: &mut World, step: impl FnOnce() -> Result<T>) -> Result<T> {
+        let outer = std::mem::replace(&mut self.world, Current(world.into()));
+        self.depth += 1;
+        self.is_out_of_step = false;
+        self.guard = None;
+        let outcome = step();
+        self.guard = Some(self.lock.lock().expect("no unwinding passes the lock"));
+        self.is_out_of_step = true;
+        self.depth -= 1;
+        self.world = outer;
+        match (&self.failure, outcome) {
+            (Some(failure), _) => Err(failure.clone().into()),
+            (None, Ok(_)) if self.replay.is_some() => {
+                Err(Error::Usage("a step must finish the replay that it begins".into()))
+            }
+            (None, outcome) => outcome,
+        }
+    }
+}
+
+impl Deref for Call<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        self.guard.as_ref().expect("no step is running")
+    }
+}
+
+impl DerefMut for Call<'_> {
+    fn deref_mut(&mut self) -> &mut State {
+        self.guard.as_mut().expect("no step is running")
+    }
+}
+
 /// The whole of a call on a world.
 #[inline]
-pub(crate) unsafe fn enter(world: *const hf_world, body: impl FnOnce(&mut State) -> Result<()>) -> hf_status {
+pub(crate) unsafe fn enter(world: *const hf_world, body: impl FnOnce(&mut Call<'_>) -> Result<()>) -> hf_status {
     let mut state = match hf_world::lock(world) {
         Ok(state) => state,
         Err(error) => return Failure::from(error).report(),
@@ -100,13 +193,13 @@ pub(crate) unsafe fn enter(world: *const hf_world, body: impl FnOnce(&mut State)
     let Err(failure) = catch(|| body(&mut state)) else { return HF_OK };
     state.type_name = None;
     if state.is_out_of_step || (state.replay.is_none() && !state.world.can_go_on()) {
-        state.failure = Some(failure.clone());
+        return state.failure.get_or_insert(failure).clone().report();
     }
     failure.report()
 }
 
-/// Names the type of what the next collective call sends as mere bytes, such as records. Ranks that differ in that name,
-/// or in whether they give one, get an error.
+/// Names the type of what the next `hf_broadcast`, `hf_forward` or `hf_backward` sends as mere bytes. Ranks that differ
+/// in that name, or in whether they give one, get an error.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_name_type(world: *mut hf_world, name: *const c_char) -> hf_status {
     enter(world, |state| text(name, "name").map(|name| state.type_name = Some(name.to_owned())))

@@ -105,6 +105,10 @@ bool may_have_padding() {
     return true;
 }
 
+// For the static_assert of a call that is gone.
+template <class>
+constexpr bool is_ported = false;
+
 template <auto Free>
 struct Freeing {
     void operator()(auto* handle) const noexcept { Free(handle); }
@@ -139,7 +143,7 @@ public:
             return 0;
         } catch (...) {
             thrown_ = std::current_exception();
-            return 1;
+            return HF_ERROR_SOLVER;
         }
     }
 

@@ -24,7 +24,8 @@ struct Records {
 template <PlainRange R>
 Records<detail::Element<R>> fixed(Slots hashes, const R& data, size_t width = 1) {
     detail::require(std::size(data) == hashes.size() * width, "a round needs one record for each hash");
-    return {{hashes.size(), hashes.data(), std::data(data), width * sizeof(detail::Element<R>), HF_FIXED, nullptr}};
+    return {{hashes.size(), hashes.data(), std::data(data), width * sizeof(detail::Element<R>), HF_FIXED, nullptr,
+             detail::type_name<detail::Element<R>>()}};
 }
 
 // The same, with a number that travels beside each.
@@ -45,7 +46,8 @@ Records<detail::Element<R>> ragged(Slots hashes, const R& data, Slots lengths) {
     for (uint32_t length : lengths) bytes += length;
     detail::require(lengths.size() == hashes.size(), "a round needs one length for each hash");
     detail::require(std::size(data) == bytes, "the lengths do not add up to the records' bytes");
-    return {{hashes.size(), hashes.data(), std::data(data), 0, HF_RAGGED, lengths.data()}};
+    return {{hashes.size(), hashes.data(), std::data(data), 0, HF_RAGGED, lengths.data(),
+             detail::type_name<detail::Element<R>>()}};
 }
 
 // The ways that a round's records took. Values follow them with no keys.

@@ -1,4 +1,7 @@
 // Part of hashferry.hpp: declared state. Declaring is collective, and a part is saved for as long as its object lives.
+//
+// Its contents and its size open only within a step that holds no further steps. A span, pointer or reference into it
+// is dead once that step ends.
 
 #ifndef HASHFERRY_STATE_HPP
 #define HASHFERRY_STATE_HPP
@@ -8,7 +11,7 @@
 namespace hf {
 
 // This rank's keys. Slots count from 0 in order of insertion. Only send() and insert_own() may not be called in a
-// lambda that the world is running.
+// lambda that a round or a tape is running.
 class Keys {
 public:
     // A key belongs to the owner of its `hash`, or else of its mixing_hash.
@@ -17,11 +20,14 @@ public:
               return hf_keys_declare(world.get(), name.c_str(), words, hash ? hash->get() : nullptr, keys);
           })) {}
 
-    size_t size() const noexcept { return hf_keys_count(get()); }
+    size_t size() const { return open().second; }
 
-    // All keys in slot order, and one of them. They lie there until a key is added.
-    Words all() const noexcept { return {hf_keys_data(get()), size() * words_}; }
-    Words operator[](size_t slot) const noexcept { return all().subspan(slot * words_, words_); }
+    // All keys in slot order, and one of them. They lie there until the keys change.
+    Words all() const {
+        const auto [data, count] = open();
+        return {data, count * words_};
+    }
+    Words operator[](size_t slot) const { return all().subspan(slot * words_, words_); }
 
     // The owner hash of each key.
     std::vector<uint32_t> hashes(Words keys) const { return for_each(hf_keys_hash, keys); }
@@ -49,6 +55,15 @@ public:
         return {Route(route), Slots(slots, hf_route_arrived(route))};
     }
 
+    // Erases the keys for which `is_kept(uint32_t slot)` is false, with their rows in all columns. The others keep
+    // their order and are numbered anew, so layers with the old slots no longer fit.
+    void retain(auto&& is_kept) {
+        const size_t count = size();
+        const auto flags = std::make_unique<bool[]>(count);
+        for (uint32_t slot = 0; slot < count; slot++) flags[slot] = is_kept(slot);
+        check(hf_keys_retain(get(), flags.get(), count));
+    }
+
     // Removes all keys, and empties the columns.
     void clear() { check(hf_keys_clear(get())); }
 
@@ -60,6 +75,12 @@ public:
 
 private:
     using Handle = detail::Handle<hf_keys, hf_keys_free>;
+
+    std::pair<const uint64_t*, size_t> open() const {
+        std::pair<const uint64_t*, size_t> keys;
+        check(hf_keys_open(get(), &keys.first, &keys.second));
+        return keys;
+    }
 
     size_t count(Words keys) const { return detail::count_keys(keys, words_); }
 
@@ -75,17 +96,23 @@ private:
     Handle handle_;
 };
 
-// A contiguous range of declared elements. They move when it grows. data() is a call into the library, so take a
-// span() before a hot loop.
+// A contiguous range of declared elements. They move when it grows. Each access is a call into the library, so take
+// a span() before a hot loop.
 template <Plain T>
 class Elements {
 public:
-    T* data() const noexcept { return static_cast<T*>(hf_array_data(get())); }
-    size_t size() const noexcept { return hf_array_count(get()) / Layout::width; }
-    std::span<T> span() const noexcept { return {data(), size()}; }
-    T* begin() const noexcept { return data(); }
-    T* end() const noexcept { return data() + size(); }
-    T& operator[](size_t at) const noexcept { return data()[at]; }
+    std::span<T> span() const {
+        void* data = nullptr;
+        size_t count = 0;
+        check(hf_array_open(get(), &data, &count));
+        return {static_cast<T*>(data), count / Layout::width};
+    }
+
+    T* data() const { return span().data(); }
+    size_t size() const { return span().size(); }
+    T* begin() const { return data(); }
+    T* end() const { return std::to_address(span().end()); }
+    T& operator[](size_t at) const { return data()[at]; }
 
     hf_array* get() const noexcept { return handle_.get(); }
 
@@ -105,7 +132,7 @@ class Column : public Elements<T> {
 public:
     Column(Keys& keys, const std::string& name, const T& fill = {}) : Base(declare(keys, name.c_str(), fill)) {}
 
-    // A column that is never saved, for values that last no longer than a step.
+    // A column that is never saved. Each step finds it filled anew.
     explicit Column(Keys& keys) : Base(declare(keys, nullptr, T{})) {}
 
 private:
@@ -137,24 +164,49 @@ private:
     using Base = Elements<T>;
 };
 
-// One value, which never moves in memory. P can change only while it is the same on all ranks.
+// The kinds of Variable.
+
+// It is the same on all ranks after each step, or they get an error. After a resize, every rank has it.
+inline constexpr struct Shared {
+} shared;
+// It is this rank's part of a sum. A resize keeps the total.
+inline constexpr struct Sum {
+} sum;
+// It is this rank's own. P cannot change while it is declared.
+inline constexpr struct Own {
+} own;
+
+// One value. Each access is a call into the library, so take a reference before a hot loop.
 template <Plain T>
 class Variable : private Elements<T> {
 public:
-    Variable(World& world, const std::string& name, const T& initial = {})
-        : Base(detail::make<typename Base::Handle>([&](auto array) {
-              using L = detail::Layout<T>;
-              return hf_variable_declare(world.get(), name.c_str(), L::type, L::width, &initial, array);
-          })),
-          value_(this->data()) {}
+    Variable(World& world, const std::string& name, Shared, const T& initial = {})
+        : Variable(hf_variable_shared, world, name, initial) {}
 
-    T& operator*() const noexcept { return *value_; }
-    T* operator->() const noexcept { return value_; }
+    Variable(World& world, const std::string& name, Sum, const T& initial = {})
+        : Variable(hf_variable_sum, world, name, initial) {
+        static_assert(Number<T>, "a sum is a number, or a std::complex or std::array of numbers");
+    }
+
+    Variable(World& world, const std::string& name, Own, const T& initial = {})
+        : Variable(hf_variable_own, world, name, initial) {}
+
+    Variable(World&, const std::string&, const T& = {}) : Base(nullptr) {
+        static_assert(detail::is_ported<T>,
+                      "a Variable is hf::shared, hf::sum or hf::own: see 'Porting a solver' in CHANGELOG.md");
+    }
+
+    T& operator*() const { return *this->data(); }
+    T* operator->() const { return this->data(); }
     using Elements<T>::get;
 
 private:
     using Base = Elements<T>;
-    T* value_;
+
+    Variable(decltype(hf_variable_own)* declare, World& world, const std::string& name, const T& initial)
+        : Base(detail::make<typename Base::Handle>([&](auto array) {
+              return declare(world.get(), name.c_str(), Base::Layout::type, Base::Layout::width, &initial, array);
+          })) {}
 };
 
 }  // namespace hf

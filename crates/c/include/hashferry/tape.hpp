@@ -3,11 +3,14 @@
 //
 // `resolve(Words keys, std::span<uint32_t> slots)` is the solver's index: it fills in the slot of each key that
 // arrives.
+//
+// A source is an array that a tape opens within its own steps: a contiguous range, declared state, or a lambda that
+// returns a range. The lambda may open declared state. It may be called in every step, and in a resumed run not at all.
 
 #ifndef HASHFERRY_TAPE_HPP
 #define HASHFERRY_TAPE_HPP
 
-#include "world.hpp"
+#include "state.hpp"
 
 namespace hf {
 
@@ -19,6 +22,50 @@ void with_resolve(size_t words, auto& resolve, auto&& call) {
             resolve(Words(keys, count * words), std::span(slots, count));
         },
         call);
+}
+
+// An hf_source of items of type T. It keeps what a lambda returns for as long as the library reads that.
+template <class T, class Given>
+class Source {
+public:
+    Source(Given& given, Relay& relay) : given_(given), relay_(relay) {}
+
+    operator hf_source() {
+        const auto open = [](void* pointer, const void** data, size_t* count) noexcept {
+            auto& self = *static_cast<Source*>(pointer);
+            return self.relay_.run([&] {
+                const std::span<const std::byte> bytes = self.open();
+                require(bytes.size() % sizeof(T) == 0, "the table is for other keys");
+                *data = bytes.data(), *count = bytes.size() / sizeof(T);
+            });
+        };
+        return {open, this};
+    }
+
+private:
+    static decltype(auto) fetch(Given& given) {
+        if constexpr (std::is_invocable_v<Given&>) return given();
+        else return given;
+    }
+
+    struct Held {
+        decltype(fetch(std::declval<Given&>())) range;
+    };
+
+    std::span<const std::byte> open() {
+        held_.reset();
+        if constexpr (std::is_same_v<const Given, const Keys>) return std::as_bytes(given_.all());
+        else return std::as_bytes(std::span<const T>(held_.emplace(Held{fetch(given_)}).range));
+    }
+
+    Given& given_;
+    Relay& relay_;
+    std::optional<Held> held_;
+};
+
+template <class T, class Given>
+Source<T, Given> source(Given& given, Relay& relay) {
+    return {given, relay};
 }
 
 }  // namespace detail
@@ -73,17 +120,22 @@ public:
         });
     }
 
-    // Takes declared values through all layers, in steps of its own. Every weight is 1.
-    void replay(Direction direction, std::span<T> values) { check(raw_replay(direction, values, nullptr, nullptr)); }
+    // Takes a saved Column or Array through all layers, in steps of its own. Every weight is 1.
+    void replay(Direction direction, Elements<T>& values) { check(raw_replay(direction, values, nullptr, nullptr)); }
 
     // The same, with `weigh(Entries senders, std::span<const T> from, std::span<T> to)` as in hf_weigh.
-    void replay(Direction direction, std::span<T> values, auto&& weigh) {
+    void replay(Direction direction, Elements<T>& values, auto&& weigh) {
         detail::with_callback<const hf_entries*, const void*, void*>(
             [&](const hf_entries* senders, const void* from, void* to) {
                 weigh(Entries(*senders), std::span(static_cast<const T*>(from), senders->count),
                       std::span(static_cast<T*>(to), senders->count));
             },
             [&](hf_weigh callback, void* context) { return raw_replay(direction, values, callback, context); });
+    }
+
+    void replay(Direction, std::span<T>, auto&&...) {
+        static_assert(detail::is_ported<T>,
+                      "a tape replays a Column or an Array itself: see 'Porting a solver' in CHANGELOG.md");
     }
 
     // Forgets all layers, within a step.
@@ -94,9 +146,8 @@ public:
 private:
     using Handle = detail::Handle<hf_add_tape, hf_add_tape_free>;
 
-    hf_status raw_replay(Direction direction, std::span<T> values, hf_weigh weigh, void* context) {
-        return hf_add_tape_replay(world_->get(), get(), hf_direction(direction), values.data(), values.size(), weigh,
-                                  context);
+    hf_status raw_replay(Direction direction, Elements<T>& values, hf_weigh weigh, void* context) {
+        return hf_add_tape_replay(world_->get(), get(), hf_direction(direction), values.get(), weigh, context);
     }
 
     World* world_;
@@ -145,31 +196,34 @@ public:
         return layer;
     }
 
-    // Ends the recording, in steps of its own. `keys` are those of all slots. Only `inputs` start with a value, and
-    // whatever cannot reach `outputs` is dropped.
-    void compile(std::span<const Key> keys, Slots inputs, Slots outputs) {
-        const hf_terms terms{keys.size(), words(keys), inputs.size(), inputs.data(), outputs.size(), outputs.data()};
-        check(hf_pair_tape_compile(world_->get(), get(), &terms));
+    // Ends the recording, in steps of its own. All three are sources: the Key of each slot, the slots that start with a
+    // value, and those that are wanted at the end. Whatever cannot reach those is dropped.
+    void compile(auto&& keys, auto&& inputs, auto&& outputs) {
+        detail::Relay relay;
+        relay.check(hf_pair_tape_compile(world_->get(), get(), detail::source<Key>(keys, relay),
+                                         detail::source<uint32_t>(inputs, relay),
+                                         detail::source<uint32_t>(outputs, relay)));
     }
 
-    // Takes a value for each input to the outputs(), in steps of its own.
-    void forward(std::span<const T> inputs, auto&& kernel) {
-        with_kernel(kernel, 0, [&](const hf_pair_kernel* raw) {
-            return hf_pair_tape_forward(world_->get(), get(), inputs.data(), inputs.size(), raw);
+    // Takes a source with a value for each input to the outputs(), in steps of its own.
+    void forward(auto&& inputs, auto&& kernel) {
+        with_kernel(kernel, 0, [&](const hf_pair_kernel* raw, detail::Relay& relay) {
+            return hf_pair_tape_forward(world_->get(), get(), detail::source<T>(inputs, relay), raw);
         });
     }
 
-    // Follows a forward pass back from the adjoint of each output, in steps of its own, and fills so many sums().
-    void backward(std::span<const T> adjoints, size_t sums, auto&& kernel) {
-        with_kernel(kernel, sums, [&](const hf_pair_kernel* raw) {
-            return hf_pair_tape_backward(world_->get(), get(), adjoints.data(), adjoints.size(), sums, raw);
+    // Follows a forward pass back from a source with the adjoint of each output, in steps of its own, and fills so many
+    // sums().
+    void backward(auto&& adjoints, size_t sums, auto&& kernel) {
+        with_kernel(kernel, sums, [&](const hf_pair_kernel* raw, detail::Relay& relay) {
+            return hf_pair_tape_backward(world_->get(), get(), detail::source<T>(adjoints, relay), sums, raw);
         });
     }
 
     // Forgets all layers, within a step.
     void clear() { check(hf_pair_tape_clear(world_->get(), get())); }
 
-    // What the last passes gave. The spans last until the next collective call on the tape.
+    // What the last passes gave, within a step. The spans are dead once it ends, or the tape changes.
     std::span<const T> outputs() const { return values(results().outputs, results().output_count); }
     std::span<const T> input_adjoints() const { return values(results().input_adjoints, results().input_count); }
     std::span<const double> sums() const { return {results().sums, results().sum_count}; }
@@ -241,7 +295,7 @@ private:
                                                     std::span(sums, self.sum_count));
                 });
             };
-        context.relay.check(call(&raw));
+        context.relay.check(call(&raw, context.relay));
     }
 
     World* world_;

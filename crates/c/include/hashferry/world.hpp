@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <string_view>
 
+#include "results.hpp"
 #include "routes.hpp"
 
 namespace hf {
@@ -177,24 +178,38 @@ public:
     void barrier() { check(hf_barrier(get())); }
 
     // Steps. All are collective. A safe point follows each step, and a resumed program skips the steps that are done.
+    // A step either opens declared state and runs rounds, or holds further steps. An exception that leaves one ends the
+    // job, even if it is caught.
 
-    // Calls `step(uint64_t number)` so many times. If it returns a bool, false ends the loop.
-    void steps(uint64_t count, auto&& step) {
-        check(hf_begin_steps(get(), count));
-        run_step([&] {
-            for (uint64_t number = 0; hf_next_step(get(), &number);) {
-                if constexpr (std::is_void_v<decltype(step(number))>) step(number);
-                else if (!step(number)) break;
-            }
+    // Calls `step(uint64_t number)` so many times. If it returns a bool, false ends the loop. If it returns a
+    // MayStop<T>, a Stop does, and this returns its saved value in a std::optional<T>.
+    auto steps(uint64_t count, auto&& step) {
+        using Flow = detail::Flow<std::decay_t<decltype(step(count))>>;
+        struct Context {
+            decltype(step)& body;
+            detail::Relay relay;
+        } context{step, {}};
+        const hf_step callback = [](void* pointer, uint64_t number, void* result) noexcept {
+            auto& self = *static_cast<Context*>(pointer);
+            hf_status status = HF_ERROR_SOLVER;
+            self.relay.run([&] { status = Flow::stops([&] { return self.body(number); }, result) ? HF_STOP : HF_OK; });
+            return status;
+        };
+        return Flow::finish([&](void* result, size_t bytes) {
+            context.relay.check(hf_steps(get(), count, callback, &context, result, bytes));
         });
-        check(hf_end_steps(get()));
     }
 
-    // A single step. What it returns is saved, and comes back when the step is skipped.
-    auto once(auto&& step) { return single(hf_begin_once(get()), step); }
+    // A single step. What it returns is saved, and comes back when the step is skipped. That is a Plain value, or a
+    // std::vector or std::string of those, and must be the same on all ranks.
+    auto once(auto&& step) { return single(hf_once, step); }
 
-    // The same for a step that retains layers and changes no declared state. It is run again after a resize.
-    auto build(auto&& step) { return single(hf_begin_build(get()), step); }
+    // A once() that a port has added, and that the folders of earlier releases therefore lack.
+    auto new_once(auto&& step) { return single(hf_new_once, step); }
+
+    // A single step that retains layers and only reads declared state. It is run again after a resize, and what it
+    // returns may differ between ranks.
+    auto build(auto&& step) { return single(hf_build, step); }
 
     // Commits the declared state, and returns once that is durable everywhere.
     void checkpoint() { check(hf_checkpoint(get())); }
@@ -224,7 +239,6 @@ public:
 
     hf_world* get() const {
         detail::require(handle_, "this rank has left the job");
-        detail::require(!has_broken_step_, "this rank is out of step, since an exception left a step half done");
         return handle_;
     }
 
@@ -237,14 +251,13 @@ private:
     }
 
     template <class T>
-    void describe_sent() {
+    void allow_for_padding() {
         if (detail::may_have_padding<std::remove_cv_t<T>>()) check(hf_skip_journal(get()));
-        check(hf_name_type(get(), detail::type_name<T>()));
     }
 
     template <class T>
     Route round(const Records<T>& records, auto& receive, auto&& call) {
-        describe_sent<T>();
+        allow_for_padding<T>();
         hf_route* route = nullptr;
         detail::with_callback<size_t, const void*, const uint32_t*>(
             [&](size_t count, const void* data, const uint32_t* raw_marks) {
@@ -264,37 +277,41 @@ private:
     std::vector<detail::Element<R>> follow(auto call, const Route& route, const R& values, size_t count) {
         using L = detail::Layout<detail::Element<R>>;
         std::vector<detail::Element<R>> moved(count);
-        if constexpr (!L::is_number) describe_sent<detail::Element<R>>();
+        if constexpr (!L::is_number) {
+            allow_for_padding<detail::Element<R>>();
+            check(hf_name_type(get(), detail::type_name<detail::Element<R>>()));
+        }
         check(call(get(), route.get(), L::type, L::width, std::data(values), std::size(values), moved.data(), count));
         return moved;
     }
 
-    // Catching an exception from a step must not let the job commit the half that was done.
-    void run_step(auto&& body) {
-        try {
-            body();
-        } catch (...) {
-            has_broken_step_ = true;
-            throw;
-        }
-    }
-
-    auto single(bool is_due, auto& step) {
+    auto single(auto section, auto& step) {
         using Result = std::decay_t<decltype(step())>;
+        const auto run = [&](auto body, void* result, size_t bytes) {
+            detail::with_callback<void*>(body, [&](hf_single_step callback, void* context) {
+                return section(get(), callback, context, result, bytes);
+            });
+        };
         if constexpr (std::is_void_v<Result>) {
-            if (is_due) run_step(step);
-            check(hf_end_once(get(), nullptr, 0));
+            run([&](void*) { step(); }, nullptr, 0);
+        } else if constexpr (detail::List<Result>) {
+            Result list;
+            hf_bytes saved{};
+            run(
+                [&](void* room) {
+                    list = step();
+                    *static_cast<hf_bytes*>(room) = {list.data(), std::span(list).size_bytes()};
+                },
+                &saved, HF_ANY_SIZE);
+            return detail::list_from<Result>(saved);
         } else {
-            static_assert(Plain<Result>, "what a step returns is saved, so it must be trivially copyable");
-            Result result{};
-            if (is_due) run_step([&] { result = step(); });
-            check(hf_end_once(get(), &result, sizeof result));
-            return result;
+            detail::Bytes<Result> saved;
+            run([&](void* room) { detail::save<Result>(step, room); }, &saved, sizeof saved);
+            return std::bit_cast<Result>(saved);
         }
     }
 
     hf_world* handle_ = nullptr;
-    bool has_broken_step_ = false;
 };
 
 // Charges the budget for memory that the solver allocates itself, for as long as this lives.

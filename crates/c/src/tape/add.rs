@@ -2,10 +2,14 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
-use hashferry::{AddOptions, AddTape, Direction, Error, Result, Sends, Targets, Value, World};
+use hashferry::{
+    AddOptions, AddTape, Buffer, Cells, Direction, Entries, Error, Plain, Replicated, Result, Sends, Targets, Value,
+    World,
+};
 
 use super::{Resolve, hf_resolve, resolver};
-use crate::foreign::{array, array_mut, free, one, out_handle, text};
+use crate::array::hf_array;
+use crate::foreign::{array, free, one, out_handle, text};
 use crate::limits::MAX_KEY_WORDS;
 use crate::replay::{HF_BACKWARD, HF_FORWARD, hf_direction, hf_entries};
 use crate::status::{escape_on_error, hf_status, require, returned};
@@ -71,22 +75,61 @@ pub struct hf_add_tape {
 }
 
 /// A replay's arguments.
-struct Pass {
+struct Pass<'a> {
     direction: Direction,
-    values: *mut c_void,
-    slots: usize,
+    values: &'a hf_array,
     weigh: hf_weigh,
     context: *mut c_void,
+}
+
+/// A tape's value, and the elements of the arrays that can hold it.
+trait Elements: Value + Send + Sync {
+    type Plain: Plain;
+    type Signed: Plain;
+}
+
+macro_rules! elements {
+    ($($value:ty: $signed:ty),+) => {
+        $(impl Elements for $value {
+            type Plain = Self;
+            type Signed = $signed;
+        })+
+    };
+}
+elements!(f64: f64, f32: f32, u64: i64, u32: i32);
+
+impl<E: Elements, const N: usize> Elements for [E; N]
+where
+    Self: Value,
+{
+    type Plain = E::Plain;
+    type Signed = E::Signed;
+}
+
+/// `None` if the array does not have elements of type `E`.
+fn replay_over<E: Plain, V: Elements>(
+    tape: &AddTape<V>,
+    world: &mut World,
+    &Pass { direction, values, .. }: &Pass<'_>,
+    weigh: impl FnMut(Entries<'_>, &[V], &mut [V]),
+) -> Option<Result<()>> {
+    if let Some(column) = values.part::<Cells<E>>() {
+        Some(tape.replay_viewed(world, direction, column, weigh))
+    } else if let Some(array) = values.part::<Buffer<E>>() {
+        Some(tape.replay_viewed(world, direction, array, weigh))
+    } else {
+        values.part::<Replicated<E>>().map(|variable| tape.replay_viewed(world, direction, variable, weigh))
+    }
 }
 
 trait AnyTape {
     fn record(&self, world: &mut World, sends: Sends<'_>, resolve: Resolve<'_>) -> Result<()>;
     fn finish(&self, world: &mut World, resolve: Resolve<'_>) -> Result<()>;
-    unsafe fn replay(&self, world: &mut World, pass: Pass) -> Result<()>;
+    unsafe fn replay(&self, world: &mut World, pass: Pass<'_>) -> Result<()>;
     fn clear(&self, world: &mut World) -> Result<()>;
 }
 
-impl<V: Value + Send + Sync> AnyTape for AddTape<V> {
+impl<V: Elements> AnyTape for AddTape<V> {
     fn record(&self, world: &mut World, sends: Sends<'_>, resolve: Resolve<'_>) -> Result<()> {
         self.record(world, sends, resolve)
     }
@@ -95,26 +138,17 @@ impl<V: Value + Send + Sync> AnyTape for AddTape<V> {
         self.finish(world, resolve)
     }
 
-    unsafe fn replay(&self, world: &mut World, Pass { direction, values, slots, weigh, context }: Pass) -> Result<()> {
-        // The safe point between two steps reads the values, so no borrow of them outlasts a step.
-        array(values.cast::<V>(), slots, "values")?;
-        world.checked_steps(
-            (),
-            |()| self.try_read()?.check_slots(slots),
-            |world, (), step| {
-                if step == 0 {
-                    world.check_is_declared(array(values.cast::<V>(), slots, "values")?)?;
-                }
-                let values = array_mut(values.cast::<V>(), slots, "values")?;
-                self.try_write()?.replay_some(world, direction, values, |senders, from, to| match weigh {
-                    Some(weigh) => {
-                        let code = weigh(context, &senders.into(), from.as_ptr().cast(), to.as_mut_ptr().cast());
-                        escape_on_error(returned(code, "weigh"));
-                    }
-                    None => to.copy_from_slice(from),
-                })
-            },
-        )
+    unsafe fn replay(&self, world: &mut World, pass: Pass<'_>) -> Result<()> {
+        let weigh = |senders: Entries<'_>, from: &[V], to: &mut [V]| match pass.weigh {
+            Some(weigh) => {
+                let code = weigh(pass.context, &senders.into(), from.as_ptr().cast(), to.as_mut_ptr().cast());
+                escape_on_error(returned(code, "weigh"));
+            }
+            None => to.copy_from_slice(from),
+        };
+        replay_over::<V::Plain, V>(self, world, &pass, weigh)
+            .or_else(|| replay_over::<V::Signed, V>(self, world, &pass, weigh))
+            .unwrap_or_else(|| Err(Error::Usage("`values` has another hf_type than the tape".into())))
     }
 
     fn clear(&self, world: &mut World) -> Result<()> {
@@ -190,23 +224,22 @@ pub unsafe extern "C" fn hf_add_tape_finish(
     })
 }
 
-/// Takes `values`, which are `slots` values within a declared array, through all layers, in steps of its own.
-/// Collective. If `weigh` is NULL, every weight is 1.
+/// Takes the values of a saved array, by slot, through all layers, in steps of its own. Collective. If `weigh` is NULL,
+/// every weight is 1. It may open any other declared state.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_add_tape_replay(
     world: *mut hf_world,
     tape: *mut hf_add_tape,
     direction: hf_direction,
-    values: *mut c_void,
-    slots: usize,
+    values: *mut hf_array,
     weigh: hf_weigh,
     context: *mut c_void,
 ) -> hf_status {
     enter(world, |state| {
-        let tape = &one(tape, "tape")?.tape;
+        let (tape, values) = (&one(tape, "tape")?.tape, one(values, "values")?);
         require!([HF_FORWARD, HF_BACKWARD].contains(&direction), "a tape replays with HF_FORWARD or HF_BACKWARD");
         let direction = if direction == HF_FORWARD { Direction::Forward } else { Direction::Backward };
-        state.exchange_unless_refused(|world| tape.replay(world, Pass { direction, values, slots, weigh, context }))
+        state.exchange_unless_refused(|world| tape.replay(world, Pass { direction, values, weigh, context }))
     })
 }
 

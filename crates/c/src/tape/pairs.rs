@@ -1,8 +1,12 @@
 //! Tapes of layers that turn pairs of terms into each other.
 
 use std::ffi::{c_char, c_int, c_void};
+use std::ops::Deref;
 
-use hashferry::{Asks, Buffer, Idle, Layer, PairKernel, PairOptions, PairTape, Pairs, Result, Terms, Value, World};
+use hashferry::{
+    Asks, Budget, Buffer, Idle, Layer, PairKernel, PairOptions, PairTape, Pairs, Plain, Result, Source, Terms, Value,
+    World,
+};
 
 use super::{Resolve, hf_resolve, resolver};
 use crate::foreign::{array, free, one, optional_array, out, out_handle, present, text};
@@ -27,21 +31,45 @@ pub struct hf_asks {
     pub tags: *const u32,
 }
 
-/// One rank's terms, once all layers are recorded.
+/// An array that a tape asks for within its own steps, where it may come from declared state.
+#[derive(Clone, Copy)]
 #[repr(C)]
-pub struct hf_terms {
-    /// The number of slots.
-    pub count: usize,
-    /// Their keys, back to back.
-    pub keys: *const u64,
-    /// The length of `inputs`.
-    pub input_count: usize,
-    /// The slots that have a value before the first layer. All others start as 0.
-    pub inputs: *const u32,
-    /// The length of `outputs`.
-    pub output_count: usize,
-    /// The slots whose values are wanted after the last layer.
-    pub outputs: *const u32,
+pub struct hf_source {
+    /// Gives its items and their number. They must lie there until it is called again, or the tape's call returns. It
+    /// may be called in every step, and in a resumed run not at all.
+    pub open: Option<unsafe extern "C" fn(context: *mut c_void, data: *mut *const c_void, count: *mut usize) -> c_int>,
+    /// Passed to it.
+    pub context: *mut c_void,
+}
+
+/// An `hf_source` whose items have `width` elements each.
+struct Argument<'a> {
+    source: hf_source,
+    name: &'static str,
+    width: usize,
+    /// Pays for a copy, if the items may not stay as they are.
+    copy: Option<&'a Budget>,
+}
+
+impl hf_source {
+    fn named(self, name: &'static str) -> Result<Argument<'static>> {
+        present(self.open, name).map(|_| Argument { source: self, name, width: 1, copy: None })
+    }
+}
+
+impl<T: Plain> Source<T> for Argument<'_> {
+    fn open(&self) -> Result<Box<dyn Deref<Target = [T]> + '_>> {
+        let (open, mut data, mut count) = (present(self.source.open, self.name)?, std::ptr::null(), 0);
+        // SAFETY: the caller of the tape has vouched for the source.
+        let items = unsafe {
+            returned(open(self.source.context, &raw mut data, &raw mut count), self.name)?;
+            array(data.cast::<T>(), count.saturating_mul(self.width), self.name)?
+        };
+        Ok(match self.copy {
+            Some(budget) => Box::new(Buffer::collect(budget, items.iter().copied())?),
+            None => Box::new(items),
+        })
+    }
 }
 
 /// Some pairs, no two of which share a term. Each has two values, of which the first is that of a term that asked.
@@ -100,7 +128,7 @@ pub struct hf_pair_kernel {
     pub context: *mut c_void,
 }
 
-/// What a tape of pairs holds. The pointers last until the next call that takes the tape and a world.
+/// What a tape of pairs holds. The pointers are dead once the step ends, or a call takes the tape and a world.
 #[repr(C)]
 pub struct hf_pair_results {
     /// The pairs that all ranks recorded. It is 0 until the tape is compiled, as are the next two.
@@ -171,15 +199,14 @@ impl<V> PairKernel<V> for &hf_pair_kernel {
 
 /// A pass's arguments. One that goes backward has its number of sums.
 struct Pass<'a> {
-    values: *const c_void,
-    count: usize,
+    values: hf_source,
     sums: Option<usize>,
     kernel: &'a hf_pair_kernel,
 }
 
 trait AnyTape {
     fn record(&self, world: &mut World, asks: Asks<'_>, resolve: Resolve<'_>) -> Result<Layer>;
-    fn compile(&self, world: &mut World, terms: Terms<'_>) -> Result<()>;
+    fn compile(&self, world: &mut World, terms: Terms<'_, Argument<'_>, Argument<'_>, Argument<'_>>) -> Result<()>;
     unsafe fn pass(&self, state: &mut State, pass: Pass<'_>) -> Result<()>;
     fn results(&self) -> Result<hf_pair_results>;
     fn clear(&self, world: &mut World) -> Result<()>;
@@ -190,19 +217,17 @@ impl<V: Value + Send + Sync> AnyTape for PairTape<V> {
         self.record(world, asks, resolve)
     }
 
-    fn compile(&self, world: &mut World, terms: Terms<'_>) -> Result<()> {
+    fn compile(&self, world: &mut World, terms: Terms<'_, Argument<'_>, Argument<'_>, Argument<'_>>) -> Result<()> {
         self.compile(world, terms)
     }
 
     unsafe fn pass(&self, state: &mut State, mut pass: Pass<'_>) -> Result<()> {
         // They may be the tape's own results, which the pass replaces.
-        let values = array(pass.values.cast::<V>(), pass.count, "values")?;
-        state.exchange_unless_refused(|world| {
-            let values = Buffer::collect(world.budget(), values.iter().copied())?;
-            match pass.sums {
-                Some(sums) => self.backward(world, &values, sums, &mut pass.kernel),
-                None => self.forward(world, &values, &mut pass.kernel),
-            }
+        let budget = state.world.budget().clone();
+        let values = Argument { copy: Some(&budget), ..pass.values.named("values")? };
+        state.exchange_unless_refused(|world| match pass.sums {
+            Some(sums) => self.backward(world, &values, sums, &mut pass.kernel),
+            None => self.forward(world, &values, &mut pass.kernel),
         })
     }
 
@@ -278,21 +303,21 @@ pub unsafe extern "C" fn hf_pair_tape_record(
     })
 }
 
-/// Ends the recording, drops what cannot reach an output, and cuts stages, in steps of its own. Collective. Passes need
-/// none of the solver's keys or slots, so it may then free them.
+/// Ends the recording, drops what cannot reach an output, and cuts stages, in steps of its own. Collective. `keys` are
+/// those of all slots. `inputs` are the slots that have a value before the first layer, where all others start as 0, and
+/// `outputs` those whose values are wanted after the last. Passes need none of these, so they may then be freed.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_pair_tape_compile(
     world: *mut hf_world,
     tape: *mut hf_pair_tape,
-    terms: *const hf_terms,
+    keys: hf_source,
+    inputs: hf_source,
+    outputs: hf_source,
 ) -> hf_status {
     enter(world, |state| {
-        let (hf_pair_tape { tape, words }, terms) = (one(tape, "tape")?, one(terms, "terms")?);
-        let terms = Terms {
-            keys: array(terms.keys, terms.count.saturating_mul(*words), "keys")?,
-            inputs: array(terms.inputs, terms.input_count, "inputs")?,
-            outputs: array(terms.outputs, terms.output_count, "outputs")?,
-        };
+        let hf_pair_tape { tape, words } = one(tape, "tape")?;
+        let keys = Argument { width: *words, ..keys.named("keys")? };
+        let terms = Terms { keys: &keys, inputs: &inputs.named("inputs")?, outputs: &outputs.named("outputs")? };
         state.exchange(|world| tape.compile(world, terms))
     })
 }
@@ -302,12 +327,11 @@ pub unsafe extern "C" fn hf_pair_tape_compile(
 pub unsafe extern "C" fn hf_pair_tape_forward(
     world: *mut hf_world,
     tape: *mut hf_pair_tape,
-    values: *const c_void,
-    count: usize,
+    values: hf_source,
     kernel: *const hf_pair_kernel,
 ) -> hf_status {
     enter(world, |state| {
-        one(tape, "tape")?.tape.pass(state, Pass { values, count, sums: None, kernel: one(kernel, "kernel")? })
+        one(tape, "tape")?.tape.pass(state, Pass { values, sums: None, kernel: one(kernel, "kernel")? })
     })
 }
 
@@ -317,17 +341,16 @@ pub unsafe extern "C" fn hf_pair_tape_forward(
 pub unsafe extern "C" fn hf_pair_tape_backward(
     world: *mut hf_world,
     tape: *mut hf_pair_tape,
-    values: *const c_void,
-    count: usize,
+    values: hf_source,
     sums: usize,
     kernel: *const hf_pair_kernel,
 ) -> hf_status {
     enter(world, |state| {
-        one(tape, "tape")?.tape.pass(state, Pass { values, count, sums: Some(sums), kernel: one(kernel, "kernel")? })
+        one(tape, "tape")?.tape.pass(state, Pass { values, sums: Some(sums), kernel: one(kernel, "kernel")? })
     })
 }
 
-/// Reads the tape's sizes, and what its last passes gave.
+/// Reads the tape's sizes, and what its last passes gave, within a step.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_pair_tape_results(tape: *const hf_pair_tape, results: *mut hf_pair_results) -> hf_status {
     guard(|| {

@@ -8,6 +8,8 @@ use crate::support::*;
 pub static EARLIER_VALUES: LazyLock<PathBuf> =
     LazyLock::new(|| compile_file("c++", "tests/programs/earlier_values.cpp"));
 
+pub static HEAT: LazyLock<PathBuf> = LazyLock::new(|| compile_file("cc", "../../examples/c/heat.c"));
+
 #[test]
 fn every_kind_of_state_resumes_from_every_safe_point_and_moves() {
     let (program, folder) = (compile("cc", "declared"), tempfile::tempdir().unwrap());
@@ -39,50 +41,30 @@ fn check_goes_on(case: &str, options: &str, refusal: Option<&str>) {
 }
 
 #[test]
-fn what_a_commit_has_left_behind_comes_back_or_may_not_be_read() {
-    check_goes_on("sum-within-a-step", "-n 2", None);
+fn a_resize_is_refused_only_if_what_a_build_opened_has_changed() {
     for (case, refusal) in [
-        ("held", None),
-        ("handler", None),
-        ("grown-table", None),
-        ("unread-sum", None),
-        ("zeroed-sum", None),
-        ("file", Some("may have read \"weights\"")),
-        ("many-builds", Some("may have read \"setting\"")),
-        ("other-keys", Some("may have read \"keys\"")),
+        ("unread", None),
+        ("read-unchanged", None),
+        ("many-builds-unread", None),
+        ("read", Some("\"weights\"")),
+        ("many-builds", Some("\"setting\"")),
+        ("other-keys", Some("\"keys\"")),
+        ("more-keys", Some("\"keys\"")),
     ] {
         check_goes_on(case, "-n 3 --resize", refusal);
     }
 }
 
 #[test]
-#[should_panic = "ended with exit status: 0"]
-fn known_issue_a_build_reads_through_an_earlier_pointer_unseen() {
-    check_goes_on("read", "-n 3 --resize", Some("may have read"));
+fn sums_and_the_results_of_steps_survive_a_resume_and_a_resize() {
+    for case in ["sum", "sum-within-a-step", "equal-parts", "stop"] {
+        ["-n 2", "-n 3 --resize"].into_iter().for_each(|options| check_goes_on(case, options, None));
+    }
 }
 
 #[test]
-#[should_panic = "ended with exit status: 0"]
-fn known_issue_a_build_reads_replaced_keys_through_an_earlier_pointer_unseen() {
-    check_goes_on("other-keys-held", "-n 3 --resize", Some("may have read"));
-}
-
-#[test]
-#[should_panic = "ended with exit status: 0"]
-fn known_issue_a_freed_partial_sum_is_read_through_a_pointer_unseen() {
-    check_goes_on("sum", "-n 3 --resize", Some("read after its last step"));
-}
-
-#[test]
-#[should_panic = "ended with exit status: 0"]
-fn known_issue_a_build_goes_through_a_table_that_has_grown() {
-    check_goes_on("more-keys", "-n 3 --resize", Some("may have read"));
-}
-
-#[test]
-#[should_panic = "may have read"]
-fn known_issue_an_unread_variable_refuses_a_resize_after_many_builds() {
-    check_goes_on("many-builds-unread", "-n 3 --resize", None);
+fn a_ranks_own_variable_refuses_a_resize_though_all_are_equal() {
+    check_goes_on("own", "-n 3 --resize", Some("\"part\""));
 }
 
 #[test]
@@ -98,7 +80,7 @@ fn the_heat_example_matches_a_plain_computation_and_resumes() {
         }
     }
     let right = format!("the hottest node has {:.9}\n", heat.into_iter().fold(0.0, f64::max));
-    let (program, folder) = (compile_file("cc", "../../examples/c/heat.c"), tempfile::tempdir().unwrap());
+    let (program, folder) = (HEAT.clone(), tempfile::tempdir().unwrap());
     for words in ["run -n 3 --dir state", "run -n 5 --dir state --resize"] {
         assert_eq!(succeed(&mut launch(words, folder.path(), &program)), right);
     }

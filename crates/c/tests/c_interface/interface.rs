@@ -19,22 +19,21 @@ fn bad_arguments_and_callbacks_get_a_code_and_a_message_and_nothing_is_printed()
     assert_eq!((String::from_utf8_lossy(&output.stderr), &output.stdout[..]), ("".into(), &b"passed\n"[..]));
 }
 
-fn check_mixed_records_are_refused(arguments: &[&str]) {
+fn check_mixed_records_are_refused(arguments: &[&str], message: &str) {
     static PROGRAM: LazyLock<PathBuf> = LazyLock::new(|| compile("cc", "mixed_records"));
     let mut job = command("hashferry");
     let (status, log) = fail(job.args(["run", "-n", "2", "--no-commit", "--"]).arg(&*PROGRAM).args(arguments));
-    assert!(status == 1 && log.contains("different types"), "{log}");
+    assert!(status == 1 && log.contains(message), "{log}");
 }
 
 #[test]
 fn records_of_different_named_types_are_refused() {
-    check_mixed_records_are_refused(&["named"]);
+    check_mixed_records_are_refused(&["named"], "different types");
 }
 
 #[test]
-#[should_panic = "ended with exit status: 0"]
-fn known_issue_records_of_different_unnamed_types_are_mixed() {
-    check_mixed_records_are_refused(&[]);
+fn records_of_an_unnamed_type_are_refused() {
+    check_mixed_records_are_refused(&[], "Porting a solver");
 }
 
 #[test]

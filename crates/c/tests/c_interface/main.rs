@@ -10,6 +10,7 @@ mod in_cpp;
 mod inside_mpi;
 mod interface;
 mod kill;
+mod misuse;
 mod printing;
 mod propagator;
 mod stored_folders;

@@ -4,8 +4,10 @@ use std::path::Path;
 
 use serde_json::Value;
 
-use crate::declared::EARLIER_VALUES;
+use crate::declared::{EARLIER_VALUES, HEAT};
+use crate::in_cpp::BUILT;
 use crate::support::*;
+use crate::tape::SPARSE_LAYERS;
 
 #[test]
 fn the_layers_and_regions_in_stored_folders_replay() {
@@ -17,7 +19,7 @@ fn the_layers_and_regions_in_stored_folders_replay() {
         let copy = tempfile::tempdir().unwrap();
         succeed(command("cp").args(["-R", &format!("{store}/{name}/.")]).arg(copy.path()));
         let mut job = command("hashferry");
-        job.args(["run", "--json"]).args(stored["options"].as_str().unwrap().split(' '));
+        job.args(["run", "--json", "--accept-changes"]).args(stored["options"].as_str().unwrap().split(' '));
         let report = json(&succeed(job.arg("--dir").arg(copy.path()).arg("--").arg(&program)));
         assert_eq!(report["resumed_from_round"], stored["round"]);
         let result = json(report["result"].as_str().unwrap());
@@ -40,7 +42,7 @@ fn are_close(left: &Value, right: &Value) -> bool {
 #[test]
 fn declared_state_tapes_and_a_propagator_go_on_from_stored_folders() {
     let program = compile_file("c++", "tests/programs/stored_parts.cpp");
-    ["752b25e", "94b79f1"].into_iter().for_each(|release| go_on_from(release, &program));
+    ["752b25e", "94b79f1", "30f970d"].into_iter().for_each(|release| go_on_from(release, &program));
 }
 
 fn go_on_from(release: &str, program: &Path) {
@@ -55,9 +57,8 @@ fn go_on_from(release: &str, program: &Path) {
             job.arg(part);
             job
         };
-        // The folder still knows the program that made it, which was linked with another library.
         let (status, log) = fail(&mut job(&format!("--dir {name}")));
-        assert!(status == 2 && log.contains("stored_parts has changed"), "{log}");
+        assert!(status == 2 && log.contains("--accept-changes"), "{log}");
 
         let report = json(&succeed(&mut job(&format!("--dir {name} --accept-changes --json"))));
         assert_eq!(report["resumed_from_round"], stored["round"]);
@@ -78,6 +79,37 @@ fn go_on_from(release: &str, program: &Path) {
         let again = json(&succeed(&mut job(&format!("--dir {name}"))));
         assert_eq!((&again["results"], &again["seconds"]), (&result["results"], &result["seconds"]));
         assert_eq!(again["steps"], 0);
+    }
+}
+
+#[test]
+fn the_ported_examples_go_on_from_the_folders_of_their_released_forms() {
+    let scratch = tempfile::tempdir().unwrap();
+    succeed(command("cp").args(["-R", &format!("{CRATE}/../../tests/folders/30f970d/.")]).arg(scratch.path()));
+    let list = json(&std::fs::read_to_string(scratch.path().join("cpp-example-folders.json")).unwrap());
+    let answer = |output: &str| output.split("peak_rss_bytes").next().unwrap().to_owned();
+    for (name, stored) in list.as_object().unwrap() {
+        let [example, arguments, options, right] =
+            ["program", "arguments", "options", "output"].map(|field| stored[field].as_str().unwrap());
+        let program = match example {
+            "heat" => HEAT.clone(),
+            "sparse_layers" => SPARSE_LAYERS.clone(),
+            _ => BUILT.join(example),
+        };
+        let check = |options: &str| {
+            let mut job = launch(&format!("run {options} --dir {name}"), scratch.path(), &program);
+            let output = job.args(arguments.split_whitespace()).output().unwrap();
+            let log = String::from_utf8(output.stderr).unwrap();
+            assert!(output.status.success(), "{name}: {log}");
+            assert_eq!(answer(&String::from_utf8(output.stdout).unwrap()), answer(right), "{name}");
+            log
+        };
+        let log = check(&format!("{options} --accept-changes"));
+        assert!(log.contains(&format!("from round {}", stored["round"])), "{name}: {log}");
+        check(options);
+        if example == "heat" {
+            check("-n 3 --resize");
+        }
     }
 }
 

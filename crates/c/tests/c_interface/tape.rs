@@ -10,7 +10,7 @@ use crate::in_cpp::{BUILT, example};
 use crate::kill::{kill_once, with_pid_files};
 use crate::support::*;
 
-static SPARSE_LAYERS: LazyLock<PathBuf> = LazyLock::new(|| compile_file("cc", "../../examples/c/sparse_layers.c"));
+pub static SPARSE_LAYERS: LazyLock<PathBuf> = LazyLock::new(|| compile_file("cc", "../../examples/c/sparse_layers.c"));
 
 fn last_of_reference(folder: &Path, job: Value) -> Value {
     fs::write(folder.join("job.json"), job.to_string()).unwrap();

@@ -1,8 +1,6 @@
 // Solvers that need values which their commit no longer has. The argument says which. With STOP, each fails after a
 // commit.
 #include <array>
-#include <csignal>
-#include <cstdio>
 #include <cstdlib>
 #include <hashferry.hpp>
 #include <numeric>
@@ -26,47 +24,29 @@ static void insert_from(hf::Keys& keys, u64 first) {
     keys.insert_own(all);
 }
 
-static u64 sum_through_a_file(std::span<const u64> values) {
-    FILE* file = std::tmpfile();
-    std::setvbuf(file, nullptr, _IONBF, 0);
-    std::fwrite(values.data(), sizeof(u64), values.size(), file);
-    std::rewind(file);
-    u64 sum = 0;
-    for (u64 value; std::fread(&value, sizeof value, 1, file);) sum += value;
-    std::fclose(file);
-    return sum;
-}
-
-// It holds pointers from before its build. The inner build makes the library look at the parts too.
+// A later step changes what the build has opened, or something else.
 static u64 change_a_table(hf::World& world) {
     hf::Keys keys(world, "keys");
     hf::Column<u64> weights(keys, "weights", 1);
     world.once([&] { insert_from(keys, 0); });
-    const auto own_keys = keys.all();
-    const auto own_weights = weights.span();
     const u64 own = world.build([&] {
-        world.build([] { return 0; });
-        if (what == "read") return std::accumulate(own_weights.begin(), own_weights.end(), u64(0));
-        if (what == "other-keys-held") return std::accumulate(own_keys.begin(), own_keys.end(), u64(0));
-        if (what == "file") return sum_through_a_file(weights.span());
-        if (what == "handler") std::signal(SIGSEGV, std::_Exit);
-        if (what.ends_with("-keys")) return std::accumulate(keys.all().begin(), keys.all().end(), u64(0));
-        return u64(keys.size() > 0 && world.rank() == 0);
+        if (what.starts_with("read")) return std::accumulate(weights.begin(), weights.end(), u64(0));
+        return std::accumulate(keys.all().begin(), keys.all().end(), u64(0));
     });
     world.once([&] {
-        for (u64& weight : own_weights) weight = 7;
-        if (what.starts_with("other-keys")) keys.clear();
-        if (what.starts_with("other-keys") || what == "grown-table" || what == "more-keys") insert_from(keys, 100);
+        for (u64& weight : weights) weight = what == "read-unchanged" ? 1 : 7;
+        if (what == "other-keys") keys.clear();
+        if (what.ends_with("-keys")) insert_from(keys, 100);
     });
     stop_if_asked(world);
-    if (what == "handler") return std::signal(SIGSEGV, SIG_DFL) == std::_Exit;
-    world.once([&] { insert_from(keys, 1000); });
-    return world.all_reduce(own + std::accumulate(weights.span().begin(), weights.span().end(), u64(0)));
+    return world.once([&] {
+        insert_from(keys, 1000);
+        return world.all_reduce(own + std::accumulate(weights.begin(), weights.end(), u64(0)));
+    });
 }
 
-// The copies of the variable outgrow their room.
 static u64 build_often(hf::World& world) {
-    hf::Variable<std::array<u64, 2000>> setting(world, "setting");
+    hf::Variable<std::array<u64, 2000>> setting(world, "setting", hf::shared);
     u64 sum = 0;
     for (int build = 0; build < 20; build++) {
         world.once([&] { (*setting)[0] += 1; });
@@ -79,7 +59,7 @@ static u64 build_often(hf::World& world) {
 // A stored folder of an earlier release has its first checkpoint. With CHANGE, a later step changes what the build has
 // read.
 static u64 build_before_an_upgrade(hf::World& world) {
-    hf::Variable<u64> stride(world, "stride", 0);
+    hf::Variable<u64> stride(world, "stride", hf::shared);
     world.once([&] { *stride = 3; });
     const u64 read = world.build([&] { return *static_cast<u64*>(hf_array_data(stride.get())); });
     stop_if_asked(world);
@@ -89,13 +69,11 @@ static u64 build_before_an_upgrade(hf::World& world) {
 }
 
 static u64 free_a_partial_sum(hf::World& world) {
-    std::optional<hf::Variable<u64>> part(std::in_place, world, "part", 0);
+    std::optional<hf::Variable<u64>> part(std::in_place, world, "part", hf::sum);
     const auto add_up = [&] {
         world.checkpoint();
-        if (what == "zeroed-sum") **part = 0;
         world.steps(3, [&](u64 step) { **part += step + world.rank(); });
-        const auto reduce = [&] { return world.all_reduce(**part); };
-        const u64 total = what == "unread-sum" || what == "zeroed-sum" ? world.once(reduce) : reduce();
+        const u64 total = world.once([&] { return world.all_reduce(**part); });
         world.checkpoint();
         part.reset();
         stop_if_asked(world);
@@ -104,7 +82,48 @@ static u64 free_a_partial_sum(hf::World& world) {
     return what == "sum-within-a-step" ? world.once(add_up) : add_up();
 }
 
+// Each of two ranks adds 3 in every step.
+static u64 add_equal_parts(hf::World& world, auto kind) {
+    hf::Variable<u64> part(world, "part", kind);
+    const auto add = [&](u64) { *part += 6 / world.size(); };
+    world.steps(2, add);
+    stop_if_asked(world);
+    world.steps(2, add);
+    return world.once([&] { return world.all_reduce(*part); });
+}
+
+struct Padded {
+    uint8_t step;
+    u64 square;
+};
+
+// Its padding differs between the ranks, where the header can tell what is padding.
+[[gnu::noinline]] static Padded padded([[maybe_unused]] hf::World& world, u64 step) {
+    Padded found{};
+#if __has_builtin(__builtin_clear_padding)
+    std::memset(&found, int(world.rank()), sizeof found);
+#endif
+    found.step = step, found.square = step * step;
+    return found;
+}
+
+static u64 stop_a_loop(hf::World& world) {
+    const auto search = [&](u64 step) -> hf::MayStop<Padded> {
+        if (step * step > 20) return hf::Stop{padded(world, step)};
+        return {};
+    };
+    const std::optional<Padded> none = world.steps(3, search), found = world.steps(9, search);
+    const Padded single = world.once([&] { return padded(world, 2); });
+    const std::vector<u64> list = world.once([] { return std::vector<u64>{7, 8}; });
+    stop_if_asked(world);
+    if (none || found.value().step != 5 || single.square != 4 || list != std::vector<u64>{7, 8}) std::abort();
+    return found->square;
+}
+
 static u64 solve(hf::World& world) {
+    if (what == "equal-parts") return add_equal_parts(world, hf::sum);
+    if (what == "own") return add_equal_parts(world, hf::own);
+    if (what == "stop") return stop_a_loop(world);
     if (what.starts_with("many-builds")) return build_often(world);
     if (what == "upgraded") return build_before_an_upgrade(world);
     return what.find("sum") == std::string::npos ? change_a_table(world) : free_a_partial_sum(world);

@@ -16,7 +16,8 @@ static hf_route* send(const uint32_t* keys, size_t count, bool combine, struct a
     hf_route* route;
     for (size_t at = 0; at < count; at++) hashes[at] = hash(keys[at]);
     into->count = 0;
-    OK(hf_open_round(world, &(hf_records){count, hashes, keys, 4, HF_FIXED, NULL}, combine, collect, into, &route));
+    OK(hf_open_round(world, &(hf_records){count, hashes, keys, 4, HF_FIXED, NULL, "uint32_t"}, combine, collect, into,
+                     &route));
     return route;
 }
 

@@ -63,8 +63,8 @@ static void take_step(uint32_t rank) {
     hf_route* route;
     hf_layer layer;
     arrived.count = 0;
-    check(hf_open_round(world, &(hf_records){ENTRIES, hashes, slots, 4, HF_FIXED, NULL}, false, collect, &arrived,
-                        &route));
+    check(hf_open_round(world, &(hf_records){ENTRIES, hashes, slots, 4, HF_FIXED, NULL, "uint32_t"}, false, collect,
+                        &arrived, &route));
     check(hf_retain(world, route, &(hf_ends){ENTRIES, slots, NULL}, &(hf_ends){arrived.count, arrived.keys, NULL},
                     &layer));
     hf_route_free(route);

@@ -15,8 +15,8 @@ int main(int count, char** arguments) {
     const int64_t whole = 1;
     const double real = 1;
     const uint32_t hash = hf_hash_for_rank(is_whole, hf_size(world));
-    const hf_records records = {1, &hash, is_whole ? (const void*)&whole : &real, 8, HF_FIXED, NULL};
-    if (count > 1) OK(hf_name_type(world, is_whole ? "int64_t" : "double"));
+    hf_records records = {1, &hash, is_whole ? (const void*)&whole : &real, 8, HF_FIXED, NULL, NULL};
+    if (count > 1) records.type = is_whole ? "int64_t" : "double";
     const hf_status status = hf_open_round(world, &records, false, ignore, NULL, NULL);
     if (status == HF_OK) return hf_finish(world) != HF_OK;
     hf_fail(world, status, NULL);

@@ -24,7 +24,7 @@ int main() {
         if (hf::detail::may_have_padding<Dense>()) std::abort();
 #endif
         // It is large, so that a journal is the cheaper way to commit.
-        hf::Variable<std::array<double, 20000>> totals(world, "totals");
+        hf::Variable<std::array<double, 20000>> totals(world, "totals", hf::own);
         world.steps(20, [&](uint64_t step) {
             Payment payments[1];
             std::memset(payments, getpid(), sizeof payments);
@@ -36,6 +36,7 @@ int main() {
             if (step == 3 && !world.is_resumed()) world.barrier(), sleep(1);
             if (step == 4 && !world.is_resumed() && world.rank() == 0) raise(SIGKILL);
         });
-        if (world.rank() == 0) std::printf("%g\n", (*totals)[0]);
+        const double total = world.once([&] { return (*totals)[0]; });
+        if (world.rank() == 0) std::printf("%g\n", total);
     });
 }

@@ -7,7 +7,7 @@ static hf_route* route;
 static hf_layer layer;
 static struct arrivals arrived;
 static uint32_t slots[] = {0, 1, 9};
-static const hf_records records = {3, slots, slots, 4, HF_FIXED, NULL};
+static const hf_records records = {3, slots, slots, 4, HF_FIXED, NULL, "uint32_t"};
 static const hf_ends ends = {3, slots, NULL};
 static double values[11];
 
@@ -97,7 +97,7 @@ static void bad_joins_are_refused(void) {
 }
 
 static void bad_rounds_are_refused(void) {
-#define ROUND(...) hf_open_round(world, &(hf_records){__VA_ARGS__}, false, collect, &arrived, NULL)
+#define ROUND(...) hf_open_round(world, &(hf_records){__VA_ARGS__, "uint32_t"}, false, collect, &arrived, NULL)
     REFUSED(ROUND(3, NULL, slots, 4, HF_FIXED, NULL), "`hashes` is NULL");
     REFUSED(ROUND(3, slots, NULL, 4, HF_FIXED, NULL), "`data` is NULL");
     REFUSED(ROUND(3, slots, slots, 4, HF_TAGGED, NULL), "`marks` is NULL");

@@ -19,7 +19,8 @@ static hf_route* send_keys(hf_form form, bool combine) {
     }
     hf_route* route;
     arrived.count = 0;
-    OK(hf_open_round(world, &(hf_records){SENT, hashes, keys, 4, form, marks}, combine, collect, &arrived, &route));
+    OK(hf_open_round(world, &(hf_records){SENT, hashes, keys, 4, form, marks, "uint32_t"}, combine, collect, &arrived,
+                     &route));
     EXPECT(hf_route_sent(route) == SENT && hf_route_arrived(route) == arrived.count);
     for (size_t at = 0; at < arrived.count; at++) EXPECT(owner(arrived.keys[at]) == rank);
     return route;
@@ -129,8 +130,8 @@ static void ragged_records_reach_the_ranks_that_the_solver_names(void) {
     size_t seen = 0;
     memset(letters, 'a', sizeof letters);
     for (uint32_t to = 0; to < size; to++) hashes[to] = hf_hash_for_rank(to, size), marks[to] = to;
-    OK(hf_open_round(world, &(hf_records){size, hashes, letters, 0, HF_RAGGED, marks}, false, expect_words, &seen,
-                     NULL));
+    OK(hf_open_round(world, &(hf_records){size, hashes, letters, 0, HF_RAGGED, marks, "char"}, false, expect_words,
+                     &seen, NULL));
     EXPECT(seen == size);
 }
 
@@ -148,7 +149,8 @@ static void a_shift_round_moves_every_key_by_a_generator(void) {
         if (hf_owner(hash, size) == rank) keys[own] = (uint32_t)(key ^ generator), hashes[own++] = hash ^ shift;
     }
     arrived.count = 0;
-    OK(hf_shift_round(world, &(hf_records){own, hashes, keys, 4, HF_FIXED, NULL}, shift, collect, &arrived, NULL));
+    OK(hf_shift_round(world, &(hf_records){own, hashes, keys, 4, HF_FIXED, NULL, "uint32_t"}, shift, collect, &arrived,
+                      NULL));
     EXPECT(arrived.count == own && own + 1 >= 1024 / size);
     for (size_t at = 0; at < arrived.count; at++) {
         OK(hf_linear_hash_keys(linear, &(uint64_t){arrived.keys[at]}, 1, &hash));

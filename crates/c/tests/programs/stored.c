@@ -37,7 +37,7 @@ static void build(uint32_t index) {
         destinations[count] = kind == SHIFT ? key ^ shift : (key * key + index) % KEYS;
         hashes[count] = hash(destinations[count]), tags[count] = key % 5, slots[count++] = slot;
     }
-    const hf_records records = {count, hashes, destinations, 4, HF_FIXED, NULL};
+    const hf_records records = {count, hashes, destinations, 4, HF_FIXED, NULL, "uint32_t"};
     hf_route* route;
     hf_layer layer;
     arrived.count = 0;

@@ -1,4 +1,4 @@
-// The solvers of the stored folders in tests/folders/752b25e, one for each part of the library that saves itself.
+// The solvers of the stored folders in tests/folders, one for each part of the library that saves itself.
 // The argument names one. All but the propagator read SEED from the environment in their first step, so a resume that
 // is not given SEED gets the same answer only from the folder. Change nothing that they save.
 #include <bit>
@@ -33,7 +33,7 @@ void declared(hf::World& world, Report& report) {
     hf::Column<std::array<uint64_t, 2>> rows(keys, "rows", {5, 0});
     hf::Column<uint64_t> values(keys, "values");
     hf::Array<uint64_t> pending(world, "pending");
-    hf::Variable<uint64_t> total(world, "total");
+    hf::Variable<uint64_t> total(world, "total", hf::shared);
     const uint64_t start = world.once([&] {
         keys.insert_own(first_keys(40));
         return *total = seed();
@@ -62,10 +62,12 @@ void declared(hf::World& world, Report& report) {
         world.replay(layer, step % 2 ? hf::Direction::backward : hf::Direction::forward, values.span(), values.span());
         report.steps++;
     });
+    report.results = world.once([&] {
+        uint64_t sum = 0;
+        for (size_t slot = 0; slot < keys.size(); slot++) sum += draw(keys[slot][0], start) * values[slot];
+        return std::vector{exact(world.all_reduce(sum)), exact(*total)};
+    });
     world.checkpoint();
-    uint64_t sum = 0;
-    for (size_t slot = 0; slot < keys.size(); slot++) sum += draw(keys[slot][0], start) * values[slot];
-    report.results = {exact(world.all_reduce(sum)), exact(*total)};
 }
 
 // Sparse layers, which share waves. Hot targets come with tags, and spread ones with a fixed index.
@@ -107,13 +109,15 @@ void additions(hf::World& world, Report& report, hf_targets targets) {
         const auto weigh = [&](hf::Entries senders, auto from, auto to) {
             for (size_t at = 0; at < to.size(); at++) to[at] = from[at] * (2 + 2 * senders.tags[at]);
         };
-        tape.replay(pass % 2 ? hf::Direction::backward : hf::Direction::forward, values.span(), weigh);
-        uint64_t sum = 0;
-        for (size_t slot = 0; slot < keys.size(); slot++) sum += draw(keys[slot][0], start) * values[slot];
-        results.resize(pass + 1), results[pass] = exact(world.all_reduce(sum));
+        tape.replay(pass % 2 ? hf::Direction::backward : hf::Direction::forward, values, weigh);
+        world.new_once([&] {
+            uint64_t sum = 0;
+            for (size_t slot = 0; slot < keys.size(); slot++) sum += draw(keys[slot][0], start) * values[slot];
+            results.resize(pass + 1), results[pass] = exact(world.all_reduce(sum));
+        });
     });
+    report.results = world.once([&] { return std::vector(results.begin(), results.end()); });
     world.checkpoint();
-    report.results.assign(results.begin(), results.end());
 }
 
 using Pairs = hf::PairTape<double, 1>;
@@ -166,24 +170,27 @@ void pairs(hf::World& world, Report& report) {
         tape.record({shift}, slots, asking, tags, [&](auto key) { return keys.insert(key)[0]; });
         report.steps++;
     });
-    std::vector<Pairs::Key> all;
-    std::vector<uint32_t> inputs, outputs;
-    for (uint64_t key : keys.all()) {
-        if (key == 0) inputs.push_back(all.size());
-        if (key % 16 == 0) outputs.push_back(all.size());
-        all.push_back({key});
-    }
-    tape.compile(all, inputs, outputs);
+    const auto multiples_of = [&](uint64_t divisor) {
+        std::vector<uint32_t> slots;
+        for (uint32_t slot = 0; slot < keys.size(); slot++)
+            if (keys[slot][0] % divisor == 0) slots.push_back(slot);
+        return slots;
+    };
+    const auto inputs = [&] { return multiples_of(1024); };
+    const auto outputs = [&] { return multiples_of(16); };
+    tape.compile(keys, inputs, outputs);
     world.steps(2, [&](uint64_t pass) {
-        tape.forward(std::vector(inputs.size(), 1.0), Rotations{double(pass)});
-        tape.backward(std::vector(outputs.size(), 1.0), 2, Rotations{double(pass)});
-        results.resize(3 * pass + 3);
-        results[3 * pass] = world.all_reduce(std::accumulate(tape.outputs().begin(), tape.outputs().end(), 0.0));
-        std::ranges::copy(tape.sums(), &results[3 * pass + 1]);
+        tape.forward([&] { return std::vector(inputs().size(), 1.0); }, Rotations{double(pass)});
+        tape.backward([&] { return std::vector(outputs().size(), 1.0); }, 2, Rotations{double(pass)});
+        world.new_once([&] {
+            results.resize(3 * pass + 3);
+            results[3 * pass] = world.all_reduce(std::accumulate(tape.outputs().begin(), tape.outputs().end(), 0.0));
+            std::ranges::copy(tape.sums(), &results[3 * pass + 1]);
+        });
         report.steps++;
     });
+    report.results = world.once([&] { return std::vector(results.begin(), results.end()); });
     world.checkpoint();
-    report.results.assign(results.begin(), results.end());
 }
 
 // Strings of Majoranas, a bit for each, under rotations by pairs of them.

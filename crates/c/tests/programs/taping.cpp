@@ -17,18 +17,19 @@ void add_by_shifts(hf::World& world, const hf::LinearHash& hash) {
     const hf_add_options options{1, HF_SPREAD, false, false};
     hf_add_tape* refused = nullptr;
     REFUSED(hf_add_tape_declare(world.get(), "odd", HF_F64, 3, &options, &refused), "width 3");
-    REFUSED(hf_add_tape_replay(world.get(), tape.get(), HF_BOTH, nullptr, 0, nullptr, nullptr), "HF_FORWARD");
+    REFUSED(hf_add_tape_replay(world.get(), tape.get(), HF_BOTH, values.get(), nullptr, nullptr), "HF_FORWARD");
     REFUSED(hf_add_tape_finish(world.get(), tape.get(), nullptr, nullptr), "`resolve` is NULL");
 
-    REFUSED(hf_add_tape_replay(world.get(), tape.get(), HF_FORWARD, reinterpret_cast<char*>(&refused) + 1, 1, nullptr,
-                               nullptr),
-            "align");
+    hf::Column<uint64_t> whole(keys, "whole");
+    REFUSED(hf_add_tape_replay(world.get(), tape.get(), HF_FORWARD, whole.get(), nullptr, nullptr), "another hf_type");
 
     const auto insert = [&](hf::Words arrived, std::span<uint32_t> slots) {
         std::ranges::copy(keys.insert(arrived), slots.begin());
     };
-    keys.insert_own(std::array<uint64_t, 1>{0});
-    for (Complex& value : values) value = 1;
+    world.once([&] {
+        keys.insert_own(std::array<uint64_t, 1>{0});
+        for (Complex& value : values) value = 1;
+    });
     world.steps(6, [&](uint64_t layer) {
         std::vector<uint64_t> targets;
         std::vector<uint32_t> slots, tags(keys.size(), 77);
@@ -36,17 +37,20 @@ void add_by_shifts(hf::World& world, const hf::LinearHash& hash) {
         tape.record({slots, targets, hash(targets), tags, hash(std::array<uint64_t, 1>{1u << layer})[0]}, insert);
     });
     tape.finish(insert);
-    std::vector<Complex> undeclared(keys.size());
+    hf::Column<Complex> undeclared(keys);
     if (mistake == "undeclared") tape.replay(hf::Direction::forward, undeclared);
-    tape.replay(hf::Direction::forward, values.span(), [](hf::Entries senders, auto from, auto to) {
+    tape.replay(hf::Direction::forward, values, [](hf::Entries senders, auto from, auto to) {
         if (mistake == "weigh") throw std::runtime_error("from a weight");
         for (size_t at = 0; at < to.size(); at++) to[at] = from[at] * Complex(0, senders.tags[at] == 77);
     });
-    EXPECT(world.all_reduce(keys.size()) == 64);
-    const Complex powers[] = {1, {0, 1}, -1, {0, -1}};
-    for (size_t slot = 0; slot < keys.size(); slot++) EXPECT(values[slot] == powers[std::popcount(keys[slot][0]) % 4]);
-    world.once([&] { tape.clear(); });
-    EXPECT(world.layers().empty());
+    world.once([&] {
+        EXPECT(world.all_reduce(keys.size()) == 64);
+        const Complex powers[] = {1, {0, 1}, -1, {0, -1}};
+        for (size_t slot = 0; slot < keys.size(); slot++)
+            EXPECT(values[slot] == powers[std::popcount(keys[slot][0]) % 4]);
+        tape.clear();
+        EXPECT(world.layers().empty());
+    });
 }
 
 using Swaps = hf::PairTape<float, 1>;
@@ -77,16 +81,23 @@ void walk_by_pairs(hf::World& world, const hf::LinearHash& hash) {
     tape.compile(keys, own(0), own(5));
     const hf_pair_kernel no_kernel{};
     const std::array<float, 3> too_many{};
-    REFUSED(hf_pair_tape_forward(world.get(), tape.get(), too_many.data(), 3, &no_kernel), "inputs here, not 3");
+    hf::detail::Relay relay;
+    auto three = hf::detail::source<float>(too_many, relay);
+    REFUSED(hf_pair_tape_forward(world.get(), tape.get(), three, &no_kernel), "inputs here, not 3");
     tape.forward(std::vector<float>(own(0).size(), 3), Doubling());
-    REFUSED(hf_pair_tape_backward(world.get(), tape.get(), too_many.data(), 3, 1, &no_kernel), "outputs here, not 3");
-    for (float output : tape.outputs()) EXPECT(output == 96);
-    if (mistake == "backward") tape.backward(tape.outputs(), 1, Doubling());
-    tape.backward(tape.outputs(), 1, DoublingBothWays());
-    EXPECT(tape.results().kept_pairs == 5 && tape.sums()[0] == 10 && tape.input_adjoints().size() == own(0).size());
-    for (float adjoint : tape.input_adjoints()) EXPECT(adjoint == 96 * 32);
-    world.once([&] { tape.clear(); });
-    EXPECT(world.layers().empty() && tape.outputs().empty());
+    REFUSED(hf_pair_tape_backward(world.get(), tape.get(), three, 1, &no_kernel), "outputs here, not 3");
+    const auto outputs = [&] { return tape.outputs(); };
+    world.once([&] {
+        for (float output : outputs()) EXPECT(output == 96);
+    });
+    if (mistake == "backward") tape.backward(outputs, 1, Doubling());
+    tape.backward(outputs, 1, DoublingBothWays());
+    world.once([&] {
+        EXPECT(tape.results().kept_pairs == 5 && tape.sums()[0] == 10 && tape.input_adjoints().size() == own(0).size());
+        for (float adjoint : tape.input_adjoints()) EXPECT(adjoint == 96 * 32);
+        tape.clear();
+        EXPECT(world.layers().empty() && tape.outputs().empty());
+    });
 }
 
 int main(int count, char** arguments) {

@@ -118,10 +118,10 @@ static std::string state(hf::World& world) {
     hf::Keys keys(world, "keys", 2, &hash);
     hf::Column<Note> notes(keys, "notes", {9, 'n'});
     hf::Array<Complex> trail(world, "trail");
-    hf::Variable<std::array<uint64_t, 2>> pair(world, "pair", {0, 1});
+    hf::Variable<std::array<uint64_t, 2>> pair(world, "pair", hf::shared, {0, 1});
     const std::vector<uint64_t> two{1, 2, 3, 4};
     EXPECT(keys.hashes(two) == hash(two));
-    THROWS(hf::Error, keys.find(std::vector<uint64_t>{1}));
+    world.once([&] { THROWS(hf::Error, keys.find(std::vector<uint64_t>{1})); });
 
     world.once([&] { rounds(world), layers(world); });
     const Note first = world.once([&] { return keys.insert_own(two), Note{4, 'f'}; });
@@ -129,16 +129,28 @@ static std::string state(hf::World& world) {
         world.once([&] {
             const auto [route, slots] = keys.send(std::array<uint64_t, 2>{step, world.rank()});
             for (uint32_t slot : slots) EXPECT(keys[slot][0] == step && notes[slot].letter == 'n');
+            trail.resize(step + 1);
+            trail[step] = {double(step), 1};
         });
-        trail.resize(step + 1);
-        trail[step] = {double(step), 1};
         world.steps(2, [&](uint64_t) { *pair = {(*pair)[1], (*pair)[0] + (*pair)[1]}; });
         return step < 3;
     });
+    const std::string result = world.once([&] {
+        EXPECT(first.rank == 4 && notes.size() == keys.size() &&
+               keys.find(std::array<uint64_t, 2>{8, 8})[0] == HF_ABSENT);
+        EXPECT(std::accumulate(trail.begin(), trail.end(), Complex()) == Complex(6, 4));
+        return std::to_string(world.all_reduce(keys.size())) + " keys, " + std::to_string((*pair)[0]);
+    });
+    world.once([&] {
+        for (size_t slot = 0; slot < keys.size(); slot++) notes[slot].rank = keys[slot][0];
+        keys.retain([&](uint32_t slot) { return keys[slot][0] % 2 == 0; });
+    });
+    world.once([&] {
+        EXPECT(world.all_reduce(notes.size()) == 2 * world.size());
+        for (size_t slot = 0; slot < keys.size(); slot++) EXPECT(notes[slot].rank == keys[slot][0]);
+    });
     world.checkpoint();
-    EXPECT(first.rank == 4 && notes.size() == keys.size() && keys.find(std::array<uint64_t, 2>{8, 8})[0] == HF_ABSENT);
-    EXPECT(std::accumulate(trail.begin(), trail.end(), Complex()) == Complex(6, 4));
-    return std::to_string(world.all_reduce(keys.size())) + " keys, " + std::to_string((*pair)[0]);
+    return result;
 }
 
 struct Throwing {
@@ -197,12 +209,14 @@ static void make_mistake(hf::World& world, std::string_view mistake) {
         hf::check(hf_safe_point(world.get(), &region, 1, nullptr, nullptr));
     }
     if (mistake == "threads") {
-        const hf::Variable<std::array<int, 4>> shared(world, "shared");
+        const hf::Variable<std::array<int, 4>> shared(world, "shared", hf::shared);
         const auto look = [&] {
             for (int time = 0; time < 2000000; time++) EXPECT(hf_array_count(shared.get()) == 4);
         };
-        const std::jthread other(look);
-        look();
+        world.once([&] {
+            const std::jthread other(look);
+            look();
+        });
     }
     if (mistake == "input") throw hf::Error(HF_ERROR_INPUT, "a bad job");
     if (mistake == "odd") throw Mishap();

@@ -1,0 +1,53 @@
+// Makes the mistake with steps that its argument names. A resumed or resized job would answer wrongly after each.
+
+#include <hashferry.hpp>
+
+static hf_status ignore_a_failure(void* world, void*) {
+    double value = 0;
+    hf_replay(static_cast<hf_world*>(world), 9, HF_FORWARD, HF_F64, 1, &value, &value, 1);
+    return HF_OK;
+}
+
+static hf_status hand_on_a_refusal(void* world, void*) {
+    return hf_broadcast(static_cast<hf_world*>(world), 99, nullptr, 0);
+}
+
+static hf_status fail_and_go_on(void* world, void*) {
+    hf_fail(static_cast<hf_world*>(world), HF_ERROR_SOLVER, "gave up");
+    return HF_OK;
+}
+
+static void make(hf::World& world, std::string_view mistake) {
+    hf::Keys keys(world, "keys");
+    hf::Column<double> heat(keys, "heat");
+    hf::Variable<uint32_t> total(world, "total", hf::shared);
+    world.once([&] { keys.insert(std::array<uint64_t, 1>{world.rank()}); });
+
+    if (mistake == "look") std::printf("%u\n", *total);
+    if (mistake == "count") std::printf("%zu\n", keys.size());
+    if (mistake == "change") heat[0] += 1;
+    if (mistake == "pointer-in-c") hf_array_data(heat.get());
+    if (mistake == "count-in-c") std::printf("%zu\n", hf_keys_count(keys.get()));
+    if (mistake == "before-inner") world.once([&] { ++*total, world.once([] {}); });
+    if (mistake == "after-inner") world.once([&] { world.once([] {}), ++*total; });
+    if (mistake == "unshared") world.once([&] { *total = world.rank(); });
+    if (mistake == "result") world.once([&] { return world.rank(); });
+    if (mistake == "list") world.once([&] { return std::string(world.rank(), 'x'); });
+    if (mistake == "stop") world.steps(3, [&](uint64_t) -> hf::MayStop<uint32_t> { return hf::Stop{world.rank()}; });
+    if (mistake == "build") world.build([&] { heat[0] += 1; });
+    if (mistake == "ignored") hf_once(world.get(), ignore_a_failure, world.get(), nullptr, 0);
+    if (mistake == "handed-on") hf_once(world.get(), hand_on_a_refusal, world.get(), nullptr, 0);
+    if (mistake == "failed") hf_once(world.get(), fail_and_go_on, world.get(), nullptr, 0);
+    if (mistake == "minus-one")
+        hf_steps(world.get(), 3, [](void*, uint64_t, void*) { return -1; }, nullptr, nullptr, 0);
+    if (mistake == "half-a-replay")
+        world.once([&] {
+            const hf::Layer layer = world.retain(keys.send({}).route, {}, {});
+            (void)world.begin(layer, hf::Direction::forward, heat);
+        });
+    world.checkpoint();
+}
+
+int main(int, char** arguments) {
+    return hf::run("misused", [&](hf::World& world) { make(world, arguments[1]); });
+}
