@@ -67,8 +67,6 @@ pub use propagator::{
 };
 pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Value};
 pub use serving::{Letter, SharedRequests};
-#[doc(hidden)]
-pub use state::Section;
 pub use state::{
     Cells, Column, Declared, Digest, Keys, Kind, LoopEnd, Outcome, Part, Replicated, Single, Source, Summand, Variable,
     digest_of_bytes,
