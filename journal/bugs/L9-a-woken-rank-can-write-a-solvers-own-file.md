@@ -1,6 +1,6 @@
 # A woken rank can write a solver's own file
 
-**Open.** No fix is possible within hashferry.
+**Ended by a new call,** [`World::write`](../a-solvers-files.md). What follows still holds for files that a solver opens itself.
 
 **Found by** the model that wrote the take-over, as a limit, and shown by one that wrote none of the code.
 

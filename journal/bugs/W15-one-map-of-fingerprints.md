@@ -14,6 +14,8 @@ keep their bits.
 
 **Tests.** `strings_that_collide_under_one_map_of_fingerprints_stay_apart`, in `crates/workloads/src/pauli/tests/numbers.rs`.
 
+Large builds have since got [wider fingerprints](../wide-fingerprints.md).
+
 **What is left, and why no fix keeps today's memory.** The chance stays: one job in six million at ten billion terms. Nearly all of it is among filed terms, which
 keep no key. To have none, the file must answer exactly whether a key is in it. It must then differ for any two sets of N keys, and there are about
 `(2^b / N)^N` of those, for keys of `b` bits. So it takes at least `b - log2 N` bits a term: 221 for ten billion keys of 127 qubits, where a term has 88 at most.

@@ -114,7 +114,7 @@ fn a_host_that_gets_its_ranks_back_leaves_no_stale_file_on_another() {
 }
 
 /// Whether `strace` can follow the binary here.
-fn can_trace(scratch: &Scratch) -> bool {
+pub fn can_trace(scratch: &Scratch) -> bool {
     let traced = scratch.program("strace").args(["-o", "/dev/null", BINARY, "--version"]).output();
     let can = traced.is_ok_and(|output| output.status.success());
     if !can {
@@ -134,7 +134,7 @@ fn a_rank_that_was_taken_over_before_its_rename_changes_no_file() {
 }
 
 /// Holds a rank at the start of such a call, until the tracer is dropped.
-fn hold_at(scratch: &Scratch, rank: Process, calls: &str) -> Option<Running> {
+pub fn hold_at(scratch: &Scratch, rank: Process, calls: &str) -> Option<Running> {
     let mut tracer = scratch.program("strace");
     tracer.args([format!("-etrace=/^({calls})"), format!("-einject=/^({calls}):delay_enter=900s")]);
     tracer.args(["-o", "trace", "-p"]);
@@ -149,7 +149,7 @@ fn hold_at(scratch: &Scratch, rank: Process, calls: &str) -> Option<Running> {
 }
 
 /// Or has ended.
-fn is_asleep(process: Process) -> bool {
+pub fn is_asleep(process: Process) -> bool {
     let stat = fs::read_to_string(format!("/proc/{}/stat", process.pid));
     stat.ok().is_none_or(|stat| stat.contains(") S ") || stat.contains(") Z "))
 }

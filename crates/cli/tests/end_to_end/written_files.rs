@@ -4,6 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
+use crate::operator_files::{can_trace, hold_at, is_asleep};
 use crate::own_solvers::example;
 use crate::support::{Running, Scratch, eventually};
 
@@ -38,33 +39,45 @@ fn a_crash_leaves_the_last_whole_files_and_the_resumed_job_writes_the_rest() {
     }
 }
 
-/// With one rank, no barrier tells the woken machine that it is alone.
+/// Rank 0's machine freezes at a place, or as the rank enters its next such `call`. It wakes when the others have finished.
+fn assert_woken_machine_changes_no_file(place: &str, call: Option<&str>) {
+    let scratch = Scratch::new();
+    if call.is_some() && !can_trace(&scratch) {
+        return;
+    }
+    let command = format!("run -n 3 --machines 3 --dir state --timeout 2s -- {} out/sum", example("writing"));
+    let mut run = start_and_wait_at(&scratch, place, &command);
+    scratch.write("linger", "");
+    let (rank, mut tracer) = (run.rank(0), None);
+    if let Some(call) = call {
+        let Some(attached) = hold_at(&scratch, rank, call) else { return };
+        tracer = Some(attached);
+        fs::remove_file(scratch.path("waiting")).unwrap();
+        eventually("the call", || fs::read_to_string(scratch.path("trace")).unwrap().contains(call).then_some(()));
+    }
+    let agents: Vec<_> = run.family().into_iter().filter(|one| one.machine() == Some(0) && *one != rank).collect();
+    agents.iter().for_each(|agent| agent.signal(Signal::STOP));
+    let files = || ["out/sum", "out/sum.step"].map(|name| fs::read_to_string(scratch.path(name)).unwrap());
+    run.wait_for("the last files", |_| (files() == ["15", "5"]).then_some(()));
+
+    let _ = fs::remove_file(scratch.path("waiting"));
+    drop(tracer);
+    eventually("the rank to have tried", || (scratch.path("woken").exists() && is_asleep(rank)).then_some(()));
+    agents.iter().for_each(|agent| agent.signal(Signal::CONT));
+    eventually("the rank's end", || (!run.processes().contains(&rank)).then_some(()));
+    assert_eq!(files(), ["15", "5"], "{place}");
+    fs::remove_file(scratch.path("linger")).unwrap();
+    run.finish().expect(0, &["take over"]);
+}
+
 #[test]
 fn a_machine_that_wakes_after_it_was_taken_over_changes_no_file() {
-    let solver = example("writing");
-    for place in PLACES {
-        let scratch = Scratch::new();
-        let command = format!("run -n 1 --machines 3 --dir state --timeout 2s -- {solver} out/sum");
-        let mut run = start_and_wait_at(&scratch, place, &command);
-        scratch.write("linger", "");
-        let rank = run.rank(0);
-        let agents: Vec<_> = run.family().into_iter().filter(|one| one.machine() == Some(0) && *one != rank).collect();
-        agents.iter().for_each(|agent| agent.signal(Signal::STOP));
-        let sum = || fs::read_to_string(scratch.path("out/sum")).unwrap();
-        run.wait_for("the last file", |_| (sum() == "15").then_some(()));
+    PLACES.into_iter().for_each(|place| assert_woken_machine_changes_no_file(place, None));
+}
 
-        fs::remove_file(scratch.path("waiting")).unwrap();
-        let has_stopped = || {
-            let stat = fs::read_to_string(format!("/proc/{}/stat", rank.pid)).unwrap_or_default();
-            !stat.contains(") R ") && !stat.contains(") D ")
-        };
-        eventually("the rank to have tried", || (scratch.path("woken").exists() && has_stopped()).then_some(()));
-        agents.iter().for_each(|agent| agent.signal(Signal::CONT));
-        eventually("the rank's end", || (!run.processes().contains(&rank)).then_some(()));
-        assert_eq!(sum(), "15", "{place}");
-        fs::remove_file(scratch.path("linger")).unwrap();
-        run.finish().expect(0, &["take over"]);
-    }
+#[test]
+fn nor_does_one_that_had_only_its_renames_left() {
+    assert_woken_machine_changes_no_file("after-the-draft", Some("rename"));
 }
 
 #[test]
