@@ -16,7 +16,7 @@ to it. The folders are the same in both cases. The refusal destroys nothing, so 
 
 **Cost.** Up to 29 bytes in the ledger. After a job was moved, a host that still has its original folder must move that away, where it used to be overwritten.
 
-**Left.** A clone of a snapshot leaves no trace, and so begins no branch. See [a disk that goes back](L6-a-disk-that-goes-back-votes.md), and the expected failure `known_issue_a_clone_of_a_snapshot_that_has_run_on_passes_for_the_job`.
+**Left.** A clone of a snapshot leaves no trace, and so begins no branch. See [a disk that goes back](L6-a-disk-that-goes-back-votes.md), and the test `a_clone_of_a_snapshot_is_followed_if_it_has_every_commit_of_the_job`.
 
 **Tests.** In `crates/agent/src/simulation/votes.rs`: `a_copy_that_has_run_on_never_replaces_its_original_at_a_launch`, `a_copy_that_has_run_on_alone_is_turned_away_by_the_running_job`, `copies_that_have_taken_over_by_themselves_replace_no_original`,
 and for what must still work, `a_backup_from_before_a_move_still_catches_up` and `a_move_is_refused_for_no_folder_whenever_the_power_fails`.

@@ -29,9 +29,30 @@ File times still err toward waiting: after `chmod`, or a power cut under `lazyti
 
 Two folders that go back without a trace can still undo a commit, and no fix is possible. Let three of five hosts commit, and two of them go back. The four that are launched then hold, byte for byte and time for time,
 what they would had the fifth died before that commit, and there the job must go on. The same holds for one that goes back while another is lost. Waiting for every host at each launch would only move the limit, to all holders
-going back, and would stop a large job for any one host. `known_issue_two_folders_that_go_back_unseen_undo_a_commit` compares the bytes, and is expected to fail.
+going back, and would stop a large job for any one host. `two_folders_that_go_back_unseen_hold_a_legal_history` compares the bytes.
 
 A running job turns away a host that knows of the undone commit, with its folder whole. A launch that includes it exits with 2 until a folder is moved away. That is a cost: `94b79f1` went on with a notice, and overwrote that folder.
+
+## Why these are limits, and no bugs
+
+A rule sees only the folders that are present. In each case below they are, byte for byte, those of a history in which the job has promised to go on. So a rule that stops the one stops the other.
+
+| what happened | the legal history with the same folders | what is lost |
+| --- | --- | --- |
+| Two folders go back to snapshots, and every other that knows better is away. | Those that are away died before the commit. | the commits since the snapshots |
+| A bare majority commits. One of its folders goes back, and the rest of it is lost or away. With two hosts, that is one snapshot and one lost disk. | The lost disks were lost before the commit. | the same |
+| A clone of a snapshot runs on by itself, and one of its folders joins the job, which has made no commit since. | The clone was the job, and the job's other folders went back to snapshots or were away. | no commit: the clone's line has all of the job's. The job gains the clone's steps |
+| Most hosts are given such a clone's folders, after it has made commits in over 32 attempts. | Those hosts were the job, and the others were away for all that time. | the job's commits since the snapshot |
+
+The first and the last have two disks at a snapshot. The second has only one, so the contract must name it too: a disk that goes back unseen *while another is lost*.
+
+I looked for exact rules that would end a row:
+
+| rule | why not |
+| --- | --- |
+| A named folder too gives way only to a proven descendant. | It ends the last row. But a host that has missed 33 attempts would be refused, where it is promised to catch up. |
+| Keep the whole line, with no bound. | It ends the last row at no such price. But the line would grow with each launch, and need a file and a query of its own, for a case that already has two snapshots. |
+| Write the host's name, or the disk's id, into the ledger, and let a change begin a branch. | A clone of a machine or a volume has both. Shared folders rightly change hosts. It would be a guess. |
 
 ## The tests
 

@@ -20,6 +20,8 @@ enum Clash {
     Attempts,
     /// The newer one has gone on from a copy, and the older one is no backup.
     Branches,
+    /// The older one has no name, and the newer one's line does not go back to its commit.
+    Nameless,
 }
 
 /// A folder that others are held against.
@@ -35,22 +37,22 @@ fn line_of(seat: &Seat) -> Lineage {
 
 /// The commit that a folder must not lose. An earlier release may have reported its commit without noting that.
 fn maybe_reported(seat: &Seat) -> Option<Commit> {
-    seat.reported.or(seat.commit().filter(|_| seat.settled_run().is_none()))
+    if seat.settled_run().is_none() { seat.commit() } else { seat.reported }
 }
 
 /// Why an older folder must not be caught up, though the newer one's line is not known to leave out a commit of it.
 fn unproven_descent(newer: &Seat, line: &Lineage, older: &Seat) -> Option<Clash> {
-    if older.commit().is_none() || !older.has_caught_up || older.is_copy {
+    // With no name, only the line can tell it from a folder of another run, or of a run that a backup has overtaken.
+    if !line.reaches(older.commit()?) && older.settled_run().is_none() {
+        return Some(Clash::Nameless);
+    }
+    if !older.has_caught_up || older.is_copy {
         return None;
     }
     // Every member has stored a branch by the time of its first commit. Until then, some may be on its parent.
     let is_settled = newer.settled_branch() == newer.tenure.branch;
     let is_on_parent = [older.tenure.branch, older.settled_branch()].contains(&newer.tenure.parent_branch);
-    if newer.tenure.branch != older.tenure.branch && (is_settled || !is_on_parent) {
-        return Some(Clash::Branches);
-    }
-    let is_further_on = maybe_reported(older).is_some_and(|reported| line.starts_behind(reported));
-    (older.settled_run().is_none() && is_further_on).then_some(Clash::Attempts)
+    (newer.tenure.branch != older.tenure.branch && (is_settled || !is_on_parent)).then_some(Clash::Branches)
 }
 
 impl<'a> Yardstick<'a> {
@@ -88,7 +90,8 @@ impl<'a> Yardstick<'a> {
         if self.config.accept_loss && has_gone_back {
             return unproven_descent(newer, line, older);
         }
-        Some(if older.reported.is_some() { Clash::Lines(left_out) } else { Clash::MaybeLines(left_out) })
+        let reported = older.reported.filter(|reported| line.bypasses(*reported));
+        Some(reported.map_or(Clash::MaybeLines(left_out), Clash::Lines))
     }
 
     fn strangers<'b>(&self, reports: &[&'b Report]) -> Vec<(Folder<'b>, Clash)> {
@@ -108,6 +111,10 @@ fn explain(config: &Config, strangers: &[Folder<'_>], others: &[Folder<'_>], cla
         Clash::Branches => format!(
             "two histories of this job have met: one in {strangers}, and one in {others}. One of them has gone on from \
              a copy of the other's folders"
+        ),
+        Clash::Nameless => format!(
+            "two histories of this job may have met: one in {strangers}, and one in {others}. An earlier release wrote \
+             the older, and nothing shows that the newer has gone on from it"
         ),
         Clash::Lines(Commit { round, .. }) => format!(
             "two histories of this job have met: one in {strangers}, and one in {others}. In one of them, the \

@@ -38,7 +38,7 @@ impl World {
     }
 
     /// Boots these machines, and runs until their ranks have started.
-    fn start(&mut self, machines: &[u16]) {
+    pub fn start(&mut self, machines: &[u16]) {
         self.events.clear();
         self.boot_these(machines);
         let has_started = |world: &Self, machine: &u16| {
@@ -285,14 +285,14 @@ fn nor_does_one_that_was_then_moved_and_has_made_no_commit_since() {
 
 /// The job's own folder holds just what a snapshot of the clone's would, which must catch up.
 #[test]
-#[should_panic = "unwrap_err"]
-fn known_issue_a_clone_of_a_snapshot_that_has_run_on_passes_for_the_job() {
+fn a_clone_of_a_snapshot_is_followed_if_it_has_every_commit_of_the_job() {
     let (mut world, twin) = with_a_twin(2, 1);
     world.put_in(1, &twin.back_up(1));
     // The twin's oracle knows the commits of both.
+    let reported = twin.reported_safe_point();
+    assert!(reported > world.reported_safe_point());
     world.oracle = twin.oracle;
-    world.boot_all();
-    world.fail(ErrorKind::Usage, &["two histories"]);
+    assert!(world.succeed(None).resumed_from_round >= reported);
 }
 
 #[test]
@@ -430,7 +430,7 @@ fn two_nameless_runs(other_launches: usize) -> World {
 }
 
 #[test]
-fn a_nameless_folder_that_a_spare_had_replaced_catches_up() {
+fn a_nameless_folder_that_a_spare_had_replaced_must_be_moved_away() {
     let mut world = stopped(3, few_restarts);
     world.age_ledgers();
     let replaced = world.take_out(2);
@@ -441,6 +441,8 @@ fn a_nameless_folder_that_a_spare_had_replaced_catches_up() {
     }
     world.age_ledgers();
     world.put_in(2, &replaced);
+    world.refuse(&[0, 1, 2], ErrorKind::Usage, &["nothing shows", "job/machine-2 on host2"]);
+    world.destroy(2);
     assert!(world.succeed(None).resumed_from_round >= 12);
 }
 
@@ -621,19 +623,7 @@ fn with_a_lone_commit(is_adopted: bool) -> (World, u16) {
 
 /// Its ledger is that of a job beside a tried backup, which must be refused.
 #[test]
-#[should_panic = "did not note"]
-fn known_issue_a_folder_of_the_oldest_release_that_stored_a_commit_alone_is_refused() {
-    with_a_lone_commit(false).0.succeed(None);
-}
-
-#[test]
-#[should_panic = "two histories"]
-fn known_issue_so_is_one_that_adopted_it_alone() {
-    with_a_lone_commit(true).0.succeed(None);
-}
-
-#[test]
-fn the_job_goes_on_once_that_folder_is_moved_away() {
+fn that_folder_is_refused_and_the_job_goes_on_once_it_is_moved_away() {
     for is_adopted in [false, true] {
         let (mut world, lone) = with_a_lone_commit(is_adopted);
         let reported = world.reported_safe_point();
@@ -692,13 +682,46 @@ fn a_tried_backup_that_takes_the_votes_of_the_jobs_folders_is_named_as_the_one_t
     }
 }
 
-/// The job's folder holds just what one would that a spare had replaced in the other run.
 #[test]
-#[should_panic = "was reported"]
-fn known_issue_a_nameless_folder_gives_way_to_a_majority_of_a_run_that_is_further_on() {
-    let mut world = two_nameless_runs(12);
-    world.boot_all();
-    world.fail(ErrorKind::Usage, &["two"]);
+fn a_nameless_folder_gives_way_to_no_majority_of_a_run_that_is_further_on() {
+    for (how, is_other_named) in
+        [Restore::Snapshot, Restore::CopyAll].into_iter().flat_map(|how| [(how, false), (how, true)])
+    {
+        let mut world = two_nameless_runs(12);
+        if is_other_named {
+            let mut other = other_run(3, 11);
+            other.age_ledgers();
+            other.boot_all();
+            other.commit_more(1);
+            other.black_out();
+            (0..2).for_each(|machine| world.put_in(machine, &other.back_up(machine)));
+        }
+        // The job may have been moved to another disk, so that a copy is all there is of it.
+        world.put_back(2, &world.back_up(2), how);
+        world.refuse(&[0, 1, 2], ErrorKind::Usage, &["two ", "job/machine-2 on host2"]);
+    }
+}
+
+#[test]
+fn nor_to_a_backup_that_has_been_run_beyond_it() {
+    for (age, launches) in [World::age_ledgers, World::strip_ledgers].into_iter().flat_map(|age| [(age, 1), (age, 3)]) {
+        let [mut world, mut backup] = [(); 2].map(|()| running(3, few_restarts));
+        backup.black_out();
+        backup.boot_all();
+        let shared = backup.agents.iter().flatten().filter_map(|agent| agent.runner.standing().record?.commit).max();
+        world.commit_more(3);
+        world.black_out();
+        // The note of a report is not synced, so a power cut can take it back.
+        world.change_ledger(2, |ledger| ledger.reported = shared);
+        for _ in 0..launches {
+            backup.boot_all();
+            backup.commit_more(6 / launches);
+            backup.black_out();
+        }
+        [&mut world, &mut backup].into_iter().for_each(age);
+        (0..2).for_each(|machine| world.put_in(machine, &backup.back_up(machine)));
+        world.refuse(&[0, 1, 2], ErrorKind::Usage, &["two histories", "job/machine-2 on host2"]);
+    }
 }
 
 #[test]
@@ -839,8 +862,7 @@ fn a_bare_majority_that_is_launched_waits_for_one_more() {
 
 /// No rule can do better: the four hold the very bytes and times of a job whose fifth host has only died.
 #[test]
-#[should_panic = "was reported"]
-fn known_issue_two_folders_that_go_back_unseen_undo_a_commit() {
+fn two_folders_that_go_back_unseen_hold_a_legal_history() {
     let mut world = stopped(5, few_restarts);
     let snapshots = [1, 2, 3, 4].map(|machine| world.back_up(machine));
     world.config.take_over = true;
@@ -851,7 +873,7 @@ fn known_issue_two_folders_that_go_back_unseen_undo_a_commit() {
     assert!((1..).zip(&snapshots).all(|(machine, snapshot)| world.back_up(machine) == *snapshot));
     world.config.take_over = false;
     world.boot_these(&[1, 2, 3, 4]);
-    world.fail(ErrorKind::Resumable, &["host0"]);
+    assert!(world.verdict().unwrap_err().contains("was reported"));
 }
 
 #[test]

@@ -25,12 +25,6 @@ impl Lineage {
         self.0.first().is_some_and(|first| first.is_none_or(|first| first.epoch.counter <= commit.epoch.counter))
     }
 
-    /// Whether a commit from before the line's start has come further than that start, and so cannot have led to it.
-    pub fn starts_behind(&self, commit: Commit) -> bool {
-        let first = self.0.first().copied().flatten().filter(|_| !self.reaches(commit));
-        first.is_some_and(|first| first.processes == commit.processes && first.safe_point < commit.safe_point)
-    }
-
     /// Whether the line is known to have left out a commit.
     pub fn bypasses(&self, commit: Commit) -> bool {
         let covers = |later: &Commit| later.epoch == commit.epoch && later.safe_point >= commit.safe_point;
