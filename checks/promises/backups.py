@@ -46,8 +46,8 @@ def advance(case: Case, *machines: int, hosts: list[str] = HOSTS) -> None:
 
 def backups(case: Case) -> None:
     """Two hosts of five miss some commits. With two others' backups, they would be enough to take over."""
-    # Hosts 0 and 1 keep each other's copies, and so do 2 and 3. Of the three that are left, the first holds every rank.
-    (witness, first_away), (restored, second_away) = case.random.sample([0, 1], 2), case.random.sample([2, 3], 2)
+    # Hosts 0 and 2 keep each other's copies, and so do 1 and 3. Of the three that are left, the first holds every rank.
+    (witness, first_away), (restored, second_away) = case.random.sample([0, 2], 2), case.random.sample([1, 3], 2)
     wait_for_witness(case, FIVE_HOSTS, witness, [restored, 4], [first_away, second_away])
 
 

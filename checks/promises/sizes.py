@@ -81,9 +81,9 @@ class Sizes:
         self.run(f"{solve} 10", job)
         self.refusal("another P", f"{solve} 11", 2, "kept")
         self.refusal("another job", f"{solve} 10", 2, "kept", {**job, "seed": job["seed"] + 1})
-        for machine in (0, 1):
+        for machine in (0, 2):
             shutil.rmtree(self.folder / "kept" / f"machine-{machine}")
-        self.refusal("both copies lost", f"{solve} 10 --timeout 2s", 1, "kept/machine-1", job)
+        self.refusal("both copies lost", f"{solve} 10 --timeout 2s", 1, "kept/machine-2", job)
 
 
 def run(binaries: Path, folder: Path, seed: str) -> None:

@@ -24,6 +24,8 @@ pub enum Mutation {
     TrustStranger,
     /// Leave their votes to the folders that a launch on fewer machines inherits.
     SpareOrphans,
+    /// Keep second copies on the next machine, as releases up to `30f970d` did.
+    PairNeighbours,
     /// Make no cut only because it costs next to nothing.
     SkipTrifles,
     /// Take it that the file system keeps no times of birth.

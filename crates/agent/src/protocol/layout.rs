@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Config;
+use super::{Config, copies};
 use crate::Pace;
 use crate::bounds::{FULL_MESH_MACHINES, TAKEOVER_SPREAD};
 
@@ -12,8 +12,8 @@ pub struct Layout {
     /// Each rank's machine.
     pub machine_of: Vec<u16>,
     pub members: Vec<u16>,
-    /// The members whose partners are away, in order. `None` if no copies are made.
-    singles: Option<Vec<u16>>,
+    /// Empty if no copies are made.
+    buddies: BTreeMap<u16, u16>,
 }
 
 impl Layout {
@@ -32,10 +32,10 @@ impl Layout {
                 *load.entry(*machine).or_default() += 1;
             }
         }
-        let has_copies = config.pace != Pace::Never && !config.shared_storage && members.len() > 1;
-        let is_single = |machine: &u16| members.binary_search(&(machine ^ 1)).is_err();
-        let singles = has_copies.then(|| members.iter().copied().filter(is_single).collect());
-        Self { machine_of, members, singles }
+        let loads = members.iter().map(|member| (*member, load.get(member).copied().unwrap_or(0))).collect();
+        let has_copies = config.pace != Pace::Never && !config.shared_storage;
+        let buddies = if has_copies { copies::buddies(config, &loads) } else { BTreeMap::new() };
+        Self { machine_of, members, buddies }
     }
 
     /// The layout with every machine present.
@@ -57,13 +57,9 @@ impl Layout {
         self.machine_of.iter().position(|&runner| runner == machine).unwrap_or(0) as u32
     }
 
-    /// Where a machine's second copies go. Fixed pairs lose data only if both of one pair fail. They stay as they
-    /// are when another machine is lost, so that a take-over copies little.
+    /// Where a machine's second copies go.
     pub fn buddy(&self, machine: u16) -> Option<u16> {
-        let singles = self.singles.as_ref().filter(|_| self.members.binary_search(&machine).is_ok())?;
-        let Ok(place) = singles.binary_search(&machine) else { return Some(machine ^ 1) };
-        let next = || self.members.iter().find(|other| **other > machine).or(self.members.first());
-        singles.get(place ^ 1).or_else(next).copied()
+        self.buddies.get(&machine).copied()
     }
 
     /// The ranks that a machine runs or copies.

@@ -9,6 +9,7 @@ mod blame;
 #[cfg(test)]
 mod blame_tests;
 mod census;
+mod copies;
 mod credit;
 mod layout;
 mod leader;

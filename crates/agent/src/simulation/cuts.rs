@@ -19,7 +19,7 @@ fn the_other_end_of_a_cut_is_left_out_if_one_has_the_only_copy() {
     let mut world = running(6, |world| world.config.max_restarts = 6);
     // Machine 5 alone has its ranks then, and is to copy them to machine 0.
     world.cut_apart(0, 5);
-    world.kill(4);
+    world.kill(2);
     assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
 }
 
@@ -47,14 +47,14 @@ fn a_new_job_that_joins_slowly_is_founded_despite_a_cut() {
 #[test]
 fn a_machine_gets_its_ranks_back_while_two_others_are_cut_apart() {
     let mut world = World::new(1, 5, 10, Pace::Timed);
-    world.cut_apart(2, 3);
+    world.cut_apart(1, 3);
     world.boot_all();
     assert!(world.run_until(5 * TIMEOUT, |world| world.members(0).is_some_and(|members| members.len() == 4)).unwrap());
     world.wait(TIMEOUT).unwrap();
-    world.kill(1);
+    world.kill(2);
     assert!(world.run_until(5 * TIMEOUT, |world| world.members(0).is_some_and(|members| members.len() == 3)).unwrap());
-    world.boot(1);
-    assert!(world.run_until(8 * TIMEOUT, |world| world.members(1).is_some()).unwrap());
+    world.boot(2);
+    assert!(world.run_until(8 * TIMEOUT, |world| world.members(2).is_some()).unwrap());
 }
 
 #[test]
@@ -103,7 +103,7 @@ fn a_spare_that_is_cut_from_its_source_is_the_end_that_is_left_out() {
 fn cut_from_an_added_host() -> World {
     let mut world = stopped(4, |world| world.config.max_restarts = 10);
     world.set_machines(5);
-    world.cut_apart(2, 4);
+    world.cut_apart(1, 4);
     world.events.clear();
     world.boot_all();
     world

@@ -212,9 +212,9 @@ fn a_loss_after_a_take_over_names_the_folders_that_are_gone() {
     world.lose_power(0);
     world.commit_more(4);
     world.black_out();
-    [1, 4].into_iter().for_each(|machine| world.destroy(machine));
+    [2, 4].into_iter().for_each(|machine| world.destroy(machine));
     world.boot_all();
-    world.fail(ErrorKind::Failed, &["job/machine-1 on host1", "job/machine-4 on host4"]);
+    world.fail(ErrorKind::Failed, &["job/machine-2 on host2", "job/machine-4 on host4"]);
 }
 
 #[test]

@@ -102,7 +102,7 @@ fn one_leader_after_another_costs_no_more() {
 #[test]
 fn machines_far_apart_that_have_lost_their_buddies_keep_each_others_copies() {
     let mut world = with_defaults(1, 32, |_| {});
-    for victim in [4, 17, 5] {
+    for victim in [4, 17, 20] {
         world.destroy(victim);
         world.time_to_start();
         world.wait(seconds(3)).unwrap();
@@ -167,7 +167,7 @@ fn a_silence_that_the_others_cannot_carry_is_waited_out_for_the_timeout() {
         (2, &[0], |_| {}),
         (2, &[1], |_| {}),
         (4, &[1, 2], |_| {}),
-        (5, &[2, 3], |_| {}),
+        (5, &[1, 3], |_| {}),
         (3, &[0], |world| world.config.reader = Some(0)),
         (3, &[0], |world| world.config.max_restarts = 0),
         (3, &[2], |world| world.config.placed = Some(vec![0, 1, 2])),

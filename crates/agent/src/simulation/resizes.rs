@@ -242,7 +242,7 @@ fn grown(seed: u64) -> World {
 fn a_trial_waits_for_a_pair_of_machines_that_is_away() {
     for seed in 0..12 {
         let mut world = grown(seed);
-        world.kill(2);
+        world.kill(1);
         world.kill(3);
         world.wait(millis(50)).unwrap();
         world.events.clear();
@@ -294,7 +294,7 @@ fn a_trial_does_not_go_back_to_an_earlier_commit_while_a_pair_is_away() {
         world.black_out();
 
         let others: Vec<_> = world.all().filter(|machine| *machine != late).collect();
-        let pair = [0, 1].map(|place| others[(seed as usize / 5 + place) % 4]);
+        let pair = [0, 1 + seed as usize / 20].map(|place| others[(seed as usize / 5 + place) % 4]);
         world.config.take_over = true;
         world.events.clear();
         world.all().filter(|machine| !pair.contains(machine)).for_each(|machine| world.boot(machine));

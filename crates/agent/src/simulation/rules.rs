@@ -74,8 +74,8 @@ fn either_of_two_machines_may_come_back_wiped() {
 #[test]
 fn a_spare_catches_up_so_that_its_buddy_can_be_lost_next() {
     let mut world = running(4, |_| {});
-    world.destroy(2);
-    world.boot(2);
+    world.destroy(1);
+    world.boot(1);
     world.commit_more(4);
     world.destroy(3);
     assert!(world.succeed(None).resumed_from_round >= 12);
@@ -87,7 +87,7 @@ fn a_majority_takes_over_machine_zero_and_makes_two_copies_again() {
     world.destroy(0);
     world.commit_more(4);
     assert!(world.was_told("take over the ranks of host0"));
-    world.destroy(1);
+    world.destroy(2);
     assert!(world.run_until(millis(20_000), |world| !world.endings.is_empty()).unwrap());
     assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 12);
 }
@@ -115,18 +115,18 @@ fn a_minority_commits_nothing_and_names_the_hosts() {
 fn unreachable_is_not_gone() {
     let mut world = stopped(5, |world| world.config.max_restarts = 4);
     (world.config.accept_loss, world.config.take_over) = (true, true);
-    [0, 1, 4].into_iter().for_each(|machine| world.boot(machine));
-    world.fail(ErrorKind::Resumable, &["host2, host3", "no other machine holds rank 4"]);
+    [0, 2, 4].into_iter().for_each(|machine| world.boot(machine));
+    world.fail(ErrorKind::Resumable, &["host1, host3", "no other machine holds rank 2"]);
     assert!(world.succeed(None).resumed_from_round >= 8);
 }
 
 #[test]
 fn losing_both_copies_is_said_and_going_back_takes_the_flag() {
     let mut world = stopped(5, |_| {});
-    [2, 3].into_iter().for_each(|machine| world.destroy(machine));
+    [1, 3].into_iter().for_each(|machine| world.destroy(machine));
     for _ in 0..2 {
         world.boot_all();
-        world.fail(ErrorKind::Failed, &["rank 4", "host2", "--accept-loss"]);
+        world.fail(ErrorKind::Failed, &["rank 2", "host1", "--accept-loss"]);
     }
     world.config.accept_loss = true;
     world.oracle.forget();
@@ -486,11 +486,11 @@ fn the_true_culprit_is_named_once_whether_or_not_it_leads() {
 
 #[test]
 fn a_one_way_cut_between_two_machines_that_reach_the_rest_is_worked_around() {
-    for cut in [(2, 3), (3, 2)] {
+    for cut in [(1, 3), (3, 1)] {
         let mut world = running(4, |_| {});
         world.cuts.insert(cut);
         world.assert_names(0, 3, Fault::CutOff, TIMEOUT + millis(500));
-        assert!(world.restarts_told(0)[0].1.detail.contains("host2"));
+        assert!(world.restarts_told(0)[0].1.detail.contains("host1"));
         assert_eq!(world.succeed(None).restarts, 1);
     }
 }

@@ -94,17 +94,17 @@ fn one_of_two_machines_is_lost_with_its_disk() {
     is_replaced_by_a_spare(0, 2);
 }
 
-/// Machine 1 dies twice, and the second time `spoil` changes its folder. Then the only other copy of its ranks is lost,
-/// so the job ends well only if machine 1 has really caught up.
+/// Machine 2 dies twice, and the second time `spoil` changes its folder. Then the only other copy of its ranks is lost,
+/// so the job ends well only if machine 2 has really caught up.
 fn catches_up_after(spoil: impl FnOnce(&Scratch)) -> String {
     let mut cluster = Cluster::start(4, "");
-    cluster.kill(1);
-    copy_folder(&cluster.scratch, "disk-1", "old-disk");
-    cluster.boot(1, "");
+    cluster.kill(2);
+    copy_folder(&cluster.scratch, "disk-2", "old-disk");
+    cluster.boot(2, "");
     wait_for_attempt(cluster.witness(), 2);
-    cluster.kill(1);
+    cluster.kill(2);
     spoil(&cluster.scratch);
-    cluster.boot(1, "");
+    cluster.boot(2, "");
     cluster.witness().wait_for("the return", |run| (Log(&run.stderr()).starts().count() == 3).then_some(()));
     cluster.destroy(0);
     cluster.boot(0, "");
@@ -113,31 +113,41 @@ fn catches_up_after(spoil: impl FnOnce(&Scratch)) -> String {
 
 #[test]
 fn a_machine_comes_back_with_an_old_folder() {
-    catches_up_after(|scratch| copy_folder(scratch, "old-disk", "disk-1"));
+    catches_up_after(|scratch| copy_folder(scratch, "old-disk", "disk-2"));
 }
 
 #[test]
 fn a_machine_comes_back_with_an_empty_folder() {
-    catches_up_after(|scratch| fs::remove_dir_all(scratch.path("disk-1/machine-1")).unwrap());
+    catches_up_after(|scratch| fs::remove_dir_all(scratch.path("disk-2/machine-2")).unwrap());
 }
 
 #[test]
 fn a_machine_comes_back_with_flipped_bits() {
-    let log = catches_up_after(|scratch| damage(scratch, "disk-1", "data-", |bytes| flip_bits(bytes)));
-    assert!(log.contains("on 127.0.1.2, disk-1/machine-1/data-") && log.contains("is damaged"), "{log}");
+    let log = catches_up_after(|scratch| damage(scratch, "disk-2", "data-", |bytes| flip_bits(bytes)));
+    assert!(log.contains("on 127.0.1.3, disk-2/machine-2/data-") && log.contains("is damaged"), "{log}");
 }
 
 #[test]
 fn the_others_take_over_and_then_survive_the_loss_of_the_second_copy() {
     let mut cluster = Cluster::start(5, TIMEOUT);
     // These two kept each other's copies.
-    for (attempts, machine) in [(2, 1), (3, 0)] {
+    for (attempts, machine) in [(2, 2), (3, 0)] {
         cluster.destroy(machine);
         wait_for_attempt(cluster.witness(), attempts);
     }
     let log = cluster.assert_unharmed();
-    assert!(log.contains("take over the ranks of 127.0.1.2\n"), "{log}");
+    assert!(log.contains("take over the ranks of 127.0.1.3\n"), "{log}");
     assert_eq!(Log(&log).restarts().len(), 2, "{log}");
+}
+
+#[test]
+fn two_neighbours_are_lost_at_once_with_their_disks() {
+    let mut cluster = Cluster::start(6, &format!("{TIMEOUT} --max-restarts 2"));
+    let victims: Vec<_> = cluster.runs[2..4].iter().flatten().flat_map(Running::processes).collect();
+    signal_all(&victims, Signal::STOP);
+    (2..4).for_each(|machine| cluster.destroy(machine));
+    let log = cluster.assert_unharmed();
+    assert!(log.contains("take over the ranks of 127.0.1.3, 127.0.1.4"), "{log}");
 }
 
 #[test]
@@ -145,11 +155,11 @@ fn a_machine_that_is_away_is_not_taken_for_lost() {
     let mut cluster = Cluster::start(5, &format!("{TIMEOUT} --max-restarts 2"));
     // The rest are a majority, but have no copy of these two's ranks.
     cluster.witness().launcher().signal(Signal::STOP);
-    cluster.kill(2);
+    cluster.kill(1);
     cluster.kill(3);
     cluster.witness().launcher().signal(Signal::CONT);
     for finished in cluster.finish() {
-        let log = finished.expect(75, &["127.0.1.3", "127.0.1.4"]).stderr;
+        let log = finished.expect(75, &["127.0.1.2", "127.0.1.4"]).stderr;
         assert_eq!(Log(&log).starts().count(), 1, "{log}");
     }
     (0..5).for_each(|machine| cluster.boot(machine, ""));
@@ -268,13 +278,13 @@ fn a_host_with_the_list_in_another_order_is_refused_and_nobody_is_called_dead() 
 fn the_loss_of_both_copies_is_told_and_going_back_takes_a_flag() {
     let (scratch, options) = (scratch(), "--machines 4 --dir state");
     kill_everything(start_load(&scratch, options));
-    for machine in [2, 3] {
+    for machine in [1, 3] {
         fs::remove_dir_all(scratch.path(&format!("state/machine-{machine}"))).unwrap();
     }
-    let places = "state/machine-2 on machine-2 and state/machine-3 on machine-3";
+    let places = "state/machine-1 on machine-1 and state/machine-3 on machine-3";
     // A refusal must not make the next launch forget.
     for _ in 0..2 {
-        let told = ["cannot be recovered", "rank 4 and 3 more", places, "--accept-loss"];
+        let told = ["cannot be recovered", "rank 2 and 3 more", places, "--accept-loss"];
         assert_eq!(scratch.run(&format!("{LOAD} {options}")).expect(1, &told).stdout, "");
     }
     let finished = scratch.run(&format!("{LOAD} {options} --accept-loss")).expect(0, &["going back to round 0"]);
