@@ -113,8 +113,8 @@ impl Attempt {
     pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, view: &mut CrewView) {
         let (site, crew) = (&fixtures.site, &self.crew);
         match order {
+            CrewOrder::EndFetches => self.inventory = Arc::default(),
             CrewOrder::Welcome { has_committed } => {
-                self.inventory = Arc::default();
                 let disk_bytes = share_of_disk(fixtures) / self.layout.kept_by(site.machine).len().max(1) as u64;
                 let welcome = Welcome { disk_bytes, ..site.welcome(&self.layout, crew.ranks().len(), has_committed) };
                 let (home, room) =

@@ -42,6 +42,8 @@ struct Attempt {
     adopted: Option<Record>,
     /// The ranks still to be fetched, by source.
     fetches: BTreeMap<u16, Vec<u32>>,
+    /// Its folder has ranks that it no longer keeps, which are to go before its own start.
+    must_shed: bool,
     has_unsynced_cuts: bool,
     is_syncing: bool,
     turn: u64,
@@ -152,6 +154,7 @@ impl Member {
             owned: BTreeSet::new(),
             adopted: None,
             fetches: BTreeMap::new(),
+            must_shed: false,
             has_unsynced_cuts: false,
             is_syncing: false,
             turn: 0,
@@ -189,6 +192,7 @@ impl Member {
             Done::Adopted => reach(Stage::Adopted),
             Done::Sealed => reach(Stage::Prepared),
             Done::Enrolled => reach(Stage::Enrolled),
+            Done::Shed => (attempt.must_shed, attempt.is_busy) = (false, false),
             Done::Surveyed(inventory) => {
                 attempt.is_busy = false;
                 attempt.owned = inventory
@@ -272,6 +276,9 @@ impl Attempt {
         if self.is_busy {
             return;
         }
+        if matches!((phase, work.stage), (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled)) {
+            actions.push(Action::Crew(CrewOrder::EndFetches));
+        }
         let job = match (phase, work.stage) {
             (Phase::Promise { founding }, Stage::Entered) if work.crew.stage >= CrewStage::Joined => {
                 Job::Promise { founding: *founding }
@@ -299,10 +306,12 @@ impl Attempt {
                         self.fetches.entry(source).or_default().push(rank);
                     }
                 }
+                self.must_shed = self.has_surplus(config);
                 (work.found, work.findings) = Default::default();
                 let provisional = self.provisional.filter(|_| sources.len() > recorded as usize);
                 Job::Open { processes: config.processes, provisional }
             }
+            (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled) if self.must_shed => Job::Shed,
             _ => {
                 let (stage, order) = match (phase, work.stage) {
                     (&Phase::Welcome { has_committed }, Stage::Prepared | Stage::Enrolled) => {
@@ -322,6 +331,17 @@ impl Attempt {
         };
         self.is_busy = true;
         actions.push(Action::Disk(work.epoch, job));
+    }
+
+    fn has_surplus(&self, config: &Config) -> bool {
+        // Until a commit with a new P or a longer list, the user may go back to the old one.
+        let is_unchanged = |record: Record| {
+            record.machines == config.machines() && record.commit.is_some_and(|at| at.processes == config.processes)
+        };
+        // A take-over is not held up by a folder that has not grown.
+        let has_time = self.layout.members.len() == config.hosts.len() || !self.fetches.is_empty();
+        let has_moved = |rank: &u32| self.kept.binary_search(rank).is_err();
+        has_time && self.adopted.is_some_and(is_unchanged) && self.owned.iter().any(has_moved)
     }
 
     fn seal_if_whole(&self, epoch: Epoch, actions: &mut Vec<Action>) {

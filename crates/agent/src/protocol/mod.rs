@@ -137,6 +137,8 @@ pub enum Action {
 /// What to do with this machine's ranks.
 pub enum CrewOrder {
     Spawn(Epoch, Arc<Layout>),
+    /// No member will fetch any more, so the files that were surveyed need not stay open.
+    EndFetches,
     /// The store is ready.
     Welcome {
         has_committed: bool,

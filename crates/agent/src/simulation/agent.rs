@@ -223,6 +223,7 @@ impl World {
         let Some((crew, view)) = epoch.and_then(|epoch| self.crew(machine, epoch)) else { return Ok(()) };
         let (epoch, posts) = (crew.epoch, crew.ranks.len());
         match order {
+            CrewOrder::EndFetches => crew.inventory = Arc::default(),
             CrewOrder::Welcome { .. } => self.welcome(machine, epoch)?,
             CrewOrder::Start(_) => {
                 crew.ranks.iter_mut().for_each(|rank| rank.exposure.rest_until(now));

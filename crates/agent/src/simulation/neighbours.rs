@@ -2,8 +2,8 @@
 
 use super::rules::{running, stopped};
 use super::world::{World, millis};
-use crate::ErrorKind;
 use crate::mutation::{ACTIVE, Mutation};
+use crate::{ErrorKind, Pace};
 
 /// As releases up to `30f970d` left it.
 fn with_copies_on_neighbours(machines: u16) -> World {
@@ -52,6 +52,24 @@ fn they_have_moved_by_the_time_that_the_ranks_start() {
         world.black_out();
         [2, 3].into_iter().for_each(|machine| world.destroy(machine));
         assert!(world.succeed(None).resumed_from_round >= 8);
+    }
+}
+
+#[test]
+fn the_old_copies_are_freed_by_then_even_after_a_power_cut() {
+    let data_bytes = |world: &World| -> usize {
+        let files = world.files.lock().unwrap().contents();
+        files.iter().filter(|(path, _)| path.to_string_lossy().contains("data-")).map(|(_, bytes)| bytes.len()).sum()
+    };
+    for moment in 0..100 {
+        let mut world = with_copies_on_neighbours(6);
+        let old_bytes = data_bytes(&world);
+        world.config.pace = Pace::EveryRounds(1000);
+        world.boot_all();
+        world.wait(millis(2 * moment)).unwrap();
+        world.black_out();
+        world.start(&[0, 1, 2, 3, 4, 5]);
+        assert!(data_bytes(&world) <= old_bytes, "at {moment}: {} after {old_bytes}", data_bytes(&world));
     }
 }
 

@@ -38,6 +38,8 @@ pub enum Job {
     Seal { ranks: Vec<u32> },
     /// Give the folder a vote in a list of so many machines, if it has none.
     Enrol { machines: u16 },
+    /// Every member has sealed its store, so the ranks that have moved away may go.
+    Shed,
     /// Make durable the cuts that all those ranks have reached.
     Sync,
     /// Write the record of a cut that all machines have voted for.
@@ -61,6 +63,7 @@ pub enum Done {
     Opened(Arc<Store>),
     Sealed,
     Enrolled,
+    Shed,
     Synced(Vec<Point>),
     Recorded(u64),
     Settled(u64),
@@ -239,6 +242,12 @@ impl JobRunner {
             Job::Open { processes, provisional } => Done::Opened(self.open_store(epoch, processes, provisional)?),
             Job::Seal { ranks } => self.seal(&ranks).map(|()| Done::Sealed)?,
             Job::Enrol { machines } => self.enrol(machines).map(|()| Done::Enrolled)?,
+            Job::Shed => {
+                if let Some((store, Some(index))) = &mut self.store {
+                    store.shed(index)?;
+                }
+                Done::Shed
+            }
             Job::Sync => Done::Synced(self.sync()?),
             Job::Settle(commit) => {
                 self.store.as_ref().inspect(|(store, _)| store.settle(commit));

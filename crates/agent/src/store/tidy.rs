@@ -14,6 +14,9 @@ use crate::bounds::{BLOCK_BYTES, MIN_MERGE_EXTENTS, SMALL_EXTENT_BYTES, TIDY_SLA
 /// Each attempt begins files of its own, and each file takes a descriptor. Past so many, the small ones are merged.
 const SPARE_SEGMENTS: usize = 48;
 
+/// Shedding frees files in so many steps, so that few lie beside their copies at once.
+const SHEDDING_STEPS: usize = 4;
+
 impl Store {
     /// Whether enough has piled up to pay for a new snapshot.
     pub(super) fn is_untidy(&self, index: &IndexWriter) -> bool {
@@ -28,21 +31,57 @@ impl Store {
 
     /// Copies what is left of mostly dead segments, and merges small extents. Only a checkpoint makes that count.
     pub(super) fn compact(&self) -> io::Result<()> {
-        let sparse = self.sparse_segments();
-        let mut buffer = Vec::new();
-        for rank in self.ranks() {
-            // Only this thread changes a base, so the copying needs no lock.
-            let mut base = self.state().parts[&rank].base.clone();
-            for extents in base.values_mut() {
-                *extents = self.compact_stream(extents, &sparse, &mut buffer)?;
-            }
-            self.state().parts.get_mut(&rank).expect("parts stay for the attempt").base = base;
-        }
+        self.move_out_of(&self.sparse_segments())?;
         let state = &mut *self.state();
         (state.dead_bytes, state.is_compacted) = (0, true);
         // A segment can die only once its lane has left it. Small ones stay, or their number would have no bound.
         let least_bytes = TIDY_SLACK_BYTES.max(state.live_bytes / 32);
         state.lanes.retain(|_, segment| segment.bytes() < least_bytes);
+        Ok(())
+    }
+
+    /// Frees the ranks of the starting commit that are no longer kept here, if they would take much of the room of the
+    /// next commit. Call once their new keepers have sealed them, and before any cut.
+    pub(super) fn shed(&self, index: &mut IndexWriter) -> io::Result<()> {
+        let emptied = self.forget_surplus();
+        for segments in emptied.chunks(emptied.len().div_ceil(SHEDDING_STEPS).max(1)) {
+            self.move_out_of(&segments.iter().copied().collect())?;
+            let mut state = self.state();
+            state.origin = state.parts.iter().map(|(rank, part)| (*rank, part.base.clone())).collect();
+            drop(state);
+            *index = self.checkpoint()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the segments of which those ranks took over a fifth. A smaller surplus goes with the next commit.
+    fn forget_surplus(&self) -> Vec<SegmentId> {
+        let state = &mut *self.state();
+        let mut freed = BTreeMap::<SegmentId, u64>::new();
+        let surplus = state.origin.iter().filter(|(rank, _)| !state.parts.contains_key(rank));
+        for extent in surplus.flat_map(|(_, streams)| streams.values().flatten()) {
+            *freed.entry(extent.segment.id).or_default() += extent.bytes();
+        }
+        if 4 * freed.values().sum::<u64>() <= state.live_bytes {
+            return Vec::new();
+        }
+        state.origin.retain(|rank, _| state.parts.contains_key(rank));
+        let (emptied, rest): (Vec<_>, Vec<_>) =
+            freed.into_iter().partition(|(id, bytes)| 5 * bytes > state.segments[id].bytes());
+        state.dead_bytes += rest.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        emptied.into_iter().map(|(id, _)| id).collect()
+    }
+
+    fn move_out_of(&self, sparse: &BTreeSet<SegmentId>) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        for rank in self.ranks() {
+            // Only this thread changes a base, so the copying needs no lock.
+            let mut base = self.state().parts[&rank].base.clone();
+            for extents in base.values_mut() {
+                *extents = self.compact_stream(extents, sparse, &mut buffer)?;
+            }
+            self.state().parts.get_mut(&rank).expect("parts stay for the attempt").base = base;
+        }
         Ok(())
     }
 

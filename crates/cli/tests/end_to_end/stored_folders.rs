@@ -176,6 +176,30 @@ fn a_build_with_zeros_filed_under_fingerprints_of_88_bits_resumes() {
     resume_each("30f970d", 2, is_of(&["wide"]), matches_the_reference_and_the_release);
 }
 
+/// Those folders have their second copies on their neighbours.
+#[test]
+fn copies_move_apart_at_the_upgrade_even_if_a_machine_is_lost_then() {
+    for (name, machines) in [("gathered-four-finished", 4), ("gathered-six-between", 6)] {
+        for lost in [None, Some(0), Some(machines - 1)] {
+            let scratch = copy_of("30f970d");
+            let stored = &scratch.read_json("bundled-folders.json")[name];
+            let destroy =
+                |machine: u16| fs::remove_dir_all(scratch.path(&format!("{name}/machine-{machine}"))).unwrap();
+            let data_bytes = || -> u64 {
+                let files = scratch.tree(name).into_iter().filter(|path| path.to_string_lossy().contains("/data-"));
+                files.map(|path| path.metadata().unwrap().len()).sum()
+            };
+            let old_bytes = data_bytes();
+            lost.map(destroy);
+            assert_keeps_evaluations(&scratch.json(&solve(name, stored)), stored);
+            // A finished job makes no commit that would free the old copies.
+            assert!(!name.ends_with("finished") || 10 * data_bytes() < 11 * old_bytes, "{}", data_bytes());
+            (2..4).for_each(destroy);
+            assert_keeps_evaluations(&scratch.json(&solve(name, stored)), stored);
+        }
+    }
+}
+
 /// The delays only spread the kills over the launch. The folder must be whole wherever one lands.
 #[test]
 fn folders_stay_whole_if_the_first_launches_after_an_upgrade_are_killed() {
