@@ -1,4 +1,4 @@
-//! Each connection between agents fails by itself, while their heartbeats pass. Machines 0-1 and 2-3 share copies.
+//! Each connection between agents fails by itself, while their heartbeats pass. Machines 0-2 and 1-3 share copies.
 
 use super::namespace::Namespace;
 use super::{
@@ -66,9 +66,9 @@ fn a_machine_that_cannot_open_a_connection_for_copies_is_left_out() {
     let Some(network) = Namespace::new(&scratch) else { return };
     let mut hosts = start_hosts(&network, 4, TIMEOUT);
     let call = format!("tcp dport {PORT} tcp flags & (syn | ack) == syn");
-    filter(&network, &format!("ip saddr 127.0.0.3 ip daddr 127.0.0.4 {call} drop;"));
+    filter(&network, &format!("ip saddr 127.0.0.2 ip daddr 127.0.0.4 {call} drop;"));
     hosts[0].rank(0).signal(rustix::process::Signal::KILL);
-    hosts[2].wait_for_log("waits for a new connection at 127.0.0.4:7431 (no answer)");
+    hosts[1].wait_for_log("waits for a new connection at 127.0.0.4:7431 (no answer)");
     for host in hosts {
         let finished = host.finish().expect(0, &["cannot reach each other", "take over the ranks of 127.0.0.4"]);
         assert_eq!(assert_unharmed(finished)["restarts"], 2);
@@ -111,7 +111,7 @@ fn a_fetch_that_stalls_is_named() {
         log
     });
     let logs = logs.collect::<String>();
-    assert!(logs.contains("hears 127.0.0.3, but waits for the ranks that it fetches"), "{logs}");
+    assert!(logs.contains("hears 127.0.0.2, but waits for the ranks that it fetches"), "{logs}");
 }
 
 /// One machine of four gets no large packets, or sends none.
