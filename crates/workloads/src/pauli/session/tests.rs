@@ -239,6 +239,6 @@ fn known_issue_so_does_such_a_step_under_max_weight() {
 fn a_long_scan_stops_adding_to_the_notes() {
     let pool = vec![json!([{"pauli": "Y2", "coefficient": 1}]); 500];
     let points: Vec<_> = (0..40).map(|number| json!([number, 0])).collect();
-    let (_, sizes) = converse(&job(&json!({"pool": pool}), &[rotation(5)]), &points, 2, &[]);
+    let (_, sizes) = converse(&job(&json!({"pool": pool, "errors": false}), &[rotation(5)]), &points, 2, &[]);
     assert!((64 << 10..72 << 10).contains(&sizes.iter().sum::<usize>()), "{sizes:?}");
 }

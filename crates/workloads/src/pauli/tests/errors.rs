@@ -15,7 +15,7 @@ use crate::pauli::session::tests::converse;
 /// A number of an answer.
 #[derive(Clone, Copy, Debug)]
 struct Claim {
-    /// From the truth.
+    /// From the truth, less the state vector's own rounding.
     distance: f64,
     error: f64,
     accuracy: Accuracy,
@@ -24,16 +24,18 @@ struct Claim {
 /// The value's comes first. `slopes` are those of the gradient, or else of the pool.
 fn claims(file: &Value, point: &[f64], [value, values, slopes]: [&[f64]; 3], errors: Option<&Errors>) -> Vec<Claim> {
     let (right, errors) = (truth(file, point), errors.expect("an answer has errors"));
+    let (value_count, rounding) = (1 + values.len(), right.rounding);
     let right_slopes = if file["gradient"] == false { right.slopes } else { right.gradient };
     let (found, right) = ([value, values, slopes].concat(), [vec![right.value], right.values, right_slopes].concat());
     let bars = [&[errors.value][..], &errors.values, &errors.slopes].concat();
     assert!(found.len() == right.len() && found.len() == bars.len() && bars.iter().all(|bar| bar.is_finite()));
-    let claim = |((found, right), error): ((f64, f64), f64)| Claim {
-        distance: (found - right).abs(),
-        error,
+    let claim = |place: usize| Claim {
+        distance: ((found[place] - right[place]).abs() - rounding[usize::from(place >= value_count)]).max(0.0),
+        error: bars[place],
         accuracy: errors.accuracy,
     };
-    found.into_iter().zip(right).zip(bars).map(claim).collect()
+    assert!(found.iter().chain(&right).all(|number| number.is_finite()));
+    (0..found.len()).map(claim).collect()
 }
 
 /// Those of each point.

@@ -114,6 +114,8 @@ pub struct Truth {
     pub gradient: Vec<f64>,
     pub values: Vec<f64>,
     pub slopes: Vec<f64>,
+    /// The state vector's own, in a value and in a slope. It also passes the gates that cannot reach the observable.
+    pub rounding: [f64; 2],
 }
 
 pub fn truth(job: &Value, point: &[f64]) -> Truth {
@@ -137,5 +139,9 @@ pub fn truth(job: &Value, point: &[f64]) -> Truth {
         (state, observed) = (state.after_gate(gate, point, -1.0), observed.after_gate(gate, point, -1.0));
     }
     let slopes = list(&job["pool"]).iter().map(|generator| observed.overlap(&state.after_sum(generator))[1]).collect();
-    Truth { value, gradient, values, slopes }
+    let sizes = |all: &[Value], field| all.iter().filter_map(|own| own[field].as_f64()).map(f64::abs).sum::<f64>();
+    let rounding = f64::EPSILON * (20 + gates.len()) as f64 * sizes(list(&job["observable"]), "coefficient");
+    let pool = list(&job["pool"]).iter().map(|generator| sizes(list(generator), "coefficient"));
+    let scale = pool.reduce(f64::max).unwrap_or_else(|| sizes(gates, "scale"));
+    Truth { value, gradient, values, slopes, rounding: [rounding, scale * rounding] }
 }
