@@ -3,7 +3,8 @@
 
 It needs `pip install monoprop==0.9.2`. Each line gives the median seconds of each side, the memory of all of its
 processes, and how many times faster hashferry is. Its seconds include reading the job and starting the ranks, and it
-commits as usual. Those of monoprop leave out making its gates. `slope_floor` is 0, so that both make the same pairs.
+commits as usual. Those of monoprop leave out making its gates. `slope_floor` is 0, so that both make the same pairs,
+and errors are left out, since monoprop gives none.
 """
 
 import argparse
@@ -72,7 +73,7 @@ def with_hashferry(command: list[str], job: Job, feature: str, steps: int) -> Ti
         if feature == "steps":
             fields["gates"], lines, options = [], (json.dumps({"grow": step}) + "\n") * steps, ["--points=-"]
         path = Path(folder, "job.json")
-        path.write_text(json.dumps(job | fields | {"slope_floor": 0}))
+        path.write_text(json.dumps(job | fields | {"slope_floor": 0, "errors": False}))
         run = subprocess.run([*command, str(path), *options], input=lines, capture_output=True, text=True, check=True)
     *replies, result = map(json.loads, run.stdout.splitlines())
     took = result["seconds"]

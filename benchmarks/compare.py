@@ -156,7 +156,7 @@ def race(args: argparse.Namespace, job: Job, processes: int, over_tcp: bool = Fa
         command = shlex.split(args.monoprop or "")
         peers = [contenders.monoprop(command, pares, skips_first) for pares in (False, True) if command]
         # With a slope floor, small angles would get pairs that monoprop does not make.
-        return Race(job | {"slope_floor": 0}, processes, hashferry(args.hashferry), peers, (2, 4))
+        return Race(job | {"slope_floor": 0, "errors": False}, processes, hashferry(args.hashferry), peers, (2, 4))
     peers = contenders.mpi_modes(args.mpi, job, processes, over_tcp) if args.mpi else []
     ours = hashferry(args.hashferry, "--no-commit", *["--tcp"] * over_tcp)
     return Race(job, processes, ours, peers, (2, 2) if over_tcp and job["pattern"] != "xor" else (1, 1))

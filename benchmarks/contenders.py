@@ -61,6 +61,13 @@ def named_job(program: str, name: str) -> Job:
     return job
 
 
+def without_errors(program: str, job: Job) -> Job:
+    """The job as a release that gives no errors would run it. Such a release refuses the field."""
+    least = json.dumps({"kind": "pauli", "qubits": 1, "observable": [], "gates": [], "errors": False})
+    tried = subprocess.run([program, "reference", "-"], input=least, capture_output=True, text=True, check=False)
+    return job | {"errors": False} if job["kind"] == "pauli" and tried.returncode == 0 else job
+
+
 def hashferry(program: str, *options: str, keeps_folder: bool = False) -> Contender:
     """`hashferry solve`. A folder that is kept also gets the layers, which a temporary one may be spared."""
 

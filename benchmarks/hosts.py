@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 import shapes
-from contenders import Result, RunError, check, job_file, named_job
+from contenders import Result, RunError, check, job_file, named_job, without_errors
 from shapes import Job
 
 ANSWERS: dict[str, Result] = json.loads((Path(__file__).parent / "answers.json").read_text())
@@ -43,7 +43,7 @@ def solve(args: argparse.Namespace, program: str, job: Job, processes: int, numb
     place = ["--dir", str(folder), *(["--hosts", args.hosts, "--port", str(args.port + number)] if args.hosts else [])]
     threading.Thread(target=watch, daemon=True).start()
     try:
-        with job_file(job) as path:
+        with job_file(job if args.errors else without_errors(program, job)) as path:
             command = [program, "solve", str(path), "-n", str(processes), "--json", *place, *args.options]
             ended = subprocess.run(command, capture_output=True, text=True, timeout=args.limit, check=False)
     except subprocess.TimeoutExpired as error:
@@ -103,6 +103,7 @@ def report(path: Path) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--report", type=Path, help="runs nothing, and prints the table of this file's runs")
+    parser.add_argument("--errors", action="store_true", help="give answers their errors, which older releases lack")
     parser.add_argument("--hosts", help="as for `hashferry solve`; without it, jobs run on this machine")
     parser.add_argument("--programs", nargs="+", default=["new=target/release/hashferry"], metavar="LABEL=PATH")
     parser.add_argument("--jobs", nargs="+", default=["ising-91m"], help="examples, shapes or files")

@@ -40,7 +40,7 @@ def with_hashferry(job: Job, processes: int) -> Run:
     import hashferry
 
     start = time.perf_counter()
-    best = hashferry.minimize(job, processes)
+    best = hashferry.minimize(job | {"errors": False}, processes)
     return Run(time.perf_counter() - start, best.builds, best.value, best.parameters.tolist())
 
 
