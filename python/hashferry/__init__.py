@@ -8,6 +8,7 @@ from hashferry._driver import PauliJob, PauliResult
 from hashferry._launcher import JobError, executable
 from hashferry._mpi import join_among
 from hashferry._native import (
+    AccuracyWarning,
     AddTape,
     Budget,
     BudgetError,
@@ -39,6 +40,7 @@ from hashferry._steps import Stop
 from hashferry._threads import run_in_threads
 
 __all__ = [
+    "AccuracyWarning",
     "AddTape",
     "Budget",
     "BudgetError",

@@ -10,7 +10,8 @@ from typing import Any
 import numpy as np
 
 from hashferry._descent import Sample, Vector
-from hashferry._driver import PauliJob, job_text
+from hashferry._driver import PauliJob, PauliResult, job_text
+from hashferry._native import UsageError
 
 LIMITS = ("max_weight", "max_length")
 
@@ -18,6 +19,11 @@ LIMITS = ("max_weight", "max_length")
 class MovingJob(PauliJob):
     # The optimiser takes such slopes from builds to one side.
     _expected_warnings = ("a cosine of 0",)
+
+    def result(self, point: Vector, **wishes: bool) -> PauliResult:
+        """It warns of nothing, since a search is meant to stray."""
+        (reply,) = self._ask([{"evaluate": self._checked(point), **wishes}])
+        return self._result(reply)
 
 
 class Builds:
@@ -35,13 +41,16 @@ class Builds:
         self.job, self.count, self.moves = self._launch(job, "build-1"), 1, 1
         text = job_text(job) if isinstance(job, Mapping) else Path(job).read_text(encoding="utf-8-sig")
         self.fields: dict[str, Any] = json.loads(text)
+        if self.fields.get("gradient") is False:
+            self.job.close()
+            raise UsageError("the job has no gradient, and `minimize` needs one")
         self.cutoff = float(self.fields.get("min_coefficient") or 0)
         self.is_truncated = self.cutoff > 0 or any(self.fields.get(name) is not None for name in LIMITS)
         self._known: dict[bytes, Sample] = {}
         self._latest: Sample | None = None
         self._has_ranks = True
 
-    def _launch(self, job: str | os.PathLike[str] | Mapping[str, Any], name: str) -> PauliJob:
+    def _launch(self, job: str | os.PathLike[str] | Mapping[str, Any], name: str) -> MovingJob:
         dir = None if self._dir is None else Path(self._dir, name)
         return MovingJob(job, self._processes, dir=dir, **self._options)
 
@@ -66,7 +75,8 @@ class Builds:
     def replay(self, point: Vector) -> Sample:
         # A search ends at its last replay as a rule, and the next step starts from there.
         if self._latest is None or not np.array_equal(point, self._latest.point):
-            self._latest = Sample(point, *self.job(point))
+            found = self.job.result(point, errors=False)
+            self._latest = Sample(point, found.value, np.asarray(found.gradient))
         return self._latest
 
     def at(self, point: Vector) -> Sample:

@@ -14,10 +14,22 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from hashferry._launcher import DROPPED_SECONDS, Launcher, Reply
-from hashferry._native import BudgetError, InputError, UsageError
+from hashferry._native import AccuracyWarning, BudgetError, InputError, UsageError
 from hashferry._pipes import above_standard_streams
 from hashferry._start import guard_of
 from hashferry._strings import real
+
+Accuracy = Literal["exact", "estimated", "strayed", "unknown"]
+
+DOUBTS = {
+    "strayed": "the point has left what the job's build can answer, so the value and the gradient may be far off. "
+    "`job.evaluate(point)` gives their errors, and `job.rebuild(point)` builds there",
+    "unknown": "the accuracy of this answer is unknown: the cut-offs drop too much for its error to be estimated. "
+    "Lower `min_coefficient`, or raise `max_weight` or `max_length`",
+}
+
+# How the launcher's log says the same.
+LOGGED_DOUBTS = ("accuracy is unknown", "what the build can answer")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -38,6 +50,16 @@ class PauliResult:
     """The steps that the circuit had grown by."""
     operator: str | None = None
     """The name of the `operator` that was written, for `operator_parts`."""
+    value_error: float | None = None
+    """How far `value` may be from that of the untruncated circuit. The next four say the same of their numbers."""
+    gradient_error: NDArray[np.float64] | None = None
+    fresh_value_error: float | None = None
+    values_error: NDArray[np.float64] | None = None
+    slopes_error: NDArray[np.float64] | None = None
+    kept: float | None = None
+    """The share of the observable's squared norm, its constant aside, that truncation has kept."""
+    accuracy: Accuracy | None = None
+    """Whether the errors are rounding alone, estimates, estimates at a point too far from the build, or mere limits."""
 
 
 class Standing:
@@ -47,6 +69,7 @@ class Standing:
         self.terms = self.pairs = self.steps = 0
         self.parameters: list[float] = []
         self.operator: str | None = None
+        self.builds = 1
 
     def begin(self, ready: Reply) -> None:
         self.terms, self.pairs, self.parameters = ready["terms"], ready["pairs"], ready["parameters"]
@@ -57,6 +80,7 @@ class Standing:
             return
         self.operator = reply.get("operator", self.operator)
         if isinstance(request, dict):
+            self.builds += "build" in request
             self.terms, self.pairs = reply.get("terms", self.terms), reply.get("pairs", self.pairs)
             self.parameters, self.steps = request.get("build", self.parameters), reply.get("steps", self.steps)
 
@@ -68,8 +92,11 @@ class PauliJob:
     `timeout` is in seconds, and `options` takes any further ones, as on the command line.
 
     Calling it gives the value and the gradient, as `scipy.optimize.minimize(job, job.parameters, jac=True)` wants
-    them, but only near `parameters`: `hashferry.minimize` builds again as it goes. A rank that dies is started again,
-    and changes no answer. A call that Ctrl-C has left may still take effect, so the properties wait for it.
+    them, but only near `parameters`: `hashferry.minimize` builds again as it goes. An `AccuracyWarning` says when a
+    point has gone too far, and `evaluate` gives the errors.
+
+    A rank that dies is started again, and changes no answer. A call that Ctrl-C has left may still take effect, so the
+    properties wait for it.
     """
 
     summary: dict[str, Any] | None
@@ -102,7 +129,8 @@ class PauliJob:
         if self._guard is not None and isinstance(job, Mapping):
             self._guard.check_fields(job)
         arguments = ["solve", "--points=-", "--json", "--tidy", *given, *options]
-        self._launcher = launch(job, arguments, self._standing.note, self._expected_warnings)
+        self._told_doubts: dict[str, int] = {}
+        self._launcher = launch(job, arguments, self._standing.note, (*LOGGED_DOUBTS, *self._expected_warnings))
         weakref.finalize(self, self._launcher.close, DROPPED_SECONDS).atexit = False
         ready = self._launcher.ready
         self._standing.begin(ready)
@@ -145,14 +173,24 @@ class PauliJob:
 
     def __call__(self, parameters: ArrayLike) -> tuple[float, NDArray[np.float64]]:
         """The value at a point, and its gradient."""
-        values, gradients = self.evaluate_all([np.asarray(parameters)])
+        values, gradients = self._evaluate_all([np.asarray(parameters)])
         return float(values[0]), gradients[0]
 
     def evaluate_all(self, points: Iterable[ArrayLike]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """The value at each point, and a row for each gradient. Where memory allows, up to eight share a pass."""
+        return self._evaluate_all(points)
+
+    def results(self, points: Iterable[ArrayLike]) -> list[PauliResult]:
+        """All that the job gives at each point, the errors too. They share passes as in `evaluate_all`."""
+        replies = self._ask([self._checked(point) for point in points])
+        self._tell_doubts(replies, stacklevel=3)
+        return list(map(self._result, replies))
+
+    def _evaluate_all(self, points: Iterable[ArrayLike]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         replies = self._ask([self._checked(point) for point in points])
         if any("gradient" not in reply for reply in replies):
             raise UsageError("the job has no gradient; call `evaluate`")
+        self._tell_doubts(replies, stacklevel=4)
         gradients = np.array([reply["gradient"] for reply in replies], dtype=np.float64)
         values = np.array([reply["value"] for reply in replies], dtype=np.float64)
         return values, gradients.reshape(len(replies), *self._shape)
@@ -160,6 +198,7 @@ class PauliJob:
     def evaluate(self, parameters: ArrayLike | None = None) -> PauliResult:
         """All that the job gives at a point, which is its own unless given."""
         (reply,) = self._ask([self._checked(self.parameters if parameters is None else parameters)])
+        self._tell_doubts([reply], stacklevel=3)
         return self._result(reply)
 
     def rebuild(self, parameters: ArrayLike, *, slope_floor: float | None = None) -> None:
@@ -191,11 +230,19 @@ class PauliJob:
             # The caller now knows that the step was not added.
             self.continue_from(self.steps)
             raise
+        self._tell_doubts([reply], stacklevel=3)
         return self._result(reply)
 
     def continue_from(self, steps: int) -> None:
         """Makes later calls follow the job's first `steps` steps: 0 to repeat them, `job.steps` to add more."""
         self._ask([{"steps": int(steps)}])
+
+    def _tell_doubts(self, replies: Iterable[Reply], stacklevel: int) -> None:
+        for accuracy in (reply.get("accuracy") for reply in replies):
+            if accuracy in DOUBTS and self._told_doubts.get(accuracy) != self._standing.builds:
+                self._told_doubts[accuracy] = self._standing.builds
+                # Python shows one text once for each line of the caller, so the text names the build.
+                warnings.warn(f"build {self._standing.builds}: {DOUBTS[accuracy]}", AccuracyWarning, stacklevel)
 
     def _result(self, reply: Mapping[str, Any]) -> PauliResult:
         fields = {name: part for name, part in reply.items() if name not in ("terms", "pairs")}

@@ -575,9 +575,12 @@ class Circuit:
         It acts on the terms whose keys have an odd number of the bits of `test`, and pairs each with `key ^ shift`.
         """
 
+class AccuracyWarning(UserWarning):
+    """An answer may be far from that of the untruncated circuit. Each kind is given once for a build."""
+
 @final
 class Evaluation:
-    """The result at one point. Points that share a pass share its `seconds`."""
+    """The result at one point. Points that share a pass share its `seconds`. Errors may be switched off."""
 
     @property
     def value(self) -> float: ...
@@ -585,6 +588,19 @@ class Evaluation:
     def gradient(self) -> NDArray[np.float64]: ...
     @property
     def seconds(self) -> float: ...
+    @property
+    def value_error(self) -> float | None:
+        """How far `value` may be from that of the untruncated circuit."""
+    @property
+    def gradient_error(self) -> NDArray[np.float64] | None: ...
+    @property
+    def kept(self) -> float | None:
+        """The share of the observable's squared norm, its constant aside, that the build has kept."""
+    @property
+    def accuracy(self) -> str | None:
+        """One of "exact", "estimated", "strayed" and "unknown", as in `PauliResult`."""
+    @property
+    def error_seconds(self) -> float | None: ...
 
 @final
 class Propagator:
@@ -603,6 +619,9 @@ class Propagator:
     - `keep(keys)`: whether a term may ask for a partner with this key.
 
     The build takes `block_terms` terms through a stage together. More make for fewer, larger calls.
+
+    `errors` and `error_terms` are as in a job file. `is_bounded` says that each term's expectation is within ±1 after
+    any circuit, as a Pauli string's is. Without it, an unknown error is the largest float.
     """
 
     def __new__(
@@ -617,6 +636,9 @@ class Propagator:
         min_coefficient: float | None = None,
         slope_floor: float | None = None,
         block_terms: int | None = None,
+        errors: bool = True,
+        error_terms: int | None = None,
+        is_bounded: bool = False,
     ) -> Propagator: ...
     def __call__(self, point: _Point) -> tuple[float, NDArray[np.float64]]:
         """The value and its exact gradient, on every rank, as `scipy.optimize.minimize(jac=True)` takes them."""

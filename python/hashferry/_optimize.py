@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import math
 import os
+import warnings
 from collections.abc import Mapping
 from typing import Any
 
@@ -11,8 +12,9 @@ import numpy as np
 
 from hashferry._builds import Builds
 from hashferry._descent import Curvature, Sample, Vector, descend, dot
+from hashferry._driver import DOUBTS, Accuracy
 from hashferry._launcher import LOG
-from hashferry._native import BudgetError
+from hashferry._native import AccuracyWarning, BudgetError
 from hashferry._surroundings import TURN, Promise, Surroundings, largest_coefficient
 
 # The default tolerance, as a share of the observable's largest coefficient.
@@ -55,6 +57,11 @@ class Minimum:
     """The value at the start, and after each step that was taken."""
     noise: float = 0.0
     """By how much builds near the minimum were seen to differ on one point's value."""
+    value_error: float | None = None
+    """This and the rest are as in `PauliResult`. They are `None` if the job has `"errors": false`."""
+    gradient_error: Vector | None = None
+    kept: float | None = None
+    accuracy: Accuracy | None = None
 
 
 def minimize(
@@ -86,7 +93,11 @@ def minimize(
         walk = Walk(builds, tolerance, radius)
         is_converged = walk.run(max_builds)
         point, value, gradient = walk.best
-        return Minimum(point, value, gradient, is_converged, builds.count, walk.history, walk.noise)
+        found = walk.result
+        if found.accuracy == "unknown":
+            warnings.warn(DOUBTS["unknown"], AccuracyWarning, stacklevel=2)
+        errors = (found.value_error, found.gradient_error, found.kept, found.accuracy)
+        return Minimum(point, value, gradient, is_converged, builds.count, walk.history, walk.noise, *errors)
 
 
 class Walk:
@@ -95,6 +106,8 @@ class Walk:
     def __init__(self, builds: Builds, tolerance: float, radius: float) -> None:
         self.builds, self.tolerance, self.radius = builds, tolerance, radius
         self.best = builds.at(builds.job.parameters)
+        # The best point with its errors. They are taken while its build is alive, which spares making that again.
+        self.result = builds.job.result(self.best.point)
         self.history, self.curvature, self.last_step = [self.best.value], Curvature(), 0.0
         self.surroundings = Surroundings(builds.fields)
         # Builds that are no further apart than this in any parameter differ only by truncation's noise.
@@ -242,6 +255,7 @@ class Walk:
 
     def go_to(self, fresh: Sample, step: float) -> None:
         self.best, self.slopes, self.last_step = fresh, fresh.slopes, step
+        self.result = self.builds.job.result(fresh.point)
         self.history.append(fresh.value)
         if self.confirmed is None or not self.is_within_reach(fresh.point, self.confirmed):
             self.confirmed, self.noise = None, 0.0

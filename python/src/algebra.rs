@@ -17,6 +17,7 @@ pub struct Callbacks {
     pub worth: Py<PyAny>,
     pub words: usize,
     pub block_terms: usize,
+    pub is_bounded: bool,
 }
 
 impl Callbacks {
@@ -62,6 +63,10 @@ impl Algebra for Callbacks {
     fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {
         self.ask(("worth", &self.worth), None, keys, worths);
         Ok(())
+    }
+
+    fn is_bounded(&self) -> bool {
+        self.is_bounded
     }
 
     fn block_terms(&self) -> usize {

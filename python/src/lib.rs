@@ -42,7 +42,7 @@ mod _native {
         join::{join, join_gathered, local_worlds},
         keys::{PyColumn, PyKeys},
         layer::PyOpenLayer,
-        propagator::{PyEvaluation, PyPropagator},
+        propagator::{AccuracyWarning, PyEvaluation, PyPropagator},
         replay::PyReplay,
         round::PyRoute,
         table::PyTable,

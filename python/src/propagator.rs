@@ -1,10 +1,11 @@
 //! Operator propagation.
 
+use std::ffi::CStr;
 use std::sync::Mutex;
 
-use hashferry::{Evaluation, Propagator, Result, Summary, World};
+use hashferry::{Accuracy, ErrorMode, Evaluation, Propagator, Result, Summary, World};
 use numpy::PyArray1;
-use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::exceptions::{PyTypeError, PyUserWarning, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
@@ -13,17 +14,47 @@ use crate::circuit::PyCircuit;
 use crate::error::{UsageError, ensure, raise};
 use crate::world::PyWorld;
 
+pyo3::create_exception!(
+    hashferry,
+    AccuracyWarning,
+    PyUserWarning,
+    "An answer may be far from that of the untruncated circuit. Each kind is given once for a build."
+);
+
 #[pyclass(frozen, get_all, name = "Evaluation", module = "hashferry")]
 pub struct PyEvaluation {
     value: f64,
     gradient: Py<PyArray1<f64>>,
     seconds: f64,
+    value_error: Option<f64>,
+    gradient_error: Option<Py<PyArray1<f64>>>,
+    kept: Option<f64>,
+    accuracy: Option<&'static str>,
+    error_seconds: Option<f64>,
+}
+
+impl PyEvaluation {
+    fn new(py: Python<'_>, Evaluation { value, gradient, seconds, errors }: Evaluation) -> Self {
+        Self {
+            value,
+            gradient: PyArray1::from_vec(py, gradient).unbind(),
+            seconds,
+            value_error: errors.as_ref().map(|errors| errors.value),
+            kept: errors.as_ref().and_then(|errors| errors.kept),
+            accuracy: errors.as_ref().map(|errors| errors.accuracy.name()),
+            error_seconds: errors.as_ref().map(|errors| errors.seconds),
+            gradient_error: errors.map(|errors| PyArray1::from_vec(py, errors.gradient).unbind()),
+        }
+    }
 }
 
 #[pymethods]
 impl PyEvaluation {
     fn __repr__(&self) -> String {
-        format!("Evaluation(value={:?}, gradient={}, seconds={:?})", self.value, self.gradient, self.seconds)
+        let Self { value, gradient, seconds, .. } = self;
+        let errors = self.value_error.zip(self.gradient_error.as_ref());
+        let errors = errors.map(|(value, gradient)| format!(", value_error={value:?}, gradient_error={gradient}"));
+        format!("Evaluation(value={value:?}, gradient={gradient}{}, seconds={seconds:?})", errors.unwrap_or_default())
     }
 }
 
@@ -32,7 +63,19 @@ pub struct PyPropagator {
     world: Py<PyWorld>,
     /// `None` once it has finished.
     inner: Mutex<Option<Propagator<Callbacks>>>,
+    /// What it has yet to warn of for this build. Only rank 0 warns.
+    untold: Option<Mutex<Vec<Doubt>>>,
 }
+
+type Doubt = (Accuracy, &'static CStr);
+
+const DOUBTS: [Doubt; 2] = [
+    (
+        Accuracy::Strayed,
+        c"the point has left what the build can answer; `evaluate_all` gives its errors, and `move_to` builds there",
+    ),
+    (Accuracy::Unknown, c"the accuracy of this answer is unknown; truncate less, or give a larger `error_terms`"),
+];
 
 fn unfinished<T>(propagator: Option<T>) -> PyResult<T> {
     propagator.ok_or_else(|| UsageError::new_err("the propagator has finished"))
@@ -42,6 +85,14 @@ impl PyPropagator {
     fn with<T>(&self, body: impl FnOnce(&mut Option<Propagator<Callbacks>>) -> PyResult<T>) -> PyResult<T> {
         let in_use = |_| UsageError::new_err("the propagator is in use, by another thread or by the call of this rule");
         body(&mut *self.inner.try_lock().map_err(in_use)?)
+    }
+
+    fn warn_of(&self, py: Python<'_>, evaluations: &[Evaluation]) -> PyResult<()> {
+        let Some(untold) = &self.untold else { return Ok(()) };
+        let applies =
+            |doubt: &mut Doubt| evaluations.iter().flat_map(|own| &own.errors).any(|own| own.accuracy == doubt.0);
+        let due = Vec::from_iter(untold.lock().expect("nothing panics under it").extract_if(.., applies));
+        due.into_iter().try_for_each(|(_, text)| PyErr::warn(py, &py.get_type::<AccuracyWarning>(), text, 1))
     }
 
     /// For what involves no other rank, so that an error leaves the world as it was.
@@ -65,7 +116,8 @@ impl PyPropagator {
 impl PyPropagator {
     #[new]
     #[pyo3(signature = (
-        world, circuit, point, *, is_negative, worth, keep=None, min_coefficient=None, slope_floor=None, block_terms=None
+        world, circuit, point, *, is_negative, worth, keep=None, min_coefficient=None, slope_floor=None, block_terms=None,
+        errors=true, error_terms=None, is_bounded=false
     ))]
     #[allow(clippy::too_many_arguments, reason = "Python passes them by name")]
     fn new(
@@ -78,21 +130,29 @@ impl PyPropagator {
         min_coefficient: Option<f64>,
         slope_floor: Option<f64>,
         block_terms: Option<u32>,
+        errors: bool,
+        error_terms: Option<u64>,
+        is_bounded: bool,
     ) -> PyResult<Self> {
         let py = world.py();
         let are_functions = [&is_negative, &worth].into_iter().chain(&keep).all(|rule| rule.bind(py).is_callable());
         ensure!(are_functions, PyTypeError, "is_negative, worth and keep must be callable");
         ensure!(block_terms != Some(0), PyValueError, "a block has at least one term");
+        ensure!(error_terms != Some(0), PyValueError, "a probe has at least one term");
         let (needed, given) = (circuit.parameters as usize, point.len());
         ensure!(given == needed, PyValueError, "a point has {needed} numbers, not {given}");
         let block_terms = block_terms.map_or(BLOCK_TERMS, |terms| terms as usize);
-        let algebra = Callbacks { signs: is_negative, keep, worth, words: circuit.words, block_terms };
+        let algebra = Callbacks { signs: is_negative, keep, worth, words: circuit.words, block_terms, is_bounded };
         let circuit = circuit.take()?.finish();
-        let inner = world.get().call(py, |world| {
+        let (inner, rank) = world.get().call(py, |world| {
             let mut inner = Propagator::new(world, circuit, algebra, &point, min_coefficient)?;
-            slope_floor.map_or(Ok(()), |floor| inner.set_slope_floor(floor)).map(|()| inner)
+            inner.set_errors(if errors { ErrorMode::On } else { ErrorMode::Off });
+            inner.set_error_terms(error_terms);
+            inner.silence_accuracy_warnings();
+            slope_floor.map_or(Ok(()), |floor| inner.set_slope_floor(floor)).map(|()| (inner, world.rank()))
         })?;
-        Ok(Self { world: world.unbind(), inner: Mutex::new(Some(inner)) })
+        let untold = (rank == 0).then(|| Mutex::new(DOUBTS.into()));
+        Ok(Self { world: world.unbind(), inner: Mutex::new(Some(inner)), untold })
     }
 
     fn __call__(&self, py: Python<'_>, point: Vec<f64>) -> PyResult<(f64, Py<PyArray1<f64>>)> {
@@ -103,12 +163,8 @@ impl PyPropagator {
     fn evaluate_all(&self, py: Python<'_>, points: Vec<Vec<f64>>) -> PyResult<Vec<PyEvaluation>> {
         self.alone(|inner| points.iter().try_for_each(|point| inner.check(point)))?;
         let evaluations = self.together(py, |inner, world| inner.evaluate_all(world, &points))?;
-        let convert = |Evaluation { value, gradient, seconds, .. }| PyEvaluation {
-            value,
-            gradient: PyArray1::from_vec(py, gradient).unbind(),
-            seconds,
-        };
-        Ok(evaluations.into_iter().map(convert).collect())
+        self.warn_of(py, &evaluations)?;
+        Ok(evaluations.into_iter().map(|evaluation| PyEvaluation::new(py, evaluation)).collect())
     }
 
     fn summary<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
@@ -120,6 +176,7 @@ impl PyPropagator {
     }
 
     fn move_to(&self, point: Vec<f64>) -> PyResult<()> {
+        self.untold.iter().for_each(|untold| *untold.lock().expect("nothing panics under it") = DOUBTS.into());
         self.alone(|inner| inner.move_to(&point))
     }
 
