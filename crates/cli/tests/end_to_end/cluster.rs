@@ -66,7 +66,7 @@ fn under_srun_the_hosts_that_need_no_points_hold_none_up() {
         scratch.command_after(&shell, &format!("solve job.json -n 2 --port {port} --points -"))
     };
     let first = together((0..2).map(task)).remove(0).expect(0, &[]);
-    assert_eq!(first.stdout.matches("value").count(), 64);
+    assert_eq!(first.stdout.matches("\"value\"").count(), 64);
     assert!(tee.wait().unwrap().success());
 }
 

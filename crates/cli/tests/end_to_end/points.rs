@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::Scratch;
+use crate::support::{Scratch, without_errors};
 
 const POINTS: [[f64; 2]; 3] = [[0.1, 0.2], [std::f64::consts::FRAC_PI_2, -3.0], [1e-9, 40.0]];
 
@@ -71,16 +71,18 @@ fn refused_points_are_counted_and_a_file_of_nothing_else_is_an_error() {
 fn points_that_wait_share_passes_and_keep_their_bits() {
     let scratch = Scratch::new();
     let answers = expected(&scratch).1;
-    let rounds = |repeats: usize| {
+    scratch.vary("ising-ring.json", "bare.json", json!({"errors": false}));
+    let rounds = |job: &str, answers: &[Value], repeats: usize| {
         let lines: Vec<_> = POINTS.iter().cycle().take(repeats).map(|point| format!("{point:?}\n")).collect();
         std::fs::write(scratch.path("points"), lines.concat()).unwrap();
-        let stdout =
-            scratch.start("solve ising-ring.json -n 4 --points points --json").finish().expect(0, &[]).stdout.clone();
+        let stdout = scratch.run(&format!("solve {job} -n 4 --points points --json")).expect(0, &[]).stdout;
         let replies: Vec<Value> = stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
         assert!(replies[1..=repeats].iter().eq(answers.iter().cycle().take(repeats)));
         replies[repeats + 1]["rounds"].as_u64().unwrap()
     };
-    let (one, two) = (rounds(1), rounds(2));
-    assert!(two > one);
-    assert_eq!(rounds(15), two);
+    // Each point's errors take rounds of their own.
+    let bare = Vec::from_iter(answers.iter().map(without_errors));
+    let [one, two, fifteen] = [1, 2, 15].map(|repeats| rounds("bare.json", &bare, repeats));
+    assert!(two > one && rounds("ising-ring.json", &answers, 15) >= fifteen);
+    assert_eq!(fifteen, two);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::support::{Scratch, assert_close};
+use crate::support::{Scratch, assert_close, without_errors};
 
 const COUNTS: [&str; 3] = ["terms", "pairs", "contributions"];
 
@@ -55,7 +55,7 @@ fn resume_each(
         assert_eq!(result["resumed_from_round"], stored["round"]);
         assert_keeps_evaluations(&result, stored);
         if name.ends_with("-finished") {
-            assert_eq!(result["evaluations"], stored["answer"]["evaluations"]);
+            assert_eq!(without_errors(&result["evaluations"]), stored["answer"]["evaluations"]);
             assert_counts(&result, &stored["answer"]);
         }
         judge(&scratch, stored, &result);
@@ -79,7 +79,11 @@ fn kept(stored: &Value) -> usize {
 fn assert_keeps_evaluations(result: &Value, stored: &Value) {
     let first = |list: &Value| list.as_array().unwrap()[..kept(stored)].to_vec();
     assert_eq!(first(&result["seconds"]["evaluations"]), first(&stored["seconds"]));
-    assert_eq!(first(&result["evaluations"]), first(&stored["answer"]["evaluations"]));
+    assert_eq!(first(&without_errors(&result["evaluations"])), first(&stored["answer"]["evaluations"]));
+    // No release stored errors, so these have the limits.
+    for answer in first(&result["evaluations"]).iter().filter(|_| result["pairs"].is_u64()) {
+        assert!(answer["accuracy"] == "unknown" && answer["value_error"].as_f64() >= Some(1.0), "{answer}");
+    }
 }
 
 #[track_caller]
@@ -91,13 +95,14 @@ fn reference(scratch: &Scratch, stored: &Value) -> Value {
     scratch.json(&format!("reference {}", job_file(stored)))
 }
 
-/// Whether all numbers agree, in the same fields.
+/// Whether all numbers agree, in the same fields. Their errors are left aside.
 fn is_near(got: &Value, right: &Value) -> bool {
     match (got, right) {
         (Value::Array(got), Value::Array(right)) => {
             got.len() == right.len() && got.iter().zip(right).all(|(got, right)| is_near(got, right))
         }
-        (Value::Object(got), Value::Object(right)) => {
+        (Value::Object(_), Value::Object(_)) => {
+            let [got, right] = [got, right].map(|answer| without_errors(answer).as_object().unwrap().clone());
             got.keys().eq(right.keys()) && got.values().zip(right.values()).all(|(got, right)| is_near(got, right))
         }
         (Value::Number(got), Value::Number(right)) => (got.as_f64().unwrap() - right.as_f64().unwrap()).abs() < 1e-12,
