@@ -19,7 +19,9 @@ for least in (1e-3, 1e-4, 1e-5):
     with hashferry.PauliJob({**lattice, "min_coefficient": least}, processes=4) as job:
         # Each step goes on from the terms that the last one left.
         results = [job.evaluate(), *(job.grow(step) for _ in range(STEPS))]
-    print(f"cut off at {least:g}: {results[-1].value:.4f} at the end, with a norm of {results[-1].dropped:.3f} dropped")
+    print(
+        f"cut off at {least:g}: {results[-1].value:.4f} at the end, within {results[-1].value_error:.2g} of the truth"
+    )
     plt.plot(
         [DT * number for number in range(STEPS + 1)], [own.value for own in results], label=f"cut off at {least:g}"
     )

@@ -59,16 +59,17 @@ with hashferry.join("Pauli propagation") as world:
         pauli = gate.pop("pauli")
         circuit.gate(string(pauli), string(pauli, axes="IZXY"), **gate)
 
-    least = job.get("min_coefficient")
+    options = {name: job[name] for name in ("min_coefficient", "errors") if name in job}
     propagator = hashferry.Propagator(
-        world, circuit, points[0], is_negative=is_negative, keep=keep, worth=is_diagonal, min_coefficient=least
+        world, circuit, points[0], is_negative=is_negative, keep=keep, worth=is_diagonal, is_bounded=True, **options
     )
     evaluations = propagator.evaluate_all(points)
     build = propagator.summary()
     propagator.finish()
 
     if world.rank == 0:
-        results = [{"value": each.value, "gradient": each.gradient.tolist()} for each in evaluations]
+        names = ("value", "value_error", "gradient", "gradient_error")
+        results = [{name: np.asarray(getattr(each, name)).tolist() for name in names} for each in evaluations]
         seconds = {"build": build["seconds"], "evaluations": [each.seconds for each in evaluations]}
         result = {"terms": build["terms"], "pairs": build["pairs"], "evaluations": results}
         world.publish(json.dumps({**result, "seconds": seconds} if "--times" in sys.argv else result))

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from hashferry._descent import Sample, Vector
 from hashferry._driver import PauliJob, PauliResult, job_text
@@ -20,9 +21,13 @@ class MovingJob(PauliJob):
     # The optimiser takes such slopes from builds to one side.
     _expected_warnings = ("a cosine of 0",)
 
-    def result(self, point: Vector, **wishes: bool) -> PauliResult:
-        """It warns of nothing, since a search is meant to stray."""
-        (reply,) = self._ask([{"evaluate": self._checked(point), **wishes}])
+    def _request_of_call(self, point: ArrayLike) -> object:
+        """A search is meant to stray, and has no use for errors."""
+        return {"evaluate": self._checked(point), "errors": False}
+
+    def result(self, point: Vector) -> PauliResult:
+        """It gives no warning, since the walk may yet leave that point."""
+        (reply,) = self._ask([self._checked(point)])
         return self._result(reply)
 
 
@@ -75,8 +80,7 @@ class Builds:
     def replay(self, point: Vector) -> Sample:
         # A search ends at its last replay as a rule, and the next step starts from there.
         if self._latest is None or not np.array_equal(point, self._latest.point):
-            found = self.job.result(point, errors=False)
-            self._latest = Sample(point, found.value, np.asarray(found.gradient))
+            self._latest = Sample(point, *self.job(point))
         return self._latest
 
     def at(self, point: Vector) -> Sample:

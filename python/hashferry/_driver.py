@@ -187,7 +187,7 @@ class PauliJob:
         return list(map(self._result, replies))
 
     def _evaluate_all(self, points: Iterable[ArrayLike]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        replies = self._ask([self._checked(point) for point in points])
+        replies = self._ask([self._request_of_call(point) for point in points])
         if any("gradient" not in reply for reply in replies):
             raise UsageError("the job has no gradient; call `evaluate`")
         self._tell_doubts(replies, stacklevel=4)
@@ -216,7 +216,7 @@ class PauliJob:
 
         At the "start" they act on the state after the `preparation` and before all others. If the last evaluation was
         at `parameters` too, only they are then passed. At the "end" they act last, and all gates are passed again.
-        Without `at` they go to the start, and are refused if they neither equal the earlier steps nor commute with them.
+        Without `at` they go to the start, and are refused unless their order among the steps is of no account.
 
         If its `dir` holds steps already, `continue_from` must first say whether these are repeated or added to.
         A step that outgrows the budget raises `BudgetError`, and is not added.
@@ -255,6 +255,9 @@ class PauliJob:
             if "error" in reply:
                 raise (BudgetError if reply.get("out_of_memory") else ValueError)(reply["error"])
         return replies
+
+    def _request_of_call(self, point: ArrayLike) -> object:
+        return self._checked(point)
 
     def _checked(self, parameters: ArrayLike) -> object:
         point = np.asarray(parameters).astype(np.float64, casting="same_kind")

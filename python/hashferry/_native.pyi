@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from hashferry._steps import Stop
 
 __all__ = [
+    "AccuracyWarning",
     "AddTape",
     "Budget",
     "BudgetError",

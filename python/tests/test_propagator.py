@@ -46,7 +46,7 @@ def test_the_example_is_short_and_matches_the_reference(job: Path) -> None:
 def test_the_example_keeps_its_bits_through_a_kill(tmp_path: Path) -> None:
     # No rank runs more than 256 cuts ahead of the commit, and these points take about 600 rounds.
     job, points = tmp_path / "job.json", [[0.5 + step / 999, 0.9] for step in range(400)]
-    job.write_text(json.dumps(json.loads(RING_JOB.read_text()) | {"evaluate_at": points}))
+    job.write_text(json.dumps(json.loads(RING_JOB.read_text()) | {"evaluate_at": points, "errors": False}))
     undisturbed = run_ranks("-n 2 --no-commit", EXAMPLE, job).stdout
     assert_is_right(job, undisturbed)
     assert numbers(kill_once("committed round", EXAMPLE, job)) == numbers(undisturbed)
