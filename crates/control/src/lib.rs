@@ -49,8 +49,6 @@ pub mod env {
     pub const TOKEN: &str = "HASHFERRY_TOKEN";
     /// Set by `hashferry test-resume`: the safe points after which to stop or 0, a space, and a folder for traces.
     pub const REHEARSAL: &str = "HASHFERRY_REHEARSAL";
-    /// With it, a user vouches for a resize from one process: all ranks would hold each variable and result alike.
-    pub const SHARED_VALUES: &str = "HASHFERRY_SHARED_VALUES";
     /// Where a user may put the job's secret. Ranks do not inherit it, since a solver may log its environment.
     pub const SECRET: &str = "HASHFERRY_SECRET";
 }

@@ -1,6 +1,6 @@
 //! Ports of the solvers of release 30f970d's `stepping` that reached their state between steps.
 //!
-//! `PORT` in the environment names a liberty that the port has taken.
+//! `PORT` in the environment names the liberties that the port has taken.
 
 use std::ops::ControlFlow::{Break, Continue};
 
@@ -10,12 +10,17 @@ use hashferry::{Result, Variable, World};
 const STORED_RANKS: u64 = 2;
 
 fn has_liberty(name: &str) -> bool {
-    std::env::var("PORT").is_ok_and(|liberty| liberty == name)
+    std::env::var("PORT").is_ok_and(|liberty| liberty.split(' ').any(|word| word == name))
 }
 
 /// A step that the release did not have.
 fn added(world: &mut World, step: impl FnOnce(&mut World) -> Result<()>) -> Result<()> {
+    write_if_asked(world)?;
     if has_liberty("unmarked") { world.once(step) } else { world.new_once(step) }
+}
+
+fn write_if_asked(world: &mut World) -> Result<()> {
+    if has_liberty("write") { world.write("file", |_, _| Ok(())) } else { Ok(()) }
 }
 
 fn last_checkpoint(world: &mut World) -> Result<()> {
@@ -30,6 +35,7 @@ fn sum(world: &mut World, own: u64) -> Result<u64> {
 fn keep_a_partial_sum(world: &mut World) -> Result<u64> {
     let declare = if has_liberty("shared") { Variable::shared } else { Variable::sum };
     let own_sum = declare(world, "own sum", 0)?;
+    write_if_asked(world)?;
     world.once(|world| {
         own_sum.set((u64::from(world.rank())..100).step_by(world.size() as usize).sum());
         Ok(())

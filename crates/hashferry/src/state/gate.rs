@@ -133,7 +133,7 @@ impl Access {
         if self.gate.is_before_checkpoint.get() {
             return self.gate.end_job(Error::Input(format!(
                 "a step that the commit lacks would change {name:?}, and the commit was made at a later checkpoint, so it \
-                 may hold that change already; the folder is unchanged. Mark the step as new and give it no result, or \
+                 may hold that change already. Mark the step as new and give it no result, or \
                  finish the job with the program that began it, and {SEE_PORTING}"
             )));
         }

@@ -36,6 +36,9 @@ pub use self::variable::{Kind, Replicated, Summand, Variable};
 /// The region that holds a [`Bookmark`](place::Bookmark).
 const PLACE_REGION: &str = "the solver's place";
 
+/// The region that holds [`Place::owed_checkpoints`], in the rare commit that a `write` makes before them.
+const OWED_REGION: &str = "the solver's checkpoints to come";
+
 /// It ends the refusals that a program for an earlier release can meet.
 const SEE_PORTING: &str = "see \"Porting a solver\" in CHANGELOG.md";
 
@@ -51,6 +54,8 @@ pub(crate) struct State {
     expected_parts: Vec<String>,
     /// Those of them that have not been read back.
     unread_parts: Vec<String>,
+    /// What that commit's place owed.
+    owed_checkpoints: Vec<usize>,
     /// That commit was made before the program was ported.
     lacks_new_steps: bool,
     /// That commit has layers that no build would bring back at another P, and they have not been moved.

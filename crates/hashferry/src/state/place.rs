@@ -158,6 +158,26 @@ impl Place {
         self.levels.iter().any(|level| level.owed_checkpoints > 0)
     }
 
+    /// How many those are, at each level.
+    pub fn owed_checkpoints(&self) -> Vec<usize> {
+        self.levels.iter().map(|level| level.owed_checkpoints).collect()
+    }
+
+    pub fn owe_checkpoints(&mut self, counts: &[usize]) {
+        self.levels.iter_mut().zip(counts).for_each(|(level, count)| level.owed_checkpoints += count);
+    }
+
+    pub fn check_needs_no_checkpoint(&self) -> Result<()> {
+        self.levels.iter().try_for_each(Level::check_may_end)
+    }
+
+    /// The section that the program which made the commit began here, while the solver is skipping.
+    pub fn next_of_commit(&self) -> Option<Section> {
+        let goal = self.target.as_ref().filter(|_| self.is_skipping())?.get(self.depth())?;
+        let done = goal.done.get(self.levels.last()?.done.len());
+        done.map(|done| done.section).or(goal.running.as_ref().map(|running| running.section))
+    }
+
     /// Makes the commit have a single step here, with no result.
     pub fn add_finished_step(&mut self) -> Result<()> {
         self.level().needs_checkpoint = self.checkpoints_to_go().is_some();
@@ -213,8 +233,7 @@ impl Place {
         if let (Some(target), None) = (&self.target, self.rebuilding) {
             let goal = target.get(depth).ok_or_else(another_way)?;
             let done = goal.done.get(level.done.len());
-            let before = done.map(|done| done.section).or(goal.running.as_ref().map(|running| running.section));
-            let before = before.ok_or_else(another_way)?;
+            let before = self.next_of_commit().ok_or_else(another_way)?;
             require!(
                 before == section,
                 "the commit was made by a program that had {before} where this has {section}; \
@@ -310,7 +329,7 @@ impl Place {
     }
 
     pub fn check_has_arrived(&self) -> Result<()> {
-        if self.target.is_some() { Err(another_way()) } else { self.levels[0].check_may_end() }
+        if self.target.is_some() { Err(another_way()) } else { self.check_needs_no_checkpoint() }
     }
 
     fn is_beyond_commit(&self) -> bool {

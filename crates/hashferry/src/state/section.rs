@@ -4,7 +4,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::place::Section;
 use super::rebuild::{INPUTS_REGION, Inputs};
-use super::{LoopEnd, PLACE_REGION, SEE_PORTING, State, cannot_move};
+use super::{LoopEnd, OWED_REGION, PLACE_REGION, SEE_PORTING, State, cannot_move};
 use crate::commit::Occasion;
 use crate::error::require;
 use crate::limits::AUTOMATIC_RADIX;
@@ -135,6 +135,9 @@ impl World {
             let layers = world.arena.handles().clone().into_live().map(|layer| layer.0);
             save.value(PLACE_REGION, &place.bookmark(names.clone().cloned().collect(), layers));
             save.value(INPUTS_REGION, &place.build_inputs().cloned().collect::<Vec<_>>());
+            if place.is_before_checkpoint() {
+                save.value(OWED_REGION, &place.owed_checkpoints());
+            }
             names.zip(&guards).for_each(|(name, part)| part.save(name, save));
         })
     }

@@ -25,6 +25,7 @@ impl World {
     /// always whole, shows only committed state, and cannot be set back by a machine that wakes after it was taken over.
     /// The step may start no section.
     pub fn write(&mut self, path: impl AsRef<Path>, step: impl FnOnce(&mut Self, &Path) -> Result<()>) -> Result<()> {
+        self.allow_for_new_write()?;
         let (writing, mut step) = (&OnceCell::new(), Some(step));
         let open = |world: &mut Self| {
             require!(
@@ -32,6 +33,7 @@ impl World {
                 "a `build` cannot write a file, since it runs again after a resize"
             );
             if !world.state.place.is_catching_up() {
+                world.state.place.check_needs_no_checkpoint()?;
                 let _ = writing.set(Writing::open(world, path.as_ref())?);
             }
             Ok(())

@@ -74,6 +74,7 @@ fn stored_folders_give_the_results_that_their_state_still_tells() {
         ("look-to-come", ""),
         ("change-finished", ""),
         ("loop-under-way", ""),
+        ("loop-under-way", "write"),
     ] {
         SIZES.iter().for_each(|size| Folder::copy(name).assert_gives_the_answer(size, &port, liberty));
     }
@@ -93,6 +94,7 @@ fn stored_folders_that_lack_a_result_are_refused() {
 fn stored_folders_outlast_a_wrong_port() {
     let port = example("ported");
     for (name, liberty, status, reason) in [
+        ("sums-finished", "write", 2, "may or may not be this `write`"),
         ("sums-finished", "shared", 1, "differ in a shared variable"),
         ("change-finished", "unmarked", 2, "may hold that change already"),
         ("change-finished", "no-checkpoint", 1, "keep each checkpoint where it was"),
@@ -101,5 +103,13 @@ fn stored_folders_outlast_a_wrong_port() {
         let folder = Folder::copy(name);
         folder.open("-n 2", &port, liberty).expect(status, &[reason]);
         folder.assert_gives_the_answer("-n 2", &port, "");
+    }
+}
+
+#[test]
+fn stored_folders_get_no_change_twice_after_a_write_has_committed() {
+    let (folder, port) = (Folder::copy("change-finished"), example("ported"));
+    for size in ["-n 2"].iter().chain(&SIZES) {
+        folder.open(size, &port, "write unmarked").expect(2, &["may hold that change already"]);
     }
 }
