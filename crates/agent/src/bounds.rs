@@ -50,7 +50,7 @@ pub const MAX_LINEAGE: usize = 32;
 /// Up to this many machines all link to each other. More use about 2 log2(M) links each.
 pub const FULL_MESH_MACHINES: u16 = 16;
 
-/// How many machines share the ranks of a lost one. All of them fetch from its one second copy.
+/// How many machines share the ranks of a lost one, if they have the room. All of them fetch from its one second copy.
 pub const TAKEOVER_SPREAD: usize = 8;
 
 /// How many machines an agent probes at once for its waiting ranks, to stay far inside the ARP table.

@@ -39,6 +39,8 @@ pub struct Launch {
     pub pace: Pace,
     /// Which machines run the ranks.
     pub placement: Placement,
+    /// Their racks and spares.
+    pub arrangement: Arrangement,
     /// `dir` is one folder that all machines see and that outlives them, so no second copies are made.
     pub shared_storage: bool,
     /// Use TCP even between the ranks of one machine.
@@ -73,6 +75,7 @@ impl Launch {
             max_restarts: 10,
             pace: Pace::Timed,
             placement: Placement::OneMachine,
+            arrangement: Arrangement::default(),
             shared_storage: false,
             tcp_only: false,
             accept_loss: false,
@@ -108,6 +111,21 @@ pub enum Placement {
     },
     /// This is one of several hosts, which all get the same launch. The agent runs inside the caller's process.
     Hosts(Hosts),
+}
+
+/// What the user has said of the machines, besides their names.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Arrangement {
+    /// A number for each machine's rack. Empty if no two are known to differ.
+    pub racks: Vec<u16>,
+    /// So many machines, from the end of the list, run no ranks until others are lost.
+    pub spares: u16,
+}
+
+impl Arrangement {
+    pub(crate) fn rack(&self, machine: u16) -> Option<u16> {
+        self.racks.get(usize::from(machine)).copied()
+    }
 }
 
 /// A cluster, as one of its hosts sees it.

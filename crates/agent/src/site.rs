@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::{MAX_IO_THREADS, MAX_JOURNAL_IO_THREADS};
 use crate::net::{Directory, Endpoint};
-use crate::protocol::{Config, Ident, Layout, Setback};
+use crate::protocol::{Config, Ident, Layout, Means, Setback};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
@@ -83,6 +83,8 @@ impl Site {
             accept_loss,
             take_over,
             resize,
+            arrangement: self.launch.arrangement.clone(),
+            means: Means { cores: self.own_cores() as u64, room_bytes: self.memory_bytes },
             placed,
             reader: (self.takes_requests && !self.shares_launcher()).then_some(0),
         }
@@ -141,6 +143,7 @@ impl Site {
             identity,
             processes,
             &self.hosts,
+            &self.launch.arrangement,
             timeout,
             pace,
             shared_storage,

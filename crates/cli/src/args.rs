@@ -217,6 +217,9 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "M", value_parser = value_parser!(u16).range(1..))]
     #[arg(conflicts_with_all = ["hosts", "hostfile", "machine"])]
     pub machines: Option<u16>,
+    /// Keep the last N hosts idle, to take the place of any that are lost
+    #[arg(long, value_name = "N")]
+    pub spares: Option<u16>,
     /// Send all traffic through routers that talk TCP, also within a machine
     #[arg(long)]
     pub tcp: bool,

@@ -55,6 +55,7 @@ impl Launcher {
                 commits.commit_every.map_or(Pace::Timed, Pace::EveryRounds)
             },
             placement: cluster.placement()?,
+            arrangement: cluster.arrangement.clone(),
             shared_storage: commits.shared_storage,
             tcp_only: options.cluster.tcp,
             accept_loss: commits.accept_loss,

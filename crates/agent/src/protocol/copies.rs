@@ -3,22 +3,23 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::Config;
+use crate::Arrangement;
 use crate::mutation::Mutation;
 
-/// Each member's *buddy*. `loads` gives every member, with the number of ranks that it runs.
+/// The *buddy* of each member that has ranks. `loads` gives every member, with the number of ranks that it runs.
 ///
 /// Fixed pairs lose data only if both of one pair fail. They stay as they are when another machine is lost, so that a
 /// take-over copies little.
-pub fn buddies(config: &Config, loads: &BTreeMap<u16, u32>) -> BTreeMap<u16, u16> {
-    let machines = config.machines();
-    let paired =
-        |&machine: &u16| Some((machine, partner(machine, machines).filter(|other| loads.contains_key(other))?));
-    let mut buddies: BTreeMap<_, _> = loads.keys().filter_map(paired).collect();
-    let mut singles: Vec<_> = loads.keys().rev().copied().filter(|machine| !buddies.contains_key(machine)).collect();
-    let mut odd_ones = Vec::new();
+pub fn buddies(arrangement: &Arrangement, machines: u16, loads: &BTreeMap<u16, u32>) -> BTreeMap<u16, u16> {
+    let nearness = |one, other| nearness(arrangement, machines, one, other);
+    let pairs =
+        fixed_pairs(arrangement, machines).into_iter().filter(|pair| pair.iter().all(|one| loads.contains_key(one)));
+    let mut buddies: BTreeMap<_, _> = pairs.flat_map(|[one, other]| [(one, other), (other, one)]).collect();
+    let is_single = |machine: &u16| loads[machine] > 0 && !buddies.contains_key(machine);
+    let (mut singles, mut odd_ones): (Vec<_>, _) =
+        (loads.keys().rev().copied().filter(is_single).collect(), Vec::new());
     while let Some(single) = singles.pop() {
-        match singles.iter().rposition(|&other| nearness(single, other, machines) == 0) {
+        match singles.iter().rposition(|&other| nearness(single, other) == 0) {
             Some(place) => {
                 let other = singles.remove(place);
                 buddies.extend([(single, other), (other, single)]);
@@ -26,12 +27,10 @@ pub fn buddies(config: &Config, loads: &BTreeMap<u16, u32>) -> BTreeMap<u16, u16
             None => odd_ones.push(single),
         }
     }
-    let mut kept = loads.clone();
-    buddies.iter().for_each(|(machine, buddy)| *kept.entry(*buddy).or_default() += loads[machine]);
+    let mut kept = ranks_kept(loads, &buddies);
     for odd in odd_ones {
         let others = kept.iter_mut().filter(|(other, _)| **other != odd);
-        let best = others
-            .min_by_key(|(other, kept)| (nearness(odd, **other, machines), **kept, Reverse(odd.abs_diff(**other))));
+        let best = others.min_by_key(|(other, kept)| (nearness(odd, **other), **kept, Reverse(odd.abs_diff(**other))));
         if let Some((buddy, kept)) = best {
             *kept += loads[&odd];
             buddies.insert(odd, *buddy);
@@ -40,17 +39,34 @@ pub fn buddies(config: &Config, loads: &BTreeMap<u16, u32>) -> BTreeMap<u16, u16
     buddies
 }
 
-/// The machine half the list away. The last of an odd number has none.
-fn partner(machine: u16, machines: u16) -> Option<u16> {
-    if Mutation::PairNeighbours.is_active() {
-        return Some(machine ^ 1);
-    }
-    let half = machines / 2;
-    (machine < 2 * half).then(|| machine.checked_sub(half).unwrap_or_else(|| machine + half))
+/// How many ranks each member runs or copies.
+pub fn ranks_kept(loads: &BTreeMap<u16, u32>, buddies: &BTreeMap<u16, u16>) -> BTreeMap<u16, u32> {
+    let mut kept = loads.clone();
+    buddies.iter().for_each(|(machine, buddy)| *kept.entry(*buddy).or_default() += loads[machine]);
+    kept
 }
 
-/// Neighbours in the list tend to share a chassis or a rack. This is 0 for two machines that are no neighbours, and
-/// that no run of up to a quarter of the list has both of.
-fn nearness(one: u16, other: u16, machines: u16) -> u16 {
-    machines.div_ceil(4).max(2).saturating_sub(one.abs_diff(other))
+/// Machines that are half the list apart, once that is sorted by rack.
+fn fixed_pairs(arrangement: &Arrangement, machines: u16) -> Vec<[u16; 2]> {
+    if Mutation::PairNeighbours.is_active() {
+        return (0..machines / 2).map(|pair| [2 * pair, 2 * pair + 1]).collect();
+    }
+    let mut workers: Vec<_> = (0..arrangement.workers(machines)).collect();
+    workers.sort_by_key(|machine| arrangement.rack(*machine));
+    let (first, second) = workers.split_at(workers.len() / 2);
+    let pairs = first.iter().zip(second).map(|(one, other)| [*one, *other]);
+    pairs
+        .filter(|&[one, other]| arrangement.racks.is_empty() || arrangement.rack(one) != arrangement.rack(other))
+        .collect()
+}
+
+/// How likely two machines are to fail together, where 0 is far enough apart. With no racks given, that takes two that
+/// are no neighbours in the list, and that no run of up to a quarter of it has both of.
+fn nearness(arrangement: &Arrangement, machines: u16, one: u16, other: u16) -> u16 {
+    let in_list = machines.div_ceil(4).max(2).saturating_sub(one.abs_diff(other));
+    match (arrangement.rack(one), arrangement.rack(other)) {
+        (None, None) => in_list,
+        (own, others) if own == others => 1 + in_list,
+        _ => 0,
+    }
 }

@@ -2,45 +2,27 @@
 
 use std::collections::BTreeMap;
 
-use super::{Config, copies};
-use crate::Pace;
-use crate::bounds::{FULL_MESH_MACHINES, TAKEOVER_SPREAD};
+use serde::{Deserialize, Serialize};
 
-/// The placement of one attempt. Every member works it out from the list of members.
-#[derive(Debug)]
+use super::Config;
+use super::placement::{Sharing, place};
+use crate::bounds::FULL_MESH_MACHINES;
+
+/// The placement of one attempt, which its leader decides.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     /// Each rank's machine.
     pub machine_of: Vec<u16>,
+    /// In order.
     pub members: Vec<u16>,
     /// Empty if no copies are made.
-    buddies: BTreeMap<u16, u16>,
+    pub(super) buddies: BTreeMap<u16, u16>,
 }
 
 impl Layout {
-    /// `members` is in order, and not empty.
-    pub fn new(config: &Config, members: Vec<u16>) -> Self {
-        let mut machine_of = config.placed.clone().unwrap_or_else(|| {
-            let (processes, machines) = (u64::from(config.processes), u64::from(config.machines()));
-            (0..processes).map(|rank| (rank * machines.min(processes) / processes) as u16).collect()
-        });
-        let mut load = BTreeMap::<u16, u32>::new();
-        machine_of.iter().for_each(|&machine| *load.entry(machine).or_default() += 1);
-        for machine in &mut machine_of {
-            if let Err(next) = members.binary_search(machine) {
-                let heirs = members.iter().cycle().skip(next).take(TAKEOVER_SPREAD);
-                *machine = *heirs.min_by_key(|heir| load.get(heir).copied()).expect("an attempt has members");
-                *load.entry(*machine).or_default() += 1;
-            }
-        }
-        let loads = members.iter().map(|member| (*member, load.get(member).copied().unwrap_or(0))).collect();
-        let has_copies = config.pace != Pace::Never && !config.shared_storage;
-        let buddies = if has_copies { copies::buddies(config, &loads) } else { BTreeMap::new() };
-        Self { machine_of, members, buddies }
-    }
-
     /// The layout with every machine present.
     pub fn home(config: &Config) -> Self {
-        Self::new(config, (0..config.machines()).collect())
+        place(config, &(0..config.machines()).map(|machine| (machine, config.means)).collect(), Sharing::ByCores)
     }
 
     /// Those of so many machines that are no members.

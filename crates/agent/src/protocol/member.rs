@@ -56,7 +56,7 @@ struct Attempt {
 
 impl Member {
     pub fn new(config: Arc<Config>, from: Ident, standing: Standing, setback: Option<Setback>) -> Self {
-        let report = Report { from, standing, setback, ..Report::default() };
+        let report = Report { from, standing, setback, means: config.means, ..Report::default() };
         Self {
             config,
             report,
@@ -89,7 +89,7 @@ impl Member {
             || self.fellows.binary_search(&directive.leader).is_ok()
             || directive.audience.lives.contains(&self.report.from.life)
             || (directive.audience.is_open && self.entered.is_none())
-            || matches!(&directive.phase, Phase::Muster(members) if members.contains(&self.report.from))
+            || matches!(&directive.phase, Phase::Muster(members, _) if members.contains(&self.report.from))
     }
 
     fn end(&mut self, ending: Ending, actions: &mut Vec<Action>) {
@@ -119,11 +119,11 @@ impl Member {
             self.leave("the attempt is over".into(), actions);
         }
         let Some(epoch) = directive.epoch else { return };
-        if let Phase::Muster(members) = &directive.phase
+        if let Phase::Muster(members, layout) = &directive.phase
             && self.entered != Some(epoch)
             && members.contains(&self.report.from)
         {
-            self.enter(epoch, members, actions);
+            self.enter(epoch, members, layout.clone(), actions);
         }
         if self.attempt.is_some() {
             self.report.experience = directive.experience;
@@ -138,8 +138,7 @@ impl Member {
         }
     }
 
-    fn enter(&mut self, epoch: Epoch, members: &[Ident], actions: &mut Vec<Action>) {
-        let layout = Arc::new(Layout::new(&self.config, members.iter().map(|member| member.machine).collect()));
+    fn enter(&mut self, epoch: Epoch, members: &[Ident], layout: Arc<Layout>, actions: &mut Vec<Action>) {
         let kept = layout.kept_by(self.config.machine);
         self.fellows = members.to_vec();
         (self.entered, self.report.last_epoch) = (Some(epoch), epoch.counter);

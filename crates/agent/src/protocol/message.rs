@@ -7,8 +7,8 @@ use std::time::Duration;
 use hashferry_control::{Forecast, Order, Stats};
 use serde::{Deserialize, Serialize};
 
-use super::Config;
 use super::price::Prices;
+use super::{Config, Layout, Means};
 use crate::identity::{ListTail, Offer};
 use crate::store::{Adoption, Commit, Epoch, Findings, Point, Standing};
 use crate::{Culprit, Error, Outcome, Progress};
@@ -133,7 +133,7 @@ pub enum Phase {
     #[default]
     Gather,
     /// These members start their ranks. It comes before any write, so a wrong job leaves the folder untouched.
-    Muster(Vec<Ident>),
+    Muster(Vec<Ident>, Arc<Layout>),
     Promise {
         founding: bool,
     },
@@ -193,6 +193,7 @@ pub struct Report {
     /// The leader that it follows, and the serial of the newest directive that it has acted on.
     pub heard: (Ident, u64),
     pub standing: Standing,
+    pub means: Means,
     pub setback: Option<Setback>,
     /// As of its last attempt.
     pub experience: Experience,

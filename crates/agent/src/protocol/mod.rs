@@ -22,6 +22,9 @@ mod pace;
 #[cfg(test)]
 mod pace_tests;
 mod patience;
+mod placement;
+#[cfg(test)]
+mod placement_tests;
 mod price;
 mod recovery;
 mod steps;
@@ -42,9 +45,10 @@ pub use message::Directive;
 use message::Report;
 pub use message::{CrewStage, CrewView, Ending, Gossip, HeldBack, Ident, Setback, Stuck, Verdict};
 pub use node::Node;
+pub use placement::Means;
 
 use crate::store::{Epoch, Job};
-use crate::{Culprit, Event, Fault, Pace, bounds};
+use crate::{Arrangement, Culprit, Event, Fault, Pace, bounds};
 
 /// What the protocol needs to know of a launch.
 #[derive(Clone, Debug)]
@@ -62,6 +66,9 @@ pub struct Config {
     /// The user vouches that no folder has gone back.
     pub take_over: bool,
     pub resize: bool,
+    pub arrangement: Arrangement,
+    /// This machine's.
+    pub means: Means,
     /// Each rank's machine, if another launcher has placed them.
     pub placed: Option<Vec<u16>>,
     /// The machine that alone can pass requests on to rank 0.

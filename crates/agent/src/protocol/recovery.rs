@@ -2,7 +2,7 @@
 
 use super::census::{self, Census, Folder, Worth};
 use super::message::{Report, Work};
-use super::{Config, Layout, name_a_few};
+use super::{Config, name_a_few, placement};
 use crate::store::{Adoption, Commit, Epoch, Lineage, Record};
 use crate::{Error, ErrorKind, Pace};
 
@@ -204,7 +204,7 @@ fn name_lost_folders(config: &Config, census: &Census<'_>) -> Option<String> {
     let processes = record.commit.map_or(config.processes, |commit| commit.processes);
     let placed = config.placed.clone().filter(|_| processes == config.processes);
     let then = Config { processes, placed, hosts: vec![String::new(); record.machines.into()], ..config.clone() };
-    let homes = (0..).zip(Layout::home(&then).machine_of);
+    let homes = (0..).zip(placement::homes(&then));
     let ranks: Vec<_> = homes.filter(|(_, home)| blank.binary_search(home).is_ok()).map(|(rank, _)| rank).collect();
     let (hosts, places) = (config.name_hosts(&blank), name_a_few(&here, |folder| folder.name(config)));
     Some(format!("{what} ({hosts}), which held {} (look in {places})", name_ranks(&ranks)))

@@ -9,7 +9,6 @@ use super::message::Commits;
 use super::pace::Pacer;
 use super::*;
 use crate::Progress;
-use crate::simulation::config;
 use crate::store::Point;
 
 #[test]
@@ -23,62 +22,6 @@ fn a_thousand_machines_have_few_links_and_short_paths() {
     for machine in 0..1000 {
         let near = neighbours(machine, 1000);
         assert!(near.len() <= 20 && near.iter().all(|&other| neighbours(other, 1000).contains(&machine)));
-    }
-}
-
-#[test]
-fn every_rank_is_kept_by_two_members_and_stays_home_if_it_can() {
-    let mut rng = fastrand::Rng::with_seed(1);
-    for _ in 0..500 {
-        let config = config(rng.u16(2..40), rng.u32(1..200), Pace::Timed);
-        let members: Vec<_> = (0..config.machines()).filter(|machine| *machine < 2 || rng.u8(..4) > 0).collect();
-        let (home, layout) = (Layout::home(&config), Layout::new(&config, members.clone()));
-        let mut kept: Vec<_> = members.iter().flat_map(|&machine| layout.kept_by(machine)).collect();
-        kept.sort_unstable();
-        assert_eq!(kept, (0..config.processes).flat_map(|rank| [rank; 2]).collect::<Vec<_>>());
-        assert!(
-            home.machine_of.iter().zip(&layout.machine_of).all(|(home, now)| home == now || !members.contains(home))
-        );
-    }
-}
-
-#[test]
-fn a_take_over_copies_only_the_ranks_of_the_lost_machine_and_its_buddy() {
-    let config = config(32, 512, Pace::Timed);
-    for lost in 0..32 {
-        let (home, layout) = (Layout::home(&config), Layout::new(&config, (0..32).filter(|m| *m != lost).collect()));
-        for &machine in &layout.members {
-            let (had, mut fetched) = (home.kept_by(machine), layout.kept_by(machine));
-            fetched.retain(|rank| !had.contains(rank));
-            assert!(
-                fetched.iter().all(|rank| home.machine_of[*rank as usize] % 16 == lost % 16),
-                "{lost}: {fetched:?}"
-            );
-        }
-    }
-}
-
-#[test]
-fn a_buddy_is_a_quarter_of_the_list_away_and_no_neighbour_if_any_member_is() {
-    let mut rng = fastrand::Rng::with_seed(2);
-    for _ in 0..2000 {
-        let (machines, odds) = (rng.u16(4..70), rng.u8(1..30));
-        let members: Vec<_> = (0..machines).filter(|machine| *machine == 1 || rng.u8(..=odds) > 0).collect();
-        let layout = Layout::new(&config(machines, rng.u32(1..200), Pace::Timed), members.clone());
-        for &machine in &members {
-            let is_far = |other: u16| machine.abs_diff(other) > 1 && 4 * machine.abs_diff(other) >= machines;
-            assert_eq!(layout.buddy(machine).is_some_and(is_far), members.iter().copied().any(is_far), "{layout:?}");
-        }
-    }
-}
-
-/// `plan` asks for disk by this rule.
-#[test]
-fn a_machine_keeps_the_ranks_of_two_or_in_an_odd_list_of_three() {
-    for (machines, processes) in (2..40).flat_map(|machines| [1, 7, 64, 100].map(|processes| (machines, processes))) {
-        let layout = Layout::home(&config(machines, processes, Pace::Timed));
-        let most = processes.div_ceil(machines.into()) * u32::from(2 + machines % 2);
-        assert!((0..machines).all(|machine| layout.kept_by(machine).len() <= most as usize));
     }
 }
 

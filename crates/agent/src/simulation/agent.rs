@@ -8,7 +8,7 @@ use super::ranks::{self, Crew, LAST_OF_A_TRIAL, LAST_SAFE_POINT, Rank};
 use super::world::{Checked, Due, World, millis};
 use crate::protocol::{Action, CrewOrder, CrewStage, CrewView, HeldBack, neighbours};
 use crate::store::{Done, Epoch, Parcel};
-use crate::{Event, Pace};
+use crate::{Error, ErrorKind, Event, Pace};
 
 impl World {
     fn crew(&mut self, machine: u16, epoch: Epoch) -> Option<(&mut Crew, &mut CrewView)> {
@@ -219,12 +219,16 @@ impl World {
             CrewOrder::Dismiss(_) => agent.crew.take().map(|_| Epoch::default()),
             _ => agent.crew.as_ref().map(|crew| crew.epoch),
         };
-        let now = self.now;
+        let (now, room_bytes) = (self.now, self.config.means.room_bytes);
         let Some((crew, view)) = epoch.and_then(|epoch| self.crew(machine, epoch)) else { return Ok(()) };
         let (epoch, posts) = (crew.epoch, crew.ranks.len());
         match order {
             CrewOrder::EndFetches => crew.inventory = Arc::default(),
             CrewOrder::Welcome { .. } => self.welcome(machine, epoch)?,
+            // A rank needs one byte.
+            CrewOrder::Start(_) if posts as u64 > room_bytes => {
+                (view.failure, view.is_crowded) = (Some(Error::new(ErrorKind::Budget, "it does not fit")), true);
+            }
             CrewOrder::Start(_) => {
                 crew.ranks.iter_mut().for_each(|rank| rank.exposure.rest_until(now));
                 (0..posts).for_each(|post| self.soon(machine, Due::Rank(epoch, post)));

@@ -10,7 +10,7 @@ impl World {
     }
 
     fn members(&self, witness: u16) -> Option<Vec<u16>> {
-        Some(self.agents[usize::from(witness)].as_ref()?.crew.as_ref()?.layout.members.clone())
+        Some(self.layout(witness)?.members.clone())
     }
 }
 

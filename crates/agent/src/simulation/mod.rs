@@ -8,6 +8,7 @@ mod cuts;
 mod disk;
 mod disk_faults;
 mod faults;
+mod heirs;
 mod neighbours;
 mod oracle;
 mod outages;

@@ -37,6 +37,20 @@ fn so_may_those_whose_partners_are_away() {
 }
 
 #[test]
+fn any_rack_may_be_destroyed_wherever_its_machines_are_listed() {
+    for racks in [vec![0, 1, 2, 0, 1, 2], vec![0, 1, 0, 2, 0, 1, 2, 3, 0], vec![0, 1, 2, 3, 3, 2, 1, 0]] {
+        for lost in 0..3 {
+            let mut world = running(racks.len() as u16, |world| world.config.arrangement.racks.clone_from(&racks));
+            world
+                .all()
+                .filter(|machine| racks[usize::from(*machine)] == lost)
+                .for_each(|machine| world.destroy(machine));
+            assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8, "{lost} of {racks:?}");
+        }
+    }
+}
+
+#[test]
 fn copies_on_neighbours_are_lost_with_them() {
     let mut world = with_copies_on_neighbours(6);
     [2, 3].into_iter().for_each(|machine| world.destroy(machine));

@@ -13,9 +13,9 @@ use super::disk::{Files, MemoryDisk};
 use super::oracle::Oracle;
 use super::ranks::Crew;
 use crate::mutation::ACTIVE;
-use crate::protocol::{Action, Config, CrewStage, Directive, Ending, Gossip, Ident, Node};
+use crate::protocol::{Action, Config, CrewStage, Directive, Ending, Gossip, Ident, Means, Node};
 use crate::store::{Epoch, Folder, Job, JobRunner, is_disk_error};
-use crate::{Error, ErrorKind, Event, Pace};
+use crate::{Arrangement, Error, ErrorKind, Event, Pace};
 
 pub const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -40,6 +40,8 @@ pub fn config(machines: u16, processes: u32, pace: Pace) -> Config {
         accept_loss: false,
         take_over: false,
         resize: false,
+        arrangement: Arrangement::default(),
+        means: Means { cores: 1, room_bytes: 1000 },
         placed: None,
         reader: None,
     }

@@ -1,7 +1,7 @@
 //! Host files, as Open MPI, MPICH, PBS and Slurm have them. Ranks are spread evenly, so repeats are passed over, and of
 //! a number of slots it matters only whether it is 0.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 
 use super::names::{add_list, too_many};
@@ -16,14 +16,30 @@ pub struct HostFile {
     pub names: Vec<String>,
     /// Those that are named only to be left out.
     pub left_out: HashSet<String>,
+    /// A number for each host's rack. Those with none given count as one rack. Empty if all are in one.
+    pub racks: Vec<u16>,
+}
+
+/// What one line says.
+struct Line {
+    names: Vec<String>,
+    has_slots: bool,
+    rack: Option<String>,
 }
 
 pub fn read(text: &str) -> Result<HostFile, String> {
     let (mut names, mut seen, mut excluded, mut idle) = (Vec::new(), HashSet::new(), HashSet::new(), HashSet::new());
+    let mut racks = HashMap::new();
     for (line, number) in without_comments(&text.replace("\r\n", "\n").replace('\r', "\n"))?.lines().zip(1..) {
         let line = line.trim();
-        let (listed, has_slots) =
+        let Line { names: listed, has_slots, rack } =
             hosts_in(line.trim_start_matches('^')).map_err(|cause| format!("line {number}: {cause}"))?;
+        for (name, rack) in listed.iter().filter_map(|name| Some((name, rack.as_ref()?))) {
+            let earlier: &String = racks.entry(name.clone()).or_insert_with(|| rack.clone());
+            if earlier != rack {
+                return Err(format!("line {number}: {name} is already in rack {earlier}"));
+            }
+        }
         match (line.starts_with('^'), has_slots) {
             (true, _) => excluded.extend(listed),
             (false, false) => idle.extend(listed),
@@ -46,8 +62,14 @@ pub fn read(text: &str) -> Result<HostFile, String> {
     match (names.is_empty(), left_out.is_empty()) {
         (true, true) => Err("no host is named".into()),
         (true, false) => Err("every host is left out, or has 0 slots".into()),
-        (false, _) => Ok(HostFile { names, left_out }),
+        (false, _) => Ok(HostFile { racks: number_racks(&names, &racks), names, left_out }),
     }
+}
+
+fn number_racks(names: &[String], racks: &HashMap<String, String>) -> Vec<u16> {
+    let mut first_hosts = HashMap::new();
+    let numbers = (0..).zip(names).map(|(host, name)| *first_hosts.entry(racks.get(name)).or_insert(host)).collect();
+    if first_hosts.len() > 1 { numbers } else { Vec::new() }
 }
 
 fn without_domain(name: &str) -> Option<&str> {
@@ -73,24 +95,28 @@ fn without_comments(mut text: &str) -> Result<String, String> {
     Ok(kept)
 }
 
-/// A line is `[user@]host[:slots]`, then any settings of the form `name=value`. Also says whether it has any slot.
-fn hosts_in(line: &str) -> Result<(Vec<String>, bool), String> {
+/// A line is `[user@]host[:slots]`, then any settings of the form `name=value`.
+fn hosts_in(line: &str) -> Result<Line, String> {
     let tight = |text: &str, mark: &str| text.split(mark).map(str::trim).collect::<Vec<_>>().join(mark);
     let line = tight(&tight(line, "="), ",");
     let mut words = line.split_whitespace();
-    let Some(first) = words.next() else { return Ok((Vec::new(), true)) };
+    let Some(first) = words.next() else { return Ok(Line { names: Vec::new(), has_slots: true, rack: None }) };
     let (mut host, mut has_slots) = (first.split_once('@').map_or(first, |(_user, host)| host), true);
     if let Some((name, slots)) = host.split_once(':').filter(|_| host.parse::<IpAddr>().is_err())
         && let Ok(slots) = slots.parse::<u32>()
     {
         (host, has_slots) = (name, slots > 0);
     }
+    let mut rack = None;
     for word in words {
         match word.split_once('=') {
             // MPICH's name for the host on the network that the job should use.
             Some(("ifhn", name)) => host = name,
             Some((setting, slots)) if SLOTS.iter().any(|word| word.eq_ignore_ascii_case(setting)) => {
                 has_slots = slots.parse::<u32>().map_err(|_| format!("{word:?} is not a number of slots"))? > 0;
+            }
+            Some((setting, name)) if setting.eq_ignore_ascii_case("rack") => {
+                rack = Some(name.trim_matches(['"', '\'']).to_lowercase());
             }
             Some((setting, _)) if setting.starts_with(char::is_alphabetic) => {}
             // Read as two hosts, a line of /etc/hosts or a title would start a job that waits for nobody.
@@ -99,7 +125,7 @@ fn hosts_in(line: &str) -> Result<(Vec<String>, bool), String> {
     }
     let mut names = Vec::new();
     add_list(&host.split(',').map(without_repeats).collect::<Vec<_>>().join(","), &mut names)?;
-    if names.is_empty() { Err(format!("expected a host, found {line:?}")) } else { Ok((names, has_slots)) }
+    if names.is_empty() { Err(format!("expected a host, found {line:?}")) } else { Ok(Line { names, has_slots, rack }) }
 }
 
 /// Slurm writes `node*4` for four lines of `node`.
@@ -145,6 +171,16 @@ mod tests {
     }
 
     #[test]
+    fn racks_are_told_apart_by_their_names() {
+        let racks = |text| read(text).unwrap().racks;
+        assert_eq!(
+            racks("n[1-2] rack=a\nn3 slots=4 rack = b\nx rack=b\n^x\nn4 Rack=\"A\"\nn5\nn6\nn3"),
+            [0, 0, 2, 0, 4, 4]
+        );
+        assert!(racks("n1 rack=a\nn2 rack=a").is_empty() && racks("n1\nn2").is_empty());
+    }
+
+    #[test]
     fn a_line_that_is_no_host_is_named() {
         for file in [
             "a\n10.0.0.2 b",
@@ -157,6 +193,7 @@ mod tests {
             "a\n/* b",
             "/*\n*/ b c",
             "a\nb*0",
+            "a rack=1\na rack=2",
         ] {
             assert!(hosts(file).unwrap_err().starts_with("line 2: "), "{file}");
         }

@@ -10,7 +10,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::time::Instant;
 
-use hashferry_agent::{Hosts, Launch, Placement, is_own, resolve_all};
+use hashferry_agent::{Arrangement, Hosts, Launch, Placement, is_own, resolve_all};
 use hashferry_control::Secret;
 use hashferry_control::env::SECRET as SECRET_VARIABLE;
 
@@ -26,6 +26,7 @@ pub struct Cluster<'a> {
     names: Vec<String>,
     /// Hosts that a host file keeps out of the job.
     left_out: HashSet<String>,
+    pub arrangement: Arrangement,
     task: Option<Task>,
     /// This host's number, if the names are Slurm's.
     node: Option<usize>,
@@ -36,6 +37,7 @@ impl<'a> Cluster<'a> {
         let given = &options.cluster;
         let task = Task::find().filter(|_| given.machines.is_none());
         let (mut node, mut left_out) = (None, HashSet::new());
+        let mut arrangement = Arrangement { racks: Vec::new(), spares: given.spares.unwrap_or(0) };
         let names = if let Some(list) = &given.hosts {
             names::from_list(list).map_err(|cause| usage(format!("--hosts: {cause}")))?
         } else if let Some(path) = &given.hostfile {
@@ -43,7 +45,7 @@ impl<'a> Cluster<'a> {
             let text = text.map_err(|_| "the text is not UTF-8; save it in that encoding".to_string());
             let file = text.and_then(|text| host_file::read(&text));
             let file = file.map_err(|cause| usage(format!("{}: {cause}", path.display())))?;
-            left_out = file.left_out;
+            (left_out, arrangement.racks) = (file.left_out, file.racks);
             file.names
         } else if let Some((list, number)) = task.as_ref().and_then(Task::nodes) {
             node = Some(number);
@@ -51,7 +53,7 @@ impl<'a> Cluster<'a> {
         } else {
             Vec::new()
         };
-        let cluster = Self { options, names, left_out, task, node };
+        let cluster = Self { options, names, left_out, arrangement, task, node };
         cluster.check()?;
         Ok(cluster)
     }
@@ -68,6 +70,11 @@ impl<'a> Cluster<'a> {
         if let Some(machine) = self.options.cluster.machine.filter(|&machine| u32::from(machine) >= hosts) {
             return Err(usage(format!("--machine {machine} is out of range: the job has {hosts} host(s), from 0")));
         }
+        let spares = u32::from(self.arrangement.spares);
+        if spares >= machines {
+            return Err(usage(format!("--spares {spares} leaves none of the {machines} machine(s) to run the job")));
+        }
+        let machines = machines - spares;
         if machines > processes {
             return Err(usage(format!("-n {processes} leaves some of the {machines} machines without a process")));
         }

@@ -61,7 +61,7 @@ impl Fit {
         let smallest_within = |budget_bytes: &dyn Fn(u32) -> u64| {
             let search = || {
                 smallest(setting.processes, |processes| {
-                    processes >= setting.machines && need(processes).peak_bytes() <= budget_bytes(processes)
+                    processes >= setting.workers && need(processes).peak_bytes() <= budget_bytes(processes)
                 })
             };
             (certainty != Certainty::LowerBound).then(search).flatten()
@@ -71,7 +71,7 @@ impl Fit {
             budget_bytes,
             smallest_processes: smallest_within(&|_| budget_bytes),
             disk_bytes: setting.disk_bytes(&prediction),
-            agent_files: hashferry_agent::open_files_needed(setting.processes.div_ceil(setting.machines)),
+            agent_files: hashferry_agent::open_files_needed(setting.processes.div_ceil(setting.workers)),
             prediction,
             shortages: Vec::new(),
             doubt: None,

@@ -17,7 +17,11 @@ pub struct Setting {
     pub(super) processes: u32,
     pub(super) hosts: u32,
     /// Agents, over all hosts.
-    pub(super) machines: u32,
+    machines: u32,
+    /// Those that are no spares.
+    pub(super) workers: u32,
+    /// On the fullest machine, with second copies.
+    ranks_kept: u32,
     memory_bytes: Option<u64>,
     room: Room,
     /// Taken out of the room already.
@@ -58,6 +62,8 @@ impl Setting {
             processes: options.processes,
             hosts,
             machines,
+            workers: cluster.arrangement.workers(machines as u16).into(),
+            ranks_kept: cluster.arrangement.most_ranks_kept(options.processes, machines as u16),
             memory_bytes: options.memory,
             room: Room { ranks_bytes: room.ranks_bytes.saturating_sub(launcher_bytes), ..room },
             mappable_bytes: hashferry_agent::mappable_bytes(),
@@ -87,7 +93,7 @@ impl Setting {
     }
 
     fn ranks_here(&self, processes: u32) -> u64 {
-        u64::from(processes.div_ceil(self.machines) * (self.machines / self.hosts))
+        u64::from(processes.div_ceil(self.workers) * (self.machines / self.hosts))
     }
 
     /// What the user and the limits of a process allow each rank, however large the machine is.
@@ -142,8 +148,7 @@ impl Setting {
         if self.disks == 1 {
             return all_bytes.saturating_mul(self.copies);
         }
-        // Machines copy in pairs, and an odd one out copies to the first, which so keeps the ranks of three.
-        let ranks = (self.processes.div_ceil(self.machines) * (2 + self.machines % 2)).min(self.processes);
+        let ranks = self.ranks_kept.next_multiple_of(self.processes.div_ceil(self.workers)).min(self.processes);
         (u128::from(all_bytes) * u128::from(ranks) / u128::from(self.processes)) as u64
     }
 

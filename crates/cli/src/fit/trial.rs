@@ -118,7 +118,9 @@ fn count_on(ranks: u32, job: &Job, setting: &Setting, options: &Options) -> Resu
         memory_bytes: Some(rank_bytes),
         pace: Pace::Never,
         placement: match options.cluster.machines.filter(|_| ranks == processes) {
-            Some(count) => Placement::Machines { count, agent_command: launch::own_command(AGENT_ROLE) },
+            Some(_) => {
+                Placement::Machines { count: setting.workers as u16, agent_command: launch::own_command(AGENT_ROLE) }
+            }
             None => Placement::OneMachine,
         },
         tcp_only: options.cluster.tcp,

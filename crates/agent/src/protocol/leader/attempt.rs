@@ -26,8 +26,10 @@ pub enum Turn {
     Stay,
     Begin(Box<Attempt>),
     Fail(Setback),
-    /// These members cannot carry the job by themselves, for this reason.
-    TooFew(Vec<u16>, String),
+    /// Its members cannot carry the job by themselves, for this reason.
+    TooFew(String),
+    /// The same, unless it helps to share out the ranks by room.
+    Crowded(String),
     /// Start another attempt, through nobody's fault.
     Regroup,
     /// As a signal has asked.
@@ -50,7 +52,7 @@ pub struct Attempt {
     config: Arc<Config>,
     pub epoch: Epoch,
     pub members: Vec<Ident>,
-    layout: Layout,
+    pub layout: Arc<Layout>,
     began: Duration,
     fingerprint: [u8; 32],
     /// Where each rank of the adopted commit can be had.
@@ -81,9 +83,9 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(config: Arc<Config>, epoch: Epoch, members: Vec<Ident>, now: Duration) -> Self {
+    pub fn new(config: Arc<Config>, epoch: Epoch, members: Vec<Ident>, layout: Layout, now: Duration) -> Self {
         Self {
-            layout: Layout::new(&config, members.iter().map(|member| member.machine).collect()),
+            layout: Arc::new(layout),
             pacer: Pacer::new(config.pace, now),
             announced_loss: None,
             agreement: Agreement::default(),
@@ -210,10 +212,10 @@ impl Attempt {
                 ErrorKind::Budget
                     if self.is_takeover() && works.iter().any(|(_, work)| is_for_crowding(&work.crew)) =>
                 {
-                    Turn::TooFew(self.layout.members.clone(), "the others have too little memory to take over".into())
+                    Turn::Crowded("the others have too little memory to take over".into())
                 }
                 ErrorKind::Limit if self.is_takeover() => {
-                    Turn::TooFew(self.layout.members.clone(), format!("the others cannot take over: {error}"))
+                    Turn::Crowded(format!("the others cannot take over: {error}"))
                 }
                 ErrorKind::Budget if refused_request.is_some() => {
                     directive.refused_request = refused_request;
@@ -223,10 +225,7 @@ impl Attempt {
             });
         }
         if works.iter().any(|(_, work)| work.crew.lacks_requests) {
-            return Some(Turn::TooFew(
-                self.layout.members.clone(),
-                format!("only {} reads the points", config.host(0)),
-            ));
+            return Some(Turn::TooFew(format!("only {} reads the points", config.host(0))));
         }
         let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;
         let round = directive.progress.round;
@@ -270,12 +269,12 @@ impl Attempt {
             return Err(Turn::Stay);
         }
         Ok(match directive.phase {
-            Phase::Muster(_)
+            Phase::Muster(..)
                 if works.iter().map(|(_, work)| work.crew.bystanders).sum::<u32>() == self.config.processes =>
             {
                 return Err(Turn::End(Err(blame::nobody_joined())));
             }
-            Phase::Muster(_) if crews_are(CrewStage::Joined) => {
+            Phase::Muster(..) if crews_are(CrewStage::Joined) => {
                 self.fingerprint = summary::fingerprint(&self.config, works).map_err(|error| Turn::End(Err(error)))?;
                 let founding = self.newest_record(works)?.is_none();
                 self.is_restart = !founding || restarts > 0;
@@ -395,7 +394,7 @@ impl Attempt {
                         sources.extend(more);
                         self.provisional = provisional;
                     }
-                    Some(Beside::Wait(why)) => return Err(Turn::TooFew(self.layout.members.clone(), why)),
+                    Some(Beside::Wait(why)) => return Err(Turn::TooFew(why)),
                     Some(Beside::End(error)) => return Err(Turn::End(Err(error))),
                     Some(Beside::Gone { next: Some(next) }) => return Ok(self.survey(commit, Some(next))),
                     Some(Beside::Gone { next: None }) | None => {}
@@ -405,7 +404,7 @@ impl Attempt {
                 self.tell_loss(Some(commit), directive);
                 Ok(self.adopt(Some(commit), works))
             }
-            Judgement::Wait(why) => Err(Turn::TooFew(self.layout.members.clone(), why)),
+            Judgement::Wait(why) => Err(Turn::TooFew(why)),
             Judgement::End(error) => Err(Turn::End(Err(error))),
             Judgement::GoBack { what, older } => {
                 self.loss.get_or_insert(what);

@@ -15,6 +15,7 @@ use super::layout::Layout;
 use super::membership::Membership;
 use super::message::{Audience, Commits, Directive, Ident, Phase, Report, Setback, Verdict};
 use super::patience::Patience;
+use super::placement::{Sharing, place};
 use super::recovery::{self, Ruling};
 use super::{Config, blame, strangers};
 use crate::store::Epoch;
@@ -33,6 +34,7 @@ pub struct Leader {
     too_few: Vec<(Vec<Ident>, String)>,
     /// The machines that the last attempt did without, or lost.
     missed: Vec<u16>,
+    sharing: Sharing,
     patience: Patience,
     /// The failures that had been forgiven when this attempt began.
     forgiven_before: u32,
@@ -52,6 +54,7 @@ impl Leader {
             last_counter: 0,
             too_few: Vec::new(),
             missed: Vec::new(),
+            sharing: Sharing::ByCores,
             patience: Patience::default(),
             forgiven_before: 0,
             refused_since: None,
@@ -102,10 +105,9 @@ impl Leader {
                     return;
                 }
             }
-            Turn::TooFew(machines, why) => {
-                let members = self.attempt.iter().flat_map(|attempt| &attempt.members);
-                let tried = members.filter(|agent| machines.binary_search(&agent.machine).is_ok());
-                self.too_few.push((tried.copied().collect(), why));
+            Turn::Crowded(_) if self.has_roomier_layout() => self.sharing = Sharing::ByRoom,
+            Turn::TooFew(why) | Turn::Crowded(why) => {
+                self.too_few.extend(self.attempt.as_ref().map(|attempt| (attempt.members.clone(), why)));
             }
             Turn::Regroup => self.too_few.clear(),
         }
@@ -124,7 +126,7 @@ impl Leader {
         let (directive, entries) = (&mut self.directive, &self.membership.entries);
         directive.run = entries.get(&self.config.machine).and_then(|own| own.report.standing.running());
         let is_outside = |report: &&Report| report.work.as_ref().is_none_or(|work| Some(work.epoch) != directive.epoch);
-        let mustering = directive.epoch.filter(|_| matches!(directive.phase, Phase::Muster(_)));
+        let mustering = directive.epoch.filter(|_| matches!(directive.phase, Phase::Muster(..)));
         if mustering.is_some() || entries.values().any(|entry| is_outside(&&*entry.report)) {
             let reports: Vec<_> = self.membership.fresh(now, self.config.lull()).collect();
             for (machine, why) in strangers::intruders(&self.config, &reports, mustering) {
@@ -227,7 +229,7 @@ impl Leader {
     fn begin(&mut self, attempt: Attempt, serial: u64, now: Duration) {
         let directive = &mut self.directive;
         (directive.epoch, directive.waiting) = (Some(attempt.epoch), None);
-        directive.phase = Phase::Muster(attempt.members.clone());
+        directive.phase = Phase::Muster(attempt.members.clone(), attempt.layout.clone());
         (self.last_counter, self.forgiven_before) = (attempt.epoch.counter, directive.experience.forgiven);
         (self.attempt, self.directive.first_serial, self.since) = (Some(attempt), serial, now);
     }
@@ -406,6 +408,18 @@ impl Leader {
         let counter = counters.fold(self.last_counter, u64::max) + 1;
         // This agent's life is random, and it never uses a counter twice.
         let epoch = Epoch { counter, id: self.directive.leader.life.wrapping_add(self.directive.serial) };
-        Attempt::new(self.config.clone(), epoch, here.iter().map(|report| report.from).collect(), now)
+        let members: Vec<_> = here.iter().map(|report| report.from).collect();
+        let layout = self.layout_for(&members, self.sharing);
+        Attempt::new(self.config.clone(), epoch, members, layout, now)
+    }
+
+    fn layout_for(&self, members: &[Ident], sharing: Sharing) -> Layout {
+        let means = |member: &Ident| (member.machine, self.membership.entries[&member.machine].report.means);
+        place(&self.config, &members.iter().map(means).collect(), sharing)
+    }
+
+    fn has_roomier_layout(&self) -> bool {
+        let attempt = self.attempt.as_ref().filter(|_| self.sharing == Sharing::ByCores);
+        attempt.is_some_and(|attempt| self.layout_for(&attempt.members, Sharing::ByRoom) != *attempt.layout)
     }
 }

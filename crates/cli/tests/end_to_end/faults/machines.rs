@@ -27,14 +27,23 @@ impl Cluster {
     }
 
     pub fn start_in(shared: Option<&'static str>, machines: usize, options: &str) -> Self {
+        let mut cluster = Self::new(shared, machines, options);
+        cluster.launch();
+        cluster
+    }
+
+    pub fn new(shared: Option<&'static str>, machines: usize, options: &str) -> Self {
         let port = Port::claim();
         let command = format!("{LOAD} --hosts 127.0.1.[1-{machines}] --port {port} --secret-file secret {options}");
         let runs = (0..machines).map(|_| None).collect();
-        let mut cluster = Self { runs, scratch: scratch(), command, shared, _port: port };
+        let cluster = Self { runs, scratch: scratch(), command, shared, _port: port };
         cluster.scratch.write("secret", format!("the secret of {}", cluster.scratch.path("").display()));
-        (0..machines).for_each(|machine| cluster.boot(machine, ""));
-        wait_for_commit(cluster.witness());
         cluster
+    }
+
+    pub fn launch(&mut self) {
+        (0..self.runs.len()).for_each(|machine| self.boot(machine, ""));
+        wait_for_commit(self.witness());
     }
 
     /// The last machine, which no test harms.
@@ -52,7 +61,7 @@ impl Cluster {
         kill_everything(self.runs[machine].take().unwrap());
     }
 
-    fn destroy(&mut self, machine: usize) {
+    pub fn destroy(&mut self, machine: usize) {
         self.kill(machine);
         fs::remove_dir_all(self.scratch.path(&format!("disk-{machine}"))).unwrap();
     }
@@ -62,7 +71,7 @@ impl Cluster {
     }
 
     /// Returns the witness's log.
-    fn assert_unharmed(&mut self) -> String {
+    pub fn assert_unharmed(&mut self) -> String {
         let finished = self.finish();
         let log = finished.last().unwrap().stderr.clone();
         finished.into_iter().for_each(|finished| assert_resumed(finished, 1));
@@ -138,16 +147,6 @@ fn the_others_take_over_and_then_survive_the_loss_of_the_second_copy() {
     let log = cluster.assert_unharmed();
     assert!(log.contains("take over the ranks of 127.0.1.3\n"), "{log}");
     assert_eq!(Log(&log).restarts().len(), 2, "{log}");
-}
-
-#[test]
-fn two_neighbours_are_lost_at_once_with_their_disks() {
-    let mut cluster = Cluster::start(6, &format!("{TIMEOUT} --max-restarts 2"));
-    let victims: Vec<_> = cluster.runs[2..4].iter().flatten().flat_map(Running::processes).collect();
-    signal_all(&victims, Signal::STOP);
-    (2..4).for_each(|machine| cluster.destroy(machine));
-    let log = cluster.assert_unharmed();
-    assert!(log.contains("take over the ranks of 127.0.1.3, 127.0.1.4"), "{log}");
 }
 
 #[test]

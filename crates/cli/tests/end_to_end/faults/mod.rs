@@ -13,6 +13,7 @@ mod names;
 pub mod namespace;
 mod networks;
 mod pauses;
+mod placement;
 mod proxy;
 mod resumed_builds;
 mod schedules;

@@ -1,0 +1,100 @@
+//! Decides the layout of an attempt. It is a pure function, and no bit of a result depends on it.
+
+use std::collections::BTreeMap;
+use std::iter::repeat_n;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Config, Layout, copies};
+use crate::bounds::TAKEOVER_SPREAD;
+use crate::{Arrangement, Pace};
+
+/// What a machine has for its ranks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Means {
+    pub cores: u64,
+    pub room_bytes: u64,
+}
+
+/// How the ranks of the machines that are away are shared out.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sharing {
+    /// Each one's go to an idle spare, or else to the few members with most cores for a rank.
+    ByCores,
+    /// They go to as many members as it takes to leave the tightest rank the most memory.
+    ByRoom,
+}
+
+/// `members` is not empty. Each runs its own ranks, so that a take-over moves little.
+pub fn place(config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) -> Layout {
+    let mut machine_of = homes(config);
+    let mut loads: BTreeMap<_, _> = members.keys().map(|member| (*member, 0)).collect();
+    let mut orphans = BTreeMap::<u16, Vec<usize>>::new();
+    for (rank, home) in machine_of.iter().enumerate() {
+        match loads.get_mut(home) {
+            Some(load) => *load += 1,
+            None => orphans.entry(*home).or_default().push(rank),
+        }
+    }
+    for (lost, ranks) in orphans {
+        let quotas = heirs(lost, ranks.len(), members, &mut loads, sharing);
+        // Consecutive ranks stay together.
+        let runners = quotas.into_iter().flat_map(|(heir, count)| repeat_n(heir, count));
+        ranks.into_iter().zip(runners).for_each(|(rank, heir)| machine_of[rank] = heir);
+    }
+    let has_copies = config.pace != Pace::Never && !config.shared_storage;
+    let buddies = has_copies.then(|| copies::buddies(&config.arrangement, config.machines(), &loads));
+    Layout { machine_of, members: loads.into_keys().collect(), buddies: buddies.unwrap_or_default() }
+}
+
+/// Each rank's machine when all are there.
+pub fn homes(config: &Config) -> Vec<u16> {
+    config.placed.clone().unwrap_or_else(|| config.arrangement.homes(config.processes, config.machines()).collect())
+}
+
+/// Who takes how many of a lost machine's ranks. They are added to `loads`.
+fn heirs(
+    lost: u16,
+    ranks: usize,
+    members: &BTreeMap<u16, Means>,
+    loads: &mut BTreeMap<u16, u32>,
+    sharing: Sharing,
+) -> Vec<(u16, usize)> {
+    // With one more rank. Positive floats are in the order of their bits.
+    let crowding = |heir: &u16, loads: &BTreeMap<u16, u32>| {
+        let Means { cores, room_bytes } = members[heir];
+        (f64::from(loads[heir] + 1) / if sharing == Sharing::ByRoom { room_bytes } else { cores } as f64).to_bits()
+    };
+    let mut quotas: Vec<_> = members.range(lost..).chain(members.range(..lost)).map(|(heir, _)| (*heir, 0)).collect();
+    quotas.sort_by_cached_key(|(heir, _)| crowding(heir, loads));
+    match (sharing, quotas.iter().find(|(heir, _)| loads[heir] == 0)) {
+        (Sharing::ByCores, Some(&spare)) => quotas = vec![spare],
+        (Sharing::ByCores, None) => quotas.truncate(TAKEOVER_SPREAD),
+        (Sharing::ByRoom, _) => quotas.truncate(ranks),
+    }
+    for _ in 0..ranks {
+        let (heir, quota) = quotas.iter_mut().min_by_key(|(heir, _)| crowding(heir, loads)).expect("there are members");
+        *quota += 1;
+        *loads.entry(*heir).or_default() += 1;
+    }
+    quotas
+}
+
+impl Arrangement {
+    /// How many of so many machines run ranks when all are there.
+    pub fn workers(&self, machines: u16) -> u16 {
+        machines.saturating_sub(self.spares).max(1)
+    }
+
+    fn homes(&self, processes: u32, machines: u16) -> impl Iterator<Item = u16> {
+        let (processes, workers) = (u64::from(processes), u64::from(self.workers(machines)));
+        (0..processes).map(move |rank| (rank * workers.min(processes) / processes) as u16)
+    }
+
+    /// The most ranks that one machine runs or keeps a second copy of, when all are there.
+    pub fn most_ranks_kept(&self, processes: u32, machines: u16) -> u32 {
+        let mut loads: BTreeMap<_, _> = (0..machines).map(|machine| (machine, 0)).collect();
+        self.homes(processes, machines).for_each(|home| *loads.entry(home).or_default() += 1);
+        copies::ranks_kept(&loads, &copies::buddies(self, machines, &loads)).into_values().max().unwrap_or(0)
+    }
+}

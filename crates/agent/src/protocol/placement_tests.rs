@@ -1,0 +1,124 @@
+//! What must hold of every layout, on clusters that are drawn from a seed.
+
+use std::collections::BTreeMap;
+
+use super::placement::{Means, Sharing, place};
+use super::{Config, Layout};
+use crate::Pace;
+use crate::simulation::config;
+
+type Members = BTreeMap<u16, Means>;
+
+fn alike(machines: impl Iterator<Item = u16>) -> Members {
+    machines.map(|machine| (machine, Means { cores: 4, room_bytes: 1000 })).collect()
+}
+
+/// Racks of any size and order, spares, unequal machines, and any of them away.
+fn for_drawn_clusters(check: impl Fn(&Config, &Members, Sharing, &Layout)) {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..2000 {
+        let (machines, odds, racks) = (rng.u16(2..70), rng.u8(1..30), rng.u16(2..8));
+        let mut config = config(machines, rng.u32(1..300), Pace::Timed);
+        config.arrangement.spares = if rng.bool() { 0 } else { rng.u16(..machines.div_ceil(4)) };
+        if rng.bool() {
+            config.arrangement.racks = (0..machines).map(|_| rng.u16(..racks)).collect();
+        }
+        let mut members = alike((0..machines).filter(|machine| *machine < 2 || rng.u8(..=odds) > 0));
+        members.values_mut().for_each(|means| *means = Means { cores: rng.u64(1..9), room_bytes: rng.u64(500..2000) });
+        for sharing in [Sharing::ByCores, Sharing::ByRoom] {
+            check(&config, &members, sharing, &place(&config, &members, sharing));
+        }
+    }
+}
+
+#[test]
+fn every_rank_is_kept_by_two_members_and_stays_home_if_it_can() {
+    for_drawn_clusters(|config, members, _, layout| {
+        let mut kept: Vec<_> = members.keys().flat_map(|&machine| layout.kept_by(machine)).collect();
+        kept.sort_unstable();
+        assert_eq!(kept, (0..config.processes).flat_map(|rank| [rank; 2]).collect::<Vec<_>>());
+        let homes = Layout::home(config).machine_of;
+        assert!(homes.iter().zip(&layout.machine_of).all(|(home, now)| home == now || !members.contains_key(home)));
+        assert!(homes.iter().all(|home| *home < config.machines() - config.arrangement.spares));
+    });
+}
+
+#[test]
+fn a_buddy_is_in_another_rack_or_a_quarter_of_the_list_away_if_any_member_is() {
+    for_drawn_clusters(|config, members, _, layout| {
+        let (racks, machines) = (&config.arrangement.racks, config.machines());
+        // Two of three are a majority, so the job cannot lose them in any case.
+        for &machine in layout.machine_of.iter().filter(|_| machines > 3 || !racks.is_empty()) {
+            let is_far = |other: u16| match racks.is_empty() {
+                true => machine.abs_diff(other) > 1 && 4 * machine.abs_diff(other) >= machines,
+                false => racks[usize::from(machine)] != racks[usize::from(other)],
+            };
+            assert_eq!(layout.buddy(machine).is_some_and(is_far), members.keys().copied().any(is_far), "{layout:?}");
+        }
+    });
+}
+
+#[test]
+fn each_heir_gets_one_run_of_a_lost_machines_ranks() {
+    for_drawn_clusters(|config, _, _, layout| {
+        let mut runs: Vec<_> = Layout::home(config).machine_of.into_iter().zip(&layout.machine_of).collect();
+        runs.dedup();
+        assert_eq!(runs.iter().collect::<std::collections::BTreeSet<_>>().len(), runs.len());
+    });
+}
+
+#[test]
+fn sharing_by_room_fits_whenever_the_members_have_room_beside_their_own_ranks() {
+    for_drawn_clusters(|config, members, sharing, layout| {
+        let tightest = |layout: &Layout| {
+            let shares = members.iter().map(|(member, means)| (means.room_bytes, layout.ranks_of(*member).len()));
+            shares.filter_map(|(bytes, ranks)| bytes.checked_div(ranks as u64)).min().unwrap_or(u64::MAX)
+        };
+        let need_bytes = tightest(layout) + 1;
+        let places: u64 = members.values().map(|means| means.room_bytes / need_bytes).sum();
+        let could_fit = places >= config.processes.into() && tightest(&Layout::home(config)) >= need_bytes;
+        assert!(sharing == Sharing::ByCores || !could_fit);
+    });
+}
+
+#[test]
+fn plan_knows_the_fullest_folder() {
+    for_drawn_clusters(|config, _, _, _| {
+        let (Config { processes, arrangement, .. }, machines, home) = (config, config.machines(), Layout::home(config));
+        let most = (0..machines).map(|machine| home.kept_by(machine).len() as u32).max().unwrap();
+        assert_eq!(arrangement.most_ranks_kept(*processes, machines), most);
+        let workers = u32::from(arrangement.workers(machines));
+        assert!(!arrangement.racks.is_empty() || most <= processes.div_ceil(workers) * (2 + workers % 2));
+    });
+}
+
+#[test]
+fn a_take_over_copies_only_the_ranks_of_the_lost_machine_and_its_buddy() {
+    let config = config(32, 512, Pace::Timed);
+    let home = Layout::home(&config);
+    for lost in 0..32 {
+        let layout = place(&config, &alike((0..32).filter(|machine| *machine != lost)), Sharing::ByCores);
+        for &machine in &layout.members {
+            let (had, mut fetched) = (home.kept_by(machine), layout.kept_by(machine));
+            fetched.retain(|rank| !had.contains(rank));
+            assert!(
+                fetched.iter().all(|rank| home.machine_of[*rank as usize] % 16 == lost % 16),
+                "{lost}: {fetched:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_ranks_of_a_lost_quarter_are_spread_over_all_the_rest() {
+    let layout = place(&config(128, 4096, Pace::Timed), &alike(32..128), Sharing::ByCores);
+    assert_eq!((32..128).map(|machine| layout.ranks_of(machine).len()).max(), Some(44));
+}
+
+#[test]
+fn an_heir_with_more_cores_takes_more() {
+    let mut members = alike(1..4);
+    members.entry(3).or_default().cores = 6;
+    let layout = place(&config(4, 28, Pace::Timed), &members, Sharing::ByCores);
+    assert_eq!([1, 2, 3].map(|machine| layout.ranks_of(machine).len()), [8, 8, 12]);
+}

@@ -1,0 +1,77 @@
+//! Racks, spares, and hosts that the job does without though they live.
+
+use rustix::process::Signal;
+
+use super::machines::Cluster;
+use super::{TIMEOUT, signal_all, wait_for_attempt};
+use crate::support::Running;
+
+impl Cluster {
+    fn ranks_on(&self, machine: usize) -> Vec<u32> {
+        let processes = self.runs[machine].iter().flat_map(Running::family);
+        let mut ranks: Vec<_> = processes.filter_map(|process| process.rank).collect();
+        ranks.sort_unstable();
+        ranks
+    }
+
+    fn destroy_at_once(&mut self, machines: [usize; 2]) {
+        let runs = machines.iter().flat_map(|machine| &self.runs[*machine]);
+        signal_all(&runs.flat_map(Running::processes).collect::<Vec<_>>(), Signal::STOP);
+        machines.into_iter().for_each(|machine| self.destroy(machine));
+    }
+}
+
+#[test]
+fn two_neighbours_are_lost_at_once_with_their_disks() {
+    let mut cluster = Cluster::start(6, &format!("{TIMEOUT} --max-restarts 2"));
+    cluster.destroy_at_once([2, 3]);
+    let log = cluster.assert_unharmed();
+    assert!(log.contains("take over the ranks of 127.0.1.3, 127.0.1.4"), "{log}");
+}
+
+#[test]
+fn so_is_a_rack_whose_hosts_are_half_the_list_apart() {
+    let mut cluster = Cluster::new(None, 6, &format!("{TIMEOUT} --max-restarts 2"));
+    cluster
+        .scratch
+        .write("hosts", (1..=6).map(|host| format!("127.0.1.{host} rack={}\n", host % 3)).collect::<String>());
+    cluster.command = cluster.command.replace("--hosts 127.0.1.[1-6]", "--hostfile hosts");
+    cluster.launch();
+    cluster.destroy_at_once([0, 3]);
+    let log = cluster.assert_unharmed();
+    assert!(log.contains("take over the ranks of 127.0.1.1, 127.0.1.4"), "{log}");
+}
+
+#[test]
+fn a_spare_runs_no_rank_until_it_takes_the_place_of_a_lost_host() {
+    let mut cluster = Cluster::start(3, &format!("{TIMEOUT} --spares 1"));
+    assert!(cluster.ranks_on(2).is_empty());
+    cluster.destroy(0);
+    wait_for_attempt(cluster.witness(), 2);
+    assert_eq!(cluster.ranks_on(2), [0, 1, 2, 3]);
+    cluster.assert_unharmed();
+}
+
+#[test]
+fn plan_counts_on_no_spare_and_knows_what_a_small_rack_must_keep() {
+    let scratch = super::scratch();
+    scratch.vary("shifts.json", "job.json", serde_json::json!({"terms": 4_000_000}));
+    scratch.write("hosts", "a[1-6] rack=a\nb[1-2] rack=b");
+    let plan = |hosts: &str| scratch.json(&format!("plan job.json -n 16 {hosts}"));
+    let [four, spared, eight, racked] =
+        ["--hosts n[1-4]", "--hosts n[1-8] --spares 4", "--hosts n[1-8]", "--hostfile hosts"].map(plan);
+    assert!(
+        ["disk_bytes", "agent_files"].iter().all(|field| four[field] == spared[field] && four[field] != eight[field])
+    );
+    assert_eq!(racked["disk_bytes"], four["disk_bytes"]);
+    scratch.run("plan job.json -n 16 --hosts a,b --spares 2").expect(2, &["--spares 2 leaves none"]);
+}
+
+#[test]
+fn a_job_whose_spares_stay_idle_ends_and_resumes_with_the_same_bits() {
+    let scratch = super::scratch();
+    let bits = |options| crate::support::result_bits(&scratch.json(&format!("solve ising-ring.json -n 3 {options}")));
+    let [plain, spared, again] =
+        ["", "--machines 5 --spares 2 --dir state --trace trace", "--machines 5 --spares 3 --dir state"].map(bits);
+    assert!(plain == spared && plain == again);
+}
