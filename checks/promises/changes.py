@@ -3,7 +3,6 @@
 import contextlib
 import os
 import shutil
-import time
 from collections.abc import Iterator
 from pathlib import Path
 from signal import SIGKILL, SIGTERM
@@ -12,9 +11,6 @@ from faults import announce, wait_for_death
 from launch import send
 from record import COMMIT, RESUME
 from trial import Trial
-
-# The manual takes a change within 1 s of the first read for the job's own.
-READ_S = 1.5
 
 
 def replace(path: Path, content: bytes) -> None:
@@ -54,12 +50,13 @@ def changes(trial: Trial) -> None:
     for name, ending in [(name, ending) for name in ("witness", "input") for ending in ("stop", "crash", "restart")]:
         trial.start()
         trial.settle()
-        time.sleep(READ_S)
         trial.wait_for_progress()
         announce(trial, f"{ending}, and change the {name}", trial.launch.processes(), ["dead"])
         if ending == "restart":
+            # The next vote may find a changed input first, and end all ranks.
+            victim = trial.random.choice(trial.launch.ranks()).pid
             with changed(trial, name):
-                send([trial.random.choice(trial.launch.ranks()).pid], SIGKILL)
+                send([victim], SIGKILL)
                 trial.finish(2)
             continue
         if ending == "stop":
@@ -68,6 +65,12 @@ def changes(trial: Trial) -> None:
             wait_for_death(trial.launch.kill())
         trial.finish(75 if ending == "stop" else -SIGKILL)
         refuse(trial, name)
+    trial.start()
+    trial.settle()
+    trial.wait_for_progress()
+    announce(trial, "change the input under the running job", trial.launch.processes(), ["dead"])
+    with changed(trial, "input"):
+        trial.finish(2)
     trial.release()
     (trial.folder / "input").write_text("0.88\n")
     trial.start(more="--accept-changes")

@@ -1,12 +1,14 @@
 //! A folder belongs to one program and its input.
 
 use std::fs;
+use std::path::PathBuf;
 
 use rustix::process::Signal;
 
 use crate::own_solvers::example;
-use crate::support::{Port, Running, Scratch};
+use crate::support::{Running, Scratch};
 
+const STORED: &str = "--commit-every 5 --dir state";
 const RESUMED: &str = "resumed from round";
 
 /// A folder with `solver.sh`, which runs these lines and then an example.
@@ -26,18 +28,18 @@ fn await_commit(run: &mut Running) {
 }
 
 #[test]
-fn a_rebuilt_program_is_refused_and_the_folder_is_left_alone() {
+fn a_rebuilt_program_is_refused_and_the_commit_is_left_alone() {
     let (scratch, collatz) = (Scratch::new(), example("collatz"));
-    let state = || scratch.tree("state").into_iter().map(|path| (fs::read(&path).ok(), path)).collect::<Vec<_>>();
+    let committed_round = || scratch.json("status --dir state")["committed_round"].as_u64().unwrap();
     shell(&scratch, &format!("mkdir bin; cp {collatz} solver; cp solver bin"));
     let first = scratch.run("run --commit-every 5 -n 2 --dir state -- ./solver").expect(0, &[]).stdout;
     assert_eq!(scratch.run("run --commit-every 5 -n 2 --dir state -- bin/solver").expect(0, &[RESUMED]).stdout, first);
 
     shell(&scratch, "echo >> solver");
-    let before = state();
+    let resumed = format!("{RESUMED} {}\n", committed_round());
     let refused = scratch.run("run --commit-every 5 -n 2 --dir state -- ./solver");
     assert_eq!(refused.expect(2, &["the program ./solver has changed", "with --accept-changes"]).stdout, "");
-    assert!(state() == before);
+    assert_eq!(scratch.run("run --commit-every 5 -n 2 --dir state -- bin/solver").expect(0, &[&resumed]).stdout, first);
 
     scratch
         .run("run --commit-every 5 -n 2 --dir state --accept-changes -- ./solver")
@@ -74,7 +76,6 @@ fn status_tells_of_a_refusal_that_ends_a_running_job() {
     let mut run = scratch.start("run --commit-every 5 -n 2 --dir state -- sh solver.sh rate");
     await_commit(&mut run);
     scratch.write("rate", "22\n");
-    run.rank(0).signal(Signal::KILL);
     run.finish().expect(2, &["rate has changed"]);
     let status = scratch.json("status --dir state");
     assert!(status["stopped_because"].as_str().is_some_and(|why| why.contains("rate has changed")), "{status}");
@@ -94,7 +95,7 @@ fn a_mistake_that_is_mended_before_the_first_commit_blocks_nothing() {
 }
 
 #[test]
-fn files_that_the_job_writes_never_block_a_resume() {
+fn new_files_and_outputs_never_block_a_resume() {
     let writes = r#"if [ $HASHFERRY_RANK = 0 ]; then
         echo $$ >> new; echo $$ >> appended; echo $$ > truncated; echo $$ > draft; mv draft replaced; rm -f deleted
         read count < updated; echo $((count + 1)) > updated
@@ -103,8 +104,8 @@ fn files_that_the_job_writes_never_block_a_resume() {
         let scratch = scratch_with(writes, "plodding");
         let stale = ["appended", "truncated", "replaced", "deleted", "updated", "round"];
         stale.iter().for_each(|name| scratch.write(name, "0\n"));
-        let command =
-            format!("run --commit-every 5 -n 2 {machines} --dir state -- sh solver.sh new {}", stale.join(" "));
+        let (outputs, arguments) = (stale.join(" --output "), stale.join(" "));
+        let command = format!("run {STORED} -n 2 {machines} --output {outputs} -- sh solver.sh new {arguments}");
         for _ in 0..3 {
             let mut run = scratch.start(&command);
             await_commit(&mut run);
@@ -121,189 +122,113 @@ fn files_that_the_job_writes_never_block_a_resume() {
 }
 
 #[test]
-fn a_late_write_is_the_jobs_own_if_the_file_was_empty_or_is_held_open() {
-    let writes = "exec 3<> table; read head <&3; cat log
-        (until [ -e go ]; do sleep 0.01; done; echo $$ >> log; echo $$ >&3) &";
-    let scratch = scratch_with(writes, "plodding");
-    let command = "run --commit-every 5 -n 1 --dir state -- sh solver.sh table log";
-    scratch.write("table", "head\n");
-    scratch.write("log", "");
-    let mut run = scratch.start(command);
-    await_commit(&mut run);
-    scratch.write("go", "");
-    run.wait_for("the write", |_| (scratch.path("table").metadata().unwrap().len() > 5).then_some(()));
-    run.launcher().signal(Signal::TERM);
-    run.finish().expect(75, &[]);
-    await_commit(&mut scratch.start(command));
-}
-
-#[test]
-fn an_edit_while_the_job_runs_stops_it_at_its_next_restart() {
-    for name in ["solver.sh", "rate"] {
-        let scratch = scratch_with("exec 3< rate; read rate <&3", "plodding");
-        let command = "run --commit-every 5 -n 2 --dir state -- sh solver.sh rate";
-        scratch.write("rate", "0.98\n");
-        let mut run = scratch.start(command);
-        await_commit(&mut run);
-        shell(&scratch, &format!("echo >> {name}"));
-        run.rank(1).signal(Signal::KILL);
-        let change = format!("{name} has changed, from ");
-        assert!(!run.finish().expect(2, &["restart 1", &change]).stderr.contains(RESUMED));
-        scratch.run(command).expect(2, &[&change]);
-    }
-}
-
-/// Runs `solver.sh` on three hosts, each in a folder of its own, and expects the same of all.
-fn expect_of_hosts(scratch: &Scratch, options: &str, status: i32, texts: &[&str]) {
-    let port = Port::claim();
-    let hosts = [0, 1, 2].map(|machine| {
-        let shell = format!("export HASHFERRY_SECRET='a secret of the tests'; cd host-{machine}");
-        let place = format!("--hosts 127.0.0.[24-26] --port {port} --machine {machine}");
-        Running::start(
-            &mut scratch.command_after(&shell, &format!("run -n 3 {place} {options} -- sh ../solver.sh shard")),
-        )
-    });
-    hosts.into_iter().for_each(|host| drop(host.finish().expect(status, texts)));
-}
-
-const STORED: &str = "--commit-every 5 --dir state";
-const ACCEPTING: &str = "--commit-every 5 --dir state --accept-changes";
-
-#[test]
-fn a_change_on_one_host_stops_them_all() {
-    let scratch = scratch_with("read rate < $1", "collatz");
-    shell(&scratch, "for k in 0 1 2; do mkdir host-$k; echo $k > host-$k/shard; done");
-    expect_of_hosts(&scratch, ACCEPTING, 0, &[]);
-    expect_of_hosts(&scratch, STORED, 0, &[RESUMED]);
-    scratch.write("host-2/shard", "3\n");
-    expect_of_hosts(&scratch, STORED, 2, &["on 127.0.0.26, shard has changed"]);
-}
-
-#[test]
-fn hosts_must_agree_on_their_input() {
-    let scratch = scratch_with("read rate < $1", "collatz");
-    shell(&scratch, "for k in 0 1 2; do mkdir host-$k; echo 1 > host-$k/shard; done; echo 2 > host-1/shard");
-    let differs = "shard differs between 127.0.0.2";
-    [STORED, "--no-commit"].iter().for_each(|options| expect_of_hosts(&scratch, options, 2, &[differs]));
-    scratch.write("host-1/shard", "1\n");
-    expect_of_hosts(&scratch, STORED, 0, &[]);
-
-    // The others vouch for a host that has lost its record.
-    fs::remove_file(scratch.path("host-0/state/machine-0/sources")).unwrap();
-    expect_of_hosts(&scratch, STORED, 0, &[RESUMED]);
-    // A change that has reached one host only, and a spare.
-    scratch.write("host-2/shard", "2\n");
-    expect_of_hosts(&scratch, ACCEPTING, 2, &[differs, "changed on only one"]);
-    shell(&scratch, "rm -r host-2/state");
-    expect_of_hosts(&scratch, STORED, 2, &[differs]);
-}
-
-#[test]
-fn a_copy_that_only_a_take_over_would_read_must_agree_too() {
-    let scratch = scratch_with("if [ $HASHFERRY_RANK = 0 ]; then read rate < $1; fi", "collatz");
-    shell(&scratch, "for k in 0 1 2; do mkdir host-$k; echo $((k > 0)) > host-$k/shard; done");
-    expect_of_hosts(&scratch, STORED, 2, &["shard differs between 127.0.0.24"]);
-}
-
-#[test]
-fn accepting_a_change_does_not_let_hosts_differ_later() {
-    let scratch = scratch_with("read rate < $1", "collatz");
-    for (rate, options) in [(0, STORED), (1, ACCEPTING), (2, ACCEPTING)] {
-        shell(&scratch, &format!("for k in 0 1 2; do mkdir -p host-$k; echo {rate} > host-$k/shard; done"));
-        expect_of_hosts(&scratch, options, 0, &[]);
-        shell(&scratch, &format!("cp -a host-2 old-{rate}"));
-    }
-    // Host 2 is left as if it had missed the last change.
-    shell(&scratch, "cp old-1/shard host-2; cp old-1/state/machine-2/sources host-2/state/machine-2");
-    expect_of_hosts(&scratch, STORED, 2, &["shard differs between"]);
-}
-
-#[test]
-fn a_file_that_a_wrapper_passes_on_must_agree_only_if_it_is_read() {
-    for (first_line, status) in [("", 0), ("read rate < own", 2)] {
-        let scratch = Scratch::new();
-        scratch.write("solver.sh", format!("{first_line}\nexec {} own", example("collatz")));
-        shell(&scratch, "for k in 0 1 2; do mkdir host-$k; echo $k > host-$k/own; done");
-        expect_of_hosts(&scratch, STORED, status, &[]);
+fn an_old_output_is_taken_for_an_input_until_it_is_named() {
+    let scratch = Scratch::new();
+    scratch.write("solver.sh", format!("{} && echo $$ | tee new > old", example("collatz")));
+    scratch.write("old", "0\n");
+    let run = |options| scratch.run(&format!("run {STORED} -n 2 {options} -- sh solver.sh old new"));
+    run("").expect(2, &["old has changed while the job ran", "name it with --output"]);
+    for options in ["--output old", "--output old --accept-changes", "--output ./old"] {
+        run(options).expect(0, &[RESUMED]);
     }
 }
 
 #[test]
-fn a_folder_that_has_lost_its_record_is_not_taken_on_trust() {
+fn inputs_folders_and_variables_that_options_name_are_on_the_list() {
     let scratch = scratch_with("", "collatz");
-    let command = "run --commit-every 5 -n 2 --dir state -- sh solver.sh";
-    scratch.run(command).expect(0, &[]);
-    fs::remove_file(scratch.path("state/machine-0/sources")).unwrap();
-    for _ in 0..2 {
-        scratch.run(command).expect(2, &["state/machine-0/sources is missing", "--accept-changes"]);
+    shell(&scratch, "mkdir -p mesh/fine; echo 1 > mesh/fine/part; echo 1 > deck; echo 1 > more");
+    let named = "--input deck --input mesh --env RATE";
+    let run = |shell, options| {
+        let command = format!("run {STORED} -n 2 {options} -- sh solver.sh");
+        Running::start(&mut scratch.command_after(&format!("export RATE=1; {shell}"), &command)).finish()
+    };
+    run(":", "--input dock").expect(2, &["the input dock is not there"]);
+    run(":", "--input mesh/fine --output mesh").expect(2, &["mesh/fine is among the outputs too"]);
+    run(":", named).expect(0, &[]);
+    for (change, undoing, text) in [
+        ("echo 2 > deck", "echo 1 > deck", "deck has changed"),
+        ("echo 2 > mesh/fine/part", "echo 1 > mesh/fine/part", "mesh/fine/part has changed"),
+        ("mv more mesh", "mv mesh/more .", "mesh/more is new to the job"),
+        ("RATE=2", ":", "the variable RATE has changed"),
+        ("unset RATE", "export OTHER=1", "the variable RATE has changed"),
+    ] {
+        run(change, named).expect(2, &[text]);
+        run(undoing, named).expect(0, &[RESUMED]);
     }
-    scratch.run(&command.replace("run", "run --accept-changes")).expect(0, &[RESUMED]);
-    scratch.run(command).expect(0, &[RESUMED]);
-    shell(&scratch, "echo >> solver.sh");
-    scratch.run(command).expect(2, &["solver.sh has changed"]);
+    run(":", "--input mesh --env RATE").expect(2, &["deck is gone, or is no longer named"]);
 }
 
 #[test]
-fn what_a_wrapper_runs_and_passes_on_is_checked_too() {
+fn nothing_is_committed_after_an_edit_though_it_is_undone_and_changes_are_accepted() {
+    for edit in ["cp -p rate old; echo 0.90 > rate; touch -r old rate", "echo 0.90 > rate; echo 0.98 > rate", "rm rate"]
+    {
+        let scratch = scratch_with("", "plodding");
+        scratch.write("rate", "0.98\n");
+        let mut run = scratch.start(&format!("run {STORED} -n 2 --accept-changes -- sh solver.sh rate"));
+        let rank = run.hold_after_commit(5);
+        shell(&scratch, edit);
+        let last_round: u64 = run.wait_for("a round", |_| fs::read_to_string(scratch.path("round")).ok()?.parse().ok());
+        rank.signal(Signal::CONT);
+        run.finish().expect(2, &["rate has changed while the job ran", "--output"]);
+        let status = scratch.json("status --dir state");
+        assert!(status["committed_round"].as_u64().unwrap() <= last_round + 1, "{status}");
+    }
+}
+
+#[test]
+fn an_edit_that_no_commit_follows_gives_no_result() {
+    for options in ["--no-commit", "--commit-every 5000"] {
+        let scratch = Scratch::new();
+        // The solver itself makes the edit, after it has joined.
+        scratch.write("round", "0");
+        let run = scratch.run(&format!("run -n 2 {options} --input round -- {} 3", example("plodding")));
+        assert!(!run.expect(2, &["round has changed while the job ran"]).stderr.contains("finished"));
+    }
+}
+
+#[test]
+fn a_program_that_is_rebuilt_while_the_job_runs_stops_it_at_its_next_restart() {
     let scratch = Scratch::new();
-    shell(&scratch, &format!("cp {} solver; echo 1 > 'rate 1'; echo 1 > piped", example("collatz")));
-    scratch.write("solver.sh", "exec ./solver rate\\ $HASHFERRY_RANK < piped");
-    let command = "run --commit-every 5 -n 2 --dir state -- sh solver.sh";
-    scratch.run(command).expect(0, &[]);
-    for name in ["solver", "rate 1", "piped"] {
-        scratch.run(command).expect(0, &[RESUMED]);
-        shell(&scratch, &format!("echo >> '{name}'"));
-        scratch.run(command).expect(2, &[&format!("{name} has changed")]);
-        scratch.run(&command.replace("run", "run --accept-changes")).expect(0, &[RESUMED]);
-    }
+    shell(&scratch, &format!("cp {} solver", example("plodding")));
+    let mut run = scratch.start(&format!("run {STORED} -n 2 --accept-changes -- ./solver"));
+    await_commit(&mut run);
+    shell(&scratch, "cp solver new; echo >> new; mv new solver");
+    let round = run.committed_round();
+    run.wait_for("more commits", |run| (run.committed_round() > round + 10).then_some(()));
+    run.rank(1).signal(Signal::KILL);
+    assert!(!run.finish().expect(2, &["restart 1", "the program ./solver has changed"]).stderr.contains(RESUMED));
 }
 
 #[test]
-fn the_new_input_of_an_accepted_wrapper_is_recorded() {
-    let (scratch, command) = (Scratch::new(), "run --commit-every 5 -n 2 --dir state -- sh solver.sh");
-    for (input, options) in [("a", "run"), ("b", "run --accept-changes")] {
-        scratch.write(input, "1");
-        scratch.write("solver.sh", format!("exec {} {input}", example("collatz")));
-        scratch.run(&command.replace("run", options)).expect(0, &[]);
-    }
-    scratch.write("b", "22");
-    scratch.run(command).expect(2, &["b has changed"]);
-}
-
-#[test]
-fn the_files_of_a_rank_follow_it_to_another_machine() {
+fn what_a_wrapper_runs_is_checked_too() {
     let scratch = Scratch::new();
-    let files = "part-$HASHFERRY_RANK out-$HASHFERRY_RANK";
-    // The old outputs are written again only once the job has moved.
-    let write = "[ -e moved ] && (sleep 0.05; echo $$ >> out-$HASHFERRY_RANK)";
-    scratch.write("solver.sh", format!("{} {files}\n{write}\ntrue", example("collatz")));
-    shell(&scratch, "for name in part-0 part-1 out-0 out-1; do echo 1 > $name; done");
-    let on =
-        |machines| scratch.run(&format!("run {STORED} -n 2 --shared-storage --machines {machines} -- sh solver.sh"));
-    on(2).expect(0, &[]);
-    scratch.write("part-1", "22");
-    on(1).expect(2, &["part-1 has changed"]);
-    shell(&scratch, "echo 1 > part-1; touch moved");
-    for _ in 0..3 {
-        on(1).expect(0, &[RESUMED]);
+    shell(&scratch, &format!("cp {} first; cp first second; ln -s first solver", example("collatz")));
+    scratch.write("solver.sh", "exec ./solver");
+    let run = |options| scratch.run(&format!("run {STORED} -n 2 {options} -- sh solver.sh"));
+    run("").expect(0, &[]);
+    for (change, text) in [("echo >> first", "first has changed"), ("ln -sf second solver", "second is new to the job")]
+    {
+        shell(&scratch, change);
+        run("").expect(2, &[text]);
+        run("--accept-changes").expect(0, &[RESUMED]);
+        run("").expect(0, &[RESUMED]);
     }
 }
 
 #[test]
-fn a_change_is_refused_though_the_only_host_that_read_the_file_has_lost_its_folder() {
-    let scratch = scratch_with("if [ $HASHFERRY_RANK = 0 ]; then read rate < $1; fi", "collatz");
-    let give =
-        |rate| shell(&scratch, &format!("for k in 0 1 2; do mkdir -p host-$k; echo {rate} > host-$k/shard; done"));
-    give(1);
-    expect_of_hosts(&scratch, STORED, 0, &[]);
-    give(2);
-    shell(&scratch, "rm -r host-0/state");
-    for _ in 0..2 {
-        expect_of_hosts(&scratch, STORED, 2, &["shard has changed, and a host that may have read it"]);
-    }
-    give(1);
-    expect_of_hosts(&scratch, STORED, 0, &[RESUMED]);
-    give(2);
-    shell(&scratch, "rm -r host-0/state");
-    expect_of_hosts(&scratch, ACCEPTING, 0, &[RESUMED]);
+fn a_cleaner_that_removes_a_running_jobs_old_files_takes_neither_the_job_nor_its_list() {
+    let scratch = Scratch::new();
+    scratch.write("rate", "1");
+    let command = format!("run {STORED} -n 2 --input rate -- {} 100", example("plodding"));
+    let mut run = scratch.start(&command);
+    run.hold_after_commit(10).signal(Signal::CONT);
+    let horizon = std::time::SystemTime::now();
+    let rank = run.hold_after_commit(run.committed_round() + 30);
+    let is_old =
+        |path: &PathBuf| path.metadata().is_ok_and(|file| file.is_file() && file.modified().unwrap() < horizon);
+    assert!(scratch.tree("state").into_iter().filter(is_old).filter(|path| fs::remove_file(path).is_ok()).count() > 0);
+    rank.signal(Signal::KILL);
+    assert!(run.finish().expect(0, &[RESUMED]).stdout.contains("the sum is 10100"));
+    scratch.write("rate", "2");
+    scratch.run(&command).expect(2, &["rate has changed"]);
 }

@@ -1,6 +1,7 @@
 //! A solver that takes at least 10 ms a round, so that its rounds bound its running time from below.
 //!
-//! Rank 0 keeps the file `round` up to date. With the argument `lopsided`, it alone has safe points.
+//! Rank 0 keeps the file `round` up to date. With the argument `lopsided`, it alone has safe points. A number
+//! stands for fewer rounds.
 
 use std::time::Duration;
 
@@ -10,9 +11,10 @@ const ROUNDS: u64 = 1100;
 
 fn main() -> std::process::ExitCode {
     let is_lopsided = std::env::args().nth(1).is_some_and(|argument| argument == "lopsided");
+    let rounds = std::env::args().nth(1).and_then(|argument| argument.parse().ok()).unwrap_or(ROUNDS);
     hashferry::run("plodding", |world| {
         let (done, mut sum) = world.restore_value("state")?.unwrap_or((0, 0u64));
-        for round in done + 1..=ROUNDS {
+        for round in done + 1..=rounds {
             std::thread::sleep(Duration::from_millis(10));
             world.open_round(
                 Records::fixed(&[first_hash(0, world.size()) as u32], &[round], 1),

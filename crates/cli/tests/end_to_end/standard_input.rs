@@ -1,0 +1,113 @@
+//! Rank 0 reads the launcher's standard input, and gets the same in every attempt.
+
+use std::fs;
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+
+use rustix::process::Signal;
+
+use crate::own_solvers::example;
+use crate::support::{BINARY, Finished, Running, Scratch};
+
+const JOB: &str = "run -n 2 --commit-every 5 --dir state";
+const READS_ALL: &str = "cat >> read-$HASHFERRY_RANK";
+
+fn scratch_with(first_line: &str) -> Scratch {
+    let scratch = Scratch::new();
+    scratch.write("solver.sh", format!("{first_line}\nexec {} 40", example("plodding")));
+    scratch
+}
+
+/// Starts a line of shell in which `JOB` stands for the launch.
+fn start(scratch: &Scratch, options: &str, line: &str) -> Running {
+    let line = line.replace("JOB", &format!("{BINARY} {JOB} {options} -- sh solver.sh"));
+    Running::start(scratch.program("sh").args(["-c", &line]))
+}
+
+fn run(scratch: &Scratch, line: &str) -> Finished {
+    start(scratch, "", line).finish()
+}
+
+fn read(scratch: &Scratch, name: &str) -> String {
+    fs::read_to_string(scratch.path(name)).unwrap()
+}
+
+#[test]
+fn a_file_or_a_slow_pipe_reaches_rank_0_alone_and_whole_in_every_attempt() {
+    let deck: String = (0..30_000).map(|number| format!("{number}\n")).collect();
+    for options in ["", "--machines 2"] {
+        for line in ["JOB < deck", "(sleep 0.2; head -n 1 deck; sleep 0.1; tail -n +2 deck) | JOB"] {
+            let scratch = scratch_with(READS_ALL);
+            scratch.write("deck", &deck);
+            let mut run = start(&scratch, options, line);
+            run.hold_after_commit(5).signal(Signal::KILL);
+            run.finish().expect(0, &["restart 1", "resumed from"]);
+            assert!(read(&scratch, "read-0") == deck.repeat(2), "{options} {line}");
+            assert_eq!(read(&scratch, "read-1"), "");
+        }
+    }
+}
+
+#[test]
+fn so_does_a_socket() {
+    let (scratch, (mut near, far)) = (scratch_with(READS_ALL), UnixStream::pair().unwrap());
+    near.write_all(b"3\n4\n").unwrap();
+    drop(near);
+    let ended = scratch.command(&format!("{JOB} -- sh solver.sh")).stdin(OwnedFd::from(far)).output().unwrap();
+    assert!(ended.status.success());
+    assert_eq!(read(&scratch, "read-0"), "3\n4\n");
+}
+
+#[test]
+fn a_later_launch_must_give_the_same() {
+    let scratch = scratch_with(READS_ALL);
+    run(&scratch, "seq 3 | JOB").expect(0, &[]);
+    for line in ["seq 2 4 | JOB", "seq 2 | JOB", "(seq 3; sleep 0.2; echo 4) | JOB", "JOB < /dev/null"] {
+        assert!(!run(&scratch, line).expect(2, &["standard input has changed"]).stderr.contains("resumed"));
+    }
+    run(&scratch, "seq 3 > deck; JOB < deck").expect(0, &["resumed from"]);
+    start(&scratch, "--accept-changes", "JOB < /dev/null").finish().expect(0, &["resumed from"]);
+    run(&scratch, "JOB < deck").expect(2, &["standard input has changed"]);
+}
+
+#[test]
+fn so_it_must_if_the_resumed_rank_skips_the_reading() {
+    let scratch = scratch_with(&format!("[ -e round ] || {READS_ALL}"));
+    run(&scratch, "seq 3 | JOB").expect(0, &[]);
+    run(&scratch, "(seq 3; sleep 0.3; echo 4) | JOB").expect(2, &["standard input has changed"]);
+    run(&scratch, "(sleep 0.3; seq 3) | JOB").expect(0, &["resumed from"]);
+}
+
+#[test]
+fn a_file_that_is_edited_while_it_is_read_is_refused() {
+    let scratch = scratch_with("read first && echo 4 >> deck");
+    let log = run(&scratch, "seq 3 > deck; JOB < deck").expect(2, &["standard input has changed"]).stderr;
+    assert!(!log.contains("committed round"));
+}
+
+#[test]
+fn a_job_that_reads_none_takes_none_and_waits_for_none() {
+    let scratch = scratch_with("");
+    assert!(run(&scratch, "seq 2 | while read turn; do JOB >&2; echo $turn $?; done").stdout == "1 0\n2 0\n");
+    fs::remove_dir_all(scratch.path("state")).unwrap();
+    // With no redirection, it inherits an idle pipe.
+    for line in ["JOB < /dev/null", "JOB", "JOB <&-", "JOB 0> /dev/null"] {
+        let mut run = start(&scratch, "", line);
+        run.wait_for_log("finished");
+        run.finish().expect(0, &[]);
+    }
+}
+
+#[test]
+fn a_terminal_is_refused_only_if_it_is_read() {
+    for (first_line, status) in [("", 0), (READS_ALL, 2)] {
+        let Ok(terminal) = fs::File::open("/dev/ptmx") else {
+            return hashferry_testing::skip("input from a terminal, which needs /dev/ptmx");
+        };
+        let scratch = scratch_with(first_line);
+        let ended = scratch.command(&format!("{JOB} -- sh solver.sh")).stdin(terminal).output().unwrap();
+        assert_eq!(ended.status.code(), Some(status));
+        assert_eq!(String::from_utf8_lossy(&ended.stderr).contains("which is a terminal"), status == 2);
+    }
+}
