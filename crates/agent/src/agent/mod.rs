@@ -26,7 +26,7 @@ use crate::protocol::Ending;
 use crate::ranks::RankListener;
 use crate::site::Site;
 use crate::store::{folder_error, is_disk_error};
-use crate::{Error, ErrorKind, system};
+use crate::{Error, ErrorKind, identity, system};
 
 /// Runs an agent to the end of its launch.
 pub fn serve(site: Site, listeners: Listeners, orders: Receiver<FromLauncher>, sink: &Sink) {
@@ -56,6 +56,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
         std::thread::Builder::new().name("outbox".into()).spawn_scoped(scope, || courier.run(sink))?;
         let (payload, written_bytes) = (Arc::new(payload), Arc::default());
         let mut fixtures = Fixtures {
+            identity: Arc::new(identity::Memory::new(&site)),
             site,
             listeners,
             inbox,
@@ -63,7 +64,6 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             payload,
             written_bytes,
             free_bytes: Arc::new(u64::MAX.into()),
-            identity: Arc::default(),
             result: None,
             last_answered: None,
             crews_made: 0,

@@ -23,11 +23,18 @@ use crate::store::{Annex, Commit, Folder};
 use crate::{Error, system};
 
 /// What an agent keeps from one attempt to the next.
-#[derive(Default)]
 pub struct Memory {
     /// The commit that the launch has found. A change is accepted against this one only.
     first_commit: OnceLock<Option<Commit>>,
     digests: Mutex<Digests>,
+}
+
+impl Memory {
+    pub fn new(site: &Site) -> Self {
+        // An agent that is started again in mid-launch cannot tell which commit that was.
+        let first_commit = if site.has_committed { OnceLock::from(None) } else { OnceLock::new() };
+        Self { first_commit, digests: Mutex::default() }
+    }
 }
 
 /// Its calls come in the order in which they stand here. They may wait for a disk, so the agent's loop makes none but
@@ -43,6 +50,7 @@ pub struct Check {
     folder: Folder,
     memory: Arc<Memory>,
     feed: Option<Feed>,
+    committed_stdin: OnceLock<Taken>,
     /// The whole list of the commit, from all hosts. It is set before the ranks are welcomed.
     pub committed: OnceLock<HashMap<Name, Digest>>,
     state: Mutex<State>,
@@ -57,8 +65,9 @@ struct State {
     news: Vec<Entry>,
     /// How many items the cuts up to each safe point hold.
     saved: BTreeMap<u64, usize>,
-    /// The commit whose list is being replaced.
+    /// The commit whose list is being replaced, and this host's part of that list.
     accepted: Option<Commit>,
+    replaced: HashMap<Name, Digest>,
     /// Of listing all but code, which the first rank to speak brings about.
     inputs_verdict: Option<Result<(), Error>>,
     /// The files that are listed by their paths, and those of them that must not change while the ranks run.
@@ -66,7 +75,6 @@ struct State {
     watched: Vec<Input>,
     /// The code that some rank has reported.
     loaded: HashMap<Name, Stamp>,
-    committed_stdin: Option<Taken>,
     saved_stdin: Option<Taken>,
     ready_ranks: usize,
     done_ranks: usize,
@@ -94,6 +102,7 @@ impl Check {
             began: first_rank.and_then(system::start_time).unwrap_or_else(unix_time),
             working_folder: std::env::current_dir().unwrap_or_default(),
             feed: if ranks.first() == Some(&0) { Feed::start(is_elsewhere())? } else { None },
+            committed_stdin: OnceLock::new(),
             committed: OnceLock::new(),
             state: Mutex::default(),
             inputs,
@@ -126,7 +135,8 @@ impl Check {
         }
         let explicit = self.inputs.files.iter().filter(|file| file.role == Role::Input);
         let explicit: HashSet<_> = explicit.map(|file| &file.path).collect();
-        for item in parts.into_iter().flatten().flatten() {
+        // Of what is said about standard input, the last counts.
+        for item in parts.into_iter().flatten().flatten().rev() {
             match item {
                 Item::Entry(Entry { name: Name::Input(path), .. }, _) | Item::Entry(_, Some(path))
                     if self.inputs.is_output(path.as_ref()) => {}
@@ -136,9 +146,10 @@ impl Check {
                 {
                     state.add(entry.clone(), None);
                 }
-                _ if state.accepted.is_some() => {}
+                Item::Entry(old, _) if state.accepted.is_some() => _ = state.replaced.insert(old.name, old.digest),
+                Item::Stdin(_) if state.accepted.is_some() => {}
                 Item::Entry(entry, path) => state.add(entry, path.as_ref().map(Path::new)),
-                Item::Stdin(taken) => state.committed_stdin = Some(taken),
+                Item::Stdin(taken) => _ = self.committed_stdin.set(taken),
             }
         }
         Ok(Ok(std::mem::take(&mut state.news)))
@@ -191,11 +202,20 @@ impl Check {
         state.ready_ranks += 1;
         if state.ready_ranks == self.ranks.len() {
             self.check_unloaded_code(state)?;
-            if let Some((feed, committed)) = self.feed.as_ref().zip(state.committed_stdin) {
+            if let Some((feed, committed)) = self.feed.as_ref().zip(self.committed_stdin.get().copied()) {
                 feed.compare(committed, self.config.timeout).map_err(|why| self.refuse().stdin(why))?;
             }
         }
         Ok(self.news(state))
+    }
+
+    /// Names a change that has been accepted, once.
+    pub fn take_notice(&self) -> Option<String> {
+        let state = &mut *self.state();
+        let has_changed = |(name, old): &(&Name, &Digest)| state.digests.get(name).is_some_and(|new| new != *old);
+        let notice = format!("{} has changed; carrying on anyway", state.replaced.iter().find(has_changed)?.0);
+        state.replaced.clear();
+        Some(notice)
     }
 
     /// What a rank's cut must add to its annex: all that no cut of this host up to that safe point holds.
@@ -208,7 +228,7 @@ impl Check {
             state.saved.insert(safe_point, state.items.len());
         }
         if rank == 0
-            && let Some(taken) = self.taken_stdin(state)?
+            && let Some(taken) = self.taken_stdin()?
             && state.saved_stdin.replace(taken) != Some(taken)
         {
             stored::push(&mut annex, &Item::Stdin(taken));
@@ -232,7 +252,7 @@ impl Check {
         if state.done_ranks < self.ranks.len() {
             return Ok(());
         }
-        let taken = self.taken_stdin(&state)?.map(Item::Stdin);
+        let taken = self.taken_stdin()?.map(Item::Stdin);
         let accepted =
             state.accepted.map(|commit| (commit, state.items.iter().cloned().chain(taken).collect::<Vec<_>>()));
         drop(state);
@@ -242,14 +262,9 @@ impl Check {
         Ok(())
     }
 
-    /// What lies behind a rank's own error, if it has read a standard input that could not be given.
+    /// Fails if rank 0 has read a standard input that must not count. That may lie behind a rank's own error.
     pub fn check_stdin(&self) -> Result<(), Error> {
-        self.taken_stdin(&self.state()).map(drop)
-    }
-
-    /// The ranks have exited.
-    pub fn check_end(&self) -> Result<(), Error> {
-        self.check_stdin().and_then(|()| self.check_inputs())
+        self.taken_stdin().map(drop)
     }
 
     fn list_inputs_once(&self, state: &mut State) -> Result<(), Error> {
@@ -301,7 +316,10 @@ impl Check {
         match (file.role, self.committed().get(&name), file.stamp) {
             (Role::Argument, Some(&ABSENT), _) => return Ok(None),
             (Role::Argument, _, None) if self.is_resuming() => return Ok(None),
-            (.., None) => return Ok(Some(Entry { name, digest: ABSENT })),
+            (.., None) => {
+                state.watched.extend((file.role == Role::HostInput).then(|| file.clone()));
+                return Ok(Some(Entry { name, digest: ABSENT }));
+            }
             _ => {}
         }
         let (path, edited) = (Path::new(&file.path), || self.refuse().edited(file.path.as_ref()));
@@ -357,8 +375,8 @@ impl Check {
         if state.ready_ranks < self.ranks.len() { Vec::new() } else { std::mem::take(&mut state.news) }
     }
 
-    fn taken_stdin(&self, state: &State) -> Result<Option<Taken>, Error> {
-        let taken = self.feed.as_ref().map(|feed| feed.taken(state.committed_stdin));
+    fn taken_stdin(&self) -> Result<Option<Taken>, Error> {
+        let taken = self.feed.as_ref().map(|feed| feed.taken(self.committed_stdin.get().copied()));
         taken.unwrap_or(Ok(None)).map_err(|why| self.refuse().stdin(why))
     }
 

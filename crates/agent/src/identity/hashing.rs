@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -23,15 +22,15 @@ pub fn shows_absence(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(ENOENT | ENOTDIR | ENAMETOOLONG | ELOOP | EINVAL | EILSEQ | EACCES | EPERM))
 }
 
-/// A pipe that has taken a file's place must not hold the agent up.
-fn open(path: &Path) -> io::Result<File> {
-    File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)
-}
-
-/// `None` if nothing is there. It opens the file, since NFS may answer a plain `stat` from its cache.
+/// `None` unless it is a file or a folder. It opens that, since NFS may answer a plain `stat` from its cache.
 pub fn stamp_of(path: &Path) -> io::Result<Option<Stamp>> {
-    match open(path).and_then(|file| file.metadata()) {
-        Err(error) if shows_absence(&error) => Ok(path.metadata().ok().map(Stamp::from)),
+    let cached = match path.metadata() {
+        Ok(file) if file.is_file() || file.is_dir() => file,
+        Err(error) if !shows_absence(&error) => return Err(error),
+        _ => return Ok(None),
+    };
+    match File::open(path).and_then(|file| file.metadata()) {
+        Err(error) if shows_absence(&error) => Ok(Some(cached.into())),
         file => Ok(Some(file?.into())),
     }
 }
@@ -55,7 +54,7 @@ impl Digests {
         if let Some(digest) = self.0.get(&stamp) {
             return Ok(Some(*digest));
         }
-        let (file, mut hasher) = (folder.counted(|| open(path))?, blake3::Hasher::new());
+        let (file, mut hasher) = (folder.counted(|| File::open(path))?, blake3::Hasher::new());
         let is_unchanged = || folder.counted(|| file.metadata()).map(|now| stamp == now.into());
         let mut hashed_bytes = None;
         while is_unchanged()? {

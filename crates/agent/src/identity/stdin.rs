@@ -25,6 +25,9 @@ use crate::{mailbox, system};
 /// Any pipe takes this much in one piece.
 const PAGE_BYTES: usize = 4096;
 
+/// Stands in the pipe for an input that cannot be given, so that only a rank which reads is refused.
+const NO_INPUT: &[u8] = b"\n";
+
 /// A thread that waits for input looks at the spool this often, since another may have taken what came.
 const SPOOL_CHECK: Duration = Duration::from_millis(200);
 
@@ -70,7 +73,7 @@ enum Access {
 }
 
 impl Source {
-    /// Gives 0 at the end, and `None` if nothing has come yet. All before `offset` must have been taken.
+    /// Gives 0 at the end, and `None` if nothing has come yet. Only the start can be peeked at.
     fn read_at(&self, page: &mut [u8], offset: u64, access: Access) -> io::Result<Option<usize>> {
         let Some(spool) = &self.spool else {
             return match self.input.read_at(page, self.start + offset) {
@@ -80,22 +83,25 @@ impl Source {
             };
         };
         let _turn = self.turn.lock();
-        if offset < spool.metadata()?.len() {
-            return spool.read_at(page, offset).map(Some);
+        while let (end, true) = spool.metadata().map(|file| (file.len(), file.len() <= offset))? {
+            if !wait(&mut [PollFd::new(&self.input, PollFlags::IN)], Some(Duration::ZERO))? {
+                return Ok(None);
+            }
+            if access == Access::Peek {
+                return self.peek(page).map(Some);
+            }
+            // The agents of one launcher share the spool's position. It is 0 unless one of them has a page in hand.
+            if (&*spool).seek(SeekFrom::Current(1))? != 1 {
+                return Err(io::Error::other("part of it was lost with an agent"));
+            }
+            let count = retry_on_intr(|| rustix::io::read(&self.input, &mut *page))?;
+            spool.write_all_at(&page[..count], end)?;
+            (&*spool).rewind()?;
+            if count == 0 {
+                break;
+            }
         }
-        if !wait(&mut [PollFd::new(&self.input, PollFlags::IN)], Some(Duration::ZERO))? {
-            return Ok(None);
-        }
-        if access == Access::Peek {
-            return self.peek(page).map(Some);
-        }
-        // The agents of one launcher share the spool's position. It is 0 unless one of them has a page in hand.
-        if (&*spool).seek(SeekFrom::Current(1))? != 1 {
-            return Err(io::Error::other("part of it was lost with an agent"));
-        }
-        let count = retry_on_intr(|| rustix::io::read(&self.input, &mut *page))?;
-        spool.write_all_at(&page[..count], offset)?;
-        (&*spool).rewind().map(|()| Some(count))
+        spool.read_at(page, offset).map(Some)
     }
 
     fn peek(&self, page: &mut [u8]) -> io::Result<usize> {
@@ -166,7 +172,7 @@ pub struct Feed {
     source: &'static Source,
     stamp: Option<Stamp>,
     is_elsewhere: bool,
-    /// `None` if the input cannot be given. The pipe then has one line break, which shows a read.
+    /// `None` if the input cannot be given.
     given: Option<Arc<Mutex<Given>>>,
 }
 
@@ -182,11 +188,13 @@ impl Feed {
         fcntl_setpipe_size(&writer, PAGE_BYTES)?;
         let given = (!is_elsewhere && !source.input.is_terminal()).then(Arc::<Mutex<Given>>::default);
         match given.clone() {
-            None => writer.write_all(b"\n")?,
+            None => writer.write_all(NO_INPUT)?,
             Some(given) => mailbox::spawn("stdin", move || {
-                let failure = feed(source, &writer, &given).err();
-                // The rank sees the end only after this.
-                lock(&given).failure = failure;
+                if let Err(error) = feed(source, &writer, &given) {
+                    let mut given = lock(&given);
+                    given.failure = Some(error);
+                    let _ = writer.write_all(NO_INPUT);
+                }
             })?,
         }
         Ok(Some(Self { pipe, source, stamp, is_elsewhere, given }))
@@ -207,7 +215,7 @@ impl Feed {
             && match (committed.has_ended, committed.bytes) {
                 (false, _) => true,
                 // An idle pipe may stand for no input. If it ever gives any, `taken` fails.
-                (true, 0) => self.source.read_at(&mut page, 0, Access::Peek)?.unwrap_or(0) == 0,
+                (true, 0) => !matches!(self.source.read_at(&mut page, 0, Access::Peek), Ok(Some(1..))),
                 (true, bytes) => self.source.take_within(&mut page, bytes, patience)? == Some(0),
             };
         if is_same { Ok(()) } else { Err(BadStdin::Changed) }
@@ -222,7 +230,8 @@ impl Feed {
             return if unread_bytes > 0 { Ok(committed) } else { Err(why) };
         };
         if let Some(error) = &given.failure {
-            return Err(io::Error::other(error.to_string()).into());
+            let is_untouched = unread_bytes > 0 && given.hasher.count() == 0;
+            return if is_untouched { Ok(committed) } else { Err(io::Error::other(error.to_string()).into()) };
         }
         let (bytes, has_ended) = (given.hasher.count(), given.has_ended);
         if unread_bytes == bytes && !has_ended {
@@ -255,9 +264,6 @@ fn feed(source: &Source, mut pipe: &PipeWriter, given: &Mutex<Given>) -> io::Res
         let mut room = [PollFd::new(pipe, PollFlags::OUT)];
         if count == 0 || (wait(&mut room, None)? && room[0].revents() != PollFlags::OUT) {
             return Ok(());
-        }
-        if access == Access::Peek {
-            source.read_at(&mut page[..count], 0, Access::Take)?;
         }
         offset += count as u64;
     }

@@ -320,7 +320,10 @@ impl Session {
         let offer = |entries| self.shared.tell(post, News::Listed(entries));
         match message {
             ToAgent::Loaded(code) => offer(check.note_code(self.pid, &mut self.code, std::mem::take(code))?),
-            ToAgent::Ready => offer(check.note_ready()?),
+            ToAgent::Ready => {
+                offer(check.note_ready()?);
+                check.take_notice().into_iter().for_each(|notice| self.shared.tell(post, News::Notice(notice)));
+            }
             ToAgent::Cut(cut) => return check.annex(self.shared.ranks[post], cut.safe_point, self.annex_bytes),
             ToAgent::Done(_) => check.note_done()?,
             ToAgent::Failed(_) => check.check_stdin()?,

@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io::{self, PipeWriter};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -15,10 +16,10 @@ use rustix::io::{DupFlags, dup3};
 
 use super::output::{Output, Trace};
 use super::shared::{News, Shared};
-use crate::ErrorKind;
 use crate::bounds::ORPHAN_CHECK;
 use crate::identity::{Check, HASH_SEED, hash_seed};
 use crate::system::{self, Lifeline};
+use crate::{Error, ErrorKind};
 
 /// The ranks that live, shared by the threads that start them.
 pub struct Spawner {
@@ -133,8 +134,8 @@ impl Spawner {
             }
             self.children().iter_mut().for_each(|children| children.unreaped[post] = 0);
             let status = system::reap(pid).unwrap_or(status);
-            if status.success() {
-                self.note_success(shared);
+            if let Err(error) = self.check_exit(shared, status) {
+                shared.tell(post, News::Refused(error));
             }
             if is_orphaned { orphans.push((post, solver, status)) } else { output.send(post, Trace::Ended(status)) }
         }
@@ -147,16 +148,14 @@ impl Spawner {
     }
 
     /// A program may go on reading and printing after it has left the job, so its inputs must hold until it has ended.
-    fn note_success(&self, shared: &Shared) {
+    fn check_exit(&self, shared: &Shared, status: ExitStatus) -> Result<(), Error> {
+        let Some(check) = &self.check else { return Ok(()) };
         let successes = self.children().as_mut().map(|children| {
-            children.successes += 1;
+            children.successes += usize::from(status.success());
             children.successes
         });
-        if let Some(Err(error)) =
-            self.check.as_deref().filter(|_| successes == Some(shared.ranks.len())).map(Check::check_end)
-        {
-            shared.tell(0, News::Refused(error));
-        }
+        check.check_stdin()?;
+        if successes == Some(shared.ranks.len()) { check.check_inputs() } else { Ok(()) }
     }
 
     fn start(&self, shared: &Shared, rank: u32, slots: &mut StdioSlots) -> io::Result<(u32, [Receiver; 2])> {

@@ -80,6 +80,19 @@ fn so_it_must_if_the_resumed_rank_skips_the_reading() {
 }
 
 #[test]
+fn more_may_follow_a_pipe_whose_end_was_not_reached() {
+    let (scratch, solver) = (Scratch::new(), example("plodding"));
+    let resumed = format!("{solver} 40; {READS_ALL}");
+    scratch.write("solver.sh", format!("if [ -e round ]; then {resumed}; else read first; {solver} 40; fi"));
+    let mut first = start(&scratch, "", "JOB");
+    first.send_line("1");
+    first.wait_for_log("finished");
+    first.finish().expect(0, &[]);
+    run(&scratch, "seq 3 | JOB").expect(0, &["resumed from"]);
+    assert_eq!(read(&scratch, "read-0"), "1\n2\n3\n");
+}
+
+#[test]
 fn a_file_that_is_edited_while_it_is_read_is_refused() {
     let scratch = scratch_with("read first && echo 4 >> deck");
     let log = run(&scratch, "seq 3 > deck; JOB < deck").expect(2, &["standard input has changed"]).stderr;
@@ -92,7 +105,7 @@ fn a_job_that_reads_none_takes_none_and_waits_for_none() {
     assert!(run(&scratch, "seq 2 | while read turn; do JOB >&2; echo $turn $?; done").stdout == "1 0\n2 0\n");
     fs::remove_dir_all(scratch.path("state")).unwrap();
     // With no redirection, it inherits an idle pipe.
-    for line in ["JOB < /dev/null", "JOB", "JOB <&-", "JOB 0> /dev/null"] {
+    for line in ["JOB < /dev/null", "JOB", "JOB <&-", "JOB 0> /dev/null", "JOB < ."] {
         let mut run = start(&scratch, "", line);
         run.wait_for_log("finished");
         run.finish().expect(0, &[]);

@@ -62,7 +62,7 @@ impl LoadedCode {
         let loads = library_loads();
         if self.library_loads.replace(loads) != Some(loads) {
             // The program and extension modules are mapped too.
-            let named: HashSet<_> = news.iter().filter_map(|code| code.stamp.clone().ok()).collect();
+            let named: HashSet<_> = news.iter().filter_map(|code| code.stamp.ok()).collect();
             let is_unnamed = |library: &Code| !library.stamp.as_ref().is_ok_and(|stamp| named.contains(stamp));
             news.extend(self.new_libraries()?.into_iter().filter(is_unnamed));
         }

@@ -18,7 +18,7 @@ impl Job {
     }
 
     fn start(&self, options: &str) -> Running {
-        let command = format!("{RUN} {options} -- {} round", example("plodding"));
+        let command = format!("{RUN} {options} --output round -- {} round", example("plodding"));
         Running::start(&mut self.scratch.command_after("export HASHFERRY_SECRET='a secret of the tests'", &command))
     }
 
