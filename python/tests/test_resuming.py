@@ -1,0 +1,72 @@
+"""Whatever a program does with steps, a resumed or resized run is right, or it is refused."""
+
+import json
+import os
+import random
+import sys
+from pathlib import Path
+
+import pytest
+
+import hashferry
+from solvers import cases
+from support import command, run_ranks
+
+CASES, DRAWN = Path(cases.__file__), Path(cases.__file__).with_name("drawn.py")
+
+
+def stop(folder: Path, *names: str) -> None:
+    with pytest.MonkeyPatch.context() as changed:
+        changed.setenv("STOP", "1")
+        stopped = run_ranks(f"-n 2 --dir {folder}", CASES, *names)
+    assert "stopped as asked" in stopped.stderr, stopped.stderr
+
+
+@pytest.mark.parametrize("options", [None, "-n 2", "-n 3 --resize", "-n 1 --resize"])
+def test_sound_programs_are_right(options: str | None, tmp_path: Path) -> None:
+    if options:
+        stop(tmp_path / "state", *cases.RIGHT)
+    ended = run_ranks(f"{options or '-n 2'} --dir {tmp_path}/state", CASES, *cases.RIGHT)
+    assert ended.returncode == 0, ended.stderr
+    assert json.loads(ended.stdout) == cases.RIGHT
+
+
+def test_sound_programs_outlast_restarts() -> None:
+    tested = command("test-resume", "-n", 2, "--every", 13, "--", sys.executable, CASES, *cases.RIGHT)
+    assert tested.stdout.startswith("the result is the same"), tested.stderr
+
+
+@pytest.mark.parametrize("name", cases.REFUSED)
+def test_a_mistake_is_refused_in_the_first_run(name: str) -> None:
+    with pytest.raises((hashferry.UsageError, ValueError), match=cases.REFUSED[name]):
+        hashferry.run_in_threads(2, lambda world: getattr(cases, name)(cases.Job(world, name)))
+
+
+@pytest.mark.parametrize("name", cases.RESIZE_REFUSED)
+def test_a_resize_that_would_be_wrong_is_refused(name: str, tmp_path: Path) -> None:
+    stop(tmp_path / "state", name)
+    refused = run_ranks(f"-n 3 --resize --dir {tmp_path}/state", CASES, name)
+    assert (refused.returncode, cases.RESIZE_REFUSED[name] in refused.stderr) == (2, True), refused.stderr
+    assert run_ranks(f"-n 2 --dir {tmp_path}/state", CASES, name).returncode == 0
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("DRAWN_PROGRAMS", 6))))
+def test_a_drawn_program_outlasts_kills_and_resizes(seed: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def launch():
+        size = 2 if kind == "fixed" else dice.randint(1, 3)
+        return run_ranks(
+            f"-n {size} --resize --dir {tmp_path}/state --commit-every 1 --max-restarts 0", DRAWN, seed, kind
+        )
+
+    dice, kind = random.Random(seed), "resizable" if seed % 3 else "fixed"
+    straight = run_ranks("-n 2 --no-commit", DRAWN, seed, kind)
+    assert straight.returncode == 0, straight.stderr
+    answer, _, steps, _ = straight.stdout.split()
+    for _ in range(3):
+        monkeypatch.setenv("KILL", str(dice.randint(int(steps) // 5, int(steps) // 3) or 1))
+        killed = launch()
+        assert "SIGKILL" in killed.stderr, killed.stderr
+    monkeypatch.delenv("KILL")
+    ended = launch()
+    assert ended.stdout.split()[:1] == [answer], ended.stderr
+    assert "from round" in ended.stderr, ended.stderr

@@ -1,0 +1,55 @@
+"""Folders that an earlier release made with Python solvers open under their ports."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support import ROOT, run_ranks
+
+STORED = ROOT / "tests/folders/30f970d"
+FOLDERS = {entry["folder"]: entry for entry in json.loads((STORED / "python-folders.json").read_text())}
+
+
+def launch(name: str, scratch: Path, options: str = "", edit=("", "")) -> subprocess.CompletedProcess[str]:
+    program, *arguments = FOLDERS[name]["solver"].split()
+    text = (ROOT / ("python/tests/solvers" if program == "ported.py" else "examples/python") / program).read_text()
+    assert edit[0] in text
+    (scratch / program).write_text(text.replace("100_000, 200", "500, 20").replace(*edit))
+    if not (state := scratch / "state").exists():
+        shutil.copytree(STORED / name, state)
+        for path in [state, *state.rglob("*")]:
+            path.chmod(0o700)
+    return run_ranks(f"{options or FOLDERS[name]['options']} --dir {state} --accept-changes", Path(program), *arguments)
+
+
+@pytest.fixture(autouse=True)
+def work_in_scratch(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+@pytest.mark.parametrize("name", FOLDERS)
+def test_a_folder_resumes(name: str, tmp_path: Path) -> None:
+    ended = launch(name, tmp_path)
+    assert (ended.stdout, "resum" in ended.stderr) == (FOLDERS[name]["answer"], True), ended.stderr
+
+
+@pytest.mark.parametrize("name", [name for name in FOLDERS if "tape" not in name])
+def test_a_folder_is_resized(name: str, tmp_path: Path) -> None:
+    ended = launch(name, tmp_path, "-n 2 --resize" if FOLDERS[name]["options"] == "-n 3" else "-n 3 --resize")
+    assert (ended.stdout, "kept the solver's place" in ended.stderr) == (FOLDERS[name]["answer"], True), ended.stderr
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        ("world.steps(None, sweep)", "print(world.steps(None, sweep) or 'gave up')"),
+        ("world.steps(None, sweep)", "print(world.once(lambda: 1, new=True)); world.steps(None, sweep)"),
+    ],
+)
+def test_a_port_cannot_use_a_result_that_the_release_did_not_save(edit: tuple[str, str], tmp_path: Path) -> None:
+    name = "python-declared-finished"
+    assert "did not save its result" in launch(name, tmp_path, edit=edit).stderr
+    assert launch(name, tmp_path).stdout == FOLDERS[name]["answer"]
