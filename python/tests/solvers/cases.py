@@ -1,6 +1,6 @@
 """Short programs that could go wrong when they resume or are resized. Each is right, or is refused.
 
-The arguments name some. All run up to their `yield`, where STOP in the environment ends the job, and then to their ends.
+The arguments name some. All run to their `yield`, where STOP in the environment ends the job, and then to their ends.
 """
 
 import contextlib
