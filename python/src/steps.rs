@@ -1,5 +1,7 @@
 //! Steps as Python functions. Their results take the same way in every run, through a pickle.
 
+use std::path::PathBuf;
+
 use hashferry::{LoopEnd, Single, World};
 use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
@@ -116,6 +118,14 @@ impl PyWorld {
 
     fn build<'py>(&self, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         self.single(Single::Build, step)
+    }
+
+    fn write(&self, path: PathBuf, step: &Bound<'_, PyAny>) -> PyResult<()> {
+        check_is_function(step)?;
+        let (py, step) = (step.py(), step.as_unbound());
+        self.section(py, |world| {
+            world.write(path, |world, draft| self.step(world, |py| check_has_run(&step.bind(py).call1((draft,))?)))
+        })
     }
 
     fn checkpoint(&self, py: Python<'_>) -> PyResult<()> {

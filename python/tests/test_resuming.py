@@ -59,6 +59,7 @@ def test_a_drawn_program_outlasts_kills_and_resizes(seed: int, tmp_path: Path, m
         )
 
     dice, kind = random.Random(seed), "resizable" if seed % 3 else "fixed"
+    monkeypatch.chdir(tmp_path)
     straight = run_ranks("-n 2 --no-commit", DRAWN, seed, kind)
     assert straight.returncode == 0, straight.stderr
     answer, _, steps, _ = straight.stdout.split()

@@ -133,6 +133,39 @@ def test_a_step_whose_body_would_not_run_is_refused(section: str, step) -> None:
         SECTIONS[section](world, step)
 
 
+def test_a_file_is_replaced_only_by_a_whole_draft(tmp_path: Path) -> None:
+    def fail(draft: Path) -> None:
+        draft.write_text("half")
+        raise ZeroDivisionError
+
+    with pytest.raises(ZeroDivisionError), hashferry.join("files") as world:
+        variable = hashferry.Variable.shared(world, "variable", np.arange(3))
+        world.write(tmp_path / "heat.npy", lambda draft: np.save(draft, variable.value))
+        world.write(f"{tmp_path}/heat.npy", fail)
+    assert np.load(tmp_path / "heat.npy").tolist() == [0, 1, 2]
+
+
+def test_rows_follow_the_keys_that_are_retained() -> None:
+    def step() -> None:
+        table.insert(np.arange(10, 16))
+        rows.values[:, 1] = table.keys()
+        with pytest.raises(TypeError, match="must be bool"):
+            table.retain(np.arange(6))
+        with pytest.raises(ValueError, match="one for each key"):
+            table.retain(np.ones(5, bool))
+        with pytest.raises(UsageError, match="while a view of it lives"):
+            table.retain((view := rows.values)[:, 1] % 2 == 1)
+        del view
+        table.retain(rows.values[:, 1] % 2 == 1)
+        assert rows.values.tolist() == [[7, 11], [7, 13], [7, 15]]
+        assert table.find(np.array([15, 14])).tolist() == [2, hashferry.Table.ABSENT]
+
+    with hashferry.join("retain") as world:
+        table = hashferry.Keys(world, "keys")
+        rows = table.column("rows", [7, 0])
+        world.once(step)
+
+
 def test_a_step_may_hand_its_work_to_other_threads() -> None:
     with hashferry.join("threads") as world, ThreadPoolExecutor(4) as pool:
         seen = hashferry.Variable.shared(world, "seen", set())

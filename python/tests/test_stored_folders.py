@@ -1,13 +1,15 @@
 """Folders that an earlier release made with Python solvers open under their ports."""
 
 import json
+import os
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
-from support import ROOT, run_ranks
+from support import ROOT, command
 
 STORED = ROOT / "tests/folders/30f970d"
 FOLDERS = {entry["folder"]: entry for entry in json.loads((STORED / "python-folders.json").read_text())}
@@ -22,18 +24,21 @@ def launch(name: str, scratch: Path, options: str = "", edit=("", "")) -> subpro
         shutil.copytree(STORED / name, state)
         for path in [state, *state.rglob("*")]:
             path.chmod(0o700)
-    return run_ranks(f"{options or FOLDERS[name]['options']} --dir {state} --accept-changes", Path(program), *arguments)
+    words = f"{options or FOLDERS[name]['options']} --dir state --accept-changes -- python".split()
+    return command("run", *words, program, *arguments)
 
 
 @pytest.fixture(autouse=True)
 def work_in_scratch(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
+    # The command is part of a job's identity.
+    monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
 
 
 @pytest.mark.parametrize("name", FOLDERS)
 def test_a_folder_resumes(name: str, tmp_path: Path) -> None:
     ended = launch(name, tmp_path)
-    assert (ended.stdout, "resum" in ended.stderr) == (FOLDERS[name]["answer"], True), ended.stderr
+    assert (ended.stdout, "resumed from" in ended.stderr) == (FOLDERS[name]["answer"], True), ended.stderr
 
 
 @pytest.mark.parametrize("name", [name for name in FOLDERS if "tape" not in name])

@@ -1,6 +1,6 @@
 """Makes the Python solvers' stored folders of commit 30f970d: make_30f970d_python.py ITS_CHECKOUT NEW_FOLDER.
 
-Run it with a Python that has that release's package.
+The `python` on the PATH must run it, and have that release's package.
 """
 
 import json
@@ -51,7 +51,7 @@ FOLDERS = [
 
 def make(name: str, solver: str, options: str, place: str | None, scratch: Path) -> dict[str, str]:
     def launch(more: str, **variables: str) -> subprocess.CompletedProcess[str]:
-        command = [hashferry.executable(), "run", *f"{options} {more} --".split(), sys.executable, *solver.split()]
+        command = [hashferry.executable(), "run", *f"{options} {more} --".split(), "python", *solver.split()]
         return subprocess.run(command, cwd=scratch, env=os.environ | variables, capture_output=True, text=True)
 
     (scratch / solver.split()[0]).write_text(PROGRAMS[solver.split()[0]])

@@ -123,13 +123,15 @@ class Solver:
 
     def work(self, step, number):
         result = step(self, number)
+        # A commit can fall only after a round.
+        self.world.open_round(np.zeros(1, np.uint32), np.zeros(1))
         if next(STEPS_RUN) == int(os.environ.get("KILL", 0)) and self.world.rank == number % self.world.size:
             os.kill(os.getpid(), signal.SIGKILL)
         return result
 
     def section(self, dice, number, depth):
         world, work, seed = self.world, functools.partial(self.work, dice.choice(STEPS)), dice.random()
-        kinds = ["once", "once", "loop", "loop", "checkpoint", "collect", *["nested", "function"] * (depth < 2)]
+        kinds = ["once", "once", "loop", "loop", "checkpoint", "write", "collect", *["nested", "function"] * (depth < 2)]
         # Layers can be built again only by a build that a resumed run comes by.
         kinds += ["add tape", "pair tape"] * self.is_fixed + ["build"] * (depth == 0)
         match dice.choice(kinds):
@@ -153,6 +155,8 @@ class Solver:
                 self.add_tape(number)
             case "pair tape":
                 return self.pair_tape(number)
+            case "write":
+                world.write(f"{world.rank}.npy", lambda draft: np.save(draft, self.array.value))
             case "checkpoint":
                 world.checkpoint()
             case "collect" if world.rank == 0 and "KILL" in os.environ:
@@ -173,6 +177,8 @@ def stop_at_times(number):
 
 
 with hashferry.join("drawn") as world:
-    answer = Solver(world, "main", sys.argv[2] == "fixed").run(int(sys.argv[1]), 1, 0, 12)
+    solver = Solver(world, "main", sys.argv[2] == "fixed")
+    world.checkpoint()
+    answer = solver.run(int(sys.argv[1]), 1, 0, 12)
     if world.rank == 0:
         world.publish(f"{answer} after {next(STEPS_RUN) - 1} steps")
