@@ -80,7 +80,7 @@ def compared_as(value: Any) -> object:
     parts = reducer(value) if reducer else value.__reduce_ex__(_PROTOCOL)
     if isinstance(parts, str):
         return parts
-    maker, arguments, state, elements, items, *_ = *parts, None, None, None
+    maker, arguments, state, elements, items, *_ = list(parts) + [None] * 3
     return maker, arguments, state, list(elements or ()), dict(items or ())
 
 

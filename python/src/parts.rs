@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 
+use crate::error::{UsageError, ensure};
 use crate::loans::{despite_collecting, locked};
 
 thread_local!(static IS_COLLECTING: Cell<bool> = const { Cell::new(false) });
@@ -63,6 +64,12 @@ impl Parts {
         if locked(&self.0).entries.iter().any(|entry| entry.name == name) {
             py.import("gc")?.call_method0("collect")?;
             self.free(|entry, depth| entry.depth == depth && entry.handle == Handle::Collected);
+            ensure!(
+                locked(&self.0).entries.iter().all(|entry| entry.name != name || entry.handle == Handle::Alive),
+                UsageError,
+                "{name:?} is declared twice: the first was kept, since a reference cycle or an inner step held it last; \
+                 give this one another name"
+            );
         }
         Ok(())
     }

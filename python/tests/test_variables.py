@@ -212,7 +212,15 @@ def as_variable(world: hashferry.World, value: object) -> None:
     world.steps(7, lambda step: setattr(variable, "value", value) if step == 6 else None)
 
 
-@pytest.mark.parametrize("use", [as_result, as_result_of_a_loop, as_variable])
+def as_variable_after_many_sections(world: hashferry.World, value: object) -> Variable:
+    variable = Variable.shared(world, "variable", None)
+    for _ in range(20):
+        world.once(lambda: variable.value)
+    world.once(lambda: setattr(variable, "value", value))
+    return variable
+
+
+@pytest.mark.parametrize("use", [as_result, as_result_of_a_loop, as_variable, as_variable_after_many_sections])
 def test_ranks_are_refused_just_if_their_values_differ(use: Callable[[hashferry.World, object], None]) -> None:
     for pair in EQUAL:
         run_in_threads(2, lambda world, pair=pair: use(world, pair[world.rank]))

@@ -496,6 +496,12 @@ def garbage_of_a_step_holds_a_part(job):
     return count
 
 
+@case(REFUSED, "a reference cycle")
+def inner_step_takes_the_name_of_garbage(job):
+    WarmUp(job)
+    job.once(lambda: WarmUp(job).run(job, 1))
+
+
 @case(REFUSED, "outlives the step that declared it")
 def part_outlives_its_step(job):
     kept = []

@@ -131,7 +131,16 @@ class Solver:
 
     def section(self, dice, number, depth):
         world, work, seed = self.world, functools.partial(self.work, dice.choice(STEPS)), dice.random()
-        kinds = ["once", "once", "loop", "loop", "checkpoint", "write", "collect", *["nested", "function"] * (depth < 2)]
+        kinds = [
+            "once",
+            "once",
+            "loop",
+            "loop",
+            "checkpoint",
+            "write",
+            "collect",
+            *["nested", "function"] * (depth < 2),
+        ]
         # Layers can be built again only by a build that a resumed run comes by.
         kinds += ["add tape", "pair tape"] * self.is_fixed + ["build"] * (depth == 0)
         match dice.choice(kinds):
@@ -144,7 +153,7 @@ class Solver:
             case "function":
 
                 def function():
-                    inner = Solver(world, f"{self.name} {depth}", self.is_fixed)
+                    inner = Solver(world, f"{self.name} {depth} {seed < 0.5}", self.is_fixed)
                     inner.cycle = inner if number % 2 else None
                     return inner.run(seed, number, depth + 1, 3)
 
@@ -178,6 +187,7 @@ def stop_at_times(number):
 
 with hashferry.join("drawn") as world:
     solver = Solver(world, "main", sys.argv[2] == "fixed")
+    world.once(lambda: solver.walk(8))
     world.checkpoint()
     answer = solver.run(int(sys.argv[1]), 1, 0, 12)
     if world.rank == 0:

@@ -3,7 +3,6 @@
 use std::sync::{Arc, Weak};
 
 use super::declared::Held;
-use super::gate::Access;
 use super::moving::{cannot_move, read_old_ranks};
 use super::{PLACE_REGION, State};
 use crate::error::require;
@@ -61,6 +60,8 @@ struct Entry {
     reading: Reading,
     /// The last [`Part::shared_digest`] that was compared.
     shared_digest: Option<u64>,
+    /// How many sections have ended beside its declaration.
+    sections_ended: u64,
 }
 
 /// What became of reading a part back, for a solver that is catching up.
@@ -70,6 +71,17 @@ enum Reading {
     /// Why the saved part of its name does not fit. That is no error if it is freed first, and the name used again.
     Misfit(String),
 }
+
+/// Which shared parts are compared.
+#[derive(Clone, Copy)]
+pub(super) enum Compared {
+    All,
+    AfterStep,
+    AfterSection { depth: usize },
+}
+
+/// An optimiser runs thousands of short sections, and a digest of a large value would be most of each.
+const FIRST_COMPARED_SECTIONS: u64 = 8;
 
 /// In order of declaring, which puts a table before its columns.
 #[derive(Default)]
@@ -111,7 +123,7 @@ impl World {
         };
         let shared_digest = part.read()?.shared_digest();
         shared_digest.into_iter().for_each(|digest| self.expect_shared(name, digest));
-        self.state.parts.0.push(Entry { part: Arc::downgrade(&part), reading, shared_digest });
+        self.state.parts.0.push(Entry { part: Arc::downgrade(&part), reading, shared_digest, sections_ended: 0 });
         Ok(())
     }
 
@@ -129,7 +141,7 @@ impl World {
     /// Ends what a step has opened: no borrow is left, shared parts are compared, and scratch columns are as a resumed run
     /// would find them.
     pub(super) fn close_parts(&mut self) -> Result<()> {
-        self.compare_shared_parts(|_, part| !part.is_compared_sparsely())?;
+        self.compare_shared_parts(Compared::AfterStep)?;
         for held in self.state.gate.scratch().iter().filter_map(Weak::upgrade) {
             let mut rows = held.write()?;
             if held.access.was_written.take() {
@@ -140,13 +152,21 @@ impl World {
     }
 
     /// Compares those of the chosen parts that have changed. It fails if any part is borrowed.
-    pub(super) fn compare_shared_parts(&mut self, is_chosen: impl Fn(&Access, &dyn Part) -> bool) -> Result<()> {
+    pub(super) fn compare_shared_parts(&mut self, compared: Compared) -> Result<()> {
         for index in 0..self.state.parts.0.len() {
             let entry = &mut self.state.parts.0[index];
             let Some(held) = entry.part.upgrade() else { continue };
             let part = held.write()?;
+            let is_chosen = match compared {
+                Compared::All => true,
+                Compared::AfterStep => !part.is_compared_sparsely(),
+                Compared::AfterSection { depth } => {
+                    entry.sections_ended += u64::from(held.access.depth == depth);
+                    held.access.depth == depth && entry.sections_ended <= FIRST_COMPARED_SECTIONS
+                }
+            };
             // One rank may store the value that another has kept.
-            if is_chosen(&held.access, &*part)
+            if is_chosen
                 && held.access.was_written.take()
                 && let Some(digest) = part.shared_digest()
                 && entry.shared_digest.replace(digest) != Some(digest)

@@ -2,6 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::part::Compared;
 use super::place::Section;
 use super::rebuild::{INPUTS_REGION, Inputs};
 use super::{LoopEnd, OWED_REGION, PLACE_REGION, SEE_PORTING, State, cannot_move};
@@ -99,7 +100,7 @@ impl World {
             self.close_parts()?;
         }
         if self.state.steps_ended.is_power_of_two() {
-            self.compare_shared_parts(|_, _| true)?;
+            self.compare_shared_parts(Compared::All)?;
         }
         self.state.parts.check_none_outlives_its_step(self.state.place.depth()).map(|()| result)
     }
@@ -109,8 +110,7 @@ impl World {
         if let Some(first_layer) = self.state.place.running_build() {
             built = (self.count_sources(Layer(first_layer))?, inputs);
         }
-        let depth = self.state.place.depth();
-        self.compare_shared_parts(|access, _| access.depth == depth)?;
+        self.compare_shared_parts(Compared::AfterSection { depth: self.state.place.depth() })?;
         if !self.state.place.have_old_ranks_agreed(digest) {
             return Err(cannot_move("the result of a step", "it differs between the ranks"));
         }
@@ -157,6 +157,7 @@ impl World {
         self.links.check_nothing_has_failed()?;
         self.arrive_before_checkpoints()?;
         self.state.place.check_has_arrived()?;
+        self.compare_shared_parts(Compared::All)?;
         self.reduce::<u8>(&mut [], u8::max)
     }
 

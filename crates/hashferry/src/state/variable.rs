@@ -23,7 +23,7 @@ pub enum Kind<T> {
         digest: fn(&T) -> u64,
     },
     /// The same, for a value whose digest takes far longer than a step. It is checked after steps 1, 2, 4 and so on,
-    /// whenever a section beside its declaration ends, and by a resize.
+    /// after the first eight sections beside its declaration, at the end of the job, and by a resize.
     SharedSparsely {
         /// Equal values must have equal digests.
         digest: fn(&T) -> u64,

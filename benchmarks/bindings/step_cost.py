@@ -1,4 +1,4 @@
-"""The cost of a Python step: `hashferry run -n 2 --no-commit -- python steps.py`.
+"""The cost of a Python step: `hashferry run -n 2 --no-commit -- python step_cost.py`.
 
 It also runs under the package of 30f970d, in which a step was the body of a `for`.
 """
@@ -13,7 +13,7 @@ import numpy as np
 
 import hashferry
 
-STEPS, SINGLE_STEPS = 100_000, 300
+STEPS, SINGLE_STEPS = 100_000, 1000
 library: Any = hashferry
 
 
