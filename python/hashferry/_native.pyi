@@ -5,6 +5,8 @@ marked *collective* must be made by all ranks, in the same order and with the sa
 """
 
 from collections.abc import Callable, Iterable, Sequence
+from os import PathLike
+from pathlib import Path
 from types import GenericAlias, TracebackType
 from typing import Any, ClassVar, Generic, Literal, NoReturn, TypeAlias, TypeVar, final
 
@@ -479,6 +481,12 @@ class World:
         """
     def build(self, step: Callable[[], _T]) -> _T:
         """A `once` that retains layers, and runs again after a resize. It can only read declared state."""
+    def write(self, path: str | PathLike[str], step: Callable[[Path], object]) -> None:
+        """A single step that writes a file, after a commit. Collective, with one path or with one for each rank.
+
+        `step` gets the path of a draft, where a rank that has something to write makes the file. That then replaces
+        `path`, which a machine that wakes after it was taken over cannot do. The step may hold no further steps.
+        """
     def checkpoint(self) -> None:
         """Commits the declared state, and returns once that is durable everywhere. Collective, and between steps."""
     def safe_point(

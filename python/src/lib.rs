@@ -5,6 +5,7 @@ mod array;
 mod budget;
 mod circuit;
 mod collective;
+mod collector;
 mod compare;
 mod digest;
 mod error;

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use pyo3::prelude::*;
 
+use crate::collector::despite_collecting;
 use crate::error::UsageError;
 use crate::variable::PyVariable;
 
@@ -47,16 +48,4 @@ impl Loans {
             ))),
         }
     }
-}
-
-/// What `survivor` finds even once all garbage is gone, so that the collector's timing decides nothing. The young
-/// generations are tried first, since they are cheap.
-pub fn despite_collecting<T>(py: Python<'_>, survivor: impl Fn() -> Option<T>) -> PyResult<Option<T>> {
-    for generation in 0..3 {
-        if survivor().is_none() {
-            return Ok(None);
-        }
-        py.import("gc")?.call_method1("collect", (generation,))?;
-    }
-    Ok(survivor())
 }

@@ -5,21 +5,13 @@
 //! steps beside its declaration. Otherwise it is kept until the step that declared it ends.
 
 use std::any::Any;
-use std::cell::Cell;
 use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 
+use crate::collector::{self, OLDEST_GENERATION, despite_collecting};
 use crate::error::{UsageError, ensure};
-use crate::loans::{despite_collecting, locked};
-
-thread_local!(static IS_COLLECTING: Cell<bool> = const { Cell::new(false) });
-
-#[pyfunction]
-fn note_collection(phase: &str, _details: &Bound<'_, PyAny>) {
-    IS_COLLECTING.set(phase == "start");
-}
+use crate::loans::locked;
 
 #[derive(Default)]
 pub struct Parts(Mutex<List>);
@@ -56,13 +48,9 @@ pub struct Lease {
 impl Parts {
     /// Call it before declaring a part. Garbage gives way if it has the name.
     pub fn make_way(&self, py: Python<'_>, name: &str) -> PyResult<()> {
-        static IS_WATCHING: PyOnceLock<()> = PyOnceLock::new();
-        let watch = |gc: Bound<'_, PyModule>| {
-            gc.getattr("callbacks")?.call_method1("append", (wrap_pyfunction!(note_collection, py)?,)).map(drop)
-        };
-        IS_WATCHING.get_or_try_init(py, || watch(py.import("gc")?))?;
+        collector::watch(py)?;
         if locked(&self.0).entries.iter().any(|entry| entry.name == name) {
-            py.import("gc")?.call_method0("collect")?;
+            collector::collect(py, OLDEST_GENERATION)?;
             self.free(|entry, depth| entry.depth == depth && entry.handle == Handle::Collected);
             ensure!(
                 locked(&self.0).entries.iter().all(|entry| entry.name != name || entry.handle == Handle::Alive),
@@ -113,7 +101,7 @@ impl Drop for Lease {
             if entry.number != self.number {
                 return false;
             }
-            entry.handle = if IS_COLLECTING.get() { Handle::Collected } else { Handle::Dropped };
+            entry.handle = if collector::is_running() { Handle::Collected } else { Handle::Dropped };
             entry.handle == Handle::Dropped && entry.depth == depth
         });
     }

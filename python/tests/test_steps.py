@@ -1,8 +1,10 @@
 """Declared state, and steps that resume by themselves."""
 
 import contextlib
+import gc
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -71,6 +73,28 @@ def test_a_view_that_outlives_its_step_is_refused_and_does_not_dangle() -> None:
     with pytest.raises(UsageError, match="out of step"):
         hashferry.run_in_threads(1, solver)
     assert kept[0].sum() == 1_000_000
+
+
+def test_a_view_in_garbage_is_no_mistake_while_another_thread_collects() -> None:
+    class Slow:
+        def __del__(self) -> None:
+            is_collecting.set()
+            time.sleep(0.2)
+
+    def collect() -> None:
+        (cycle := [Slow()]).append(cycle)
+        del cycle
+        gc.collect()
+
+    def step() -> None:
+        (cycle := [column.values]).append(cycle)
+        threading.Thread(target=collect).start()
+        is_collecting.wait()
+
+    is_collecting = threading.Event()
+    with hashferry.join("garbage") as world:
+        column = hashferry.Keys(world, "keys").column("heat", 0.0)
+        world.once(step)
 
 
 def test_a_round_between_steps_ends_the_job() -> None:
