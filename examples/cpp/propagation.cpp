@@ -1,4 +1,4 @@
-// Propagates Pauli strings through a circuit, and gives the value and the gradient at each of the job's points.
+// Propagates Pauli strings through a circuit, and gives the value, the gradient and their errors at each point.
 // It survives a kill, with no code for that. job_as_text.py writes its input, and --times adds the seconds.
 #include <bit>
 #include <fstream>
@@ -10,6 +10,7 @@ constexpr uint64_t X = 0x5555'5555'5555'5555;
 
 // The rules of Pauli strings in the state |0...0>.
 struct Paulis {
+    static constexpr bool is_bounded = true, keep_only_truncates = true;
     int max_weight;
 
     // The sign in i G P = ± Q.
@@ -100,8 +101,10 @@ int main(int count, char** arguments) {
         std::ostringstream result;
         result.precision(17);
         result << R"({"terms": )" << build.terms << R"(, "pairs": )" << build.pairs << R"(, "evaluations": [)";
-        for (const char* comma = ""; const auto& [value, gradient] : evaluations)
-            result << std::exchange(comma, ", ") << R"({"value": )" << value << R"(, "gradient": )" << gradient << '}';
+        for (const char* comma = ""; const hf::Evaluation& each : evaluations)
+            result << std::exchange(comma, ", ") << R"({"value": )" << each.value << R"(, "gradient": )"
+                   << each.gradient << R"(, "value_error": )" << each.value_error << R"(, "gradient_error": )"
+                   << each.gradient_error << '}';
         result << ']';
         if (is_timed)
             result << R"(, "seconds": {"build": )" << build.seconds << R"(, "evaluations": )" << propagator.seconds()

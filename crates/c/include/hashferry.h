@@ -235,6 +235,9 @@ typedef hf_status (*hf_step)(void *context, uint64_t number, void *result);
 // A single step. It fills in `result`, which starts as zeros, and returns `HF_OK`. Anything else ends the attempt.
 typedef hf_status (*hf_single_step)(void *context, void *result);
 
+// The step of `hf_write`. A rank that has something to write makes a file at the path `draft`, and closes it.
+typedef hf_status (*hf_write_step)(void *context, const char *draft);
+
 // Sets whether the partner `key ^ shift` gains `-sin θ` times the key's coefficient, and not `+sin θ` times it. The
 // gate acts on every key that is given.
 typedef int (*hf_signs)(void *context, const uint64_t *shift, const uint64_t *keys, size_t count, bool *is_negative);
@@ -258,6 +261,11 @@ typedef struct hf_algebra {
     void *context;
     // The terms to take through a stage together, or 0 for as many as fit the cache. More make for larger calls.
     size_t block_terms;
+    // The key 0 is worth 1, and any other term with a coefficient of 1 has a value from -1 to 1 after any gates, as a
+    // Pauli string has. Otherwise an unknown error is `DBL_MAX`.
+    bool is_bounded;
+    // `keep` only truncates, and the other rules hold for any key. Errors are then estimated without it, and are smaller.
+    bool keep_only_truncates;
 } hf_algebra;
 
 // The sizes of a build, over all ranks.
@@ -269,6 +277,27 @@ typedef struct hf_summary {
     // The time that it took.
     double seconds;
 } hf_summary;
+
+// Where an evaluation's errors come from.
+typedef uint32_t hf_accuracy;
+
+// How far an evaluation may be from that of the untruncated circuit.
+typedef struct hf_errors {
+    // With `HF_ACCURACY_OFF`, the next three are NaN, NULL and NaN.
+    hf_accuracy accuracy;
+    // The value's error.
+    double value_error;
+    // Each slope's. They lie there until the next evaluation.
+    const double *gradient_error;
+    // The share of the observable's squared norm, without its constant, that the build has kept. It is NaN if an earlier
+    // release made the build, or if `keep` alone truncated it.
+    double kept;
+    // The time that they took.
+    double seconds;
+} hf_errors;
+
+// Whether evaluations come with their errors.
+typedef uint32_t hf_error_mode;
 
 // Where the sends of a layer go.
 typedef uint32_t hf_targets;
@@ -546,6 +575,30 @@ typedef struct hf_bytes {
 
 // What a step returns, on all ranks at once, to end its loop. It is no number that a failure would give.
 #define HF_STOP 1398034256
+
+// They are switched off.
+#define HF_ACCURACY_OFF 0
+
+// Nothing was truncated, and they bound the rounding.
+#define HF_ACCURACY_EXACT 1
+
+// They are cautious estimates.
+#define HF_ACCURACY_ESTIMATED 2
+
+// They are too, and the point has left what the build can answer. A build at this point may do better.
+#define HF_ACCURACY_STRAYED 3
+
+// They are the limits, which hold for any answer.
+#define HF_ACCURACY_UNKNOWN 4
+
+// They do, which is the default.
+#define HF_ERRORS_ON 1
+
+// The next ones do not, but the job's memory need allows for later ones that do.
+#define HF_ERRORS_PAUSED 2
+
+// None does.
+#define HF_ERRORS_OFF 0
 
 // Anywhere.
 #define HF_SPREAD 0
@@ -913,6 +966,11 @@ hf_status hf_new_once(struct hf_world *world, hf_single_step step, void *context
 // It only reads declared state, and a resize is refused if what it opened has changed since.
 hf_status hf_build(struct hf_world *world, hf_single_step step, void *context, void *result, size_t bytes);
 
+// A single step that writes a file. Collective, with one path or each rank with its own. It waits for a commit, calls
+// `step` on every rank, and then renames the draft to `path`. So that file is always whole, and a machine that wakes
+// after it was taken over cannot set it back. The step may hold no further steps.
+hf_status hf_write(struct hf_world *world, const char *path, hf_write_step step, void *context);
+
 // Commits the declared state, and returns once that is durable everywhere. Collective, and between steps.
 hf_status hf_checkpoint(struct hf_world *world);
 
@@ -975,6 +1033,18 @@ hf_status hf_propagator_finish(struct hf_world *world, struct hf_propagator *pro
 
 // Frees a propagator, or NULL.
 void hf_propagator_free(struct hf_propagator *propagator);
+
+// Reads the errors at one of the points of the last `hf_propagator_evaluate`, which count from 0.
+hf_status hf_propagator_errors(const struct hf_propagator *propagator, size_t point, struct hf_errors *errors);
+
+// Says whether later evaluations come with their errors. All ranks must do the same.
+hf_status hf_propagator_set_errors(struct hf_world *world, struct hf_propagator *propagator, hf_error_mode mode);
+
+// Lets the probe that estimates errors hold `*terms` terms, whatever time and memory that takes. NULL goes back to the
+// default. All ranks must do the same, before the first build.
+hf_status hf_propagator_set_error_terms(struct hf_world *world,
+                                        struct hf_propagator *propagator,
+                                        const uint64_t *terms);
 
 // Declares an empty tape. Collective. A value is one number of 4 or 8 bytes, 2 floats, or 2, 4 or 8 doubles.
 hf_status hf_add_tape_declare(struct hf_world *world,

@@ -31,6 +31,7 @@ mod steps;
 
 mod circuit;
 mod propagator;
+mod propagator_errors;
 
 mod tape;
 

@@ -2,7 +2,7 @@
 
 use std::ffi::{c_int, c_void};
 
-use hashferry::{Algebra, BLOCK_TERMS, Propagator, Result, Summary};
+use hashferry::{Algebra, BLOCK_TERMS, Errors, Propagator, Result, Summary};
 
 use crate::circuit::hf_circuit;
 use crate::foreign::{array, array_mut, free, one, one_mut, optional_array, out, out_handle, present};
@@ -44,6 +44,11 @@ pub struct hf_algebra {
     pub context: *mut c_void,
     /// The terms to take through a stage together, or 0 for as many as fit the cache. More make for larger calls.
     pub block_terms: usize,
+    /// The key 0 is worth 1, and any other term with a coefficient of 1 has a value from -1 to 1 after any gates, as a
+    /// Pauli string has. Otherwise an unknown error is `DBL_MAX`.
+    pub is_bounded: bool,
+    /// `keep` only truncates, and the other rules hold for any key. Errors are then estimated without it, and are smaller.
+    pub keep_only_truncates: bool,
 }
 
 impl Algebra for hf_algebra {
@@ -65,6 +70,14 @@ impl Algebra for hf_algebra {
         returned(unsafe { keep(self.context, keys.as_ptr(), is_kept.len(), is_kept.as_mut_ptr()) }, "keep")
     }
 
+    fn keep_in_probe(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        Self { keep: self.keep.filter(|_| !self.keep_only_truncates), ..*self }.keep(keys, is_kept)
+    }
+
+    fn is_bounded(&self) -> bool {
+        self.is_bounded
+    }
+
     fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {
         let worth = present(self.worth, "worth")?;
         // SAFETY: as above.
@@ -83,22 +96,29 @@ pub struct hf_propagator {
     inner: Option<Propagator<hf_algebra>>,
     world: *const hf_world,
     parameters: usize,
+    /// Those of the last points that were evaluated.
+    pub(crate) errors: Vec<Option<Errors>>,
+}
+
+unsafe fn of_world<'a>(world: *mut hf_world, propagator: *mut hf_propagator) -> Result<&'a mut hf_propagator> {
+    let propagator = one_mut(propagator, "propagator")?;
+    require!(std::ptr::eq(propagator.world, world), "the propagator belongs to another world");
+    Ok(propagator)
 }
 
 /// The whole of a call on a propagator. The body gets the length of a point.
-unsafe fn enter_propagator(
+pub(crate) unsafe fn enter_propagator(
     world: *mut hf_world,
     propagator: *mut hf_propagator,
     body: impl FnOnce(&mut State, &mut Option<Propagator<hf_algebra>>, usize) -> Result<()>,
 ) -> hf_status {
     enter(world, |state| {
-        let propagator = one_mut(propagator, "propagator")?;
-        require!(std::ptr::eq(propagator.world, world), "the propagator belongs to another world");
+        let propagator = of_world(world, propagator)?;
         body(state, &mut propagator.inner, propagator.parameters)
     })
 }
 
-fn unfinished<T>(propagator: Option<T>) -> Result<T> {
+pub(crate) fn unfinished<T>(propagator: Option<T>) -> Result<T> {
     propagator.ok_or_else(|| hashferry::Error::Usage("the propagator has finished".into()))
 }
 
@@ -126,7 +146,7 @@ pub unsafe extern "C" fn hf_propagator_new(
         let inner = state.exchange(|world| {
             Propagator::new(world, present(circuit.writer.take(), "circuit")?.finish(), algebra, point, least)
         })?;
-        *handle = Box::into_raw(Box::new(hf_propagator { inner: Some(inner), world, parameters }));
+        *handle = Box::into_raw(Box::new(hf_propagator { inner: Some(inner), world, parameters, errors: Vec::new() }));
         Ok(())
     })
 }
@@ -164,7 +184,8 @@ pub unsafe extern "C" fn hf_propagator_evaluate(
     gradients: *mut f64,
     seconds: *mut f64,
 ) -> hf_status {
-    enter_propagator(world, propagator, |state, inner, parameters| {
+    enter(world, |state| {
+        let &mut hf_propagator { ref mut inner, ref mut errors, parameters, .. } = of_world(world, propagator)?;
         let (inner, numbers) = (unfinished(inner.as_mut())?, count.saturating_mul(parameters));
         require!(count <= u32::MAX as usize, "a call takes at most {} points", u32::MAX);
         let results = [(values, count, "values"), (gradients, numbers, "gradients"), (seconds, count, "seconds")];
@@ -172,6 +193,7 @@ pub unsafe extern "C" fn hf_propagator_evaluate(
         let points = array(points, numbers, "points")?;
         let points: Vec<&[f64]> = (0..count).map(|at| &points[at * parameters..][..parameters]).collect();
         points.iter().try_for_each(|point| inner.check(point))?;
+        errors.clear();
         let evaluations = state.exchange(|world| inner.evaluate_all(world, &points))?;
         // Writing only now lets the results overlap the points.
         for (at, evaluation) in evaluations.iter().enumerate() {
@@ -180,6 +202,7 @@ pub unsafe extern "C" fn hf_propagator_evaluate(
                 array_mut(into.add(at * row.len()), row.len(), name)?.copy_from_slice(row);
             }
         }
+        errors.extend(evaluations.into_iter().map(|evaluation| evaluation.errors));
         Ok(())
     })
 }

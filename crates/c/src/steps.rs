@@ -1,11 +1,12 @@
 //! Steps that resume by themselves.
 
 use std::cell::Cell;
-use std::ffi::c_void;
+use std::ffi::{CString, OsStr, c_char, c_void};
+use std::os::unix::ffi::OsStrExt;
 
 use hashferry::{Result, Single, World, digest_of_bytes};
 
-use crate::foreign::{array, array_mut, out, present};
+use crate::foreign::{array, array_mut, optional_text, out, present};
 use crate::status::{HF_OK, hf_status, outcome_of, require};
 use crate::world::{enter, hf_world};
 
@@ -179,6 +180,30 @@ pub unsafe extern "C" fn hf_build(
     bytes: usize,
 ) -> hf_status {
     run_single(world, Single::Build, (step, context), (result, bytes))
+}
+
+/// The step of `hf_write`. A rank that has something to write makes a file at the path `draft`, and closes it.
+pub type hf_write_step = Option<unsafe extern "C" fn(context: *mut c_void, draft: *const c_char) -> hf_status>;
+
+/// A single step that writes a file. Collective, with one path or each rank with its own. It waits for a commit, calls
+/// `step` on every rank, and then renames the draft to `path`. So that file is always whole, and a machine that wakes
+/// after it was taken over cannot set it back. The step may hold no further steps.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_write(
+    world: *mut hf_world,
+    path: *const c_char,
+    step: hf_write_step,
+    context: *mut c_void,
+) -> hf_status {
+    enter(world, |call| {
+        let (path, step) = (present(optional_text(path), "path")?, present(step, "step")?);
+        call.section(|world, call| {
+            world.write(OsStr::from_bytes(path.to_bytes()), |world, draft| {
+                let draft = CString::new(draft.as_os_str().as_bytes()).expect("a path has no NUL");
+                call.lend(world, || outcome_of(|| step(context, draft.as_ptr())))
+            })
+        })
+    })
 }
 
 /// Commits the declared state, and returns once that is durable everywhere. Collective, and between steps.

@@ -143,7 +143,7 @@ public:
             return 0;
         } catch (...) {
             thrown_ = std::current_exception();
-            return HF_ERROR_SOLVER;
+            return 1;
         }
     }
 

@@ -4,7 +4,9 @@
 #define HASHFERRY_PROPAGATOR_HPP
 
 #include <concepts>
+#include <limits>
 #include <optional>
+#include <tuple>
 
 #include "world.hpp"
 
@@ -56,16 +58,43 @@ private:
 //   bool is_negative(Words shift, Words key)   whether `key ^ shift` gains -sin θ times the key's coefficient
 //   double worth(Words key)                    what a coefficient of 1 adds to the value
 //   bool keep(Words key)                       optional: whether a term may ask for a partner with this key
+//
+// For smaller errors, it may also have the bool members `is_bounded` and `keep_only_truncates` of hf_algebra.
 template <class A>
 concept Algebra = requires(A algebra, Words key) {
     { algebra.is_negative(key, key) } -> std::convertible_to<bool>;
     { algebra.worth(key) } -> std::convertible_to<double>;
 };
 
+// See hf_accuracy and hf_error_mode.
+enum class Accuracy : hf_accuracy {
+    off = HF_ACCURACY_OFF,
+    exact = HF_ACCURACY_EXACT,
+    estimated = HF_ACCURACY_ESTIMATED,
+    strayed = HF_ACCURACY_STRAYED,
+    unknown = HF_ACCURACY_UNKNOWN
+};
+enum class ErrorMode : hf_error_mode { on = HF_ERRORS_ON, paused = HF_ERRORS_PAUSED, off = HF_ERRORS_OFF };
+
+// It unpacks as `auto [value, gradient]`.
 struct Evaluation {
     double value;
     std::vector<double> gradient;
+
+    // How far those may be from the answers of the untruncated circuit. See hf_errors. With Accuracy::off, they are NaN
+    // or empty.
+    Accuracy accuracy = Accuracy::off;
+    double value_error = std::numeric_limits<double>::quiet_NaN();
+    std::vector<double> gradient_error = {};
+    double kept = std::numeric_limits<double>::quiet_NaN();
 };
+
+template <size_t AT, class E>
+    requires std::same_as<std::remove_cvref_t<E>, Evaluation>
+auto&& get(E&& evaluation) noexcept {
+    if constexpr (AT == 0) return std::forward<E>(evaluation).value;
+    else return std::forward<E>(evaluation).gradient;
+}
 
 // It owns the job's state and its safe points, so a job has one, and no steps. A resumed program runs from its top,
 // and gets the evaluations that were finished at once. All ranks must make the same calls.
@@ -78,7 +107,10 @@ public:
         : world_(&world),
           parameters_(circuit.parameters()),
           rules_(new Rules{std::move(algebra), circuit.words(), {}}) {
-        hf_algebra callbacks{signs, nullptr, worth, rules_.get(), 0};
+        hf_algebra callbacks{signs, nullptr, worth, rules_.get(), 0, false, false};
+        if constexpr (requires { &A::is_bounded; }) callbacks.is_bounded = rules_->algebra.is_bounded;
+        if constexpr (requires { &A::keep_only_truncates; })
+            callbacks.keep_only_truncates = rules_->algebra.keep_only_truncates;
         // Asking only for the name makes a `keep` of the wrong shape fail to compile.
         if constexpr (requires { &A::keep; } || requires(Words key) { algebra.keep(key); }) callbacks.keep = keep;
         const double* least = min_coefficient ? &*min_coefficient : nullptr;
@@ -98,7 +130,15 @@ public:
         call(hf_propagator_evaluate, numbers.data(), values.size(), values.data(), numbers.data(), seconds_.data());
         std::vector<Evaluation> evaluations;
         for (auto gradient = numbers.begin(); double value : values) {
-            evaluations.push_back({value, {gradient, gradient + std::ptrdiff_t(parameters_)}});
+            hf_errors errors{};
+            check(hf_propagator_errors(get(), evaluations.size(), &errors));
+            const Point of_slopes(errors.gradient_error, errors.gradient_error ? parameters_ : 0);
+            evaluations.push_back({value,
+                                   {gradient, gradient + std::ptrdiff_t(parameters_)},
+                                   Accuracy(errors.accuracy),
+                                   errors.value_error,
+                                   {of_slopes.begin(), of_slopes.end()},
+                                   errors.kept});
             gradient += std::ptrdiff_t(parameters_);
         }
         return evaluations;
@@ -120,6 +160,14 @@ public:
     // Gives a gate with a parameter, if its sine is smaller in size than `floor`, the pairs that its slope needs. The
     // default is from 0.001 to 0.1, by `min_coefficient`, and 0 adds none.
     void set_slope_floor(double floor) { call(hf_propagator_set_slope_floor, floor); }
+
+    // Says whether later evaluations come with their errors.
+    void set_errors(ErrorMode mode) { call(hf_propagator_set_errors, hf_error_mode(mode)); }
+
+    // Lets the probe that estimates errors hold so many terms, or the default number. Call it before the first build.
+    void set_error_terms(std::optional<uint64_t> terms) {
+        call(hf_propagator_set_error_terms, terms ? &*terms : nullptr);
+    }
 
     // Says how many evaluations are to come, for the progress display.
     void expect(uint64_t evaluations) { call(hf_propagator_expect, evaluations); }
@@ -195,5 +243,11 @@ private:
 };
 
 }  // namespace hf
+
+template <>
+struct std::tuple_size<hf::Evaluation> : std::integral_constant<size_t, 2> {};
+
+template <size_t AT>
+struct std::tuple_element<AT, hf::Evaluation> : std::tuple_element<AT, std::tuple<double, std::vector<double>>> {};
 
 #endif

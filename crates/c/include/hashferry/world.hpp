@@ -211,6 +211,14 @@ public:
     // returns may differ between ranks.
     auto build(auto&& step) { return single(hf_build, step); }
 
+    // A single step that writes a file. `step(const char* draft)` runs on every rank, and one that has something to
+    // write makes and closes a file there, which then becomes `path`. See hf_write.
+    void write(const std::string& path, auto&& step) {
+        detail::with_callback<const char*>(
+            [&](const char* draft) { step(draft); },
+            [&](hf_write_step callback, void* context) { return hf_write(get(), path.c_str(), callback, context); });
+    }
+
     // Commits the declared state, and returns once that is durable everywhere.
     void checkpoint() { check(hf_checkpoint(get())); }
 

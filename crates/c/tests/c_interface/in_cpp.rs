@@ -27,6 +27,7 @@ pub fn example(name: &str) -> String {
 fn every_wrapper_works_and_resumes_from_every_safe_point() {
     let folder = tempfile::tempdir().unwrap();
     assert_eq!(succeed(&mut launch("run -n 3", folder.path(), &WRAPPED)), "13 keys, 21\n");
+    assert_eq!(fs::read_to_string(folder.path().join("kept.txt")).unwrap(), "6");
     assert!(succeed(&mut launch("test-resume -n 2", folder.path(), &WRAPPED)).starts_with("the result is the same"));
 }
 
@@ -146,6 +147,24 @@ fn the_propagation_example_is_short_and_matches_the_reference() {
     succeed(&mut propagation("test-resume -n 2", folder.path()));
     fs::write(folder.path().join("job.txt"), "3 two").unwrap();
     assert_eq!(fail(&mut propagation("run -n 2", folder.path())).0, 2);
+}
+
+#[test]
+fn the_propagation_example_has_the_errors_of_the_bundled_solver() {
+    let folder = tempfile::tempdir().unwrap();
+    write_job(folder.path(), "ising-ring", json!({}));
+    let errors = |output: String| -> Vec<f64> {
+        let result = json(&output);
+        let evaluations = result["evaluations"].as_array().unwrap().iter();
+        let errors = evaluations
+            .flat_map(|each| each["gradient_error"].as_array().unwrap().iter().chain([&each["value_error"]]));
+        errors.map(|error| error.as_f64().unwrap()).collect()
+    };
+    let got = errors(succeed(&mut propagation("run -n 2", folder.path())));
+    let right =
+        errors(succeed(command("hashferry").args(["solve", "job.json", "-n", "2", "--json"]).current_dir(&folder)));
+    let is_close = got.iter().zip(&right).all(|(got, right)| (got / right - 1.0).abs() < 1e-6);
+    assert!(is_close && got.len() == right.len(), "{got:?} should be {right:?}");
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::LazyLock;
-use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
 
@@ -143,36 +142,27 @@ fn a_changed_input_is_refused_unless_the_settings_accept_it() {
     assert_eq!(turn.finish("dir=state input=rate"), 40);
 }
 
-/// Launches a new job on two hosts whose old outputs differ. Returns its log if it is refused.
-fn refusal_beside_old_outputs(have_been_read: bool) -> Option<String> {
+#[test]
+fn a_file_may_differ_between_hosts_only_if_it_is_named_as_an_output() {
     let turn = turn();
     let [first, second] = ["first", "second"].map(|host| {
-        let (folder, written) = (turn.folder.path().join(host), SystemTime::now() - Duration::from_secs(60));
+        let folder = turn.folder.path().join(host);
         fs::create_dir(&folder).unwrap();
         fs::write(folder.join("result"), host).unwrap();
-        let read = written + Duration::from_secs(have_been_read.into());
-        let times = fs::FileTimes::new().set_modified(written).set_accessed(read);
-        let file = fs::File::open(folder.join("result")).unwrap();
-        file.set_times(times).unwrap();
         folder
     });
-    let words = ["dir=state", "hosts=2", "output=result"];
-    let mut command = mpirun(1, &PROGRAM);
-    command.args(words).args([":", "-n", "1", "--wdir"]).arg(&second).arg(&*PROGRAM).args(words).current_dir(&first);
-    let output = command.output().unwrap();
-    // A disk that keeps no times of access tells nothing.
-    let times = fs::metadata(first.join("result")).unwrap();
-    let can_tell = have_been_read || times.accessed().unwrap() > times.modified().unwrap();
-    (can_tell && !output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into_owned())
-}
-
-#[test]
-fn old_outputs_that_nobody_has_read_refuse_no_new_job() {
-    assert_eq!(refusal_beside_old_outputs(false), None);
-}
-
-#[test]
-#[should_panic = "result differs between"]
-fn known_issue_old_outputs_that_have_been_read_refuse_no_new_job() {
-    assert_eq!(refusal_beside_old_outputs(true), None);
+    let job = |file| {
+        let (mut command, words) = (mpirun(1, &PROGRAM), ["dir=state", "hosts=2", file]);
+        command
+            .args(words)
+            .args([":", "-n", "1", "--wdir"])
+            .arg(&second)
+            .arg(&*PROGRAM)
+            .args(words)
+            .current_dir(&first);
+        command
+    };
+    let (_, log) = fail(&mut job("input=result"));
+    assert!(log.contains("result differs between") && log.contains("the setting outputs"), "{log}");
+    succeed(&mut job("output=result"));
 }

@@ -114,21 +114,16 @@ fn the_ported_examples_go_on_from_the_folders_of_their_released_forms() {
 }
 
 #[test]
-fn an_earlier_releases_build_is_held_to_the_state_at_the_upgrade() {
-    for is_changed in [false, true] {
-        let scratch = tempfile::tempdir().unwrap();
-        succeed(command("cp").args(["-R", &format!("{CRATE}/../../tests/folders/94b79f1-build")]).arg(scratch.path()));
-        let job = |options: &str| {
-            let mut job = launch(&format!("run --dir 94b79f1-build {options}"), scratch.path(), &EARLIER_VALUES);
-            job.arg("upgraded").envs(is_changed.then_some(("CHANGE", "1")));
-            job
-        };
-        assert_eq!(succeed(&mut job("-n 2 --accept-changes")), "3\n");
-        if is_changed {
-            let (status, log) = fail(&mut job("-n 3 --resize"));
-            assert!(status == 2 && log.contains("may have read \"stride\""), "{log}");
-        } else {
-            assert_eq!(succeed(&mut job("-n 3 --resize")), "3\n");
-        }
-    }
+fn a_build_that_recorded_no_inputs_goes_on_only_at_its_own_size() {
+    let scratch = tempfile::tempdir().unwrap();
+    succeed(command("cp").args(["-R", &format!("{CRATE}/../../tests/folders/94b79f1-build")]).arg(scratch.path()));
+    let job = |options: &str| {
+        let mut job = launch(&format!("run --dir 94b79f1-build {options}"), scratch.path(), &EARLIER_VALUES);
+        job.arg("upgraded");
+        job
+    };
+    assert_eq!(succeed(&mut job("-n 2 --accept-changes")), "3\n");
+    let (status, log) = fail(&mut job("-n 3 --resize"));
+    assert!(status == 2 && log.contains("reads \"stride\""), "{log}");
+    assert_eq!(succeed(&mut job("-n 2")), "3\n");
 }

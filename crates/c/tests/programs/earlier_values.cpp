@@ -56,14 +56,13 @@ static u64 build_often(hf::World& world) {
     return sum;
 }
 
-// A stored folder of an earlier release has its first checkpoint. With CHANGE, a later step changes what the build has
-// read.
+// A stored folder of an earlier release has its first checkpoint.
 static u64 build_before_an_upgrade(hf::World& world) {
     hf::Variable<u64> stride(world, "stride", hf::shared);
     world.once([&] { *stride = 3; });
     const u64 read = world.build([&] { return *static_cast<u64*>(hf_array_data(stride.get())); });
     stop_if_asked(world);
-    world.once([&] { *stride += std::getenv("CHANGE") ? 1 : 0; });
+    world.once([&] { *stride += 1; });
     world.checkpoint();
     return read;
 }

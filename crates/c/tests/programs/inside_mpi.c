@@ -98,6 +98,7 @@ int main(int argc, char** argv) {
         .memory_bytes = (uint64_t)number("memory", 0),
         .tcp_only = is_victim && text("odd"),
         .accept_changes = text("anyway") != NULL,
+        .outputs = (const char*[]){text("output"), NULL},
     };
     const char* job = text("job") ? text("job") : "";
     check(hf_join_among(&(hf_peers){(uint32_t)rank, (uint32_t)size, all_gather, &communicator}, &settings, job,

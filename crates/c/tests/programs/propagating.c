@@ -65,6 +65,18 @@ int main(int count, char** arguments) {
     EXPECT(is_near(values[0], 3 * cos(0.5)) && is_near(gradients[0], -6 * sin(0.5)));
     EXPECT(is_near(values[1], 3 * cos(1.0)) && is_near(gradients[1], -6 * sin(1.0)));
 
+    hf_errors errors;
+    REFUSED(hf_propagator_errors(propagator, 2, &errors), "no point 2");
+    OK(hf_propagator_errors(propagator, 1, &errors));
+    EXPECT(errors.accuracy == HF_ACCURACY_EXACT && is_near(errors.kept, 1));
+    EXPECT(fabs(values[1] - 3 * cos(1.0)) <= errors.value_error && errors.value_error < 1e-12);
+    EXPECT(fabs(gradients[1] + 6 * sin(1.0)) <= errors.gradient_error[0] && errors.gradient_error[0] < 1e-12);
+    REFUSED(hf_propagator_set_errors(world, propagator, 3), "not an hf_error_mode");
+    OK(hf_propagator_set_errors(world, propagator, HF_ERRORS_PAUSED));
+    OK(hf_propagator_evaluate(world, propagator, points, 1, values, NULL, NULL));
+    OK(hf_propagator_errors(propagator, 0, &errors));
+    EXPECT(errors.accuracy == HF_ACCURACY_OFF && isnan(errors.value_error) && !errors.gradient_error);
+
     hf_summary summary;
     OK(hf_propagator_summary(world, propagator, &summary));
     OK(hf_all_reduce(world, HF_SUM, HF_I32, &calls, 1));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <fstream>
 #include <hashferry.hpp>
 #include <numeric>
 #include <thread>
@@ -148,6 +149,10 @@ static std::string state(hf::World& world) {
     world.once([&] {
         EXPECT(world.all_reduce(notes.size()) == 2 * world.size());
         for (size_t slot = 0; slot < keys.size(); slot++) EXPECT(notes[slot].rank == keys[slot][0]);
+    });
+    world.write("kept.txt", [&](const char* draft) {
+        const size_t kept = world.all_reduce(keys.size());
+        if (world.rank() == 0) std::ofstream(draft) << kept;
     });
     world.checkpoint();
     return result;
