@@ -2,9 +2,8 @@
 
 use std::any::Any;
 use std::ffi::{c_char, c_void};
-use std::ops::DerefMut;
+use std::ops::Deref;
 use std::ptr;
-use std::sync::{Mutex, PoisonError};
 
 use hashferry::{Budget, Buffer, Cells, Declared, Error, Plain, Replicated, Result, World};
 
@@ -15,23 +14,14 @@ use crate::value::{elements, hf_type, with_type};
 use crate::world::{enter, hf_world};
 
 /// A column, a variable or a rank's own array. It is charged to the budget, and saved until it is freed.
-pub struct hf_array {
-    part: Box<dyn AnyArray>,
-    /// The threads of a step take turns at opening it.
-    turn: Mutex<()>,
-}
+pub struct hf_array(Box<dyn AnyArray>);
 
 /// Where the elements lie, and how many there are.
 type Span = (*mut c_void, usize);
 
 impl hf_array {
-    fn open(&self) -> Result<Span> {
-        let _turn = self.turn.lock().unwrap_or_else(PoisonError::into_inner);
-        self.part.open()
-    }
-
     pub(crate) fn part<P: 'static>(&self) -> Option<&Declared<P>> {
-        (&*self.part as &dyn Any).downcast_ref()
+        (&*self.0 as &dyn Any).downcast_ref()
     }
 }
 
@@ -45,11 +35,8 @@ trait AnyArray: Any {
 
 /// The elements lie in pages of their own, so the pointer outlasts the borrow. A build that writes through it is refused
 /// when it ends.
-fn open<V, P: DerefMut<Target = [V]>>(part: &Declared<P>) -> Result<Span> {
-    if part.is_read_only() {
-        return part.try_read().map(|values| (values.as_ptr().cast_mut().cast(), values.len()));
-    }
-    part.try_write().map(|mut values| (values.as_mut_ptr().cast(), values.len()))
+fn open<V, P: Deref<Target = [V]>>(part: &Declared<P>) -> Result<Span> {
+    part.try_share().map(|values| (values.as_ptr().cast_mut().cast(), values.len()))
 }
 
 impl<V: Plain> AnyArray for Declared<Cells<V>> {
@@ -84,7 +71,7 @@ unsafe fn declare<'a>(
 ) -> hf_status {
     enter(world, |state| {
         let handle = out_handle(array, "array")?;
-        *handle = Box::into_raw(Box::new(hf_array { part: state.exchange(check()?)?, turn: Mutex::default() }));
+        *handle = Box::into_raw(Box::new(hf_array(state.exchange(check()?)?)));
         Ok(())
     })
 }
@@ -207,7 +194,7 @@ pub unsafe extern "C" fn hf_array_declare(
 pub unsafe extern "C" fn hf_array_open(array: *mut hf_array, data: *mut *mut c_void, count: *mut usize) -> hf_status {
     guard(|| {
         let (data, count) = (out(data, "data")?, out(count, "count")?);
-        let span = one(array, "array")?.open()?;
+        let span = one(array, "array")?.0.open()?;
         data.write(span.0);
         count.write(span.1);
         Ok(())
@@ -217,19 +204,19 @@ pub unsafe extern "C" fn hf_array_open(array: *mut hf_array, data: *mut *mut c_v
 /// The elements alone, or NULL if `array` is. Where `hf_array_open` is refused, this prints why and exits with 1.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_array_data(array: *mut hf_array) -> *mut c_void {
-    array.as_ref().map_or(ptr::null_mut(), |array| or_exit("hf_array_data", array.open()).0)
+    array.as_ref().map_or(ptr::null_mut(), |array| or_exit("hf_array_data", array.0.open()).0)
 }
 
 /// Likewise their number, or 0 if `array` is NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_array_count(array: *const hf_array) -> usize {
-    array.as_ref().map_or(0, |array| or_exit("hf_array_count", array.open()).1)
+    array.as_ref().map_or(0, |array| or_exit("hf_array_count", array.0.open()).1)
 }
 
 /// Sets the number of elements of a rank's own array. New ones are zero.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_array_resize(array: *mut hf_array, count: usize) -> hf_status {
-    guard(|| one(array, "array")?.part.resize(count))
+    guard(|| one(array, "array")?.0.resize(count))
 }
 
 /// Frees an array, or NULL.

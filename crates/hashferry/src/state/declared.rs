@@ -63,6 +63,15 @@ impl<P> Declared<P> {
         self.0.access.open_to_write().and_then(|()| self.0.write())
     }
 
+    /// For C, whose one pointer serves to read and to write: a borrow that threads can share, and that counts as a write
+    /// wherever one is allowed.
+    #[doc(hidden)]
+    #[inline]
+    pub fn try_share(&self) -> Result<RwLockReadGuard<'_, P>> {
+        let access = &self.0.access;
+        if access.is_read_only() { access.open_to_read() } else { access.open_to_write() }.and_then(|()| self.0.read())
+    }
+
     /// Whether the step under way may only read it, as in a [`build`](World::build).
     pub fn is_read_only(&self) -> bool {
         self.0.access.is_read_only()
