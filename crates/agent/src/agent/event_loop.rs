@@ -422,7 +422,12 @@ impl<'a> Agent<'a> {
                 self.fixtures.site.forgiven = directive.experience.forgiven;
                 self.exit = Some(Exit::Reboot);
             }
-            (true, _) => self.fail(ErrorKind::Resumable, &format!("the disk has failed: {error}")),
+            (true, _) => {
+                let message = format!("on {}, the disk has failed: {error}", config.host(config.machine));
+                // The machines of one host have one disk.
+                let give_up = if self.fixtures.site.shares_launcher() { Node::fail } else { Node::lose_disk };
+                give_up(&mut self.node, Error::new(ErrorKind::Resumable, message));
+            }
             (false, io::ErrorKind::InvalidInput) => self.fail(ErrorKind::Failed, error),
             (false, _) => {
                 let detail = format!("copying between its machine and {} failed: {error}", config.host(config.machine));

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::health::Health;
 use super::message::{Ident, Report, Work};
 use crate::store::Epoch;
 
@@ -26,6 +27,7 @@ pub struct Membership {
     pub last_arrival: Duration,
     /// The longest silence that has ended since this was last cleared.
     pub lapse: Duration,
+    pub health: Health,
 }
 
 impl Membership {
@@ -37,6 +39,7 @@ impl Membership {
             predecessor: None,
             last_arrival: now,
             lapse: Duration::ZERO,
+            health: Health::default(),
         }
     }
 
@@ -76,6 +79,12 @@ impl Membership {
             .values()
             .filter(move |entry| !entry.is_gone && now - entry.heard <= lull)
             .map(|entry| &*entry.report)
+    }
+
+    /// Why the job should do without a machine that is there.
+    pub fn excuse(&self, report: &Report, now: Duration) -> Option<String> {
+        let dying = |length| format!("its ranks keep dying. It is tried again after {length:?}");
+        report.disk_failure.as_ref().map(ToString::to_string).or(self.health.probation(report.from, now).map(dying))
     }
 
     /// What those of an attempt's members say that have entered it.

@@ -203,6 +203,8 @@ pub struct Report {
     pub wants_stop: bool,
     /// The job cannot go on.
     pub fatal: Option<Error>,
+    /// Its disk has failed or is full, so the job must do without it or stop.
+    pub disk_failure: Option<Error>,
     /// Machines that it needs and cannot hear directly, with how long that has lasted.
     pub unreachable: Vec<(u16, Duration)>,
     /// Machines whose last word to it was a refusal.

@@ -11,6 +11,7 @@ mod blame_tests;
 mod census;
 mod copies;
 mod credit;
+mod health;
 mod layout;
 mod leader;
 mod member;
@@ -96,6 +97,11 @@ impl Config {
 
     fn is_majority(&self, count: usize) -> bool {
         2 * count > self.hosts.len()
+    }
+
+    /// Whether the job could ever go on without a machine.
+    fn may_leave_out(&self, machine: u16) -> bool {
+        self.placed.is_none() && self.pace != Pace::Never && Some(machine) != self.reader && self.machines() > 2
     }
 
     pub fn host(&self, machine: u16) -> &str {

@@ -150,6 +150,14 @@ impl Node {
         self.member.report.fatal.get_or_insert(error);
     }
 
+    /// The same, unless the others can do without this machine.
+    pub fn lose_disk(&mut self, error: Error) {
+        if self.config.shared_storage || !self.config.may_leave_out(self.me.machine) {
+            return self.fail(error);
+        }
+        self.member.report.disk_failure.get_or_insert(error);
+    }
+
     pub fn link_up(&mut self, machine: u16, now: Duration) {
         self.notice_pause(now);
         self.link_down(machine);

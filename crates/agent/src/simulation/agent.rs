@@ -105,7 +105,7 @@ impl World {
                 self.agent(machine).expect("it lives").node.cuts_are_ready(epoch);
             }
         }
-        let delay = millis(self.rng.u64(..most_millis));
+        let delay = self.work_time + millis(self.rng.u64(..most_millis));
         self.after(delay, machine, Due::Rank(epoch, post));
         Ok(())
     }

@@ -17,6 +17,7 @@ mod refusals;
 mod resizes;
 mod rules;
 mod schedules;
+mod sickness;
 mod votes;
 mod world;
 

@@ -205,7 +205,8 @@ fn a_job_that_is_hit_every_three_seconds_ends_well() {
 fn failures_without_progress_still_end_the_job() {
     let mut world = with_defaults(1, 3, |_| {});
     while world.endings.is_empty() {
-        world.kill_rank(1);
+        // Machine 1 is soon left out.
+        world.kill_rank(if world.layout(2).is_some_and(|layout| layout.members.len() == 2) { 2 } else { 1 });
         world.wait(millis(10)).unwrap();
     }
     world.fail(ErrorKind::Resumable, &["giving up after 10 restarts"]);

@@ -96,6 +96,8 @@ pub struct World {
     pub messages: u64,
     /// How long ranks work before they join, besides a moment.
     pub joining_time: Duration,
+    /// The same before each safe point.
+    pub work_time: Duration,
     pub oracle: Oracle,
     pub events: Vec<(Duration, u16, Event)>,
     pub endings: Vec<(u16, Ending)>,
@@ -125,6 +127,7 @@ impl World {
             message_cost: Duration::ZERO,
             messages: 0,
             joining_time: Duration::ZERO,
+            work_time: Duration::ZERO,
             oracle: Oracle::default(),
             events: Vec::new(),
             endings: Vec::new(),
@@ -252,7 +255,7 @@ impl World {
             }
             (true, io::ErrorKind::StorageFull | io::ErrorKind::Other) => {
                 agent.has_failed = true;
-                agent.node.fail(Error::new(ErrorKind::Resumable, error.to_string()));
+                agent.node.lose_disk(Error::new(ErrorKind::Resumable, error.to_string()));
             }
             (false, io::ErrorKind::ConnectionAborted) => {}
             // A planted bug has to be caught by what it does to commits, not by tripping a check on the solver.

@@ -198,9 +198,9 @@ fn the_refusal_of_an_earlier_command_does_not_end_the_next() {
 fn lost_folders_are_named_by_their_own_hosts_paths() {
     let (scratch, port) = (Scratch::new(), Port::claim());
     on_four_hosts_in(&scratch, &port, |_| "").into_iter().for_each(|host| _ = host.expect(0, &[]));
-    ["disk-2", "disk-3"].into_iter().for_each(|disk| std::fs::remove_dir_all(scratch.path(disk)).unwrap());
+    ["disk-1", "disk-3"].into_iter().for_each(|disk| std::fs::remove_dir_all(scratch.path(disk)).unwrap());
     for host in on_four_hosts_in(&scratch, &port, |_| "") {
-        host.expect(1, &["disk-2/machine-2 on 127.0.0.11", "disk-3/machine-3 on 127.0.0.12"]);
+        host.expect(1, &["disk-1/machine-1 on 127.0.0.10", "disk-3/machine-3 on 127.0.0.12"]);
     }
 }
 

@@ -531,7 +531,10 @@ impl Attempt {
         if !self.is_takeover() || self.config.pace == Pace::Never {
             return false;
         }
-        let here: Vec<_> = membership.fresh(now, self.config.lull()).collect();
+        let mut here: Vec<_> = membership.fresh(now, self.config.lull()).collect();
+        here.retain(|report| {
+            self.members.binary_search(&report.from).is_ok() || membership.excuse(report, now).is_none()
+        });
         let cut: BTreeSet<_> = blame::cuts(&here).into_iter().flat_map(|(one, other, _)| [one, other]).collect();
         let can_help = |machine: u16| self.layout.members.binary_search(&machine).is_err() && !cut.contains(&machine);
         let is_back = here.len() > self.members.len() && here.iter().any(|report| can_help(report.from.machine));

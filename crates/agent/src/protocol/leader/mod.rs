@@ -5,7 +5,7 @@ mod stop;
 mod summary;
 mod survey;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -87,9 +87,18 @@ impl Leader {
             return self.end(Err(error));
         }
         let wants_stop = reports().any(|report| report.wants_stop);
-        let turned_away = &self.directive.turned_away;
+        let failed = reports().filter(|report| report.disk_failure.is_some());
+        if let Some(error) = failed
+            .clone()
+            .find_map(|report| report.disk_failure.clone())
+            .filter(|_| wants_stop && self.attempt.is_none())
+        {
+            return self.end(Err(error));
+        }
+        let mut unfit =
+            self.directive.turned_away.iter().map(|(agent, _)| agent).chain(failed.map(|report| &report.from));
         let turn = match &mut self.attempt {
-            Some(attempt) if turned_away.iter().any(|(agent, _)| attempt.members.contains(agent)) => Turn::Regroup,
+            Some(attempt) if unfit.any(|agent| attempt.members.contains(agent)) => Turn::Regroup,
             Some(attempt) => attempt.step(&self.membership, &mut self.directive, wants_stop, now, is_beat),
             None if wants_stop => Turn::End(Err(self.stopped())),
             None => self.gather(now, is_beat),
@@ -101,7 +110,7 @@ impl Leader {
             Turn::Begin(attempt) => return self.begin(*attempt, serial, now),
             Turn::Fail(setback) => {
                 self.too_few.clear();
-                if self.suffer(setback) {
+                if self.suffer(setback, now) {
                     return;
                 }
             }
@@ -118,6 +127,7 @@ impl Leader {
         let directive = &mut self.directive;
         (directive.epoch, directive.phase, directive.commits) = (None, Phase::Gather, Commits::default());
         (directive.waiting, directive.notices, directive.waits) = (None, Vec::new(), Vec::new());
+        directive.list = Default::default();
     }
 
     /// Looks at the machines outside the attempt, and turns away those with another history, before anything that they
@@ -186,11 +196,12 @@ impl Leader {
     }
 
     /// Counts a failed attempt, and returns whether it was the last.
-    fn suffer(&mut self, setback: Setback) -> bool {
+    fn suffer(&mut self, setback: Setback, now: Duration) -> bool {
         let last_commit = self.attempt.as_ref().zip(self.directive.commits.committed);
         if setback.is_crash && last_commit.is_some_and(|(attempt, point)| !attempt.is_surely_new(point)) {
             self.directive.experience.forgiven = self.forgiven_before;
         }
+        self.note_death(&setback.culprit, now);
         let is_last = setback.count.saturating_sub(self.directive.experience.forgiven) > self.config.max_restarts;
         if is_last {
             let kind = if setback.is_crash { ErrorKind::Failed } else { ErrorKind::Resumable };
@@ -203,6 +214,20 @@ impl Leader {
         }
         self.directive.setback = Some(setback);
         is_last
+    }
+
+    fn note_death(&mut self, culprit: &Culprit, now: Duration) {
+        let health = &mut self.membership.health;
+        if self.directive.failures_in_a_row() == 0 {
+            health.note_progress();
+        }
+        let agent =
+            self.attempt.iter().flat_map(|attempt| &attempt.members).find(|agent| agent.machine == culprit.machine);
+        if let Some(agent) =
+            agent.filter(|_| culprit.fault == Fault::Dead && self.config.may_leave_out(culprit.machine))
+        {
+            health.note_death(culprit.rank, *agent, self.config.timeout, now);
+        }
     }
 
     fn end(&mut self, verdict: Verdict) {
@@ -254,12 +279,13 @@ impl Leader {
             };
         }
         let suspect = self.directive.setback.as_ref().map(|setback| setback.culprit.machine);
-        let cut_off = self.choose_members(&mut here, suspect);
+        let (excused, cut_off) = self.choose_sound_members(&mut here, suspect, now);
         let machines: Vec<_> = here.iter().map(|report| report.from.machine).collect();
         let away: Vec<_> = (0..config.machines()).filter(|machine| machines.binary_search(machine).is_err()).collect();
         let limit = self.directive.patience(config);
         let is_given_up = |machine: &u16| match cut_off.contains(machine) {
             true => now - self.since >= config.timeout,
+            false if excused.contains_key(machine) => true,
             false if self.missed.contains(machine) && !self.membership.entries.contains_key(machine) => true,
             false => {
                 let was_missed = Some(*machine) == suspect || self.missed.contains(machine);
@@ -281,9 +307,17 @@ impl Leader {
         match &ruling {
             Ruling::Lost(error) => return Turn::End(Err(error.clone())),
             Ruling::Found | Ruling::Resume(_) if too_few.is_none() && has_waited => {
+                let notice = |(machine, why)| format!("warning: {} is left out: {why}", config.host(machine));
+                self.directive.notices.extend(excused.into_iter().map(notice));
                 return Turn::Begin(Box::new(self.plan(&here, now)));
             }
             _ => {}
+        }
+        // Waiting mends no disk.
+        let disk_failure =
+            excused.keys().find_map(|machine| self.membership.entries[machine].report.disk_failure.clone());
+        if let Some(error) = disk_failure.filter(|_| has_waited && self.directive.has_quorum) {
+            return Turn::End(Err(error));
         }
         // Each change floods every link, so who is away is said at a beat, and not at each arrival.
         if !has_settled || !is_beat {
@@ -317,6 +351,29 @@ impl Leader {
     fn why_too_few(&self, here: &[&Report]) -> Option<&String> {
         let group = self.too_few.iter().rfind(|(tried, _)| here.iter().all(|report| tried.contains(&report.from)));
         group.map(|(_, why)| why)
+    }
+
+    /// Leaves out the machines that have an excuse, and returns them with those that are left out for cuts. If the rest
+    /// are too few, only a failed disk is one.
+    fn choose_sound_members(
+        &self,
+        here: &mut Vec<&Report>,
+        suspect: Option<u16>,
+        now: Duration,
+    ) -> (BTreeMap<u16, String>, Vec<u16>) {
+        let excuse = |report: &&Report| Some((report.from.machine, self.membership.excuse(report, now)?));
+        let mut excused: BTreeMap<_, _> = here.iter().filter_map(excuse).collect();
+        if !excused.is_empty() {
+            let mut rest = here.iter().copied().filter(|report| !excused.contains_key(&report.from.machine)).collect();
+            let cut_off = self.choose_members(&mut rest, suspect);
+            if matches!(recovery::rule(&self.config, &rest), Ruling::Resume(_)) && self.why_too_few(&rest).is_none() {
+                *here = rest;
+                return (excused, cut_off);
+            }
+        }
+        here.retain(|report| report.disk_failure.is_none());
+        here.iter().for_each(|report| _ = excused.remove(&report.from.machine));
+        (excused, self.choose_members(here, suspect))
     }
 
     /// Leaves out machines for cuts, and returns them. If the rest lack the votes to resume, it looks for a better choice.

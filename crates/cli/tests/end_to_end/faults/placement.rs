@@ -1,9 +1,13 @@
 //! Racks, spares, and hosts that the job does without though they live.
 
+use std::fs::File;
+use std::io;
+
 use rustix::process::Signal;
 
 use super::machines::Cluster;
-use super::{TIMEOUT, signal_all, wait_for_attempt};
+use super::namespace::Namespace;
+use super::{LOAD, Log, TIMEOUT, assert_resumed, signal_all, wait_for_attempt, wait_for_commit};
 use crate::support::Running;
 
 impl Cluster {
@@ -74,4 +78,39 @@ fn a_job_whose_spares_stay_idle_ends_and_resumes_with_the_same_bits() {
     let [plain, spared, again] =
         ["", "--machines 5 --spares 2 --dir state --trace trace", "--machines 5 --spares 3 --dir state"].map(bits);
     assert!(plain == spared && plain == again);
+}
+
+#[test]
+fn a_host_whose_ranks_keep_dying_is_left_out() {
+    let mut cluster = Cluster::start(4, "");
+    let sick = cluster.runs[1].take().unwrap();
+    cluster.witness().wait_for("the notice", |run| {
+        sick.family().iter().filter(|process| process.rank.is_some()).for_each(|rank| rank.signal(Signal::KILL));
+        run.stderr().contains("127.0.1.2 is left out: its ranks keep dying").then_some(())
+    });
+    cluster.runs[1] = Some(sick);
+    let log = cluster.assert_unharmed();
+    assert!(Log(&log).restarts().iter().all(|restart| restart.contains("on 127.0.1.2 is dead")), "{log}");
+}
+
+#[test]
+fn so_is_one_whose_disk_is_full_even_if_it_leads() {
+    for sick in [0, 2] {
+        let scratch = super::scratch();
+        let Some(mounts) = Namespace::new(&scratch) else { return };
+        mounts.run(&format!("mkdir disk-{sick} && mount -t tmpfs -o size=32m small disk-{sick}"));
+        let start = |machine| {
+            let place = format!("--hosts 127.0.0.[1-4] --port 7431 --machine {machine} --dir disk-{machine}/state");
+            mounts.start_after("export HASHFERRY_SECRET='a secret of the tests'", &format!("{LOAD} {place}"))
+        };
+        let mut hosts: Vec<_> = (0..4).map(start).collect();
+        wait_for_commit(&mut hosts[3]);
+        // The job frees old files as it goes, so the disk is topped up until it has noticed.
+        let mut ballast = File::create(mounts.path(&format!("disk-{sick}/ballast"))).unwrap();
+        hosts[3].wait_for("the notice", |run| {
+            assert_eq!(io::copy(&mut io::repeat(1), &mut ballast).unwrap_err().kind(), io::ErrorKind::StorageFull);
+            run.stderr().contains(&format!("127.0.0.{} is left out", sick + 1)).then_some(())
+        });
+        hosts.into_iter().for_each(|host| assert_resumed(host.finish().expect(0, &["No space left on device"]), 1));
+    }
 }

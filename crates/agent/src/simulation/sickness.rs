@@ -1,0 +1,121 @@
+//! A machine that lives, though its disk has failed or its ranks keep dying.
+
+use std::time::Duration;
+
+use super::rules::{running, stopped};
+use super::world::{TIMEOUT, World, millis};
+use crate::bounds::PROBATION_TIMEOUTS;
+use crate::{ErrorKind, Fault, Pace};
+
+impl World {
+    fn fill_disk(&mut self, machine: u16) {
+        self.light_fuse(machine, 0, false);
+    }
+
+    /// For so long, or until the launch ends, ranks crash as they start if they are doomed on their machine.
+    fn crash_ranks(&mut self, time: Duration, is_doomed: impl Fn(u32, u16) -> bool) {
+        let until = self.now + time;
+        while self.now < until && self.endings.is_empty() {
+            for agent in self.agents.iter_mut().flatten() {
+                let (machine, Some(crew)) = (agent.ident.machine, &agent.crew) else { continue };
+                let doomed = crew.ranks.iter().find(|rank| is_doomed(rank.rank, machine));
+                if let Some((rank, view)) = doomed.zip(agent.node.crew(crew.epoch)) {
+                    view.dead = Some((self.config.culprit(rank.rank, machine, 0, Fault::Dead, "it crashed"), true));
+                }
+            }
+            self.wait(millis(10)).unwrap();
+        }
+    }
+}
+
+fn default_restarts(world: &mut World) {
+    world.config.max_restarts = 10;
+}
+
+#[test]
+fn the_others_go_on_at_once_without_a_machine_whose_disk_is_full() {
+    for (machines, sick) in [(3, 0), (3, 2), (4, 1), (20, 0), (20, 7)] {
+        let mut world = running(machines, |world| world.config.timeout = 30 * TIMEOUT);
+        world.fill_disk(sick);
+        let goal = world.reported_safe_point() + 3;
+        assert!(world.run_until(millis(1500), |world| world.reported_safe_point() >= goal).unwrap());
+        assert!(world.was_told(&format!("host{sick} is left out")));
+        assert_eq!(world.verdict().unwrap().unwrap().restarts, 0);
+    }
+}
+
+#[test]
+fn so_they_do_if_it_is_full_at_the_launch_or_a_second_machine_is_lost() {
+    let mut world = stopped(6, default_restarts);
+    world.boot_all();
+    world.fill_disk(1);
+    world.commit_more(3);
+    // The next leader must not count on it either.
+    world.destroy(0);
+    assert_eq!(world.verdict().unwrap().unwrap().restarts, 1);
+}
+
+#[test]
+fn a_job_that_needs_that_machine_stops_with_the_disks_error() {
+    type Adjust = fn(&mut World);
+    let cases: [(u16, &[u16], Adjust); 6] = [
+        (2, &[1], |_| {}),
+        (5, &[1, 3], |_| {}),
+        (5, &[0, 1, 2, 3, 4], |_| {}),
+        (5, &[0], |world| world.config.reader = Some(0)),
+        (5, &[1], |world| world.config.means.room_bytes = 2),
+        (5, &[1], |world| world.config.shared_storage = true),
+    ];
+    for (machines, sick, adjust) in cases {
+        let mut world = running(machines, adjust);
+        let since = world.now;
+        sick.iter().for_each(|machine| world.fill_disk(*machine));
+        world.fail(ErrorKind::Resumable, &["job/machine-"]);
+        assert!(world.now - since < TIMEOUT, "{sick:?} of {machines}");
+        assert!(world.succeed(None).resumed_from_round >= 8);
+    }
+}
+
+#[test]
+fn machines_whose_ranks_keep_dying_are_left_out() {
+    for sick in [&[0][..], &[3], &[0, 4]] {
+        let mut world = running(7, default_restarts);
+        world.crash_ranks(8 * TIMEOUT, |_, machine| sick.contains(&machine));
+        assert!(sick.iter().all(|machine| world.was_told(&format!("host{machine} is left out"))));
+        assert_eq!(world.verdict().unwrap().unwrap().restarts, 3 * sick.len() as u32);
+    }
+}
+
+#[test]
+fn one_gets_them_back_after_a_probation_that_doubles() {
+    let mut world = running(3, default_restarts);
+    // The job must outlast both.
+    world.work_time = Duration::from_secs(3);
+    for probation in [1, 2].map(|times| times * PROBATION_TIMEOUTS * TIMEOUT) {
+        let since = Some(world.now + millis(500));
+        world.crash_ranks(millis(500), |_, machine| machine == 1);
+        assert!(!world.run_until(probation, |world| world.whole_since > since).unwrap());
+        assert!(world.run_until(8 * TIMEOUT, |world| world.whole_since > since).unwrap());
+    }
+}
+
+#[test]
+fn a_crash_that_follows_its_rank_is_the_solvers() {
+    let mut world = running(5, default_restarts);
+    world.crash_ranks(5 * TIMEOUT, |rank, _| rank == 4);
+    world.fail(ErrorKind::Failed, &["giving up after 10 restarts: rank 4 on host2"]);
+    assert!([0, 1, 3, 4].iter().all(|machine| !world.was_told(&format!("host{machine} is left out"))));
+}
+
+#[test]
+fn a_machine_that_the_job_needs_is_tried_until_the_restarts_are_used_up() {
+    let mut new = World::new(1, 3, 6, Pace::EveryRounds(1));
+    default_restarts(&mut new);
+    new.boot_all();
+    let full = running(3, |world| (world.config.max_restarts, world.config.means.room_bytes) = (10, 2));
+    let reading = running(3, |world| (world.config.max_restarts, world.config.reader) = (10, Some(0)));
+    for mut world in [new, full, reading, running(2, default_restarts)] {
+        world.crash_ranks(5 * TIMEOUT, |_, machine| machine == 0);
+        world.fail(ErrorKind::Failed, &["giving up after 10 restarts: rank 0 on host0"]);
+    }
+}
