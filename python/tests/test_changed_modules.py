@@ -221,20 +221,31 @@ def test_a_python_that_ignores_the_seed_may_not_commit() -> None:
     expect_answer("--no-commit", python="-BE solver.py")
 
 
+def join_alone(settings: str) -> None:
+    alone = "import types; alone = types.SimpleNamespace(rank=0, size=1, allgather=lambda mine: [mine])\n"
+    join = f"join_among(alone, 'product', {settings})"
+    write({"solver.py": alone + Path("solver.py").read_text().replace('join("product")', join), "deck": ""})
+
+
+def run_alone(**variables: str) -> str:
+    words, environment = [sys.executable, "-B", "solver.py"], {**os.environ, **variables}
+    ended = subprocess.run(words, env=environment, capture_output=True, text=True, timeout=100, check=False)
+    assert not (ended.returncode and ended.stdout)
+    return ended.stderr if ended.returncode else ended.stdout
+
+
 def test_ranks_that_join_among_themselves_need_a_seed_and_take_the_lists_as_settings() -> None:
-    alone = "import types; alone = types.SimpleNamespace(rank=0, size=1, allgather=lambda mine: [mine])"
-    join = "join_among(alone, 'product', dir='state', inputs=['deck'], outputs=['early.py'], env=['RATE'])"
-    write({"solver.py": alone + SOLVER.replace('join("product")', join), "deck": ""})
-
-    def log(**variables: str) -> str:
-        words, environment = [sys.executable, "-B", "solver.py"], {**os.environ, **variables}
-        ended = subprocess.run(words, env=environment, capture_output=True, text=True, timeout=100, check=False)
-        return ended.stderr if ended.returncode else ended.stdout
-
-    assert "mpirun -x PYTHONHASHSEED=0" in log()
-    assert log(PYTHONHASHSEED="1") == "6\n"
+    join_alone("dir='state', inputs=['deck'], outputs=['early.py'], env=['RATE']")
+    assert "mpirun -x PYTHONHASHSEED=0" in run_alone()
+    assert run_alone(PYTHONHASHSEED="1") == "6\n"
     edit("early.py")
-    assert log(PYTHONHASHSEED="1") == "6\n"
-    assert "the variable RATE has changed" in log(PYTHONHASHSEED="1", RATE="2")
+    assert run_alone(PYTHONHASHSEED="1") == "6\n"
+    assert "the variable RATE has changed" in run_alone(PYTHONHASHSEED="1", RATE="2")
     edit("deck")
-    assert "deck has changed" in log(PYTHONHASHSEED="1")
+    assert "deck has changed" in run_alone(PYTHONHASHSEED="1")
+
+
+def test_they_give_no_result_after_an_edit_that_no_commit_follows() -> None:
+    add_lines(in_the_step="open('deck', 'w').write('edit')")
+    join_alone("no_commit=True, inputs=['deck']")
+    assert "deck has changed while the job ran" in run_alone()

@@ -16,7 +16,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 
-use self::loaded::LoadedCode;
+use self::loaded::{FILES_IN_A_REPORT, LoadedCode};
 use crate::adopt::AgentProcess;
 use crate::limits::HOLD_CHECK;
 use crate::serving::RequestFile;
@@ -103,7 +103,7 @@ impl Agent {
     /// The agent must know the code behind whatever it lets start, commit or finish.
     fn report_code(&mut self) -> Result<()> {
         let code = self.code.as_mut().map_or(Ok(Vec::new()), LoadedCode::news)?;
-        if code.is_empty() { Ok(()) } else { self.tell(&ToAgent::Loaded(code), &[]) }
+        code.chunks(FILES_IN_A_REPORT).try_for_each(|part| self.tell(&ToAgent::Loaded(part.to_vec()), &[]))
     }
 
     /// Waits for the answer to the last message. `pick` takes it apart, if it is of the right kind.

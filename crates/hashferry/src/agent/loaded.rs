@@ -13,6 +13,9 @@ use hashferry_control::{Code, CodeKind, Stamp};
 
 use crate::{Result, World};
 
+/// The agent may hold a message of each of its ranks at once. This keeps one to about 10 KB.
+pub const FILES_IN_A_REPORT: usize = 64;
+
 /// These change with every update of the system, which no job should have to be told of.
 const SYSTEM_FOLDERS: [&str; 4] = ["/lib", "/lib64", "/usr/lib", "/usr/lib64"];
 /// Parts of the paths of hashferry's own code, of Python's, and of mappings that are no files.
