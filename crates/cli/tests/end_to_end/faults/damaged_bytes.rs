@@ -129,6 +129,29 @@ fn a_handshake_costs_only_another_call() {
     }
 }
 
+/// Otherwise a long message could be sent again for ever, while the heartbeats between pass.
+#[test]
+fn many_damaged_messages_end_the_attempt() {
+    let Some(proxy) = Proxy::enter("damaged_bytes::many_damaged_messages_end_the_attempt") else { return };
+    let scratch = Scratch::new();
+    let mut hosts = start(&scratch, TIMEOUT);
+    assert_right_answer(&mut hosts);
+    // Five of these go the same way, and too few are left to end the next attempt.
+    for _ in 0..9 {
+        let notices = |hosts: [&Running; 2]| hosts.map(Running::stderr).concat().matches("connecting again").count();
+        let [first, second] = &mut hosts;
+        let before = notices([first, second]);
+        proxy.flip(Link::Agents, Place::Body, DATA_BYTES, 1);
+        first.wait_for("news of it", |first| {
+            (notices([first, second]) > before || first.stderr().contains("restart 1")).then_some(())
+        });
+    }
+    hosts[0].wait_for_log("restart 1");
+    assert_right_answer(&mut hosts);
+    proxy.heal();
+    finish(hosts, 1);
+}
+
 /// The job must end as after a cut, and go on once the link is sound.
 fn flip_for_ever(proxy: &Proxy, link: Link, place: Place, least_bytes: usize, options: &str) {
     let scratch = Scratch::new();
