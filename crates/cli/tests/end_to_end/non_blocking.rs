@@ -14,6 +14,15 @@ const SECRET: &str = "export HASHFERRY_SECRET='a secret of the tests'";
 /// Time for a program to find its pipe empty, or full. A slower one passes too.
 const DELAY: Duration = Duration::from_millis(500);
 
+/// A host that outlived a failed test would join the next job on its port.
+struct Host(Child);
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
 fn start_on_empty_pipe(mut command: Command) -> (Child, PipeWriter) {
     let (reader, writer) = io::pipe().unwrap();
     ioctl_fionbio(&reader, true).unwrap();
@@ -56,13 +65,14 @@ fn a_host_with_no_use_for_its_copy_of_the_points_reads_it_all() {
         let place = format!("--hosts 127.0.0.[21-22] --port {port} --machine {task} --dir disk-{task}");
         scratch.command_after(&shell, &format!("solve three-qubits.json -n 2 --points - {place}"))
     });
-    let (mut first, (mut second, mut copy)) = (Running::start(&mut first), start_on_empty_pipe(second));
+    let (mut first, (second, mut copy)) = (Running::start(&mut first), start_on_empty_pipe(second));
+    let mut second = Host(second);
     assert_eq!(first.next_json()["ready"], true);
     let copying = std::thread::spawn(move || copy.write_all(&vec![b'\n'; 1 << 20]));
     first.wait_for("the copy to be read", |_| copying.is_finished().then_some(()));
     copying.join().unwrap().unwrap();
     first.finish().expect(0, &[]);
-    assert!(second.wait().unwrap().success());
+    assert!(second.0.wait().unwrap().success());
 }
 
 #[test]
