@@ -332,7 +332,7 @@ fn an_old_command_that_needs_an_upgrade_step_is_refused_with_its_folder_whole() 
     grow().expect(2, &["{\"steps\": N}"]);
     scratch.write("points", format!("{{\"steps\": 0}}\n{lines}"));
     let last: Value = grow().expect(0, &[]).stdout.lines().last().unwrap().parse().unwrap();
-    assert_eq!(last, grown["replies"][1]);
+    assert_eq!((&without_errors(&last), &last["accuracy"]), (&grown["replies"][1], &json!("unknown")));
 }
 
 /// That release stored a grown job's terms, and not its new gates.

@@ -109,12 +109,13 @@ impl Gauge {
         finite(truncation + self.worth * self.norms.rounding(3.0 * turning, value))
     }
 
+    /// It holds however the gates have rounded.
     fn limit(&self, value: f64) -> f64 {
-        if self.is_bounded { self.norms.value_limit(value) } else { f64::MAX }
+        if self.is_bounded { self.with_rounding(self.norms.value_limit(value), 0.0, value) } else { f64::MAX }
     }
 
     pub fn error(&self, value: f64, truncation: Option<f64>, turning: f64) -> f64 {
-        self.with_rounding(truncation.unwrap_or(f64::MAX).min(self.limit(value)), turning, value)
+        self.with_rounding(truncation.unwrap_or(f64::MAX), turning, value).min(self.limit(value))
     }
 
     pub fn limits(&self, value: f64, values: &[f64]) -> PropagationErrors {
@@ -146,6 +147,8 @@ impl<A: Algebra> Propagator<A> {
         if !is_unknown || self.is_built() || std::mem::replace(&mut self.state.afresh.has_warned, true) {
             return Ok(());
         }
-        world.notify("warning: the accuracy is unknown, since a propagation has dropped too much; truncate less")
+        world.notify(
+            "warning: the accuracy is unknown, since a propagation has dropped too much or was stored without errors",
+        )
     }
 }

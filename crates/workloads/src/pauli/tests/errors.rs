@@ -90,7 +90,9 @@ fn survey(answers_of: impl Fn(&mut Draw, u32) -> Vec<Vec<Claim>>) {
         widths.len(),
         missed.len(),
     );
-    assert!(missed.is_empty(), "by seed: {missed:?}");
+    if let Some(&(seed, _)) = missed.first() {
+        panic!("by seed: {missed:?}\nthe first is drawn from {}", Draw::new(seed).job());
+    }
     assert!(25 * wrong.len() > all.len() && 3 * widths.len() > wrong.len());
 }
 
