@@ -3,9 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::propagator::build::{Build, Setting};
-use crate::propagator::errors::{LEAST_KEPT, finite};
+use crate::propagator::errors::finite;
 use crate::propagator::{Accuracy, Algebra, Circuit, Norms, Propagator};
 use crate::{Result, World};
+
+/// A bound of over this share of the observable's 1-norm says little more than the limits do.
+const MOST_LEFT_OUT: f64 = 0.75;
 
 /// How far a [`Propagation`](super::Propagation) may be from that of the untruncated circuit. All numbers are finite.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,20 +91,18 @@ impl Gauge {
         if losses > 0.0 { (1.0 - (losses.sqrt() * (self.unit / self.norms.two)).powi(2)).max(0.0) } else { 1.0 }
     }
 
-    /// What truncation may have added to a value so far. Once too much is lost to tell, the build counts no more leaks,
+    /// The most that truncation has changed a value so far. Once that says nothing, the build counts no more leaks,
     /// and this involves no other rank. All ranks must call it.
     pub fn truncation(&self, world: &mut World, build: &mut Build) -> Result<Option<f64>> {
         let Some(leaks) = build.leaks() else { return Ok(None) };
-        let mut sums = [build.losses(), leaks.sizes, leaks.squares];
-        world.all_reduce(&mut sums, |a, b| a + b)?;
-        let [losses, sizes, squares] = sums;
-        if self.kept(losses) < LEAST_KEPT {
+        let mut sum = [leaks.sizes];
+        world.all_reduce(&mut sum, |a, b| a + b)?;
+        let left_out = sum[0] * self.unit;
+        if left_out > MOST_LEFT_OUT * self.norms.one {
             build.stop_counting_leaks();
             return Ok(None);
         }
-        // The first is a bound. Squares of tiny terms can underflow, as beside a huge constant.
-        let estimate = if squares.is_normal() { self.norms.gain() * squares.sqrt() } else { f64::INFINITY };
-        Ok(Some(finite(sizes.min(estimate) * self.unit * self.worth)))
+        Ok(Some(finite(left_out * self.worth)))
     }
 
     /// An angle that is taken for a quarter turn may be off by twice what rounding is allowed.

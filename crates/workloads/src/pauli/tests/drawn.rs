@@ -27,13 +27,15 @@ enum Family {
     Echo,
     /// Rotations with controls, whose many small parts add up in one state.
     Controlled,
+    /// One qubit is coupled weakly to all others, whose fields on it add up likewise.
+    Star,
 }
 
 impl Draw {
     pub fn new(seed: u64) -> Self {
         use Family::*;
         let bytes = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
-        let family = [Mixed, Fermions, Compiled, Trotter, Echo, Controlled][seed as usize % 6];
+        let family = [Mixed, Fermions, Compiled, Trotter, Echo, Controlled, Star][seed as usize % 7];
         let mut draw = Self { bytes, qubits: 0, family };
         draw.qubits = draw.whole(3..8);
         draw
@@ -135,6 +137,13 @@ impl Draw {
                 let back = forth.iter().rev().map(|gate| scaled(gate.clone(), -1.0)).collect();
                 [self.several(0..6, Self::rotation), forth, back].concat()
             }
+            Family::Star => {
+                let (qubits, [kick, bond]) = (self.qubits, [(); 2].map(|()| self.real(0.0..0.1)));
+                let kicks =
+                    (0..qubits).map(|qubit| json!({"pauli": format!("X{qubit}"), "parameter": 0, "scale": kick}));
+                let bonds = (1..qubits).map(|qubit| json!({"pauli": format!("X0 Z{qubit}"), "angle": bond}));
+                vec![Vec::from_iter(kicks.chain(bonds)); self.whole(1..7)].concat()
+            }
             Family::Controlled => {
                 [self.several(0..3, Self::rotation), self.several(2..6, Self::controlled).concat()].concat()
             }
@@ -158,7 +167,8 @@ impl Draw {
     pub fn job(&mut self) -> Value {
         let point = Vec::from_iter((0..PARAMETERS).map(|_| self.angle()));
         let others = [1e-3, 0.5].map(|far| Vec::from_iter(point.iter().map(|own| own + far * self.real(-1.0..1.0))));
-        let single = json!({"pauli": format!("{}{}", self.among(&['Y', 'Z', 'Z']), self.whole(0..self.qubits)), "coefficient": 1});
+        let observed = if self.family == Family::Star { 0 } else { self.whole(0..self.qubits) };
+        let single = json!({"pauli": format!("{}{}", self.among(&['Y', 'Z', 'Z']), observed), "coefficient": 1});
         let constant = json!({"pauli": "", "coefficient": self.among(&[0, 0, -70])});
         let observable = [vec![single, constant], if self.one_in(2) { self.sum(1..7) } else { Vec::new() }].concat();
         let job = json!({

@@ -73,7 +73,7 @@ fn survey(answers_of: impl Fn(&mut Draw, u32) -> Vec<Vec<Claim>>) {
     let seeds = std::env::var("HASHFERRY_DRAWS").map_or(90, |count| count.parse().unwrap());
     let (mut all, mut missed) = (Vec::new(), Vec::new());
     for seed in 0..seeds {
-        let claims = answers_of(&mut Draw::new(seed), 1 + (seed / 6 % 3) as u32).concat();
+        let claims = answers_of(&mut Draw::new(seed), 1 + (seed % 3) as u32).concat();
         missed.extend(claims.iter().filter(|claim| claim.distance > claim.error).map(|&claim| (seed, claim)));
         all.extend(claims);
     }
@@ -184,9 +184,10 @@ fn afresh(qubits: usize, observable: &str, gates: Vec<Value>, min_coefficient: f
 #[test]
 fn the_error_covers_short_steps_that_add_up_however_they_come() {
     let step = vec![json!({"pauli": "X0", "angle": 1e-3}); 15];
-    let whole = solved(&afresh(1, "Z0", vec![step.clone(); 100].concat(), 2e-3), 2)[0][0];
-    let in_steps = grown(afresh(1, "Z0", Vec::new(), 2e-3), &vec![json!({"grow": step}); 100], 2)[99][0];
-    assert_owns_up(whole, 1.0 - 1.5f64.cos());
+    let whole = solved(&afresh(1, "Z0", vec![step.clone(); 40].concat(), 2e-3), 2)[0][0];
+    let in_steps = grown(afresh(1, "Z0", Vec::new(), 2e-3), &vec![json!({"grow": step}); 40], 2)[39][0];
+    assert_owns_up(whole, 1.0 - 0.6f64.cos());
+    assert_ne!(whole.accuracy, Accuracy::Unknown);
     assert!((in_steps.error - whole.error).abs() < 1e-12, "{in_steps:?} and {whole:?}");
 }
 
@@ -197,6 +198,19 @@ fn the_error_is_just_the_sum_of_a_few_tiny_gates() {
     let claim = solved(&afresh(10, "Y0", gates, 1e-6), 2)[0][0];
     assert_owns_up(claim, 9e-9);
     assert!(claim.error < 1.001 * claim.distance, "{claim:?}");
+}
+
+/// The first order is kept. The many terms of the second are dropped, and all count with one sign.
+#[test]
+fn the_error_covers_a_rotation_with_eight_controls() {
+    let part = |chosen: u32| {
+        let controls = (1..9).filter(|qubit| chosen >> (qubit - 1) & 1 == 1).map(|qubit| format!(" Z{qubit}"));
+        json!({"pauli": format!("X0{}", String::from_iter(controls)), "angle": 0.5 / 256.0})
+    };
+    for gradient in [false, true] {
+        let file = with(afresh(9, "Z0", (0..256).map(part).collect(), 1e-4), json!({"gradient": gradient}));
+        assert_owns_up(solved(&file, 2)[0][0], 1.0 - 0.5f64.cos());
+    }
 }
 
 #[test]
