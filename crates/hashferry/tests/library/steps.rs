@@ -230,7 +230,11 @@ fn a_loop_returns_the_value_that_stopped_it() {
 #[test]
 fn a_replay_ends_within_the_step_that_stops_a_loop() {
     assert_refused("did not finish round", |world| {
-        let layer = world.build(World::retain_nothing)?;
+        let layer = world.build(|world| {
+            let other = [if world.rank() == 0 { u32::MAX } else { 0 }];
+            let route = world.open_round(Records::fixed(&other, &[0u8], 1), Combine::No, |_| Ok(()))?;
+            world.retain(&route, Ends::new(&[0]), Ends::new(&[0]))
+        })?;
         let begin = |world: &mut World, _| world.begin::<u8>(layer, Direction::Forward, |_, _| {}).map(|_| false);
         Err(world.steps_while(begin).unwrap_err())
     });
