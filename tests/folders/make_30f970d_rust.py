@@ -1,4 +1,4 @@
-"""Makes `30f970d/rust-*`. Its argument is a checkout of that release, after `cargo build --release --bins --examples`."""
+"""Makes `30f970d/rust-*`, given a checkout of that release after `cargo build --release --bins --examples`."""
 
 import json
 import os
