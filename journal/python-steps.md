@@ -91,6 +91,6 @@ an object that raises when it is used. Only a test by identity or by type, such 
 ## The prototype's 60 programs
 
 Sixteen keep state in a closure, a global or the environment, which is the solver's side of the contract. `test-resume` found all sixteen. One declares equal partial sums as shared, which nothing can see, and was not run.
-The others are right or refused. They are in `python/tests/solvers/cases.py` and `test_steps.py`, some merged, but for the one that scipy drives, which passed `test-resume`.
+One kept the prototype's own `Step`, which does not exist here. The others are right or refused. They are in `python/tests/solvers/cases.py` and `test_steps.py`, some merged, but for the one that scipy drives, which passed `test-resume`.
 
 Sixty drawn programs kept their answers through three kills each, and two thirds of them through resizes. With the check of references and the keeping of parts both taken out, 49 of 114 tests failed, and one of the six drawn programs among them.

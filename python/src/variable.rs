@@ -5,12 +5,14 @@
 use std::sync::{Arc, Mutex};
 
 use hashferry::{Kind, Result, Variable};
+use numpy::PyUntypedArray;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyTuple, PyType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::array::owns_its_elements;
 use crate::compare::digest;
 use crate::error::{PORTING, UsageError, ensure, in_python, raise};
 use crate::loans::{Loans, locked};
@@ -50,7 +52,11 @@ impl Value {
 
     fn object<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         match self {
-            Self::Pickle(pickle) => loads(pickle.bind(py)),
+            Self::Pickle(pickle) => loads(pickle.bind(py)).and_then(|object| {
+                // An earlier release's pickle of a long array gives a view, which could not be resized.
+                let is_view = object.cast_exact::<PyUntypedArray>().is_ok_and(|array| !owns_its_elements(array));
+                if is_view { object.call_method1("copy", ("K",)) } else { Ok(object) }
+            }),
             Self::Object(object) => Ok(object.bind(py).clone()),
         }
     }
