@@ -5,14 +5,23 @@ use hashferry::{Algebra, Angle, Circuit, CircuitWriter, Combine, Ends, Gate, Pro
 use super::solvers::solver;
 use crate::support::Scratch;
 
-/// Only a build asks for signs, and says so.
+/// Only a build asks what to keep, and says so.
 struct Chain;
 
 impl Algebra for Chain {
     fn signs(&mut self, shift: &[u64], keys: &[u64], is_negative: &mut [bool]) -> Result<()> {
-        eprintln!("asked for signs");
         let lowest_bit = shift[0] & shift[0].wrapping_neg();
         is_negative.iter_mut().zip(keys).for_each(|(sign, key)| *sign = key & lowest_bit != 0);
+        Ok(())
+    }
+
+    fn keep(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        eprintln!("asked what to keep");
+        self.keep_in_probe(keys, is_kept)
+    }
+
+    fn keep_in_probe(&mut self, _: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        is_kept.fill(true);
         Ok(())
     }
 
@@ -43,7 +52,7 @@ fn assert_builds_once(test: &str, begin: impl Fn(&mut World, &mut Propagator<Cha
     let scratch = Scratch::new();
     let [first, second] = [(); 2].map(|()| scratch.run(&format!("run -n 2 --dir state {program}")).expect(0, &[]));
     assert!(
-        first.stderr.contains("asked for signs") && !second.stderr.contains("asked for signs"),
+        first.stderr.contains("asked what to keep") && !second.stderr.contains("asked what to keep"),
         "{}",
         second.stderr
     );
@@ -80,7 +89,7 @@ fn earlier_builds_are_not_made_again_for_build_or_measure() {
 
 /// Its `read` must be shown the terms, and a commit holds only those of the latest point.
 #[test]
-#[should_panic = "asked for signs"]
+#[should_panic = "asked what to keep"]
 fn known_issue_propagate_passes_earlier_points_again() {
     assert_builds_once("known_issue_propagate_passes_earlier_points_again", |world, propagator| {
         let found = [0.9, 0.2].map(|angle| propagator.propagate(world, &[angle], &[], |_, _| Ok(Vec::new())));
@@ -210,4 +219,20 @@ fn wide_circuit() -> Result<Circuit> {
         circuit.gate(&Gate { shift: modes.clone(), test: modes, angle: Angle::Parameter { index: 0, scale: 1.0 } })?;
     }
     Ok(circuit.finish())
+}
+
+/// The probes spread over the ranks and run out of room, and four points share a pass.
+#[test]
+fn errors_keep_their_bits_through_a_restart_at_any_step_of_a_probe() {
+    let program = solver("resumed_builds::errors_keep_their_bits_through_a_restart_at_any_step_of_a_probe", |world| {
+        let mut propagator = Propagator::new(world, wide_circuit()?, Chain, &[0.9], Some(0.05))?;
+        propagator.set_error_terms(Some(5000));
+        let found = propagator.evaluate_all(world, &[[0.1], [0.2], [0.25], [0.9]])?;
+        propagator.commit(world)?;
+        let errors = found.into_iter().flat_map(|one| one.errors).map(|one| (one.accuracy, one.value, one.gradient));
+        let text = format!("{:?}", Vec::from_iter(errors));
+        assert_eq!(text.matches("Strayed").count(), 3, "{text}");
+        if world.rank() == 0 { world.publish(text.as_bytes()) } else { Ok(()) }
+    });
+    Scratch::new().run(&format!("test-resume -n 2 --every 7 {program}")).expect(0, &[]);
 }
