@@ -23,7 +23,7 @@ from shapes import Job
 
 
 class Bar(NamedTuple):
-    """Both numbers are shares of the most that the answer can be."""
+    """Both numbers are shares of the most that the answer can be. A gradient has the largest of its slopes'."""
 
     kind: str
     off_by: float
@@ -92,17 +92,20 @@ def bars(command: list[str], job: Job) -> list[Bar]:
         limits[1 + gate["parameter"]] += norm * abs(gate["scale"])
     for point, one in zip([job["parameters"], *job["evaluate_at"]], solve(command, job)["evaluations"], strict=True):
         answer, errors = [one["value"], *one["gradient"]], [one["value_error"], *one["gradient_error"]]
-        for place, (right, limit) in enumerate(zip(true_answer(job, point), limits, strict=True)):
-            if limit > 0:
-                off_by, error = abs(answer[place] - right) / limit, errors[place] / limit
-                found.append(Bar("slopes" if place else "values", off_by, error, one["accuracy"]))
+        value, *slopes = (
+            Bar("slopes", abs(given - right) / limit, error / limit, one["accuracy"])
+            for given, right, error, limit in zip(answer, true_answer(job, point), errors, limits, strict=True)
+            if limit > 0
+        )
+        worst = Bar("gradients", max(bar.off_by for bar in slopes), max(bar.error for bar in slopes), value.accuracy)
+        found += [value._replace(kind="values"), worst, *slopes]
     return found
 
 
 def report(found: list[Bar]) -> int:
     """Returns how many errors were too small."""
     print(dict(Counter(bar.accuracy for bar in found if bar.kind == "values")))
-    for kind in ("values", "slopes"):
+    for kind in ("values", "gradients", "slopes"):
         wrong = [bar for bar in found if bar.kind == kind and bar.off_by > 1e-9]
         ratios = sorted(bar.error / bar.off_by for bar in wrong if bar.accuracy != "unknown" and bar.off_by > 1e-6)
         tenths = statistics.quantiles(ratios, n=10)
@@ -118,18 +121,23 @@ def widths(command: list[str], jobs: Iterable[Job]) -> int:
         return report([bar for some in pool.map(partial(bars, command), jobs) for bar in some])
 
 
+def gentler(job: Job, factor: float) -> Job:
+    """The shapes lose most of their norm. With smaller angles and a finer cut-off they keep it, at a like size."""
+    first, *others = ([factor * angle for angle in point] for point in [job["parameters"], *job["evaluate_at"]])
+    return job | {"parameters": first, "evaluate_at": others, "min_coefficient": job["min_coefficient"] * factor**4}
+
+
 def costs(command: list[str], name: str, job: Job, repeats: int) -> None:
     runs = [[solve(command, job | {"errors": errors}) for errors in (False, True)] for _ in range(repeats)]
-    plain, more = (
-        1e3 * max(statistics.median(run[side]["seconds"][part]) for run in runs)
-        for side, part in enumerate(["evaluations", "errors"])
-    )
+    plain = 1e3 * max(statistics.mean(run[0]["seconds"]["evaluations"]) for run in runs)
+    more = 1e3 * max(run[1]["seconds"]["errors"] / len(run[1]["evaluations"]) for run in runs)
     before, after = (max(run[side]["peak_rss_bytes"]["max"] for run in runs) / 2**20 for side in (0, 1))
     result = runs[0][1]
     first, last = result["evaluations"][0], result["evaluations"][-1]
     print(
         f"{name}: {result['terms']:,} terms, {plain:.1f} + {more:.1f} ms, {before:.1f} and {after:.1f} MiB,",
-        f"errors {first['value_error']:.1e} at the build and {last['value_error']:.1e} nearby, {last['accuracy']}",
+        f"value ± {first['value_error']:.0e} at the build and {last['value_error']:.0e} nearby,",
+        f"median slope ± {statistics.median(last['gradient_error']):.0e}, {last['accuracy']}",
         flush=True,
     )
 
@@ -142,13 +150,14 @@ def main() -> None:
     parser.add_argument("jobs", nargs="*", help="for costs, as in circuits.py")
     parser.add_argument("--seed", type=int, default=907)
     parser.add_argument("--circuits", type=int, default=200)
+    parser.add_argument("--angles", type=float, default=0.4, help="the factor on the angles of the jobs for costs")
     parser.add_argument("--repeats", type=int, default=3)
     given = parser.parse_args()
     command = [given.hashferry, "solve", "-", "--json", "-n", given.processes]
     if given.what == "widths":
         raise SystemExit(widths(command, (drawn_job(f"{given.seed} {number}") for number in range(given.circuits))) > 0)
     for name in given.jobs or [name for name, job in shapes.draw(given.seed).items() if "min_coefficient" in job]:
-        costs(command, name, named_job(name, given.hashferry, given.seed), given.repeats)
+        costs(command, name, gentler(named_job(name, given.hashferry, given.seed), given.angles), given.repeats)
 
 
 if __name__ == "__main__":
