@@ -29,6 +29,9 @@ use crate::{Result, World};
 /// A build or a propagation that keeps less of the squared norm has an unknown accuracy.
 pub const LEAST_KEPT: f64 = 0.75;
 
+/// So has a value if what was lost could change it by this share of the observable's 1-norm.
+const MOST_DOUBT: f64 = 0.75;
+
 /// How far an [`Evaluation`](super::Evaluation) may be from that of the untruncated circuit. All numbers are finite.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Errors {
@@ -52,7 +55,8 @@ pub enum Accuracy {
     Exact,
     /// They are cautious estimates.
     Estimated,
-    /// They are too, and the point has left what the build can answer. A build at this point may do better.
+    /// They are too, and the point has left what the build can answer. Build again there, or more finely if it is the
+    /// build's own point.
     Strayed,
     /// They are the limits, which hold for any answer.
     Unknown,
@@ -143,7 +147,8 @@ impl<A: Algebra> Propagator<A> {
         }
         world.notify(&match kept {
             _ if accuracy == Accuracy::Strayed => {
-                "warning: a point has left what the build can answer; read its errors, or build again there".to_owned()
+                "warning: a point has left what the build can answer; read its errors, and build there or more finely"
+                    .to_owned()
             }
             Some(kept) if kept < LEAST_KEPT => format!(
                 "warning: the accuracy is unknown, since the build has kept {}% of the observable's squared norm; \

@@ -1,7 +1,7 @@
 //! Turns what is known of an evaluation into its errors.
 
 use super::probe::{Directions, Sighting};
-use super::{Accuracy, Bounds, Errors, LEAST_KEPT, finite};
+use super::{Accuracy, Bounds, Errors, LEAST_KEPT, MOST_DOUBT};
 use crate::propagator::dealt::pieces;
 use crate::propagator::{Circuit, Evaluations, Point};
 use crate::{Result, World};
@@ -15,6 +15,9 @@ const CLEAR_GAP: f64 = 0.25;
 
 /// A value whose error is this share of the observable's 1-norm says little.
 const VAGUE: f64 = 0.1;
+
+/// A real gap of this share is news, however coarse the build is.
+const LARGE_GAP: f64 = 0.02;
 
 pub enum Evidence<'a> {
     Exact,
@@ -75,24 +78,28 @@ impl Verdict<'_> {
     /// Writes the errors of the slopes of a pass's point, and returns the rest. All ranks must call it.
     pub fn give(&self, world: &mut World, pass: &mut Evaluations, number: usize) -> Result<Errors> {
         let (value, norms) = (pass.value(world, number)?, self.bounds.norms);
-        let (error, accuracy) = match self.evidence {
+        let known = match self.evidence {
             Evidence::Exact => {
                 let rounding = self.largest_worth * norms.rounding(self.circuit.turning(self.point)?, value);
                 self.set_slopes(world, (pass, number), |_, _, scales| scales * rounding)?;
-                (rounding, Accuracy::Exact)
+                Some((rounding, Accuracy::Exact))
             }
             Evidence::Probe(seen, directions) => self.compare(world, (pass, number), value, seen, directions)?,
             Evidence::Nothing => {
                 self.set_slopes(world, (pass, number), |_, _, _| f64::MAX)?;
                 let is_known = self.is_at_build && self.kept.is_some_and(|kept| kept >= LEAST_KEPT);
                 let angles = is_known.then(|| Angles::of(self.circuit, self.point)).transpose()?;
-                (angles.map_or(f64::MAX, |angles| self.error_at_build(&angles, value)), Accuracy::Estimated)
+                let error = angles.map(|angles| self.error_at_build(&angles, value));
+                error.filter(|&error| self.says_something(error)).map(|error| (error, Accuracy::Estimated))
             }
         };
-        let limit = self.bounds.value_limit(value);
-        let is_known = error < limit || accuracy == Accuracy::Exact;
-        let (value, accuracy) = if is_known { (finite(error), accuracy) } else { (limit, Accuracy::Unknown) };
+        let (error, accuracy) = known.unwrap_or((f64::MAX, Accuracy::Unknown));
+        let value = error.min(self.bounds.value_limit(value));
         Ok(Errors { value, gradient: Vec::new(), kept: self.kept, accuracy, seconds: 0.0 })
+    }
+
+    fn says_something(&self, doubt: f64) -> bool {
+        doubt < MOST_DOUBT * self.largest_worth * self.bounds.norms.one
     }
 
     /// A value's error at the build's own point, by what the build lost. It is often far smaller than a probe can show.
@@ -111,7 +118,7 @@ impl Verdict<'_> {
         value: f64,
         seen: &Sighting,
         directions: &Directions,
-    ) -> Result<(f64, Accuracy)> {
+    ) -> Result<Option<(f64, Accuracy)>> {
         let (norms, angles) = (self.bounds.norms, Angles::of(self.circuit, self.point)?);
         let unit = self.largest_worth * norms.largest;
         // The probe rounds too, and takes angles within rounding of a quarter turn for one.
@@ -124,8 +131,10 @@ impl Verdict<'_> {
 
         // What the build's truncation costs at its own point is no news.
         let dropped = norms.two * (1.0 - self.kept.unwrap_or(1.0)).sqrt();
-        let expected = dropped.max(10.0 * self.min_coefficient).clamp(1e-6 * norms.one, 0.03 * norms.one);
-        let expected_of_slope = expected.max((self.min_coefficient / norms.largest).sqrt() * norms.largest);
+        let least = if self.is_at_build { LARGE_GAP } else { 1e-6 };
+        let share = (dropped.max(10.0 * self.min_coefficient) / norms.one).clamp(least, LARGE_GAP);
+        let expected = self.largest_worth * norms.one * share;
+        let expected_of_slope = expected.max(unit * (self.min_coefficient / norms.largest).sqrt());
         let gap = (value - norms.constant * seen.constant_worth - norms.largest * seen.value).abs();
         let mut is_off = gap > expected + CLEAR_GAP * value_doubt;
         self.set_slopes(world, place, |parameter, gap, scales| {
@@ -136,11 +145,16 @@ impl Verdict<'_> {
             gap + doubt
         })?;
         let (error, at_build) = (gap + value_doubt, self.error_at_build(&angles, value));
-        Ok(match self.is_at_build {
-            // A probe that contradicts the build's own estimate is believed.
-            true if gap <= at_build + CLEAR_GAP * value_doubt => (error.min(at_build), Accuracy::Estimated),
-            false if is_off || error > (VAGUE * norms.one).max(4.0 * at_build) => (error, Accuracy::Strayed),
-            _ => (error, Accuracy::Estimated),
+        let is_vague = error > (VAGUE * self.largest_worth * norms.one).max(2.0 * at_build);
+        // A probe that contradicts the build's own estimate is believed.
+        let stands = self.is_at_build && at_build < error && gap <= at_build;
+        Ok(if is_off {
+            Some((error, Accuracy::Strayed))
+        } else if stands {
+            self.says_something(at_build).then_some((at_build, Accuracy::Estimated))
+        } else {
+            self.says_something(value_doubt)
+                .then_some((error, if is_vague { Accuracy::Strayed } else { Accuracy::Estimated }))
         })
     }
 

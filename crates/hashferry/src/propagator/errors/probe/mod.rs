@@ -22,7 +22,7 @@ pub use self::directions::Directions;
 pub use self::losses::Losses;
 use self::pace::Pace;
 use self::sweep::{Batch, Sweep};
-use super::{Norms, per_parameter};
+use super::{MOST_DOUBT, Norms, per_parameter};
 use crate::propagator::build::is_constant;
 use crate::propagator::dealt::Dealt;
 use crate::propagator::{Algebra, Angle, Circuit, CompensatedSum, Point};
@@ -196,8 +196,9 @@ impl Probe {
     fn confer(&mut self, world: &mut World, course: Course<'_>) -> Result<Option<(usize, Vec<u64>)>> {
         const WHOLE: u64 = 1 << 40;
         let (Beam { table, gauge, .. }, Course { circuit, norms, .. }) = (&self.beam, course);
-        let [one, two] = [norms.one, norms.two].map(|norm| norm / norms.largest);
-        let shares = [4.0 * gauge.losses.squares(1.0)[0] / (two * two), gauge.losses.sizes / one];
+        let most = MOST_DOUBT * norms.one / norms.largest;
+        let most_squares = (most / norms.gain()) * (most / norms.gain());
+        let shares = [gauge.losses.squares(1.0)[0] / most_squares, gauge.losses.sizes / most];
         let mut words = vec![if world.rank() == 0 { self.position.done as u64 } else { 0 }, table.len() as u64];
         words.extend(shares.map(|share| (share.min(1.0) * WHOLE as f64) as u64));
         if self.allowance.ranks > 1 {
