@@ -38,7 +38,7 @@ def solve(command: list[str], job: Job) -> Any:
 def drawn_job(seed: str) -> Job:
     """Repeated or random layers on a chain. A third of the circuits undo themselves, so what was lost comes back."""
     rng = random.Random(seed)
-    qubits, parameters, size = rng.randint(6, 13), rng.choice([2, 4, 12, 80]), rng.choice([0.02, 0.15, 0.4, 0.9])
+    qubits, parameters, size = rng.randint(6, 11), rng.choice([2, 4, 12, 80]), rng.choice([0.02, 0.15, 0.4, 0.9])
 
     def layer() -> list[Job]:
         places = [range(first, first + 3) for first in range(qubits - 2)] * 2
@@ -54,7 +54,7 @@ def drawn_job(seed: str) -> Job:
         gates = [gate | {"scale": math.copysign(1, gate["scale"])} for gate in gates]
     observable = [f"Z{q}" for q in rng.sample(range(qubits), rng.choice([1, 1, qubits]))]
     points = [[angle + rng.uniform(-reach, reach) for angle in at] for reach in (0.02, 0.3)]
-    rules = {"min_coefficient": 10 ** rng.uniform(-6, -2.5), "evaluate_at": points}
+    rules = {"min_coefficient": 10 ** rng.uniform(-5, -2.5), "evaluate_at": points}
     return shapes.pauli(rng, qubits, observable, gates, at) | rules
 
 

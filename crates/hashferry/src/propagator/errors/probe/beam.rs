@@ -26,12 +26,14 @@ pub struct Beam {
     pub gauge: Gauge,
     /// For each block of the table, sets of its terms that have something still to come: a gate, or a journey.
     pub marks: Buffer<[u64; STAGE_GATES]>,
+    /// For each block, the terms that may be large enough to ask in this window. Under small angles few are.
+    pub large: Buffer<u64>,
 }
 
 impl Beam {
     pub fn new(budget: &Budget, words: usize, rows: usize) -> Result<Self> {
         let (table, marks) = (Table::new(budget, words, rows)?, Buffer::zeroed(budget, rows.div_ceil(64))?);
-        Ok(Self { table, gauge: Gauge::default(), marks })
+        Ok(Self { table, gauge: Gauge::default(), marks, large: Buffer::zeroed(budget, rows.div_ceil(64))? })
     }
 
     /// Goes back to three quarters of the limit, if it is over that.
@@ -52,7 +54,7 @@ impl Beam {
     }
 
     fn thin(&mut self, mut count: usize) {
-        let (Self { table, gauge, marks }, mut counts) = (self, [0u32; GRADES]);
+        let (Self { table, gauge, marks, .. }, mut counts) = (self, [0u32; GRADES]);
         let grade = |table: &Table, row: usize| (table.rows[row].size().to_bits() >> GRADE_SHIFT) as usize % GRADES;
         table.numbers().for_each(|row| counts[grade(table, row)] += 1);
         let mut edge = 0;

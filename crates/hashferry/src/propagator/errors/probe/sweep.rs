@@ -17,8 +17,8 @@ use crate::{Direction, Result};
 const ASKING_WORK: u64 = 6;
 const MAKING_WORK: u64 = 16;
 
-/// That of finding the gates of a window that act on a term.
-const MARKING_WORK: u64 = 4;
+/// That of finding the gates of a window that act on a term, besides a unit for each word that they test.
+const MARKING_WORK: u64 = 3;
 
 #[derive(Clone, Copy)]
 struct Turn {
@@ -29,6 +29,34 @@ struct Turn {
     sin: f64,
     cos: f64,
     rates: f32x4,
+}
+
+impl Turn {
+    /// Those of a window, in the order in which they are passed.
+    fn all(course: Course<'_>, window: &Window, way: Direction) -> Vec<Self> {
+        let (radians, mut last) = (course.point.radians(), (0.0, (0.0, 1.0)));
+        let turn = |step| {
+            let gate = if way == Direction::Forward { step } else { window.len() - 1 - step };
+            let (later, sign) = if way == Direction::Forward { (after(gate), 1.0) } else { (before(gate), -1.0) };
+            let (theta, rates) = (radians(window.angles[gate]), course.directions.rates(window.angles[gate]));
+            if theta != last.0 {
+                let (sin, cos) = libm::sincos(theta);
+                let exact = ((sin * cos).abs() < 1e-12).then(|| Angle::Fixed(theta).quarter_turns());
+                last = (theta, exact.flatten().unwrap_or((sin, cos)));
+            }
+            Self { gate, later, sin: sign * last.1.0, cos: last.1.1, rates: rates * sign as f32 }
+        };
+        (0..window.len()).map(turn).collect()
+    }
+
+    /// The squared size of what a term sends is about this times its own, and the next times its coefficient's.
+    fn by_size(self) -> f32 {
+        (self.sin * self.sin) as f32
+    }
+
+    fn by_coefficient(self) -> f32 {
+        TANGENT_WEIGHT * squares(self.rates.to_array()) * (self.cos * self.cos) as f32
+    }
 }
 
 /// The terms that ask together, and what is known of their partners.
@@ -74,23 +102,16 @@ impl Sweep<'_> {
         way: Direction,
         slopes: &mut Vec<f64>,
     ) -> Result<()> {
-        let (window, radians) = (Window::load(course.circuit, gates)?, course.point.radians());
-        mark_all(self.beam, &window);
-        self.work += MARKING_WORK * self.beam.table.len() as u64;
-        let mut last = (0.0, (0.0, 1.0));
-        for step in 0..window.len() {
-            let is_forward = way == Direction::Forward;
-            let gate = if is_forward { step } else { window.len() - 1 - step };
-            let (later, sign) = if is_forward { (after(gate), 1.0) } else { (before(gate), -1.0) };
-            let (theta, rates) = (radians(window.angles[gate]), course.directions.rates(window.angles[gate]));
-            if theta != last.0 {
-                last = (theta, Angle::Fixed(theta).quarter_turns().unwrap_or_else(|| libm::sincos(theta)));
-            }
+        let window = Window::load(course.circuit, gates)?;
+        let turns = Turn::all(course, &window, way);
+        let most_sent = turns.iter().map(|turn| turn.by_size() + turn.by_coefficient()).fold(0.0, f32::max);
+        mark_all(self.beam, &window, most_sent);
+        self.work += (MARKING_WORK + window.tests.columns().len() as u64) * self.beam.table.len() as u64;
+        for turn in turns {
             self.batch.shift.fill(0);
-            window.shift(gate).add_to(&mut self.batch.shift);
-            let turn = Turn { gate, later, sin: sign * last.1.0, cos: last.1.1, rates: rates * sign as f32 };
+            window.shift(turn.gate).add_to(&mut self.batch.shift);
             let slope = pass_gate(self, &window, turn)?;
-            slopes.extend((!is_forward).then_some(slope));
+            slopes.extend((way == Direction::Backward).then_some(slope));
         }
         Ok(())
     }
@@ -101,7 +122,7 @@ impl Sweep<'_> {
         self.beam.make_room();
         self.beam.table.ready_index(count)?;
         let Batch { askers, keys, hashes, is_kept, is_negative, pairs, shift } = &mut *self.batch;
-        let (Beam { table, marks, .. }, keys) = (&mut *self.beam, &mut keys[..count * words]);
+        let (Beam { table, marks, large, .. }, keys) = (&mut *self.beam, &mut keys[..count * words]);
         for ((key, hashed), &asker) in keys.chunks_exact_mut(words).zip(hashes.iter_mut()).zip(askers.iter()) {
             for ((word, own), shift) in key.iter_mut().zip(&table.key(asker as usize)[..words]).zip(&shift[..words]) {
                 *word = own ^ shift;
@@ -128,6 +149,7 @@ impl Sweep<'_> {
                 }
             } as u32;
             [asker, partner].iter().for_each(|&row| marks[row as usize / 64][turn.gate] &= !(1 << (row % 64)));
+            large[partner as usize / 64] |= 1 << (partner % 64);
             pairs.push(std::hint::select_unpredictable(is_negative[entry], [asker, partner], [partner, asker]));
         }
         self.work += ASKING_WORK * count as u64 + MAKING_WORK * (table.len() - len) as u64;
@@ -150,24 +172,54 @@ fn mark(marks: &mut [u64; 64], row: usize, gates: u64) {
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn mark_all(beam: &mut Beam, window: &Window) {
-    for block in 0..beam.table.blocks() {
-        for row in rows_of(block, beam.table.used(block)) {
-            mark(&mut beam.marks[block], row, acting(window, beam.table.key(row)));
+fn mark_all(beam: &mut Beam, window: &Window, most_sent: f32) {
+    let Beam { table, gauge, marks, large } = beam;
+    for block in (0..table.blocks()).filter(|&block| table.used(block) != 0) {
+        let rows = table.rows[64 * block..][..64].iter().rev();
+        large[block] = rows.fold(0, |large, row| large << 1 | u64::from(most_sent * row.size() > gauge.bar));
+        let marks = &mut marks[block];
+        for (word, columns) in window.tests.columns() {
+            let mut planes = std::array::from_fn(|row| table.key(64 * block + row)[*word]);
+            let bits = planes.iter().fold(0, |all, word| all | word);
+            if bits != 0 {
+                transpose(&mut planes);
+            }
+            set_bits(bits).for_each(|bit| set_bits(columns[bit]).for_each(|gate| marks[gate] ^= planes[bit]));
+        }
+        marks.iter_mut().for_each(|marked| *marked &= table.used(block));
+    }
+}
+
+/// Of a square of bits.
+#[inline(always)]
+fn transpose(words: &mut [u64; 64]) {
+    #[inline(always)]
+    fn swap_corners<const SIDE: usize>(words: &mut [u64; 64]) {
+        for square in words.chunks_exact_mut(2 * SIDE) {
+            let (upper, lower) = square.split_at_mut(SIDE);
+            for (a, b) in upper.iter_mut().zip(lower) {
+                let differing = (*a >> SIDE ^ *b) & (u64::MAX / ((1 << SIDE) + 1));
+                (*a, *b) = (*a ^ differing << SIDE, *b ^ differing);
+            }
         }
     }
+    swap_corners::<32>(words);
+    swap_corners::<16>(words);
+    swap_corners::<8>(words);
+    swap_corners::<4>(words);
+    swap_corners::<2>(words);
+    swap_corners::<1>(words);
 }
 
 /// It leaves no term marked for the gate.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn pass_gate<'a>(sweep: &mut Sweep<'a>, window: &Window, turn: Turn) -> Result<f64> {
     let (mut slope, mut count, blocks) = (0.0, 0, sweep.beam.table.blocks());
-    let by_size = (turn.sin * turn.sin) as f32;
-    let by_coefficient = TANGENT_WEIGHT * squares(turn.rates.to_array()) * (turn.cos * turn.cos) as f32;
+    let (by_size, by_coefficient) = (turn.by_size(), turn.by_coefficient());
     for block in 0..blocks {
-        let (Beam { table, gauge, marks }, askers) = (&*sweep.beam, &mut sweep.batch.askers[..]);
+        let (Beam { table, gauge, marks, large }, askers) = (&*sweep.beam, &mut sweep.batch.askers[..]);
         sweep.work += u64::from(marks[block][turn.gate].count_ones());
-        for number in rows_of(block, marks[block][turn.gate]) {
+        for number in rows_of(block, marks[block][turn.gate] & large[block]) {
             let row = &table.rows[number];
             let sent = by_size * row.size() + by_coefficient * (row.coefficient * row.coefficient) as f32;
             askers[count] = number as u32;
@@ -203,7 +255,7 @@ fn turn_pairs(rows: &mut [Row], pairs: &[[u32; 2]], Turn { sin, cos, rates, .. }
 }
 
 #[inline(always)]
-fn scale_unpaired(Beam { table, gauge, marks }: &mut Beam, Turn { gate, sin, cos, rates, .. }: Turn) {
+fn scale_unpaired(Beam { table, gauge, marks, .. }: &mut Beam, Turn { gate, sin, cos, rates, .. }: Turn) {
     let (mut sum, mut sizes, mut tangent_sums, mut largest) = (0.0, 0.0, [0.0; 4], f32x4::ZERO);
     let (blocks, rows) = (table.blocks(), &mut table.rows[..]);
     for (block, marks) in marks[..blocks].iter_mut().enumerate() {
