@@ -127,7 +127,7 @@ impl<A: Algebra> Propagator<A> {
         let (threshold, clock) = (Threshold::new(min_coefficient), Instant::now());
         let state = State::restore(world, &circuit, build_digest(&circuit, threshold.released(), &point))?;
         let mut propagator = Self {
-            estimator: Estimator::new(world, &circuit, &algebra)?,
+            estimator: Estimator::new(),
             circuit,
             algebra,
             point: Vec::new().into(),

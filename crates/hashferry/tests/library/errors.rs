@@ -227,6 +227,18 @@ fn steps_that_add_up_under_any_threshold_are_counted() {
     Job { observable: vec![(Y, 1.0)], ..job }.check(1, "a controlled rotation");
 }
 
+/// All gates act alike on the state, so the many small terms of each order count with one sign.
+#[test]
+fn lost_terms_that_add_up_in_phase_are_counted() {
+    let gates = Vec::from_iter((1..32).map(|qubit| (X | Z << (2 * qubit), parameter(0))));
+    for (turn, terms) in [(0.5f64, 40), (1.0, 40), (1.0, 700), (2.0, 700), (2.0, 7000), (3.0, 7000)] {
+        let job = Job { error_terms: Some(terms), ..Job::of_z(gates.clone(), &[&[0.0], &[turn / 31.0]], Some(0.5)) };
+        let Evaluation { value, gradient, errors: Some(errors), .. } = job.solve(1).remove(1) else { unreachable!() };
+        assert!((value - turn.cos()).abs() <= errors.value, "{value} ± {} at {turn}", errors.value);
+        assert!((gradient[0] + 31.0 * turn.sin()).abs() <= errors.gradient[0], "{:?} at {turn}", errors.gradient);
+    }
+}
+
 #[test]
 fn a_gradient_that_is_dealt_out_has_its_errors() {
     let gates = (0..9000).map(|index| ([X, Z | Y << 2, Y, X << 2][index % 4], parameter(index))).collect();

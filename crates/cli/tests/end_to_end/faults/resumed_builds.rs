@@ -227,7 +227,7 @@ fn errors_keep_their_bits_through_a_restart_at_any_step_of_a_probe() {
     let program = solver("resumed_builds::errors_keep_their_bits_through_a_restart_at_any_step_of_a_probe", |world| {
         let mut propagator = Propagator::new(world, wide_circuit()?, Chain, &[0.9], Some(0.05))?;
         propagator.set_error_terms(Some(5000));
-        let found = propagator.evaluate_all(world, &[[0.02], [0.03], [0.04], [0.9]])?;
+        let found = propagator.evaluate_all(world, &[[0.01], [0.02], [0.9], [0.015]])?;
         propagator.commit(world)?;
         let errors = found.into_iter().flat_map(|one| one.errors).map(|one| (one.accuracy, one.value, one.gradient));
         let text = format!("{:?}", Vec::from_iter(errors));

@@ -64,16 +64,25 @@ fn assert_excess_falls(job: &Value, small: &Value, result_bytes: u64) {
     }
 }
 
+/// The results have so many numbers, and their errors so many more.
+fn assert_both_fall(parameters: usize, points: usize, [results, errors]: [usize; 2]) {
+    for (has_errors, numbers) in [(false, results), (true, results + errors)] {
+        let job = |parameters, points| with(ring(120, parameters, points), "errors", has_errors.into());
+        assert_excess_falls(&job(parameters, points), &job(2, 1), 8 * numbers as u64);
+    }
+}
+
 #[test]
 fn a_rank_holds_only_its_share_of_long_gradients() {
     let (parameters, points) = (200_000, 3);
-    assert_excess_falls(&ring(120, parameters, points), &ring(120, 2, 1), 8 * (parameters * (points + 1)) as u64);
+    // Errors take a number for each slope, and then two for each parameter: its scales' sum, and the probe's slope.
+    assert_both_fall(parameters, points, [points + 1, points + 3].map(|rows| rows * parameters));
 }
 
 #[test]
 fn a_rank_holds_only_its_share_of_many_results() {
     let (parameters, points) = (500, 1500);
-    assert_excess_falls(&ring(120, parameters, points), &ring(120, 2, 1), 8 * ((3 + parameters) * points) as u64);
+    assert_both_fall(parameters, points, [3, 4].map(|others| (others + parameters) * points));
 }
 
 #[test]

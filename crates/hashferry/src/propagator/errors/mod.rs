@@ -23,7 +23,7 @@ pub use self::findings::Findings;
 pub use self::norms::{Norms, finite};
 pub use self::pass::Estimating;
 pub use self::rows::ErrorRows;
-use super::{Algebra, Circuit, Propagator};
+use super::{Algebra, Propagator};
 use crate::{Result, World};
 
 /// A build or a propagation that keeps less of the squared norm has an unknown accuracy.
@@ -90,7 +90,8 @@ pub enum ErrorMode {
 pub struct Estimator {
     pub mode: ErrorMode,
     terms: Option<u64>,
-    bounds: Arc<Bounds>,
+    /// There are none while errors are off.
+    bounds: Option<Arc<Bounds>>,
     /// Of the circuit of the bounds, once a probe has needed them.
     directions: Option<probe::Directions>,
     pub warns: bool,
@@ -100,9 +101,13 @@ pub struct Estimator {
 }
 
 impl Estimator {
-    pub fn new(world: &World, circuit: &Circuit, algebra: &dyn Algebra) -> Result<Self> {
-        let (mode, bounds) = (ErrorMode::On, Arc::new(Bounds::new(world, circuit, algebra)?));
-        Ok(Self { mode, terms: None, bounds, directions: None, warns: true, told_unknown: None, told_strayed: None })
+    pub fn new() -> Self {
+        let mode = ErrorMode::On;
+        Self { mode, terms: None, bounds: None, directions: None, warns: true, told_unknown: None, told_strayed: None }
+    }
+
+    fn bounds(&self) -> &Bounds {
+        self.bounds.as_ref().expect("they are updated before each evaluation")
     }
 }
 
@@ -111,6 +116,9 @@ impl<A: Algebra> Propagator<A> {
     pub fn set_errors(&mut self, mode: ErrorMode) {
         self.estimator.mode = mode;
         self.state.log.entries.errors.are_shown = mode == ErrorMode::On;
+        if mode == ErrorMode::Off {
+            (self.estimator.bounds, self.state.log.entries.errors.bounds) = (None, None);
+        }
     }
 
     /// Lets the probe that estimates errors hold so many terms, whatever time and memory that takes and however much the
@@ -127,12 +135,13 @@ impl<A: Algebra> Propagator<A> {
 
     /// Must come before any evaluation is given, since the circuit may have grown.
     pub(super) fn update_bounds(&mut self, world: &World) -> Result<()> {
-        if self.estimator.bounds.digest != self.circuit.digest() {
-            self.estimator.directions = None;
-            self.estimator.bounds = Arc::new(Bounds::new(world, &self.circuit, &self.algebra)?);
+        let (estimator, log) = (&mut self.estimator, &mut self.state.log);
+        let are_current = estimator.bounds.as_ref().is_some_and(|bounds| bounds.digest == self.circuit.digest());
+        if !are_current && estimator.mode != ErrorMode::Off {
+            let bounds = Arc::new(Bounds::new(world, &self.circuit, &self.algebra)?);
+            log.entries.errors.bounds = Some((log.entries.len() - log.ahead(), bounds.clone()));
+            (estimator.bounds, estimator.directions) = (Some(bounds), None);
         }
-        let log = &mut self.state.log;
-        log.entries.errors.bound_from(log.entries.len() - log.ahead(), &self.estimator.bounds);
         Ok(())
     }
 

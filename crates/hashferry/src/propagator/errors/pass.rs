@@ -136,7 +136,7 @@ impl<A: Algebra> Propagator<A> {
 
     fn find_directions(&mut self, world: &mut World) -> Result<()> {
         if self.estimator.directions.is_none() {
-            self.estimator.directions = Some(Directions::new(world, &self.circuit, &self.estimator.bounds)?);
+            self.estimator.directions = Some(Directions::new(world, &self.circuit, self.estimator.bounds())?);
         }
         Ok(())
     }
@@ -161,7 +161,7 @@ impl<A: Algebra> Propagator<A> {
             let course = Course {
                 circuit: &self.circuit,
                 point,
-                norms: self.estimator.bounds.norms,
+                norms: self.estimator.bounds().norms,
                 directions: self.estimator.directions.as_ref().expect("they were found"),
                 min_coefficient: if self.estimator.terms.is_some() { 0.0 } else { self.threshold.least() },
             };
@@ -184,7 +184,7 @@ impl<A: Algebra> Propagator<A> {
         let verdict = Verdict {
             circuit: &self.circuit,
             point,
-            bounds: &self.estimator.bounds,
+            bounds: self.estimator.bounds(),
             kept: self.state.findings.kept,
             is_at_build,
             min_coefficient: self.threshold.least(),

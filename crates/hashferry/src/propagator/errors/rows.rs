@@ -21,7 +21,7 @@ pub struct ErrorRows {
     width: u64,
     pub are_shown: bool,
     /// What stands in for missing errors, and the first evaluation that is of its circuit.
-    bounds: Option<(usize, Arc<Bounds>)>,
+    pub(super) bounds: Option<(usize, Arc<Bounds>)>,
 }
 
 impl ErrorRows {
@@ -49,12 +49,6 @@ impl ErrorRows {
         }
         self.resize(to)?;
         self.numbers.extend_from(world, &other.numbers, other.place(from, 0)..other.place(from + 1, 0))
-    }
-
-    pub(super) fn bound_from(&mut self, first: usize, bounds: &Arc<Bounds>) {
-        if !self.bounds.as_ref().is_some_and(|(_, own)| Arc::ptr_eq(own, bounds)) {
-            self.bounds = Some((first, bounds.clone()));
-        }
     }
 
     /// All but the slopes' errors.

@@ -1,6 +1,6 @@
 //! Turns what is known of an evaluation into its errors.
 
-use super::probe::{Directions, Sighting};
+use super::probe::{Directions, Sighting, Sums};
 use super::{Accuracy, Bounds, Errors, LEAST_KEPT, MOST_DOUBT};
 use crate::propagator::dealt::pieces;
 use crate::propagator::{Circuit, Evaluations, Point};
@@ -9,6 +9,10 @@ use crate::{Result, World};
 /// Where parameters share directions, their derivatives may cancel by chance. Over many terms that averages out, and
 /// the largest single loss counts so many times more for when it does not.
 const CANCELLING: f64 = 4.0;
+
+/// The terms that are kept give a value of at most the observable's 1-norm. For their size, the lost ones are taken to
+/// give so many times that.
+const IN_PHASE: f64 = 1.0;
 
 /// A gap to the probe is taken to be real once it is this share of the probe's own error, which is far too cautious.
 const CLEAR_GAP: f64 = 0.25;
@@ -124,10 +128,16 @@ impl Verdict<'_> {
         // The probe rounds too, and takes angles within rounding of a quarter turn for one.
         let rounding = 4.0 * self.largest_worth * norms.rounding(angles.turning, value);
         let [forward, backward] = [seen.forward, seen.backward].map(|losses| losses.squares(angles.steps()));
-        let value_doubt = unit * (norms.gain() * forward[0].sqrt()).min(seen.forward.sizes) + rounding;
-        let lost = |place: usize| forward[place].max(backward[place]);
+        // What was lost adds up as a random walk does, or else in phase, if little of what was kept can cancel.
+        let in_phase = (IN_PHASE * norms.one / norms.largest / seen.sizes).min(1.0);
+        let doubt = |squares: f64, sizes: f64| (norms.gain() * squares.sqrt()).max(in_phase * sizes);
+        let value_doubt = unit * doubt(forward[0], seen.forward.sizes[0]).min(seen.forward.sizes[0]) + rounding;
+        let doubts: Sums = std::array::from_fn(|place| {
+            doubt(forward[place].max(backward[place]), seen.forward.sizes[place].max(seen.backward.sizes[place]))
+        });
         let largest_tangent = seen.forward.largest_tangent.max(seen.backward.largest_tangent).sqrt();
-        let shared = (1..forward.len()).map(lost).sum::<f64>().sqrt() + CANCELLING * largest_tangent;
+        let all_directions = doubts[1..].iter().map(|doubt| doubt * doubt).sum::<f64>().sqrt();
+        let shared = all_directions + CANCELLING * norms.gain() * largest_tangent;
 
         // What the build's truncation costs at its own point is no news.
         let dropped = norms.two * (1.0 - self.kept.unwrap_or(1.0)).sqrt();
@@ -138,9 +148,9 @@ impl Verdict<'_> {
         let gap = (value - norms.constant * seen.constant_worth - norms.largest * seen.value).abs();
         let mut is_off = gap > expected + CLEAR_GAP * value_doubt;
         self.set_slopes(world, place, |parameter, gap, scales| {
-            let tangents = if directions.are_shared() { shared } else { lost(1 + parameter as usize).sqrt() };
+            let tangents = if directions.are_shared() { shared } else { doubts[1 + parameter as usize] };
             let depth = directions.depth(parameter);
-            let doubt = unit * norms.gain() * depth * (lost(0).sqrt() + tangents) + scales * rounding;
+            let doubt = unit * depth * (doubts[0] + tangents) + scales * rounding;
             is_off |= gap > depth * expected_of_slope + CLEAR_GAP * doubt;
             gap + doubt
         })?;

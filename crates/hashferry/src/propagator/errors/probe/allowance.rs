@@ -10,14 +10,14 @@ use crate::propagator::dealt::most_bytes;
 use crate::propagator::limits::WHOLE_PARAMETERS;
 
 /// Each of up to four ranks may hold this much, which is about the scratch that its build has freed.
-const FREE_BYTES: u64 = 384 << 10;
+const FREE_BYTES: u64 = 256 << 10;
 const FREE_RANKS: u64 = 4;
 
 /// What a rank may do in each direction however quick an evaluation is. See [`Sweep::work`](super::sweep::Sweep::work).
-const FREE_WORK: u64 = 4_000_000;
+const FREE_WORK: u64 = 3_000_000;
 
 /// A rank that would hold less takes no part.
-const LEAST_BYTES: u64 = 128 << 10;
+const LEAST_BYTES: u64 = 64 << 10;
 
 /// All strings of four qubits fit, however wide their keys are.
 const LEAST_ROWS: u64 = 512;
@@ -63,7 +63,7 @@ impl Allowance {
 
     /// The rows that a rank sends in one post.
     pub fn post_rows(self, words: usize) -> usize {
-        let [least, most] = [32 << 10, 1 << 20].map(|bytes: usize| bytes.div_ceil(Table::sent_bytes(words)));
+        let [least, most] = [24 << 10, 1 << 20].map(|bytes: usize| bytes.div_ceil(Table::sent_bytes(words)));
         (self.rows / 8).clamp(least, most)
     }
 

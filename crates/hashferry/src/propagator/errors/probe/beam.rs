@@ -36,21 +36,27 @@ impl Beam {
         Ok(Self { table, gauge: Gauge::default(), marks, large: Buffer::zeroed(budget, rows.div_ceil(64))? })
     }
 
-    /// Goes back to three quarters of the limit, if it is over that.
+    /// If it is over the limit, it goes back to three quarters of that, unless its negligible terms give room enough.
     #[inline(always)]
     pub fn make_room(&mut self) {
-        if self.table.len() > self.gauge.limit {
-            self.thin(self.table.len() - (3 * self.gauge.limit).div_ceil(4));
+        let (len, limit) = (self.table.len(), self.gauge.limit);
+        if len > limit {
+            let count = self.count_negligible();
+            self.thin(if len - count <= limit - limit / 16 { count } else { len - (limit - limit / 4) });
         }
     }
 
     /// Drops the terms that are far too small to ask, if they are enough to cost time. Quarter turns leave many.
     pub fn tidy(&mut self) {
-        let least = self.gauge.least_bar / 256.0;
-        let count = self.table.numbers().filter(|&row| self.table.rows[row].size() < least).count();
+        let count = self.count_negligible();
         if count > 16 + self.table.len() / 8 {
             self.thin(count);
         }
+    }
+
+    fn count_negligible(&self) -> usize {
+        let least = self.gauge.least_bar / 256.0;
+        self.table.numbers().filter(|&row| self.table.rows[row].size() < least).count()
     }
 
     fn thin(&mut self, mut count: usize) {
@@ -73,7 +79,8 @@ impl Beam {
             table.remove(block, dropped);
             marks[block].iter_mut().for_each(|marked| *marked &= !dropped);
         }
-        gauge.bar = gauge.bar.max(f32::from_bits((edge as u32) << GRADE_SHIFT));
+        // A new term may start at half the size of those that were dropped, since it often gains from several gates.
+        gauge.bar = gauge.bar.max(f32::from_bits((edge as u32) << GRADE_SHIFT) / 4.0);
         gauge.losses.thinnings += 1.0;
     }
 }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::allowance::Allowance;
 use self::beam::{Beam, Gauge};
 pub use self::directions::Directions;
-pub use self::losses::Losses;
+pub use self::losses::{Losses, Sums};
 use self::pace::Pace;
 use self::sweep::{Batch, Sweep};
 use super::{MOST_DOUBT, Norms, per_parameter};
@@ -32,7 +32,7 @@ use crate::{Direction, Reservation, Result, Save, World, owner};
 const LEAST_THRESHOLD: f64 = 1.0 / (1 << 26) as f64;
 
 /// The probe may look so many times finer than the build, so that most of an error is measured and not estimated.
-const FINER: f64 = 16.0;
+const FINER: f64 = 32.0;
 
 /// Terms spread over the ranks once they are so many, and go back to rank 0 at a quarter of that.
 const SPREAD_TERMS: usize = 512;
@@ -55,6 +55,8 @@ pub struct Course<'a> {
 pub struct Sighting {
     pub value: f64,
     pub gradient: Dealt<f64>,
+    /// The sum of the sizes of the coefficients after the last gate.
+    pub sizes: f64,
     pub forward: Losses,
     pub backward: Losses,
     pub largest_worth: f64,
@@ -77,6 +79,7 @@ struct Position {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Halfway {
     value: f64,
+    sizes: f64,
     largest_worth: f64,
     losses: Losses,
 }
@@ -169,15 +172,15 @@ impl Probe {
         let is_whole = self.position.done == 2 * course.circuit.gate_count();
         let Some(halfway) = self.position.halfway.filter(|_| is_whole) else { return Ok(None) };
         let (mut losses, mut ends) =
-            ([halfway.losses, self.beam.gauge.losses], [[halfway.value, halfway.largest_worth]]);
+            ([halfway.losses, self.beam.gauge.losses], [[halfway.value, halfway.sizes, halfway.largest_worth]]);
         world.all_reduce(&mut losses, Losses::join)?;
-        world.all_reduce(&mut ends, |a, b| [a[0] + b[0], a[1].max(b[1])])?;
-        let ([forward, backward], [[value, largest_worth]]) = (losses, ends);
+        world.all_reduce(&mut ends, |a, b| [a[0] + b[0], a[1] + b[1], a[2].max(b[2])])?;
+        let ([forward, backward], [[value, sizes, largest_worth]]) = (losses, ends);
         let mut constant_worth = 0.0;
         if course.norms.constant != 0.0 {
             algebra.worth(&vec![0; course.circuit.words()], std::slice::from_mut(&mut constant_worth))?;
         }
-        Ok(Some(Sighting { value, gradient: self.gradient, forward, backward, largest_worth, constant_worth }))
+        Ok(Some(Sighting { value, gradient: self.gradient, sizes, forward, backward, largest_worth, constant_worth }))
     }
 
     fn should_spread(&self, terms: usize) -> bool {
@@ -198,7 +201,7 @@ impl Probe {
         let (Beam { table, gauge, .. }, Course { circuit, norms, .. }) = (&self.beam, course);
         let most = MOST_DOUBT * norms.one / norms.largest;
         let most_squares = (most / norms.gain()) * (most / norms.gain());
-        let shares = [gauge.losses.squares(1.0)[0] / most_squares, gauge.losses.sizes / most];
+        let shares = [gauge.losses.squares(1.0)[0] / most_squares, gauge.losses.sizes[0] / most];
         let mut words = vec![if world.rank() == 0 { self.position.done as u64 } else { 0 }, table.len() as u64];
         words.extend(shares.map(|share| (share.min(1.0) * WHOLE as f64) as u64));
         if self.allowance.ranks > 1 {
@@ -256,8 +259,9 @@ impl Probe {
                 value.add(worth * table.rows[row].coefficient);
             }
         }
+        let sizes = table.numbers().map(|row| table.rows[row].coefficient.abs()).sum();
         let losses = std::mem::take(&mut self.beam.gauge.losses);
-        self.position.halfway = Some(Halfway { value: value.total(), largest_worth, losses });
+        self.position.halfway = Some(Halfway { value: value.total(), sizes, largest_worth, losses });
         self.position.pace.turn_back(world)
     }
 

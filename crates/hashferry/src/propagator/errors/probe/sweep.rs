@@ -7,6 +7,7 @@ use wide::{f32x4, f64x2};
 
 use super::Course;
 use super::beam::Beam;
+use super::losses::Sums;
 use super::table::{Row, TANGENT_WEIGHT, hash, rows_of, squares};
 use crate::propagator::data::bits::set_bits;
 use crate::propagator::window::{Window, after, before};
@@ -256,26 +257,33 @@ fn turn_pairs(rows: &mut [Row], pairs: &[[u32; 2]], Turn { sin, cos, rates, .. }
 
 #[inline(always)]
 fn scale_unpaired(Beam { table, gauge, marks, .. }: &mut Beam, Turn { gate, sin, cos, rates, .. }: Turn) {
-    let (mut sum, mut sizes, mut tangent_sums, mut largest) = (0.0, 0.0, [0.0; 4], f32x4::ZERO);
+    let (mut sums, mut sizes, mut largest) = (Sums::default(), Sums::default(), f32x4::ZERO);
     let (blocks, rows) = (table.blocks(), &mut table.rows[..]);
-    for (block, marks) in marks[..blocks].iter_mut().enumerate() {
-        let mut block_sums = f32x4::ZERO;
-        for number in rows_of(block, std::mem::take(&mut marks[gate])) {
-            let Row { coefficient, adjoint, tangents } = rows[number];
-            let (tangents, rated) = (f32x4::from(tangents), rates * coefficient as f32);
-            (sum, sizes) = (sum + coefficient * coefficient, sizes + coefficient.abs());
-            block_sums += tangents * tangents;
-            largest = largest.fast_max((tangents * sin as f32 + rated * cos as f32).abs());
-            let tangents = (tangents * cos as f32 - rated * sin as f32).to_array();
-            rows[number] = Row { coefficient: coefficient * cos, adjoint: adjoint * cos, tangents };
+    // Sums with few digits must be short.
+    for (first, marks) in (0..).step_by(64).zip(marks[..blocks].chunks_mut(64)) {
+        let (mut tangent_sums, mut tangent_sizes) = (f32x4::ZERO, f32x4::ZERO);
+        for (block, marks) in (first..).zip(marks) {
+            for number in rows_of(block, std::mem::take(&mut marks[gate])) {
+                let Row { coefficient, adjoint, tangents } = rows[number];
+                let (tangents, rated) = (f32x4::from(tangents), rates * coefficient as f32);
+                let sent = (tangents * sin as f32 + rated * cos as f32).abs();
+                (sums[0], sizes[0]) = (sums[0] + coefficient * coefficient, sizes[0] + coefficient.abs());
+                (tangent_sums, tangent_sizes) = (tangent_sums + tangents * tangents, tangent_sizes + sent);
+                largest = largest.fast_max(sent);
+                let tangents = (tangents * cos as f32 - rated * sin as f32).to_array();
+                rows[number] = Row { coefficient: coefficient * cos, adjoint: adjoint * cos, tangents };
+            }
         }
-        tangent_sums.iter_mut().zip(block_sums.to_array()).for_each(|(sum, more)| *sum += f64::from(more));
+        for (all, more) in [(&mut sums, tangent_sums), (&mut sizes, tangent_sizes)] {
+            all[1..].iter_mut().zip(more.to_array()).for_each(|(sum, more)| *sum += f64::from(more));
+        }
     }
     let (losses, rate) = (&mut gauge.losses, squares(rates.to_array()).sqrt().max(f32::MIN_POSITIVE));
-    losses.unpaired[0] += sin.abs() * sum;
-    for ((loss, tangent_sum), own) in losses.unpaired[1..].iter_mut().zip(tangent_sums).zip(rates.to_array()) {
-        *loss += sin.abs() * tangent_sum + f64::from(own * own / rate) * cos * cos * sum;
+    losses.unpaired[0] += sin.abs() * sums[0];
+    losses.sizes[0] += sin.abs() * sizes[0];
+    for (place, own) in (1..).zip(rates.to_array()) {
+        losses.unpaired[place] += sin.abs() * sums[place] + f64::from(own * own / rate) * cos * cos * sums[0];
+        losses.sizes[place] += sizes[place];
     }
-    losses.sizes += sin.abs() * sizes;
     losses.largest_tangent = losses.largest_tangent.max(squares(largest.to_array()).into());
 }
