@@ -351,10 +351,15 @@ impl<A: Algebra> Propagator<A> {
             Phase::Unbuilt => {
                 (self.state.origin, self.state.is_build_spare) = (Origin::of(circuit), self.state.is_serving);
                 (progress.seconds, self.state.findings) = (0.0, Findings::default());
-                Phase::Building(Box::new(Build::start(world, setting, algebra)?))
+                let mut build = Box::new(Build::start(world, setting, algebra)?);
+                if self.estimator.mode != ErrorMode::Off && !setting.threshold.only_marks() {
+                    build.count_leaks();
+                }
+                Phase::Building(build)
             }
             Phase::Building(mut build) if build.gates_done() < gates => {
                 build.step(world, setting, &mut self.state.findings.watch(algebra))?;
+                Findings::watch_leaks(world, &mut build, setting)?;
                 progress.own_terms = build.own_terms() as u64;
                 progress.largest_block = progress.largest_block.max(build.largest_block() as u64);
                 Phase::Building(build)

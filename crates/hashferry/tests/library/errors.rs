@@ -239,6 +239,17 @@ fn lost_terms_that_add_up_in_phase_are_counted() {
     }
 }
 
+/// The probe has no room, so the bound is the build's own. Only the first gate can pair the term.
+#[test]
+fn a_build_bounds_the_value_at_its_own_point() {
+    let gates = [(X, parameter(0))].into_iter().chain((1..200).map(|step| (Z | X << (2 + step % 9 * 2), parameter(1))));
+    let job = Job { error_terms: Some(1), ..Job::of_z(gates.collect(), &[&[0.7, 1e-4]], Some(1e-3)) };
+    for processes in [1, 3] {
+        let error = job.check(processes, "at the build")[0].value;
+        assert!((error / (199e-4 * 0.7f64.sin()) - 1.0).abs() < 1e-5, "{error}");
+    }
+}
+
 #[test]
 fn a_gradient_that_is_dealt_out_has_its_errors() {
     let gates = (0..9000).map(|index| ([X, Z | Y << 2, Y, X << 2][index % 4], parameter(index))).collect();

@@ -131,8 +131,10 @@ impl Block {
         self.index.clear();
         self.index.resize((3 * expected.clamp(arrivals.len(), most)).next_power_of_two(), NONE)?;
         load(self, terms, arrivals, gates)?;
-        if gates.threshold.is_afresh {
+        if gates.threshold.is_afresh || gates.threshold.counts_leaks {
             self.losses.start(&self.cells, gates)?;
+        } else {
+            self.losses.values.clear();
         }
         let most = [most, most_pairs];
         match (self.words, gates.has_first_orders) {
@@ -298,7 +300,7 @@ impl Block {
         let (count, mut acting_count, mut visit_count) = (self.found.len(), self.acting.len(), self.visits.len());
         self.acting.set_len(acting_count + count)?;
         self.visits.set_len(visit_count + 2 * count)?;
-        if course.gates.threshold.is_afresh {
+        if course.gates.threshold.is_afresh || course.gates.threshold.counts_leaks {
             self.losses.values.resize(self.cells.len(), 0.0)?;
         }
         if course.gates.threshold.counts_leaks {

@@ -247,7 +247,7 @@ impl Build {
         self.record.last().end_gate as usize
     }
 
-    /// Has a build that records nothing add up its leaks. It must not have passed a gate.
+    /// Has it add up its leaks. It must not have passed a gate.
     pub fn count_leaks(&mut self) {
         self.counts_leaks = true;
     }

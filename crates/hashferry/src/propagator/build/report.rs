@@ -156,8 +156,10 @@ fn report<'a, 'b>(
     }
 
     let visits = &block.visits[..];
-    if sink.keeping == Keeping::Values {
+    if sink.keeping == Keeping::Values || gates.threshold.counts_leaks {
         sink.losses += block.losses.total(cells, visits, gates);
+    }
+    if sink.keeping == Keeping::Values {
         sink.record.largest_block = sink.record.largest_block.max(visits.len() + block.pairs.len());
     } else {
         let key_of = |visit: usize| &keys[visits[visit] as usize * words..][..words];

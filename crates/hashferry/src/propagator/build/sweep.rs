@@ -264,10 +264,10 @@ fn scale(
         (seen.factors[entry], values[entry]) = (factor, threshold.rounded(row::value(row) * factor));
         if threshold.is_afresh {
             lost.squares += loss(row::value(row), values[entry], threshold.per_unit);
-            if threshold.counts_leaks {
-                let share = select_unpredictable(row::has(row, SETTLED), 0, seen.leak_shares[entry].to_bits());
-                lost.leaks.add(row::value(row).abs() * threshold.per_unit, f64::from_bits(share));
-            }
+        }
+        if threshold.counts_leaks {
+            let share = select_unpredictable(row::has(row, SETTLED), 0, seen.leak_shares[entry].to_bits());
+            lost.leaks.add(row::value(row).abs() * threshold.per_unit, f64::from_bits(share));
         }
         row::unsettle(row, values[entry]);
     }

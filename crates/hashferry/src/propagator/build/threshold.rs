@@ -14,7 +14,7 @@ pub struct Threshold {
     pub(super) slope_floor: SlopeFloor,
     pub(super) rules: Rules,
     pub(super) is_afresh: bool,
-    /// Afresh, whether [leaks](super::leaks) are added up, for the errors.
+    /// Whether [leaks](super::leaks) are added up, for the errors.
     pub(super) counts_leaks: bool,
     /// Afresh, what takes the observable's largest coefficient to about 1.
     pub(super) per_unit: f64,

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::MOST_DOUBT;
 use crate::propagator::Algebra;
 use crate::propagator::build::{Build, Setting};
 use crate::propagator::plan::Plan;
@@ -15,21 +16,35 @@ pub struct Findings {
     /// Nothing was truncated, for any point.
     pub is_exact: bool,
     pub kept: Option<f64>,
+    /// The sum of the sizes of all that it left out, unless that is too much to say anything. It bounds the value's error
+    /// at the build's own point.
+    pub left_out: Option<f64>,
     /// What an evaluation reads, over all ranks. It stands for an evaluation's time.
     pub plan_bytes: Option<u64>,
 }
 
 impl Findings {
     /// Those of a build that an earlier release has made or begun.
-    pub const UNKNOWN: Self = Self { has_refused: true, is_exact: false, kept: None, plan_bytes: None };
+    pub const UNKNOWN: Self = Self { has_refused: true, is_exact: false, kept: None, left_out: None, plan_bytes: None };
+
+    /// Call after each stage. A rank that has left out far more than its share stops counting, and the sum is then unknown.
+    pub fn watch_leaks(world: &World, build: &mut Build, setting: Setting<'_>) -> Result<()> {
+        let Some(left_out) = build.left_out(setting) else { return Ok(()) };
+        if left_out > MOST_DOUBT * setting.circuit.norms()?.one / f64::from(world.size()).sqrt() {
+            build.stop_counting_leaks();
+        }
+        Ok(())
+    }
 
     /// Call when the build has passed all gates.
     pub fn note_terms(&mut self, world: &mut World, build: &mut Build, setting: Setting<'_>) -> Result<()> {
-        let (norm, has_coefficients) = (setting.circuit.norms()?.two, !setting.threshold.only_marks());
+        let norms = setting.circuit.norms()?;
+        let (norm, has_coefficients) = (norms.two, !setting.threshold.only_marks());
         let squares = if has_coefficients && norm > 0.0 { build.squares(setting, norm)? } else { 0.0 };
-        let mut sums = [squares, f64::from(self.has_refused)];
+        let mut sums = [squares, f64::from(self.has_refused), build.left_out(setting).unwrap_or(f64::INFINITY)];
         world.all_reduce(&mut sums, |a, b| a + b)?;
         self.has_refused = sums[1] > 0.0;
+        self.left_out = (sums[2] < MOST_DOUBT * norms.one).then_some(sums[2]);
         self.is_exact = norm == 0.0 || !(self.has_refused || setting.threshold.has_cut_off());
         self.kept = match has_coefficients {
             _ if self.is_exact => Some(1.0),

@@ -53,9 +53,9 @@ pub struct Errors {
 pub enum Accuracy {
     /// Nothing was truncated, and they bound the rounding.
     Exact,
-    /// They are cautious estimates.
+    /// In a [bounded](Algebra::is_bounded) algebra the value's is a bound. The others are cautious estimates.
     Estimated,
-    /// They are too, and the point has left what the build can answer. Build again there, or more finely if it is the
+    /// The same, and the point has left what the build can answer. Build again there, or more finely if it is the
     /// build's own point.
     Strayed,
     /// They are the limits, which hold for any answer.

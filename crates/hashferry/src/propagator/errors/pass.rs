@@ -185,7 +185,7 @@ impl<A: Algebra> Propagator<A> {
             circuit: &self.circuit,
             point,
             bounds: self.estimator.bounds(),
-            kept: self.state.findings.kept,
+            findings: self.state.findings,
             is_at_build,
             min_coefficient: self.threshold.least(),
             largest_worth: if self.algebra.is_bounded() { 1.0 } else { largest_worth.max(1.0) },

@@ -75,12 +75,11 @@ impl Beam {
                 count -= usize::from(is_at_edge);
                 dropped |= u64::from((grade < edge) | is_at_edge) << (row % 64);
             }
-            rows_of(block, dropped).for_each(|row| gauge.losses.drop_row(&table.rows[row]));
+            rows_of(block, dropped).for_each(|row| gauge.losses.add_row(&table.rows[row]));
             table.remove(block, dropped);
             marks[block].iter_mut().for_each(|marked| *marked &= !dropped);
         }
         // A new term may start at half the size of those that were dropped, since it often gains from several gates.
         gauge.bar = gauge.bar.max(f32::from_bits((edge as u32) << GRADE_SHIFT) / 4.0);
-        gauge.losses.thinnings += 1.0;
     }
 }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::allowance::Allowance;
 use self::beam::{Beam, Gauge};
 pub use self::directions::Directions;
-pub use self::losses::{Losses, Sums};
+pub use self::losses::Losses;
 use self::pace::Pace;
 use self::sweep::{Batch, Sweep};
 use super::{MOST_DOUBT, Norms, per_parameter};
@@ -32,7 +32,7 @@ use crate::{Direction, Reservation, Result, Save, World, owner};
 const LEAST_THRESHOLD: f64 = 1.0 / (1 << 26) as f64;
 
 /// The probe may look so many times finer than the build, so that most of an error is measured and not estimated.
-const FINER: f64 = 32.0;
+const FINER: f64 = 64.0;
 
 /// Terms spread over the ranks once they are so many, and go back to rank 0 at a quarter of that.
 const SPREAD_TERMS: usize = 512;
@@ -55,10 +55,10 @@ pub struct Course<'a> {
 pub struct Sighting {
     pub value: f64,
     pub gradient: Dealt<f64>,
-    /// The sum of the sizes of the coefficients after the last gate.
-    pub sizes: f64,
-    pub forward: Losses,
-    pub backward: Losses,
+    /// The sum of the sizes of the coefficients that it lost on its way to the value.
+    pub left_out: f64,
+    /// Those of both ways.
+    pub losses: Losses,
     pub largest_worth: f64,
     /// That of the key with no bits, if the observable has it.
     pub constant_worth: f64,
@@ -79,9 +79,8 @@ struct Position {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Halfway {
     value: f64,
-    sizes: f64,
+    left_out: f64,
     largest_worth: f64,
-    losses: Losses,
 }
 
 pub struct Probe {
@@ -172,15 +171,15 @@ impl Probe {
         let is_whole = self.position.done == 2 * course.circuit.gate_count();
         let Some(halfway) = self.position.halfway.filter(|_| is_whole) else { return Ok(None) };
         let (mut losses, mut ends) =
-            ([halfway.losses, self.beam.gauge.losses], [[halfway.value, halfway.sizes, halfway.largest_worth]]);
+            ([self.beam.gauge.losses], [[halfway.value, halfway.left_out, halfway.largest_worth]]);
         world.all_reduce(&mut losses, Losses::join)?;
         world.all_reduce(&mut ends, |a, b| [a[0] + b[0], a[1] + b[1], a[2].max(b[2])])?;
-        let ([forward, backward], [[value, sizes, largest_worth]]) = (losses, ends);
+        let ([losses], [[value, left_out, largest_worth]]) = (losses, ends);
         let mut constant_worth = 0.0;
         if course.norms.constant != 0.0 {
             algebra.worth(&vec![0; course.circuit.words()], std::slice::from_mut(&mut constant_worth))?;
         }
-        Ok(Some(Sighting { value, gradient: self.gradient, sizes, forward, backward, largest_worth, constant_worth }))
+        Ok(Some(Sighting { value, gradient: self.gradient, left_out, losses, largest_worth, constant_worth }))
     }
 
     fn should_spread(&self, terms: usize) -> bool {
@@ -199,22 +198,20 @@ impl Probe {
     fn confer(&mut self, world: &mut World, course: Course<'_>) -> Result<Option<(usize, Vec<u64>)>> {
         const WHOLE: u64 = 1 << 40;
         let (Beam { table, gauge, .. }, Course { circuit, norms, .. }) = (&self.beam, course);
-        let most = MOST_DOUBT * norms.one / norms.largest;
-        let most_squares = (most / norms.gain()) * (most / norms.gain());
-        let shares = [gauge.losses.squares(1.0)[0] / most_squares, gauge.losses.sizes[0] / most];
-        let mut words = vec![if world.rank() == 0 { self.position.done as u64 } else { 0 }, table.len() as u64];
-        words.extend(shares.map(|share| (share.min(1.0) * WHOLE as f64) as u64));
+        let lost = (gauge.losses.coefficients / (MOST_DOUBT * (norms.one / norms.largest))).min(1.0);
+        let done = if world.rank() == 0 { self.position.done } else { 0 };
+        let mut words = vec![done as u64, table.len() as u64, (lost * WHOLE as f64) as u64];
         if self.allowance.ranks > 1 {
-            words.resize(4 + stretch::sample_len(self.allowance.ranks, table.words) * table.words, 0);
-            stretch::sample(table, world.rank(), self.allowance.ranks, &mut words[4..]);
+            words.resize(3 + stretch::sample_len(self.allowance.ranks, table.words) * table.words, 0);
+            stretch::sample(table, world.rank(), self.allowance.ranks, &mut words[3..]);
         }
         world.all_reduce(&mut words, |a, b| a + b)?;
         let (Position { done, slopes, halfway, .. }, gates) = (&mut self.position, circuit.gate_count());
         // A rank with no terms has skipped the last step.
         slopes.resize(slopes.len() + (words[0] as usize).max(gates) - gates.max(*done), 0.0);
         *done = words[0] as usize;
-        let is_lost = halfway.is_none() && words[2].min(words[3]) >= WHOLE;
-        Ok((!is_lost).then(|| (words[1] as usize, words.split_off(4))))
+        let is_lost = halfway.is_none() && words[2] >= WHOLE;
+        Ok((!is_lost).then(|| (words[1] as usize, words.split_off(3))))
     }
 
     /// Rank 0 stops early if it is alone and its terms should spread.
@@ -224,7 +221,7 @@ impl Probe {
         for some in stretch::windows(range, way) {
             let Self { beam, batch, position: Position { done, pace, slopes, .. }, allowance, .. } = self;
             beam.tidy();
-            let (rows, thinnings) = (beam.table.len(), beam.gauge.losses.thinnings);
+            let (rows, bar) = (beam.table.len(), beam.gauge.bar);
             beam.gauge.limit = pace.limit(*allowance, (&some, way), gates);
             beam.make_room();
             let mut sweep = Sweep { beam, batch, algebra, work: 0 };
@@ -232,8 +229,8 @@ impl Probe {
             if way == Direction::Forward {
                 pace.note(&some, gates, sweep.work, [rows, beam.table.len()], beam.gauge.limit);
             }
-            if beam.gauge.losses.thinnings == thinnings {
-                beam.gauge.bar = (beam.gauge.bar / 2.0).max(beam.gauge.least_bar);
+            if beam.gauge.bar == bar {
+                beam.gauge.bar = (bar / 2.0).max(beam.gauge.least_bar);
             }
             *done += some.len();
             if !self.position.is_spread && self.should_spread(self.beam.table.len()) {
@@ -259,9 +256,8 @@ impl Probe {
                 value.add(worth * table.rows[row].coefficient);
             }
         }
-        let sizes = table.numbers().map(|row| table.rows[row].coefficient.abs()).sum();
-        let losses = std::mem::take(&mut self.beam.gauge.losses);
-        self.position.halfway = Some(Halfway { value: value.total(), sizes, largest_worth, losses });
+        let left_out = self.beam.gauge.losses.coefficients;
+        self.position.halfway = Some(Halfway { value: value.total(), left_out, largest_worth });
         self.position.pace.turn_back(world)
     }
 

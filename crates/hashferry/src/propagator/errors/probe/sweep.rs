@@ -7,7 +7,6 @@ use wide::{f32x4, f64x2};
 
 use super::Course;
 use super::beam::Beam;
-use super::losses::Sums;
 use super::table::{Row, TANGENT_WEIGHT, hash, rows_of, squares};
 use crate::propagator::data::bits::set_bits;
 use crate::propagator::window::{Window, after, before};
@@ -257,33 +256,21 @@ fn turn_pairs(rows: &mut [Row], pairs: &[[u32; 2]], Turn { sin, cos, rates, .. }
 
 #[inline(always)]
 fn scale_unpaired(Beam { table, gauge, marks, .. }: &mut Beam, Turn { gate, sin, cos, rates, .. }: Turn) {
-    let (mut sums, mut sizes, mut largest) = (Sums::default(), Sums::default(), f32x4::ZERO);
     let (blocks, rows) = (table.blocks(), &mut table.rows[..]);
     // Sums with few digits must be short.
     for (first, marks) in (0..).step_by(64).zip(marks[..blocks].chunks_mut(64)) {
-        let (mut tangent_sums, mut tangent_sizes) = (f32x4::ZERO, f32x4::ZERO);
+        let (mut sizes, mut tangent_sizes, mut largest) = (0.0, f32x4::ZERO, f32x4::ZERO);
         for (block, marks) in (first..).zip(marks) {
             for number in rows_of(block, std::mem::take(&mut marks[gate])) {
                 let Row { coefficient, adjoint, tangents } = rows[number];
                 let (tangents, rated) = (f32x4::from(tangents), rates * coefficient as f32);
                 let sent = (tangents * sin as f32 + rated * cos as f32).abs();
-                (sums[0], sizes[0]) = (sums[0] + coefficient * coefficient, sizes[0] + coefficient.abs());
-                (tangent_sums, tangent_sizes) = (tangent_sums + tangents * tangents, tangent_sizes + sent);
-                largest = largest.fast_max(sent);
+                (sizes, tangent_sizes, largest) =
+                    (sizes + coefficient.abs(), tangent_sizes + sent, largest.fast_max(sent));
                 let tangents = (tangents * cos as f32 - rated * sin as f32).to_array();
                 rows[number] = Row { coefficient: coefficient * cos, adjoint: adjoint * cos, tangents };
             }
         }
-        for (all, more) in [(&mut sums, tangent_sums), (&mut sizes, tangent_sizes)] {
-            all[1..].iter_mut().zip(more.to_array()).for_each(|(sum, more)| *sum += f64::from(more));
-        }
+        gauge.losses.add(sin.abs() * sizes, tangent_sizes, largest);
     }
-    let (losses, rate) = (&mut gauge.losses, squares(rates.to_array()).sqrt().max(f32::MIN_POSITIVE));
-    losses.unpaired[0] += sin.abs() * sums[0];
-    losses.sizes[0] += sin.abs() * sizes[0];
-    for (place, own) in (1..).zip(rates.to_array()) {
-        losses.unpaired[place] += sin.abs() * sums[place] + f64::from(own * own / rate) * cos * cos * sums[0];
-        losses.sizes[place] += sizes[place];
-    }
-    losses.largest_tangent = losses.largest_tangent.max(squares(largest.to_array()).into());
 }
