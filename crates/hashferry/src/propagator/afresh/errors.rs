@@ -3,12 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::propagator::build::{Build, Setting};
-use crate::propagator::errors::finite;
+use crate::propagator::errors::{MOST_LEFT_OUT, finite};
 use crate::propagator::{Accuracy, Algebra, Circuit, Norms, Propagator};
 use crate::{Result, World};
-
-/// A bound of over this share of the observable's 1-norm says little more than the limits do.
-const MOST_LEFT_OUT: f64 = 0.75;
 
 /// How far a [`Propagation`](super::Propagation) may be from that of the untruncated circuit. All numbers are finite.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,7 +92,7 @@ impl Gauge {
     /// and this involves no other rank. All ranks must call it.
     pub fn truncation(&self, world: &mut World, build: &mut Build) -> Result<Option<f64>> {
         let Some(leaks) = build.leaks() else { return Ok(None) };
-        let mut sum = [leaks.sizes];
+        let mut sum = [leaks];
         world.all_reduce(&mut sum, |a, b| a + b)?;
         let left_out = sum[0] * self.unit;
         if left_out > MOST_LEFT_OUT * self.norms.one {

@@ -2,28 +2,8 @@
 //!
 //! See `journal/errors-with-no-gradient.md`.
 
-use serde::{Deserialize, Serialize};
-
 use super::rotations::Rotations;
 use crate::{Budget, Buffer, Result};
-
-/// Sums over each gate and each term `x` that it leaves without a pair, in the circuit's unit.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Leaks {
-    /// Of `|x sin θ|`. That is the 1-norm of all that truncation has left out.
-    pub sizes: f64,
-    /// At least that of `x² |sin θ|`. Within a stage, one of the two factors `x` is not shrunk by the cosines.
-    pub squares: f64,
-}
-
-impl Leaks {
-    /// Adds a term that has leaked such a share of its size.
-    #[inline(always)]
-    pub fn add(&mut self, size: f64, share: f64) {
-        self.sizes += share * size;
-        self.squares += share * size * size;
-    }
-}
 
 /// Of a term that some gates act on: the share of its size that stays, and the share that leaks.
 type Shares = [f64; 2];

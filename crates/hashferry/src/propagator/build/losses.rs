@@ -7,22 +7,20 @@ use std::ops::AddAssign;
 
 use super::block::Cell;
 use super::gates::Gates;
-use super::leaks::Leaks;
 use crate::propagator::window::{after, before};
 use crate::{Budget, Buffer, Result};
 
 #[derive(Clone, Copy, Default)]
 pub struct Losses {
     pub squares: f64,
-    /// They are 0 unless the threshold counts them.
-    pub leaks: Leaks,
+    /// The sum of `|x sin θ|` over each gate and each term `x` that it leaves without a pair, if the threshold counts that.
+    pub leaks: f64,
 }
 
 impl AddAssign for Losses {
     fn add_assign(&mut self, more: Self) {
         self.squares += more.squares;
-        self.leaks.sizes += more.leaks.sizes;
-        self.leaks.squares += more.leaks.squares;
+        self.leaks += more.leaks;
     }
 }
 
@@ -64,7 +62,7 @@ impl BlockLosses {
         for term in pairs.as_flattened().iter().map(|&term| term as usize) {
             let unpaired = std::mem::replace(&mut masks[term], cells[term].mask & after(gate)) & before(gate);
             if unpaired != 0 {
-                leaks.add(values[term].abs() * gates.threshold.per_unit, gates.leak_shares.of(unpaired));
+                leaks += values[term].abs() * gates.threshold.per_unit * gates.leak_shares.of(unpaired);
             }
         }
         self.sum.leaks = leaks;
@@ -78,7 +76,7 @@ impl BlockLosses {
         total.squares += paired().map(|term| loss(self.values[term], cells[term].value, per_unit)).sum::<f64>();
         if gates.threshold.counts_leaks {
             for term in paired() {
-                total.leaks.add(self.values[term].abs() * per_unit, gates.leak_shares.of(self.masks[term]));
+                total.leaks += self.values[term].abs() * per_unit * gates.leak_shares.of(self.masks[term]);
             }
         }
         total

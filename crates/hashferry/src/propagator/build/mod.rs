@@ -54,7 +54,6 @@ use self::asking::Asking;
 use self::exchange::{Cargo, Exchange};
 use self::fingerprint::{Fingerprint, Width};
 use self::gates::Gates;
-pub use self::leaks::Leaks;
 use self::lens::Lens;
 pub use self::live::OwnTerms;
 use self::losses::Losses;
@@ -209,7 +208,7 @@ impl Build {
         let (terms, mail, record) = (Terms::restore(world, words)?, Mail::restore(world)?, Record::restore(world)?);
         let has_heavy_term = world.saved().optional_value("heavy term")?.unwrap_or(false);
         let squares = world.saved().optional_value("losses of squares")?.unwrap_or(0.0);
-        let leaks: Option<Leaks> = world.saved().optional_value("leaks")?;
+        let leaks: Option<f64> = world.saved().optional_value("leaks")?;
         let (losses, counts_leaks) = (Losses { squares, leaks: leaks.unwrap_or_default() }, leaks.is_some());
         Ok(Some(Self { has_heavy_term, losses, counts_leaks, ..Self::new(world, position, terms, mail, record)? }))
     }
@@ -257,7 +256,7 @@ impl Build {
     }
 
     /// Those on this rank, if all were counted.
-    pub fn leaks(&self) -> Option<Leaks> {
+    pub fn leaks(&self) -> Option<f64> {
         self.counts_leaks.then_some(self.losses.leaks)
     }
 

@@ -27,7 +27,7 @@ impl Build {
                         (bin.from(seen.rows[entry]), lens.weigh(terms, bin, &seen, entry).0.value / norm);
                     sum.add(share * share);
                     if self.counts_leaks && !row::has(row, SETTLED) {
-                        self.losses.leaks.add(row::value(row).abs(), seen.leak_shares[entry]);
+                        self.losses.leaks += row::value(row).abs() * seen.leak_shares[entry];
                     }
                 }
             }
@@ -40,6 +40,6 @@ impl Build {
         // A term is rounded to 0 at most once after each of its pairs.
         let roundings = 2 * self.position.pairs + setting.circuit.term_count() as u64;
         let rounded = roundings as f64 * NEGLIGIBLE_IN_BUILD * setting.threshold.least();
-        self.leaks().map(|leaks| leaks.sizes / setting.threshold.seed(1.0) + rounded)
+        self.leaks().map(|leaks| leaks / setting.threshold.seed(1.0) + rounded)
     }
 }

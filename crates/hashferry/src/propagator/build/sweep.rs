@@ -267,7 +267,7 @@ fn scale(
         }
         if threshold.counts_leaks {
             let share = select_unpredictable(row::has(row, SETTLED), 0, seen.leak_shares[entry].to_bits());
-            lost.leaks.add(row::value(row).abs() * threshold.per_unit, f64::from_bits(share));
+            lost.leaks += row::value(row).abs() * threshold.per_unit * f64::from_bits(share);
         }
         row::unsettle(row, values[entry]);
     }

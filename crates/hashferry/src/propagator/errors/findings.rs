@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::MOST_DOUBT;
+use super::MOST_LEFT_OUT;
 use crate::propagator::Algebra;
 use crate::propagator::build::{Build, Setting};
 use crate::propagator::plan::Plan;
@@ -30,7 +30,7 @@ impl Findings {
     /// Call after each stage. A rank that has left out far more than its share stops counting, and the sum is then unknown.
     pub fn watch_leaks(world: &World, build: &mut Build, setting: Setting<'_>) -> Result<()> {
         let Some(left_out) = build.left_out(setting) else { return Ok(()) };
-        if left_out > MOST_DOUBT * setting.circuit.norms()?.one / f64::from(world.size()).sqrt() {
+        if left_out > MOST_LEFT_OUT * setting.circuit.norms()?.one / f64::from(world.size()).sqrt() {
             build.stop_counting_leaks();
         }
         Ok(())
@@ -44,7 +44,7 @@ impl Findings {
         let mut sums = [squares, f64::from(self.has_refused), build.left_out(setting).unwrap_or(f64::INFINITY)];
         world.all_reduce(&mut sums, |a, b| a + b)?;
         self.has_refused = sums[1] > 0.0;
-        self.left_out = (sums[2] < MOST_DOUBT * norms.one).then_some(sums[2]);
+        self.left_out = (sums[2] < MOST_LEFT_OUT * norms.one).then_some(sums[2]);
         self.is_exact = norm == 0.0 || !(self.has_refused || setting.threshold.has_cut_off());
         self.kept = match has_coefficients {
             _ if self.is_exact => Some(1.0),

@@ -30,7 +30,7 @@ use crate::{Result, World};
 pub const LEAST_KEPT: f64 = 0.75;
 
 /// So has a value if what was lost could change it by this share of the observable's 1-norm.
-const MOST_DOUBT: f64 = 0.75;
+pub const MOST_LEFT_OUT: f64 = 0.75;
 
 /// How far an [`Evaluation`](super::Evaluation) may be from that of the untruncated circuit. All numbers are finite.
 #[derive(Clone, Debug, PartialEq)]

@@ -32,11 +32,6 @@ impl Norms {
         Self { one: finite(one), two: finite(largest * squares.total().sqrt()), largest, constant }
     }
 
-    /// What takes the norm that was lost to an error of the value.
-    pub fn gain(&self) -> f64 {
-        if self.two > 0.0 { 2.0 * (self.one / self.two) } else { 0.0 }
-    }
-
     /// How far any value can be from the true one, in a [bounded](crate::Algebra::is_bounded) algebra.
     pub fn value_limit(&self, value: f64) -> f64 {
         finite((value - self.constant).abs() + self.one)

@@ -1,7 +1,7 @@
 //! Turns what is known of an evaluation into its errors.
 
 use super::probe::{Directions, Sighting};
-use super::{Accuracy, Bounds, Errors, Findings, MOST_DOUBT};
+use super::{Accuracy, Bounds, Errors, Findings, MOST_LEFT_OUT};
 use crate::propagator::dealt::pieces;
 use crate::propagator::{Circuit, Evaluations, Point};
 use crate::{Result, World};
@@ -95,8 +95,7 @@ impl Verdict<'_> {
             gap + doubt
         })?;
         let error = gap + value_doubt;
-        let at_build = self.findings.left_out.map_or(MOST_DOUBT * most, |size| self.largest_worth * size);
-        Ok(match is_off || (!self.is_at_build && error > (VAGUE * most).max(2.0 * at_build)) {
+        Ok(match is_off || (!self.is_at_build && error > VAGUE * most) {
             true => (error, Accuracy::Strayed),
             false => (error, Accuracy::Estimated),
         })

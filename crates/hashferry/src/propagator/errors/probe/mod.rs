@@ -22,7 +22,7 @@ pub use self::directions::Directions;
 pub use self::losses::Losses;
 use self::pace::Pace;
 use self::sweep::{Batch, Sweep};
-use super::{MOST_DOUBT, Norms, per_parameter};
+use super::{MOST_LEFT_OUT, Norms, per_parameter};
 use crate::propagator::build::is_constant;
 use crate::propagator::dealt::Dealt;
 use crate::propagator::{Algebra, Angle, Circuit, CompensatedSum, Point};
@@ -198,7 +198,7 @@ impl Probe {
     fn confer(&mut self, world: &mut World, course: Course<'_>) -> Result<Option<(usize, Vec<u64>)>> {
         const WHOLE: u64 = 1 << 40;
         let (Beam { table, gauge, .. }, Course { circuit, norms, .. }) = (&self.beam, course);
-        let lost = (gauge.losses.coefficients / (MOST_DOUBT * (norms.one / norms.largest))).min(1.0);
+        let lost = (gauge.losses.coefficients / (MOST_LEFT_OUT * (norms.one / norms.largest))).min(1.0);
         let done = if world.rank() == 0 { self.position.done } else { 0 };
         let mut words = vec![done as u64, table.len() as u64, (lost * WHOLE as f64) as u64];
         if self.allowance.ranks > 1 {
