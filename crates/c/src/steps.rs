@@ -64,6 +64,10 @@ impl Room {
     }
 
     unsafe fn hand_over(&self, saved: &[u8]) -> Result<()> {
+        // A port drops a result that differed between the ranks, and its old folders still have that.
+        if self.bytes == 0 {
+            return Ok(());
+        }
         require!(saved.len() == self.bytes, "the step's saved result has {} bytes, not {}", saved.len(), self.bytes);
         array_mut(self.result, self.bytes, "result").map(|result| result.copy_from_slice(saved))
     }

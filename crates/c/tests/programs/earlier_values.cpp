@@ -114,6 +114,9 @@ static u64 stop_a_loop(hf::World& world) {
     const std::optional<Padded> none = world.steps(3, search), found = world.steps(9, search);
     const Padded single = world.once([&] { return padded(world, 2); });
     const std::vector<u64> list = world.once([] { return std::vector<u64>{7, 8}; });
+    // As a port does, the second launch drops a result that the commit has.
+    if (std::getenv("STOP")) world.once([] { return 1; });
+    else world.once([] {});
     stop_if_asked(world);
     if (none || found.value().step != 5 || single.square != 4 || list != std::vector<u64>{7, 8}) std::abort();
     return found->square;
