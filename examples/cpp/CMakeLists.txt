@@ -11,7 +11,7 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
     add_compile_options(-mpopcnt)
 endif()
 
-find_package(hashferry 0.1 REQUIRED)
+find_package(hashferry 0.2 REQUIRED)
 
 foreach(example IN ITEMS heat own_index propagation walks)
     add_executable(${example} ${example}.cpp)
