@@ -7,6 +7,7 @@ mod agent;
 mod any_path;
 mod bounds;
 mod disk_watch;
+mod drain;
 mod folder;
 mod frames;
 mod identity;
@@ -33,6 +34,7 @@ mod trace;
 
 pub use bounds::open_files_needed;
 pub use disk_watch::DiskWatch;
+pub use drain::drain;
 pub use folder::{glance, status};
 pub use hashferry_control::{Blocking, make_durable, write_whole};
 pub use identity::Inputs;

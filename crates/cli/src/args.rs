@@ -37,6 +37,8 @@ pub enum Command {
     Plan(Plan),
     /// Show a running or stopped job
     Status(Status),
+    /// Have a running job go on without this host
+    Drain(Drain),
     /// Print a named benchmark job
     Example(Example),
 }
@@ -134,6 +136,13 @@ pub struct Status {
     /// Print one JSON object
     #[arg(long)]
     pub json: bool,
+}
+
+#[derive(Args)]
+pub struct Drain {
+    /// The job's state folder on this host
+    #[arg(long)]
+    pub dir: PathBuf,
 }
 
 #[derive(Args)]

@@ -42,6 +42,7 @@ fn command_line() -> ExitCode {
         Command::TestResume(arguments) => commands::test_resume(&arguments),
         Command::Reference(arguments) => commands::reference(&arguments),
         Command::Plan(arguments) => commands::plan(&arguments),
+        Command::Drain(arguments) => commands::drain(&arguments),
         Command::Status(arguments) => commands::status(&arguments),
         Command::Example(arguments) => commands::example(&arguments),
     };

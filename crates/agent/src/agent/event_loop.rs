@@ -14,6 +14,7 @@ use super::fixtures::Fixtures;
 use super::input::Input;
 use super::status_writer::StatusWriter;
 use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, disk_patience, stop_patience};
+use crate::drain::DrainListener;
 use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::mailbox::EventQueue;
 use crate::net::{Arrival, Endpoint, Mesh, Purpose};
@@ -37,6 +38,7 @@ pub struct Agent<'a> {
     mesh: Option<Mesh>,
     disk_thread: DiskThread,
     status_writer: StatusWriter,
+    drain_listener: Option<DrainListener>,
     attempt: Option<Attempt>,
     last_crew: Option<Teardown>,
     /// A machine with other terms, and when it was met.
@@ -69,6 +71,7 @@ impl<'a> Agent<'a> {
         Ok(Self {
             mesh: (!listeners.is_empty()).then(mesh).transpose()?,
             status_writer,
+            drain_listener: DrainListener::open(site),
             node,
             attempt: None,
             last_crew: None,
@@ -116,6 +119,9 @@ impl<'a> Agent<'a> {
             self.watch_waits(now);
             self.watch_joining(now);
             self.watch_own_address();
+            if self.drain_listener.as_mut().is_some_and(DrainListener::has_news) {
+                self.node.ask_to_leave();
+            }
             if let Some((attempt, view, fixtures)) = self.current() {
                 view.disk_bytes = fixtures.written_bytes.load(Relaxed);
                 attempt.copier.beat();
@@ -247,6 +253,7 @@ impl<'a> Agent<'a> {
                     self.tell(event);
                 }
             }
+            Action::Farewell(farewell) => self.drain_listener.iter_mut().for_each(|listener| listener.reply(&farewell)),
             Action::End(mut ending) => {
                 if let Err(Error { kind: ErrorKind::Resumable, message, .. }) = &mut ending.verdict {
                     self.explain(message, None);

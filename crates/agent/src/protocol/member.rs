@@ -102,6 +102,15 @@ impl Member {
         if let Some((_, why)) = directive.turned_away.iter().find(|(agent, _)| *agent == self.report.from) {
             return self.end(Ending { verdict: Err(Error::new(ErrorKind::Usage, why)), has_quorum: false }, actions);
         }
+        if let Some(farewell) = directive.farewells.get(&self.report.from)
+            && std::mem::take(&mut self.report.wants_to_leave)
+        {
+            actions.push(Action::Farewell(farewell.clone()));
+            if farewell.is_ok() {
+                let error = Error::new(ErrorKind::Resumable, "this host has been drained, and the others carry on");
+                return self.end(Ending { verdict: Err(error), has_quorum: false }, actions);
+            }
+        }
         let count = |setback: &Option<Setback>| setback.as_ref().map(|setback| setback.count);
         let goes_on_without_us = directive.epoch.is_some() && directive.epoch != self.entered;
         if count(&directive.setback) >= count(&self.report.setback) || goes_on_without_us {
@@ -174,6 +183,9 @@ impl Member {
     /// Gives up the attempt of a leader that is no longer heard, and keeps the cause for the next one to announce.
     pub fn blame_leader(&mut self, directive: &Directive, fault: Fault, actions: &mut Vec<Action>) {
         let Some(attempt) = &self.attempt else { return };
+        if directive.has_leader_left() {
+            return self.leave("the leader has been drained".into(), actions);
+        }
         let (machine, round) = (directive.leader.machine, directive.progress.round);
         let culprit = self.config.lost_machine(&attempt.layout, machine, round, fault);
         let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;

@@ -84,7 +84,9 @@ impl Membership {
     /// Why the job should do without a machine that is there.
     pub fn excuse(&self, report: &Report, now: Duration) -> Option<String> {
         let dying = |length| format!("its ranks keep dying. It is tried again after {length:?}");
-        report.disk_failure.as_ref().map(ToString::to_string).or(self.health.probation(report.from, now).map(dying))
+        let sickness = report.disk_failure.as_ref().map(ToString::to_string);
+        let sickness = sickness.or_else(|| self.health.probation(report.from, now).map(dying));
+        sickness.or_else(|| report.wants_to_leave.then(|| "it is being drained".into()))
     }
 
     /// What those of an attempt's members say that have entered it.

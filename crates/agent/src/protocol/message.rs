@@ -47,6 +47,9 @@ pub struct Ending {
     pub has_quorum: bool,
 }
 
+/// Lets a machine go that has asked to leave, or says why it must stay.
+pub type Farewell = Result<(), String>;
+
 /// The last attempt that failed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Setback {
@@ -98,6 +101,8 @@ pub struct Directive {
     pub audience: Audience,
     /// Agents whose folders hold another history, each with the reason.
     pub turned_away: Vec<(Ident, String)>,
+    /// A refusal stands until its agent has stopped asking.
+    pub farewells: BTreeMap<Ident, Farewell>,
     /// The attempt under way.
     pub epoch: Option<Epoch>,
     pub phase: Phase,
@@ -118,6 +123,10 @@ pub struct Directive {
 impl Directive {
     pub fn patience(&self, config: &Config) -> Duration {
         self.experience.patience.unwrap_or(config.timeout)
+    }
+
+    pub fn has_leader_left(&self) -> bool {
+        self.farewells.get(&self.leader).is_some_and(Result::is_ok)
     }
 
     /// How many attempts have failed since the job last made progress.
@@ -201,6 +210,8 @@ pub struct Report {
     pub last_epoch: u64,
     /// A signal has asked for a commit and a stop.
     pub wants_stop: bool,
+    /// The user has asked that the job go on without this machine.
+    pub wants_to_leave: bool,
     /// The job cannot go on.
     pub fatal: Option<Error>,
     /// Its disk has failed or is full, so the job must do without it or stop.

@@ -44,12 +44,14 @@ pub use layout::{Layout, neighbours};
 #[cfg(test)]
 pub use message::Directive;
 use message::Report;
-pub use message::{CrewStage, CrewView, Ending, Gossip, HeldBack, Ident, Setback, Stuck, Verdict};
+pub use message::{CrewStage, CrewView, Ending, Farewell, Gossip, HeldBack, Ident, Setback, Stuck, Verdict};
 pub use node::Node;
 pub use placement::Means;
 
 use crate::store::{Epoch, Job};
 use crate::{Arrangement, Culprit, Event, Fault, Pace, bounds};
+
+const NO_MAJORITY: &str = "the others are no majority that is sure to know the last commit";
 
 /// What the protocol needs to know of a launch.
 #[derive(Clone, Debug)]
@@ -99,9 +101,15 @@ impl Config {
         2 * count > self.hosts.len()
     }
 
-    /// Whether the job could ever go on without a machine.
-    fn may_leave_out(&self, machine: u16) -> bool {
-        self.placed.is_none() && self.pace != Pace::Never && Some(machine) != self.reader && self.machines() > 2
+    /// Why the job could never go on without a machine.
+    fn why_needed(&self, machine: u16) -> Option<&'static str> {
+        let reasons = [
+            (self.placed.is_some(), "another launcher has placed the ranks"),
+            (self.pace == Pace::Never, "nothing is committed"),
+            (Some(machine) == self.reader, "it reads the points"),
+            (self.machines() <= 2, NO_MAJORITY),
+        ];
+        reasons.into_iter().find_map(|(holds, why)| holds.then_some(why))
     }
 
     pub fn host(&self, machine: u16) -> &str {
@@ -143,6 +151,8 @@ pub enum Action {
     Crew(CrewOrder),
     /// For the user.
     Tell(Event),
+    /// The answer to [`Node::ask_to_leave`].
+    Farewell(Farewell),
     /// The launch is over, and with it any attempt.
     End(Ending),
 }

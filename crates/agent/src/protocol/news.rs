@@ -17,7 +17,7 @@ pub struct News {
     refused_request: Option<(u64, String)>,
     waiting: Option<(u32, Fault)>,
     progress: Progress,
-    epoch: Option<Epoch>,
+    pub epoch: Option<Epoch>,
     has_started: bool,
     committed: u64,
     held_time: Duration,

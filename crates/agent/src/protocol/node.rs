@@ -82,6 +82,12 @@ impl Node {
         &self.directive
     }
 
+    /// The attempt that the user was last told of.
+    #[cfg(test)]
+    pub fn told_epoch(&self) -> Option<Epoch> {
+        self.news.epoch
+    }
+
     /// Whether this agent speaks for the job.
     pub fn is_in_charge(&self) -> bool {
         self.leader.is_some() && self.directive.has_quorum
@@ -145,6 +151,11 @@ impl Node {
         self.member.report.wants_stop = true;
     }
 
+    /// Asks the job to commit and go on without this machine. An [`Action::Farewell`] follows.
+    pub fn ask_to_leave(&mut self) {
+        self.member.report.wants_to_leave = true;
+    }
+
     /// Ends the whole job.
     pub fn fail(&mut self, error: Error) {
         self.member.report.fatal.get_or_insert(error);
@@ -152,7 +163,7 @@ impl Node {
 
     /// The same, unless the others can do without this machine.
     pub fn lose_disk(&mut self, error: Error) {
-        if self.config.shared_storage || !self.config.may_leave_out(self.me.machine) {
+        if self.config.shared_storage || self.config.why_needed(self.me.machine).is_some() {
             return self.fail(error);
         }
         self.member.report.disk_failure.get_or_insert(error);
@@ -231,6 +242,9 @@ impl Node {
                 if (new == old && self.leader.is_none()) || claim(directive.authority, new) > ours {
                     (self.leader, self.parent) = (None, (from, now));
                     self.follow(directive, Some(from));
+                    if self.directive.has_leader_left() {
+                        self.lose_leader(Fault::Dead, now);
+                    }
                 } else if self.directive.serial > 0 {
                     // It need not wait for a beat to learn of a better leader.
                     self.send_directive(from, self.directive.clone());

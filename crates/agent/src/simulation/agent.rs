@@ -165,7 +165,7 @@ impl World {
             Action::Fetch { epoch, from, ranks } => self.soon(machine, Due::Fetch(epoch, from, ranks)),
             Action::Crew(order) => self.order(machine, order)?,
             Action::Tell(event) => {
-                let epoch = agent.node.directive().epoch.or(agent.crew.as_ref().map(|crew| crew.epoch));
+                let epoch = agent.node.told_epoch().or(agent.crew.as_ref().map(|crew| crew.epoch));
                 // Only the trial of a resize may be given up, whatever else is called a count.
                 let is_resizing = epoch.is_some_and(|epoch| self.oracle.is_resizing(epoch));
                 match (&event, epoch) {
@@ -176,6 +176,7 @@ impl World {
                 }
                 self.events.push((self.now, machine, event));
             }
+            Action::Farewell(farewell) => self.farewells.push((machine, farewell)),
             Action::End(ending) => {
                 // A real agent waits for the jobs in hand too.
                 for (epoch, job) in std::mem::take(&mut agent.jobs) {

@@ -7,6 +7,7 @@ mod backups;
 mod cuts;
 mod disk;
 mod disk_faults;
+mod drains;
 mod faults;
 mod heirs;
 mod neighbours;

@@ -13,7 +13,7 @@ use super::disk::{Files, MemoryDisk};
 use super::oracle::Oracle;
 use super::ranks::Crew;
 use crate::mutation::ACTIVE;
-use crate::protocol::{Action, Config, CrewStage, Directive, Ending, Gossip, Ident, Means, Node};
+use crate::protocol::{Action, Config, CrewStage, Directive, Ending, Farewell, Gossip, Ident, Means, Node};
 use crate::store::{Epoch, Folder, Job, JobRunner, is_disk_error};
 use crate::{Arrangement, Error, ErrorKind, Event, Pace};
 
@@ -101,6 +101,7 @@ pub struct World {
     pub oracle: Oracle,
     pub events: Vec<(Duration, u16, Event)>,
     pub endings: Vec<(u16, Ending)>,
+    pub farewells: Vec<(u16, Farewell)>,
     /// The one with which an agent last ended.
     pub last_directive: Option<Arc<Directive>>,
     /// The last attempt in which every machine has caught up, by when it began.
@@ -131,6 +132,7 @@ impl World {
             oracle: Oracle::default(),
             events: Vec::new(),
             endings: Vec::new(),
+            farewells: Vec::new(),
             last_directive: None,
             whole_since: None,
             began: BTreeMap::new(),

@@ -1,5 +1,6 @@
 //! One module for each command.
 
+mod drain;
 mod example;
 mod plan;
 mod points;
@@ -9,6 +10,7 @@ mod solve;
 mod status;
 mod test_resume;
 
+pub use drain::drain;
 pub use example::example;
 pub use plan::plan;
 pub use reference::reference;

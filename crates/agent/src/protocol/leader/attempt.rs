@@ -80,6 +80,8 @@ pub struct Attempt {
     /// Since when a machine that is not a member has been back.
     returned: Option<Duration>,
     stop: Stop,
+    /// It has committed or has waited for a request, so its members have the room.
+    pub carries_the_job: bool,
 }
 
 impl Attempt {
@@ -104,6 +106,7 @@ impl Attempt {
             has_newcomers: false,
             returned: None,
             stop: Stop::default(),
+            carries_the_job: false,
             config,
             epoch,
             members,
@@ -433,11 +436,12 @@ impl Attempt {
         let committed_before = directive.commits.committed;
         self.count_votes(works, directive).map_err(|error| Turn::End(Err(error)))?;
         let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
-        let is_urgent = wants_stop || self.has_help_returned(membership, now);
-        const HANDING_BACK: &str = "a machine has returned; committing, to give it its ranks again";
-        if is_urgent && !wants_stop && directive.notices.iter().all(|notice| notice != HANDING_BACK) {
-            directive.notices.push(HANDING_BACK.to_owned());
+        let change = self.why_regroup(membership, works, directive, now).filter(|_| !wants_stop);
+        let is_urgent = wants_stop || change.is_some();
+        if let Some(notice) = change.filter(|notice| !directive.notices.contains(notice)) {
+            directive.notices.push(notice);
         }
+        self.carries_the_job |= directive.commits.committed.is_some() || crews.iter().any(|crew| crew.is_idle);
         self.pacer.note_fault(directive.waiting.is_some(), now);
         self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
         directive.experience.gain = self.pacer.gain();
@@ -524,6 +528,25 @@ impl Attempt {
             commits.proposed = Some(point);
         }
         Ok(())
+    }
+
+    /// Why other machines should carry the job from its next commit on.
+    fn why_regroup(
+        &mut self,
+        membership: &Membership,
+        works: &Works<'_>,
+        directive: &Directive,
+        now: Duration,
+    ) -> Option<String> {
+        let is_asking = |report: &Report| report.wants_to_leave && !directive.farewells.contains_key(&report.from);
+        if let Some((report, _)) = works.iter().find(|(report, _)| is_asking(report)) {
+            return Some(format!(
+                "{} asks to leave; committing, to go on without it",
+                self.config.host(report.from.machine)
+            ));
+        }
+        self.has_help_returned(membership, now)
+            .then(|| "a machine has returned; committing, to give it its ranks again".into())
     }
 
     /// Whether a machine whose ranks were taken over has been back for long enough to be worth a new attempt.

@@ -1,11 +1,12 @@
 //! What the one leading machine does: gathers enough machines for an attempt, and gives up when it must.
 
 mod attempt;
+mod leaving;
 mod stop;
 mod summary;
 mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,25 +83,17 @@ impl Leader {
         self.directive.has_quorum =
             2 * self.membership.fresh(now, self.config.lull()).count() >= self.config.hosts.len();
         self.learn(now, is_beat);
+        self.answer_leavers();
         let reports = || self.membership.entries.values().map(|entry| &*entry.report);
         if let Some(error) = reports().find_map(|report| report.fatal.clone()) {
             return self.end(Err(error));
         }
         let wants_stop = reports().any(|report| report.wants_stop);
-        let failed = reports().filter(|report| report.disk_failure.is_some());
-        if let Some(error) = failed
-            .clone()
-            .find_map(|report| report.disk_failure.clone())
-            .filter(|_| wants_stop && self.attempt.is_none())
-        {
-            return self.end(Err(error));
-        }
-        let mut unfit =
-            self.directive.turned_away.iter().map(|(agent, _)| agent).chain(failed.map(|report| &report.from));
+        let has_unfit_member = self.has_unfit_member();
         let turn = match &mut self.attempt {
-            Some(attempt) if unfit.any(|agent| attempt.members.contains(agent)) => Turn::Regroup,
+            Some(_) if has_unfit_member => Turn::Regroup,
             Some(attempt) => attempt.step(&self.membership, &mut self.directive, wants_stop, now, is_beat),
-            None if wants_stop => Turn::End(Err(self.stopped())),
+            None if wants_stop => Turn::End(Err(self.disk_failure(now).unwrap_or_else(|| self.stopped()))),
             None => self.gather(now, is_beat),
         };
         match turn {
@@ -216,20 +209,6 @@ impl Leader {
         is_last
     }
 
-    fn note_death(&mut self, culprit: &Culprit, now: Duration) {
-        let health = &mut self.membership.health;
-        if self.directive.failures_in_a_row() == 0 {
-            health.note_progress();
-        }
-        let agent =
-            self.attempt.iter().flat_map(|attempt| &attempt.members).find(|agent| agent.machine == culprit.machine);
-        if let Some(agent) =
-            agent.filter(|_| culprit.fault == Fault::Dead && self.config.may_leave_out(culprit.machine))
-        {
-            health.note_death(culprit.rank, *agent, self.config.timeout, now);
-        }
-    }
-
     fn end(&mut self, verdict: Verdict) {
         let reports = || self.membership.entries.values().map(|entry| &entry.report);
         self.directive.audience = Audience {
@@ -252,6 +231,7 @@ impl Leader {
     }
 
     fn begin(&mut self, attempt: Attempt, serial: u64, now: Duration) {
+        self.refuse_leavers_among(&attempt.members);
         let directive = &mut self.directive;
         (directive.epoch, directive.waiting) = (Some(attempt.epoch), None);
         directive.phase = Phase::Muster(attempt.members.clone(), attempt.layout.clone());
@@ -314,9 +294,7 @@ impl Leader {
             _ => {}
         }
         // Waiting mends no disk.
-        let disk_failure =
-            excused.keys().find_map(|machine| self.membership.entries[machine].report.disk_failure.clone());
-        if let Some(error) = disk_failure.filter(|_| has_waited && self.directive.has_quorum) {
+        if let Some(error) = self.disk_failure(now).filter(|_| has_waited && self.directive.has_quorum) {
             return Turn::End(Err(error));
         }
         // Each change floods every link, so who is away is said at a beat, and not at each arrival.
@@ -351,29 +329,6 @@ impl Leader {
     fn why_too_few(&self, here: &[&Report]) -> Option<&String> {
         let group = self.too_few.iter().rfind(|(tried, _)| here.iter().all(|report| tried.contains(&report.from)));
         group.map(|(_, why)| why)
-    }
-
-    /// Leaves out the machines that have an excuse, and returns them with those that are left out for cuts. If the rest
-    /// are too few, only a failed disk is one.
-    fn choose_sound_members(
-        &self,
-        here: &mut Vec<&Report>,
-        suspect: Option<u16>,
-        now: Duration,
-    ) -> (BTreeMap<u16, String>, Vec<u16>) {
-        let excuse = |report: &&Report| Some((report.from.machine, self.membership.excuse(report, now)?));
-        let mut excused: BTreeMap<_, _> = here.iter().filter_map(excuse).collect();
-        if !excused.is_empty() {
-            let mut rest = here.iter().copied().filter(|report| !excused.contains_key(&report.from.machine)).collect();
-            let cut_off = self.choose_members(&mut rest, suspect);
-            if matches!(recovery::rule(&self.config, &rest), Ruling::Resume(_)) && self.why_too_few(&rest).is_none() {
-                *here = rest;
-                return (excused, cut_off);
-            }
-        }
-        here.retain(|report| report.disk_failure.is_none());
-        here.iter().for_each(|report| _ = excused.remove(&report.from.machine));
-        (excused, self.choose_members(here, suspect))
     }
 
     /// Leaves out machines for cuts, and returns them. If the rest lack the votes to resume, it looks for a better choice.

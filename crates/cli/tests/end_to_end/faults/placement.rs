@@ -114,3 +114,32 @@ fn so_is_one_whose_disk_is_full_even_if_it_leads() {
         hosts.into_iter().for_each(|host| assert_resumed(host.finish().expect(0, &["No space left on device"]), 1));
     }
 }
+
+#[test]
+fn a_host_is_drained_with_no_restart_and_its_disk_is_then_not_needed() {
+    for drained in [0, 1] {
+        let mut cluster = Cluster::start(3, "");
+        // The job must not end before the agent has heard the call.
+        let held = cluster.witness().rank(7);
+        held.signal(Signal::STOP);
+        let drain = cluster.scratch.start(&format!("drain --dir disk-{drained}"));
+        cluster.witness().wait_for_log("asks to leave");
+        held.signal(Signal::CONT);
+        drain.finish().expect(0, &["has left the job"]);
+        cluster.runs[drained].take().unwrap().finish().expect(75, &["has been drained"]);
+        cluster.scratch.run(&format!("drain --dir disk-{drained}")).expect(2, &["has no part in a job"]);
+        std::fs::remove_dir_all(cluster.scratch.path(&format!("disk-{drained}"))).unwrap();
+        let log = cluster.assert_unharmed();
+        assert!(Log(&log).restarts().is_empty(), "{log}");
+    }
+}
+
+#[test]
+fn one_of_two_is_not() {
+    let mut cluster = Cluster::start(2, "");
+    let held = cluster.witness().rank(7);
+    held.signal(Signal::STOP);
+    cluster.scratch.run("drain --dir disk-0").expect(1, &["cannot do without this host", "no majority"]);
+    held.signal(Signal::CONT);
+    cluster.finish().into_iter().for_each(|host| assert_eq!(super::assert_unharmed(host)["restarts"], 0));
+}
