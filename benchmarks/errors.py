@@ -46,12 +46,17 @@ def drawn_job(seed: str) -> Job:
 
     depth = rng.randint(3, 14)
     gates = layer() * depth if rng.random() < 0.5 else [gate for _ in range(depth) for gate in layer()]
-    if rng.random() < 1 / 3:
+    if rng.random() < 0.15:
+        # A rotation with many controls, whose small parts all act alike on the state.
+        subsets = ([f"Z{q}" for q in range(1, qubits) if bits >> q & 1] for bits in range(0, 1 << qubits, 2))
+        parts = [" ".join(["X0", *subset]) for subset in subsets]
+        gates = [{"pauli": part, "parameter": 1, "scale": 1 / size / len(parts)} for part in parts] + layer()
+    elif rng.random() < 1 / 3:
         gates += [gate | {"scale": -gate["scale"]} for gate in reversed(gates)]
     at = [rng.uniform(-size, size) for _ in range(parameters)]
     if rng.random() < 0.4:
         at[0] = rng.choice([0, math.pi / 2])
-        gates = [gate | {"scale": math.copysign(1, gate["scale"])} for gate in gates]
+        gates = [gate if gate["parameter"] else gate | {"scale": math.copysign(1, gate["scale"])} for gate in gates]
     observable = [f"Z{q}" for q in rng.sample(range(qubits), rng.choice([1, 1, qubits]))]
     points = [[angle + rng.uniform(-reach, reach) for angle in at] for reach in (0.02, 0.3)]
     rules = {"min_coefficient": 10 ** rng.uniform(-5, -2.5), "evaluate_at": points}
@@ -150,7 +155,7 @@ def main() -> None:
     parser.add_argument("jobs", nargs="*", help="for costs, as in circuits.py")
     parser.add_argument("--seed", type=int, default=907)
     parser.add_argument("--circuits", type=int, default=200)
-    parser.add_argument("--angles", type=float, default=0.4, help="the factor on the angles of the jobs for costs")
+    parser.add_argument("--angles", type=float, default=0.15, help="the factor on the angles of the jobs for costs")
     parser.add_argument("--repeats", type=int, default=3)
     given = parser.parse_args()
     command = [given.hashferry, "solve", "-", "--json", "-n", given.processes]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::dealt::{self, Dealt, pieces};
-use super::errors::{ErrorRows, Errors};
+use super::errors::{ErrorMode, ErrorRows, Errors};
 use crate::error::require;
 use crate::{Result, World};
 
@@ -38,9 +38,10 @@ impl Evaluations {
     }
 
     /// The most that one of `processes` ranks holds once it has [recorded](super::Propagator::record) so many points.
-    pub fn recorded_bytes(points: u64, parameters: usize, processes: u32) -> u64 {
+    pub fn recorded_bytes(points: u64, parameters: usize, errors: ErrorMode, processes: u32) -> u64 {
         // The results, their errors and their digests.
-        let widths = [GRADIENT + parameters as u64, ErrorRows::width(parameters), 1];
+        let widths =
+            [GRADIENT + parameters as u64, if errors == ErrorMode::Off { 0 } else { ErrorRows::width(parameters) }, 1];
         let bytes = widths.map(|width| dealt::most_bytes::<f64>(points.saturating_mul(width), processes));
         bytes.into_iter().fold(0, u64::saturating_add)
     }

@@ -206,7 +206,7 @@ fn a_build_that_has_lost_much_gets_the_limits() {
     job.algebra.worth = 2.0;
     assert_eq!(job.check(1, "unbounded")[0].value, f64::MAX);
     job.error_terms = Some(10);
-    assert_eq!(job.check(1, "asked for")[0].accuracy, Accuracy::Estimated);
+    assert_eq!(job.check(1, "asked for")[0].accuracy, Accuracy::Strayed);
 }
 
 #[test]
@@ -242,8 +242,9 @@ fn lost_terms_that_add_up_in_phase_are_counted() {
 /// The probe has no room, so the bound is the build's own. Only the first gate can pair the term.
 #[test]
 fn a_build_bounds_the_value_at_its_own_point() {
-    let gates = [(X, parameter(0))].into_iter().chain((1..200).map(|step| (Z | X << (2 + step % 9 * 2), parameter(1))));
-    let job = Job { error_terms: Some(1), ..Job::of_z(gates.collect(), &[&[0.7, 1e-4]], Some(1e-3)) };
+    let gates =
+        [(X, parameter(0))].into_iter().chain((1..200).map(|step| (Z | X << (2 + step % 9 * 2), Angle::Fixed(1e-4))));
+    let job = Job { error_terms: Some(1), ..Job::of_z(gates.collect(), &[&[0.7]], Some(1e-3)) };
     for processes in [1, 3] {
         let error = job.check(processes, "at the build")[0].value;
         assert!((error / (199e-4 * 0.7f64.sin()) - 1.0).abs() < 1e-5, "{error}");

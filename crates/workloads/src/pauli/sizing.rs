@@ -1,11 +1,11 @@
 //! A job's need, which is the propagator's and that of the results, and the trial that finds it.
 
-use hashferry::{Evaluations, Letter, Prediction, Propagator, Result, World};
+use hashferry::{ErrorMode, Evaluations, Letter, Prediction, Propagator, Result, World};
 
 use super::afresh::Reader;
 use super::circuit::{Header, Payload};
 use super::strings::Strings;
-use crate::job::{Method, PauliJob};
+use crate::job::{ErrorFields, Method, PauliJob};
 
 /// What a trial finds.
 pub type Count = hashferry::Size;
@@ -18,24 +18,26 @@ pub struct Sizer {
     /// The points that get a gradient. A count covers the results of propagations afresh.
     points: usize,
     parameters: usize,
+    has_errors: bool,
 }
 
 impl Sizer {
     /// It builds nothing.
     pub fn new(job: &PauliJob) -> Self {
-        Self::of(job.additions.method, job.points().count(), job.parameters.len())
+        Self::of(job.additions.method, job.points().count(), job.parameters.len(), job.additions.errors)
     }
 
-    fn of(method: Method, points: usize, parameters: usize) -> Self {
-        Self { points: if method == Method::Afresh { 0 } else { points }, parameters }
+    fn of(method: Method, points: usize, parameters: usize, errors: ErrorFields) -> Self {
+        Self { points: if method == Method::Afresh { 0 } else { points }, parameters, has_errors: errors.are_wanted }
     }
 
     /// The need of the worst of so many processes.
     pub fn need(&self, count: &Count, processes: u32) -> Prediction {
         let mut need = count.need(processes);
-        let recorded_bytes = Evaluations::recorded_bytes(self.points as u64, self.parameters, processes);
+        let (errors, slope_bytes) = if self.has_errors { (ErrorMode::On, 16) } else { (ErrorMode::Off, 8) };
+        let recorded_bytes = Evaluations::recorded_bytes(self.points as u64, self.parameters, errors, processes);
         need.parts.push(("results".to_owned(), recorded_bytes + Letter::MOST_BYTES));
-        need.disk_bytes += 8 * self.points as u64 * self.parameters as u64;
+        need.disk_bytes += slope_bytes * self.points as u64 * self.parameters as u64;
         need
     }
 }
@@ -86,7 +88,7 @@ pub fn try_out(
     if header.mode.only_counts {
         return Ok(false);
     }
-    let need = Sizer::of(header.method, header.points, header.parameters).need(&count, world.size());
+    let need = Sizer::of(header.method, header.points, header.parameters, header.errors).need(&count, world.size());
     let need_bytes = world.as_launched(need).with_libraries().peak_bytes();
     propagator.accept(world, need_bytes).map(|()| true)
 }

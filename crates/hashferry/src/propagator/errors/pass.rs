@@ -84,7 +84,7 @@ impl<A: Algebra> Propagator<A> {
     /// The most that a cut holds of this rank's part of a probe.
     pub(in crate::propagator) fn saved_probe_bytes(&self, world: &World) -> u64 {
         let allowance = self.allowance(world).filter(|_| self.estimator.mode != ErrorMode::Off);
-        allowance.map_or(0, |allowance| allowance.saved_bytes(self.circuit.words(), world.rank()))
+        allowance.map_or(0, |allowance| allowance.saved_bytes(world, self.circuit.words()))
     }
 
     /// There is none if this build's errors take no probe.

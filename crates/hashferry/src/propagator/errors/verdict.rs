@@ -1,7 +1,7 @@
 //! Turns what is known of an evaluation into its errors.
 
 use super::probe::{Directions, Sighting};
-use super::{Accuracy, Bounds, Errors, Findings, MOST_LEFT_OUT};
+use super::{Accuracy, Bounds, Errors, Findings};
 use crate::propagator::dealt::pieces;
 use crate::propagator::{Circuit, Evaluations, Point};
 use crate::{Result, World};

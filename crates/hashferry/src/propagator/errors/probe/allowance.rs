@@ -4,13 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use super::directions::Directions;
 use super::table::Table;
-use crate::Prediction;
 use crate::propagator::Summary;
 use crate::propagator::dealt::most_bytes;
 use crate::propagator::limits::WHOLE_PARAMETERS;
+use crate::{Prediction, World};
 
-/// Each of up to four ranks may hold this much, which is about the scratch that its build has freed.
-const FREE_BYTES: u64 = 256 << 10;
+/// Each of up to four ranks may hold this much, which is under a tenth of the least that it takes.
+const FREE_BYTES: u64 = 192 << 10;
 const FREE_RANKS: u64 = 4;
 
 /// What a rank may do in each direction however quick an evaluation is. See [`Sweep::work`](super::sweep::Sweep::work).
@@ -28,9 +28,15 @@ const MOST_ROWS: u64 = 1 << 30;
 /// The sample, the basis of a stretch, a band's slopes, and reductions.
 const SCRATCH_BYTES: u64 = 48 << 10;
 
+/// Takes a rank to its place among a probe's ranks, and back. They count from the last, since the first ranks hold the
+/// small stages of a replay and the results.
+pub fn seat(world: &World, rank: u32) -> u32 {
+    world.size() - 1 - rank
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Allowance {
-    /// The first so many ranks hold terms.
+    /// The ranks with the first so many [seats](seat) hold terms.
     pub ranks: u32,
     /// The most that each holds between two batches.
     pub rows: usize,
@@ -90,7 +96,8 @@ impl Allowance {
     }
 
     /// The most that a cut holds of a rank's terms.
-    pub fn saved_bytes(self, words: usize, rank: u32) -> u64 {
-        u64::from(rank < self.ranks) * ((self.rows + self.batch()) * (Table::sent_bytes(words) + 1)) as u64
+    pub fn saved_bytes(self, world: &World, words: usize) -> u64 {
+        u64::from(seat(world, world.rank()) < self.ranks)
+            * ((self.rows + self.batch()) * (Table::sent_bytes(words) + 1)) as u64
     }
 }

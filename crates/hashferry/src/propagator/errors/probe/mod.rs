@@ -1,7 +1,7 @@
 //! The probe: a small propagation at the evaluated point itself, which adds up all that it leaves out.
 //!
 //! It records nothing. It goes forward to the value, and then undoes the gates with an adjoint beside each coefficient,
-//! which gives the slopes. While it has few terms rank 0 holds them all, and otherwise they move once for each `stretch`.
+//! which gives the slopes. While it has few terms one rank holds them all, and otherwise they move once for each `stretch`.
 
 mod allowance;
 mod beam;
@@ -17,6 +17,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub use self::allowance::Allowance;
+use self::allowance::seat;
 use self::beam::{Beam, Gauge};
 pub use self::directions::Directions;
 pub use self::losses::Losses;
@@ -34,7 +35,7 @@ const LEAST_THRESHOLD: f64 = 1.0 / (1 << 26) as f64;
 /// The probe may look so many times finer than the build, so that most of an error is measured and not estimated.
 const FINER: f64 = 64.0;
 
-/// Terms spread over the ranks once they are so many, and go back to rank 0 at a quarter of that.
+/// Terms spread over the ranks once they are so many, and go back to one at a quarter of that.
 const SPREAD_TERMS: usize = 512;
 
 /// A step passes no more gates than this, and no more terms through gates. The latter takes about a fifth of a second.
@@ -66,7 +67,7 @@ pub struct Sighting {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Position {
-    /// The gates that were passed forward, and then backward. Only rank 0 need know it between steps.
+    /// The gates that were passed forward, and then backward. Only the first seat need know it between steps.
     done: usize,
     is_spread: bool,
     pace: Pace,
@@ -112,7 +113,7 @@ impl Probe {
         beam.gauge = Gauge { limit: allowance.rows, bar, least_bar: bar, losses: Losses::default() };
         circuit.each_term(|key, coefficient| {
             let hash = table::hash(key);
-            if owner((hash as u32).reverse_bits(), ranks) == world.rank() && !is_constant(key) {
+            if owner((hash as u32).reverse_bits(), ranks) == seat(world, world.rank()) && !is_constant(key) {
                 beam.make_room();
                 beam.table.ready_index(1)?;
                 let row = beam.table.find(key, hash).unwrap_or_else(|place| beam.table.insert(key, hash, place));
@@ -160,7 +161,7 @@ impl Probe {
         } else if was_spread {
             stretch::deal(world, &mut self.beam, None, self.allowance)?;
         }
-        if world.rank() == 0 || self.beam.table.len() > 0 {
+        if seat(world, world.rank()) == 0 || self.beam.table.len() > 0 {
             self.pass_gates(course, algebra, count)?;
         }
         Ok(true)
@@ -199,11 +200,11 @@ impl Probe {
         const WHOLE: u64 = 1 << 40;
         let (Beam { table, gauge, .. }, Course { circuit, norms, .. }) = (&self.beam, course);
         let lost = (gauge.losses.coefficients / (MOST_LEFT_OUT * (norms.one / norms.largest))).min(1.0);
-        let done = if world.rank() == 0 { self.position.done } else { 0 };
+        let done = if seat(world, world.rank()) == 0 { self.position.done } else { 0 };
         let mut words = vec![done as u64, table.len() as u64, (lost * WHOLE as f64) as u64];
         if self.allowance.ranks > 1 {
             words.resize(3 + stretch::sample_len(self.allowance.ranks, table.words) * table.words, 0);
-            stretch::sample(table, world.rank(), self.allowance.ranks, &mut words[3..]);
+            stretch::sample(table, seat(world, world.rank()), self.allowance.ranks, &mut words[3..]);
         }
         world.all_reduce(&mut words, |a, b| a + b)?;
         let (Position { done, slopes, halfway, .. }, gates) = (&mut self.position, circuit.gate_count());
@@ -214,7 +215,7 @@ impl Probe {
         Ok((!is_lost).then(|| (words[1] as usize, words.split_off(3))))
     }
 
-    /// Rank 0 stops early if it is alone and its terms should spread.
+    /// A rank stops early if it is alone and its terms should spread.
     fn pass_gates(&mut self, course: Course<'_>, algebra: &mut dyn Algebra, count: usize) -> Result<()> {
         let gates = course.circuit.gate_count();
         let (range, way) = self.next(gates, count);

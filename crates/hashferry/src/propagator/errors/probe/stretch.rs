@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::allowance::Allowance;
+use super::allowance::{Allowance, seat};
 use super::beam::Beam;
 use super::table::{Row, Table, hash, rows_of};
 use crate::propagator::Circuit;
@@ -25,8 +25,8 @@ pub fn sample_len(ranks: u32, words: usize) -> usize {
 }
 
 /// Writes this rank's keys into a sample that is all 0.
-pub fn sample(table: &Table, rank: u32, ranks: u32, sample: &mut [u64]) {
-    let places = sample.chunks_exact_mut(table.words).skip(rank as usize).step_by(ranks as usize);
+pub fn sample(table: &Table, seat: u32, ranks: u32, sample: &mut [u64]) {
+    let places = sample.chunks_exact_mut(table.words).skip(seat as usize).step_by(ranks as usize);
     let stride = (table.len() / places.len().max(1)).max(1);
     let rows = table.numbers().skip(stride / 2).step_by(stride);
     places.zip(rows).for_each(|(place, row)| place.copy_from_slice(table.key(row)));
@@ -105,7 +105,7 @@ fn alike_pairs(classes: &[u64]) -> usize {
     sorted.chunk_by(|a, b| a == b).map(|alike| alike.len() * (alike.len() - 1) / 2).sum()
 }
 
-/// Sends each term to its owner under a stretch's hash, or with none to rank 0. All ranks must call it.
+/// Sends each term to its owner under a stretch's hash, or with none to the first seat. All ranks must call it.
 pub fn deal(world: &mut World, beam: &mut Beam, classes: Option<&LinearHash>, allowance: Allowance) -> Result<()> {
     let (words, rank) = (beam.table.words, world.rank());
     let (bytes, blocks) = (Table::sent_bytes(words), beam.table.blocks());
@@ -120,7 +120,7 @@ pub fn deal(world: &mut World, beam: &mut Beam, classes: Option<&LinearHash>, al
                 continue;
             };
             beam.marks[block][0] ^= 1 << (row % 64);
-            let owner = owner_of(beam.table.key(row));
+            let owner = seat(world, owner_of(beam.table.key(row)));
             if owner != rank {
                 leaving.push((row as u32, owner));
                 lanes[owner as usize] += bytes as u32;

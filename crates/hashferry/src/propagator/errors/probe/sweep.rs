@@ -179,7 +179,10 @@ fn mark_all(beam: &mut Beam, window: &Window, most_sent: f32) {
         large[block] = rows.fold(0, |large, row| large << 1 | u64::from(most_sent * row.size() > gauge.bar));
         let marks = &mut marks[block];
         for (word, columns) in window.tests.columns() {
-            let mut planes = std::array::from_fn(|row| table.key(64 * block + row)[*word]);
+            let mut planes = [0; 64];
+            for (row, plane) in planes.iter_mut().enumerate() {
+                *plane = table.key(64 * block + row)[*word];
+            }
             let bits = planes.iter().fold(0, |all, word| all | word);
             if bits != 0 {
                 transpose(&mut planes);
