@@ -155,6 +155,14 @@ def test_a_module_that_is_replaced_by_its_like_before_the_package_is_imported_is
     expect_refusal("early.py, which has changed or gone since that rank started")
 
 
+def test_so_is_one_whose_link_is_turned_to_an_older_tree_after_its_import() -> None:
+    write({"old/model.py": "# old", "new/model.py": "# new"})
+    os.symlink("old", "link")
+    os.symlink("new", "turned")
+    add_lines("sys.path.append('link')", "import model; world.barrier(); world.rank or os.rename('turned', 'link')")
+    expect_refusal("model.py, which has changed")
+
+
 def test_so_is_one_that_is_edited_and_loaded_again() -> None:
     add_lines("import importlib", "open('early.py', 'a').write('# edit'); importlib.reload(early)")
     expect_refusal("early.py, which has changed", "--no-commit")

@@ -16,6 +16,7 @@ use super::inputs::{HASH_SEED, Input, Inputs, Role, hash_seed};
 use super::refusals::Refusals;
 use super::stdin::{Feed, Taken};
 use super::stored::{self, Item};
+use super::way::{has_moved, links_to, way_to};
 use super::{ABSENT, Digest, Entry, Name};
 use crate::protocol::{Config, Layout};
 use crate::site::Site;
@@ -188,7 +189,9 @@ impl Check {
             // In a container, the same path may lead to another file.
             let inside = Path::new(&format!("/proc/{pid}/root")).join(whole_path.strip_prefix("/").unwrap_or(path));
             let outside = (self.stamp_of(path)? == Some(stamp)).then_some(path);
-            let digest = self.digest(outside.unwrap_or(&inside), stamp)?.filter(|_| !is_newer(stamp, started));
+            let links = outside.into_iter().flat_map(links_to);
+            let is_as_loaded = self.folder.counted(|| !links.chain([stamp]).any(|stamp| is_newer(stamp, started)));
+            let digest = self.digest(outside.unwrap_or(&inside), stamp)?.filter(|_| is_as_loaded);
             let digest = digest.ok_or_else(|| self.refuse().unknown_code(path))?;
             self.list(state, Entry { name, digest }, outside)?;
         }
@@ -239,10 +242,21 @@ impl Check {
     /// Fails unless all that the ranks have read so far is what the list says. Call before each vote.
     pub fn check_inputs(&self) -> Result<(), Error> {
         let watched = self.state().watched.clone();
-        watched.iter().try_for_each(|file| match self.stamp_of(file.path.as_ref())? == file.stamp {
-            true => Ok(()),
-            false => Err(self.refuse().edited(file.path.as_ref())),
-        })
+        for file in &watched {
+            if self.stamp_of(file.path.as_ref())? != file.stamp {
+                return Err(self.refuse().edited(file.path.as_ref()));
+            }
+        }
+        for (step, stamp) in &self.inputs.way {
+            if self.folder.counted(|| has_moved(step.as_ref(), *stamp))
+                && let Some(file) = watched.iter().find(|file| way_to(file.path.as_ref()).contains(Path::new(step)))
+            {
+                return Err(self
+                    .refuse()
+                    .edited(format!("the way to {}, at {},", file.path.display(), step.display()).as_ref()));
+            }
+        }
+        Ok(())
     }
 
     /// A rank has finished. Its result may rest on what it has read since the last vote.

@@ -1,6 +1,6 @@
 //! The files that a launch names, as it finds them before any rank has started.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf, absolute};
@@ -11,6 +11,7 @@ use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
 use super::hashing::{shows_absence, stamp_of};
+use super::way::{own_stamp, way_to};
 use crate::{DiskWatch, Error, ErrorKind};
 
 /// The variable that fixes the order of Python's sets of strings.
@@ -46,12 +47,14 @@ pub struct Inputs {
     pub(super) files: Vec<Input>,
     /// Their stamps show a file that is added.
     pub(super) folders: Vec<Input>,
+    /// The folders and links on the way to each file.
+    pub(super) way: HashMap<OsString, Stamp>,
 }
 
 impl Inputs {
     /// Looks at the files, and reads none. There is no `program` if the ranks run already.
     pub fn find(program: Option<&OsStr>, arguments: &[OsString], listing: Listing) -> Result<Self, Error> {
-        let mut inputs = Self { listing: listing.clone(), files: Vec::new(), folders: Vec::new() };
+        let mut inputs = Self { listing: listing.clone(), files: Vec::new(), folders: Vec::new(), way: HashMap::new() };
         let named = [
             (Role::HostInput, listing.host_inputs),
             (Role::Input, listing.inputs),
@@ -68,6 +71,11 @@ impl Inputs {
             let is_repeat = file.role != Role::Command && !paths.insert(file.path.clone());
             !is_repeat && (file.role == Role::HostInput || file.stamp.is_none_or(|stamp| !own.contains(&stamp)))
         });
+        let way = inputs.files.iter().filter(|file| file.stamp.is_some()).flat_map(|file| way_to(file.path.as_ref()));
+        inputs.way = way
+            .inspect(|_| DiskWatch::note_life())
+            .filter_map(|step| own_stamp(&step).map(|stamp| (step.into(), stamp)))
+            .collect();
         Ok(inputs)
     }
 

@@ -11,6 +11,7 @@ mod inputs;
 mod refusals;
 mod stdin;
 mod stored;
+mod way;
 
 use std::ffi::OsString;
 use std::fmt;

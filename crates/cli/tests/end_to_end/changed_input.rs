@@ -177,6 +177,21 @@ fn nothing_is_committed_after_an_edit_though_it_is_undone_and_changes_are_accept
 }
 
 #[test]
+fn nor_after_a_folder_or_a_link_on_an_inputs_way_is_swapped_and_put_back() {
+    for swap in ["ln -sfn other in; ln -sfn real in", "mv real old; mv other real; mv real other; mv old real"] {
+        let scratch = scratch_with("", "plodding");
+        shell(&scratch, "mkdir real other; echo 1 > real/deck; echo 2 > other/deck; ln -s real in");
+        let mut run = scratch.start(&format!("run {STORED} -n 2 -- sh solver.sh in/deck"));
+        await_commit(&mut run);
+        scratch.write("real/harmless", "");
+        let rank = run.hold_after_commit(run.committed_round() + 15);
+        shell(&scratch, swap);
+        rank.signal(Signal::CONT);
+        run.finish().expect(2, &["in/deck", "has changed while the job ran"]);
+    }
+}
+
+#[test]
 fn an_edit_that_no_commit_follows_gives_no_result() {
     for options in ["--no-commit", "--commit-every 5000"] {
         let scratch = Scratch::new();

@@ -1,0 +1,100 @@
+# A job is a list
+
+Until `30f970d` the launcher [worked out](program-and-input.md) which files were a job's inputs, from inotify, times of access, open descriptors and a hook
+in Python's start. That took about 3,200 lines. The README still listed eleven ways for a change to go unseen, and the known bugs ten ways for a sound job
+to be refused. Each patch was a better guess, and each had a next hole, because the kernel does not say who read or wrote a file. Four more faults were found later:
+an input that was edited in mid-run gave a mixed answer, `run -- solver < deck` answered for no input, a set of strings gave other bits in each run,
+and a cleaner that took the file `sources` ended a sound job.
+
+Now the user and the ranks name the files, and [the manual](../docs/command-line.md#a-folder-belongs-to-one-job) gives the rules. What is not on the list is the
+solver's affair. The price is `--output` for an old result that an argument names, and `--input` for what a wrapper passes on.
+
+Two other exact designs lost on paper. A snapshot of the working folder is bypassed by any absolute path. Watching opens takes root on Linux 4.18.
+
+## Where the list lives
+
+None of the losers in this table and the next was built. Their sizes are worked out for 3,000 modules, whose list measures 145 KB.
+
+| option | verdict |
+| --- | --- |
+| a file in each host's folder, as before | It can be lost, or be older than the commit. Most of the old rules for spares and take-overs mended that. |
+| the ledger's record | The record rides on every report and is written twice at each commit. |
+| the whole list in each rank's cuts | 600 MB for 4,096 ranks, in each attempt |
+| **each host's list, once, in whichever of its ranks cuts first** | 145 KB a host. The commit's list is the union, so hosts pool their parts before any compares. |
+
+The first idea was the first rank of each host. But a second rank can report a module after the first has cut at the same safe point, and a rank can be
+several cuts ahead of another. So a cut takes whatever no cut at its own or an earlier safe point has.
+
+The list can be read only once an attempt has opened the commit. So a refused launch now writes the ledger and tidies the folder, as any attempt does. The commit stays.
+
+A finished job makes no new commit, so `--accept-changes` would be needed at each later launch. The file `accepted` covers that one case. It names its commit,
+and losing it costs only the option.
+
+## Comparing hosts
+
+Agents exchange whole states at every beat.
+
+| option | verdict |
+| --- | --- |
+| each report has the list | 145 MB a beat at the leader of 1,000 hosts |
+| one digest a host | Hosts load different sets, as when rank 0 plots, and a refusal could not name the file. |
+| **hosts offer what the leader's list lacks, and it floods what some host has not heard** | Both are empty once they agree. The leader offers its own list whole, and the others 16,384 entries between them at a time. |
+
+Nothing starts, is proposed or finishes while an offer is open. The simulation of the protocol has no lists. A seeded test drives this exchange alone, with lost directives.
+
+## Edits in mid-run
+
+A host looks at its inputs' stamps after each sync and before its vote. Before the sync would be too early, since a sync takes in the cuts that arrive meanwhile.
+It looks again when its last rank is done, which covers the result and `--no-commit`, and when that has exited. Hashing a file whose stamp has moved would spare a job
+from `touch`, but would miss an edit that was undone, so any new stamp stops it. Loaded code is not watched, since people rebuild while a job runs.
+
+I took a file's stamp for enough. The independent check then swapped an input's folder, or a link to it, for 50 ms, and got a mixed answer with status 0. The way to each file
+is now watched too. That is exact for links. A folder's rename shows as a `ctime` without an `mtime`, which a new file in it before the next vote would hide.
+Stopping at any new `ctime` would stop every job that writes beside its input, and inotify does not see other hosts. A container's overlay gives the same sign when it
+copies a folder up, as for a new `__pycache__`. The time of birth tells that apart. Not every file system has one, so for code only the links on its way count.
+
+`--accept-changes` holds only against the commit that the launch found. Otherwise a script that always gives it would accept an edit at a restart.
+
+Files beyond 1 GiB used to go by size and time. All are hashed now. The value in `NAME=VALUE` counts as well as a whole argument, since `--deck=FILE` is too common to leave unchecked.
+
+## Standard input
+
+| option | verdict |
+| --- | --- |
+| read it to its end at the launch | hangs under ssh, srun and test harnesses, which leave an idle pipe |
+| wait a moment for a first byte | a guess: a slow producer gives the answer for no input |
+| read ahead, as `mpirun` does | eats the rest of `while read` loops and of `ssh host bash < script`, which the release left alone |
+| **peek at one page, and take more only once the rank has read that** | chosen. The commit holds the length and hash of what was given, and whether it ended. |
+
+A terminal cannot be given again, and a host that takes rank 0 over may have another input. There the rank's pipe holds one line break, and the job is refused if that is gone.
+So only a job that reads is stopped. One case stays open: a finished job that read an empty input prints its old answer if the next launch's pipe is still silent when it ends.
+
+## Python's hash seed
+
+`run` sets it. Under `mpirun` nobody does, and it cannot be set once Python runs. A warning would leave the wrong answer. Refusing only a resume would let a job
+run for days and then find its commits useless. So the first join is refused, unless it commits nothing.
+
+## Cost
+
+The release and this version ran in turn, three times each after one run to warm up, on 16 cores of a shared machine with a load of 77 to 132. The new build had no LTO,
+and had other changes too. Only large differences mean anything. Each of the 3,000 modules has 8 KB. Figures are the best and the worst run.
+
+| job | release | now |
+| --- | --: | --: |
+| `collatz`, 2 ranks, whole run | 0.14 to 0.16 s | 0.16 to 0.20 s |
+| the same, 64 ranks | 0.50 to 0.58 s | 0.59 to 0.66 s |
+| the same on 64 machines | 1.39 to 1.53 s | 1.31 to 1.76 s |
+| 2 ranks with an input of 1 GiB, which the release did not hash | 0.14 s | 0.45 to 0.59 s |
+| Python, 16 ranks, one commit | 0.44 to 0.45 s | 0.44 to 0.46 s |
+| the same with 3,000 modules | 1.77 to 2.42 s | 1.18 to 1.35 s |
+| the same, 64 ranks | 7.0 to 10.3 s | 4.8 to 11.1 s |
+| the same, 32 ranks on 32 machines | 3.4 to 7.6 s, 16.8 MB written | 2.6 to 6.1 s, 10.0 MB |
+| one awaited commit of 4 Python ranks | 2.3 to 2.9 ms | 3.5 to 3.9 ms |
+| the same with 3,000 modules | 3.1 to 4.8 ms | 3.7 to 5.7 ms |
+| the same, 16 ranks on 16 machines | 9.7 to 21.5 ms | 23.4 to 31.0 ms |
+
+A Python rank goes through `sys.modules` before each cut, which is what the last rows show. Its length alone would miss a reload. At the default pace, of a commit
+every few seconds, that is under 1%. Libraries cost one call to the loader, whose count of loads says when the mappings are worth reading.
+
+Reports first came in one message, and the agent of 64 such ranks peaked at 35 MB, against the release's 15. In messages of 64 files it takes 21 MB, in a debug build.
+Switching the reports off moved no rank's peak by more than 0.13 MB. Nothing was run on 1,000 hosts or with 4,096 ranks.
