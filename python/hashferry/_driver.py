@@ -23,7 +23,7 @@ Accuracy = Literal["exact", "estimated", "strayed", "unknown"]
 
 DOUBTS = {
     "strayed": "the point has left what the job's build can answer, so the value and the gradient may be far off. "
-    "`job.evaluate(point)` gives their errors, and `job.rebuild(point)` builds there",
+    "`job.evaluate(point)` gives their errors, and `job.rebuild(point)` builds there. At its own point, truncate less",
     "unknown": "the accuracy of this answer is unknown: the cut-offs drop too much for its error to be estimated, "
     "or the job's `dir` holds it without one. Lower `min_coefficient`, or raise `max_weight` or `max_length`",
 }

@@ -12,7 +12,7 @@ import numpy as np
 
 from hashferry._builds import Builds
 from hashferry._descent import Curvature, Sample, Vector, descend, dot
-from hashferry._driver import DOUBTS, Accuracy
+from hashferry._driver import Accuracy
 from hashferry._launcher import LOG
 from hashferry._native import AccuracyWarning, BudgetError
 from hashferry._surroundings import TURN, Promise, Surroundings, largest_coefficient
@@ -94,8 +94,9 @@ def minimize(
         is_converged = walk.run(max_builds)
         point, value, gradient = walk.best
         found = walk.result
-        if found.accuracy == "unknown":
-            warnings.warn(DOUBTS["unknown"], AccuracyWarning, stacklevel=2)
+        if found.accuracy in ("strayed", "unknown"):
+            doubt = f"the minimum may be far off: its accuracy is {found.accuracy!r}. Read its errors, or truncate less"
+            warnings.warn(doubt, AccuracyWarning, stacklevel=2)
         errors = (found.value_error, found.gradient_error, found.kept, found.accuracy)
         return Minimum(point, value, gradient, is_converged, builds.count, walk.history, walk.noise, *errors)
 

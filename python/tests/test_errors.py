@@ -1,5 +1,6 @@
 """Answers come with their errors, and a caller who takes only the value and the gradient is warned."""
 
+import contextlib
 import warnings
 from typing import Any
 
@@ -75,7 +76,8 @@ def test_the_error_covers_a_rotation_with_many_controls_from_qiskit() -> None:
     circuit = qiskit.QuantumCircuit(9)
     circuit.append(qiskit.circuit.library.RYGate(0.2).control(8, ctrl_state=0, annotated=True), range(9))
     for gradient in (False, True):
-        with PauliJob(job(circuit, "X" + 8 * "I", min_coefficient=1e-3, gradient=gradient), 1) as running:
+        fields = job(circuit, "X" + 8 * "I", min_coefficient=1e-3, gradient=gradient)
+        with PauliJob(fields, 1) as running, pytest.warns(AccuracyWarning) if gradient else contextlib.nullcontext():
             result = running.evaluate()
         assert result.value == 0 and np.sin(0.2) <= result.value_error < 0.5
 
