@@ -53,4 +53,4 @@ lift both limits, for twice the memory of a replay and several times its arithme
 taking in the named `ising` jobs. The finder's script for scales of 1e9 asks for less than the distance between two floats, and so still fails.
 
 **Still open.** The release stated both tolerances for every job. The table's first row proves that no 64-bit answer can keep that of slopes. For values, wider numbers could, so
-`known_issue_a_value_holds_through_any_number_of_small_gates` is expected to fail: after 40,000 such gates, two values are 4.4e-12 apart.
+After 40,000 such gates, two values are 4.4e-12 apart. Their errors allow for that: `the_errors_cover_the_rounding_of_more_small_gates_than_the_tolerances_do`.

@@ -1,6 +1,6 @@
 # What a build does not see: slopes at cosines of 0, and far points
 
-This bug is open.
+These answers are as they were, but [their errors](../errors-in-answers.md) now show it.
 
 **Found by** models that wrote none of the code, testing the propagator and the Python driver.
 
@@ -58,4 +58,4 @@ A replay that has the pairs of another point is a build at that point. Nor can a
 the terms that would show the lost norm. The distance from the build's point is no measure, since a job with a fine cut-off is right far
 away, and one built at zeros is not. `"check": true` measures the drift, at the price of a propagation, and `minimize` builds again as it moves.
 
-**Tests.** The three in `crates/workloads/src/pauli/tests/known_issues.rs` are expected to fail.
+**Tests.** `crates/workloads/src/pauli/tests/errors.rs` has the three cases, and asserts that each error covers the truth.

@@ -18,10 +18,10 @@ That takes one pass over the gates. `[]` does not change a job's fingerprint, so
 **Tests.** In `crates/cli/tests/end_to_end/preparation.rs`: `a_preparation_among_the_gates_is_not_put_out_of_its_place`, which has both
 starts, and `a_job_need_not_name_its_preparation_where_the_order_is_of_no_account`. `fingerprints_outlast_new_fields` holds `[]` to the old name.
 
-**What has no fix.** A start state that is sent as the first `grow` line of a job with no gates has the bytes of a first step. Take a job on one qubit with the observable Y, and the lines RY(1), then RZ(0.4).
+**What no guess can fix.** A start state that is sent as the first `grow` line of a job with no gates has the bytes of a first step. Take a job on one qubit with the observable Y, and the lines RY(1), then RZ(0.4).
 A user who grows a circuit as the manual says means RZ and then RY, whose value is 0. One who meant RY as the start wants 0.328. The job, the lines, their timing and the folder
 are the same, so any rule gives both the same reply. A value is wrong for one of them, and a refusal turns away the first, whose use is the manual's own example. Asking
-a job with no gates for `"preparation": []` would refuse every such program, and the second user could still write it. So each step goes before the others, as the manual says.
+a job with no gates for `"preparation": []` would refuse every such program, and the second user could still write it. So the second line must now [say where it goes](../where-a-step-goes.md).
 
 **Weighed and dropped.** Asking only where `gates` begin with fixed angles would have spared most jobs. But an optimised ansatz is a start
 state too, and has parameters, so that would have been another guess.
