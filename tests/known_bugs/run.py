@@ -14,8 +14,7 @@ HERE = Path(__file__).resolve().parent
 SHOWS, BEHAVES = 1, 0
 LIMIT_S = 300
 # These depend neither on timing nor on the machine, so each must show its bug.
-STEADY = {
-}
+STEADY = {}
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
     "a_job_that_is_hit_often_crawls",

@@ -3,10 +3,12 @@
 //! `HASHFERRY_DRAWS=5000 cargo test -p hashferry-workloads drawn -- --nocapture` draws more jobs, and tells how wide
 //! their errors are.
 
+use std::collections::{HashMap, HashSet};
+
 use serde_json::{Value, json};
 
 use super::drawn::{Draw, with};
-use super::numbers::{job, terms};
+use super::numbers::{bits, job, partner, terms};
 use super::state_vector::{list, truth};
 use super::*;
 use crate::answer::{Accuracy, Errors};
@@ -210,6 +212,39 @@ fn the_error_covers_a_rotation_with_eight_controls() {
     for gradient in [false, true] {
         let file = with(afresh(9, "Z0", (0..256).map(part).collect(), 1e-4), json!({"gradient": gradient}));
         assert_owns_up(solved(&file, 2)[0][0], 1.0 - 0.5f64.cos());
+    }
+}
+
+/// A state vector would not show that a part of it is missing, since the bound is so far above this job's distance.
+#[test]
+fn the_error_of_a_quench_is_the_sum_of_all_that_its_gates_leave_out() {
+    let kicks = (0..12).map(|qubit| json!({"pauli": format!("X{qubit}"), "angle": 0.1 + 0.02 * f64::from(qubit)}));
+    let bonds = (0..24)
+        .map(|bond| json!({"pauli": format!("Z{} Z{}", bond / 2, (bond / 2 + 1 + bond % 2 * 2) % 12), "angle": -0.15}));
+    let job = job(afresh(12, "Z5", vec![Vec::from_iter(kicks.chain(bonds)); 6].concat(), 2e-6));
+    let (mut own, mut left_out) = (HashMap::from([(bits(&job.observable[0].pauli), 1.0f64)]), 0.0);
+    for gate in job.gates.iter().rev() {
+        let ((sin, cos), generator) = (gate.angle.at(&[]).sin_cos(), bits(&gate.pauli));
+        let gifts =
+            Vec::from_iter(own.iter().filter_map(|(&term, size)| Some((term, partner(generator, term)?, sin * size))));
+        let paired: HashSet<_> =
+            gifts.iter().filter(|gift| gift.2.abs() > 2e-6).flat_map(|&(from, (to, _), _)| [from, to]).collect();
+        gifts.iter().for_each(|(term, ..)| *own.get_mut(term).unwrap() *= cos);
+        for (from, (to, sign), gift) in gifts {
+            match paired.contains(&from) {
+                true => *own.entry(to).or_default() += f64::from(sign) * gift,
+                false => left_out += gift.abs(),
+            }
+        }
+    }
+    for processes in [1, 3] {
+        let Results::Fresh { evaluations, .. } = solve(&job, processes).results else { panic!("it has no gradient") };
+        let error = evaluations[0].errors.as_ref().unwrap().value;
+        assert!(
+            (error - left_out).abs() < 1e-11 && own.len() > 10_000,
+            "{error} for {left_out}, of {} terms",
+            own.len()
+        );
     }
 }
 

@@ -68,7 +68,7 @@ pub(super) fn bits(string: &PauliString) -> Bits {
 }
 
 /// `Q` and `s` in `i G P = s Q`, if the two anticommute.
-fn partner(gate: Bits, term: Bits) -> Option<(Bits, i8)> {
+pub(super) fn partner(gate: Bits, term: Bits) -> Option<(Bits, i8)> {
     let (product, ys) = ((gate.0 ^ term.0, gate.1 ^ term.1), |(x, z): Bits| (x & z).count_ones());
     let powers_of_i = 1 + ys(gate) + ys(term) + 3 * ys(product) + 2 * (gate.1 & term.0).count_ones();
     powers_of_i.is_multiple_of(2).then_some((product, if powers_of_i.is_multiple_of(4) { 1 } else { -1 }))
