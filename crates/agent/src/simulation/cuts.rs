@@ -20,6 +20,7 @@ fn the_other_end_of_a_cut_is_left_out_if_one_has_the_only_copy() {
     // Machine 5 alone has its ranks then, and is to copy them to machine 0.
     world.cut_apart(0, 5);
     world.kill(2);
+    assert!(world.run_until(5 * TIMEOUT, |world| world.members(5) == Some(vec![1, 3, 4, 5])).unwrap());
     assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
 }
 

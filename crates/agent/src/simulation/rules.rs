@@ -106,8 +106,9 @@ fn a_machine_that_returns_gets_its_ranks_back() {
 fn a_minority_commits_nothing_and_names_the_hosts() {
     let mut world = stopped(5, |world| world.config.max_restarts = 2);
     let reported = world.oracle.reported;
-    [0, 2].into_iter().for_each(|machine| world.boot(machine));
-    world.fail(ErrorKind::Resumable, &["host1, host3, host4"]);
+    // These two hold a copy of every rank.
+    [0, 1].into_iter().for_each(|machine| world.boot(machine));
+    world.fail(ErrorKind::Resumable, &["host2, host3, host4"]);
     assert_eq!(world.oracle.reported, reported);
 }
 

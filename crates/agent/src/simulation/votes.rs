@@ -412,10 +412,13 @@ fn added_hosts_that_alone_have_recorded_a_commit_do_not_take_over() {
 #[test]
 fn a_host_that_gets_its_folder_back_is_tried_again() {
     let mut world = running(5, |world| world.config.max_restarts = 20);
-    world.lose_power(2);
+    // These two keep each other's copies, so the job has to wait for the folder.
+    world.lose_power(1);
     let disk = world.take_out(3);
+    world.events.clear();
     world.boot(3);
     world.wait(5 * TIMEOUT).unwrap();
+    assert!(!world.has_started());
     world.put_in(3, &disk);
     world.boot(3);
     assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);

@@ -1,4 +1,4 @@
-//! Links that lose every packet. Machine K runs ranks 2K and 2K + 1, machine 0 leads, and 0-1 and 2-3 share copies.
+//! Links that lose every packet. Machine K runs ranks 2K and 2K + 1, machine 0 leads, and 0-2 and 1-3 share copies.
 
 use super::namespace::{Namespace, both_ways, from, reversed};
 use super::{LOAD, Log, TIMEOUT, assert_unharmed, scratch, wait_for_attempt, wait_for_commit, wait_for_news};
@@ -86,12 +86,12 @@ fn a_cut_that_only_ranks_cross_names_both_ends() {
 
 #[test]
 fn a_one_way_cut_between_two_machines_names_both_ends() {
-    both_ends_are_named(&[(3, 2)]);
+    both_ends_are_named(&[(3, 1)]);
 }
 
 #[test]
 fn a_cut_between_the_leader_and_one_other_names_both_ends() {
-    both_ends_are_named(&both_ways(&[(0, 2)]));
+    both_ends_are_named(&both_ways(&[(0, 1)]));
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn neither_half_of_an_even_split_goes_on_alone() {
     let mut run = network.start(&command);
     wait_for_commit(&mut run);
     // Each half holds a copy of every rank.
-    network.cut(&both_ways(&[(0, 1), (0, 3), (2, 1), (2, 3)]));
+    network.cut(&both_ways(&[(0, 2), (0, 3), (1, 2), (1, 3)]));
     let log = run.finish().expect(75, &["cut off"]).stderr;
     assert_eq!(Log(&log).starts().count(), 1, "{log}");
     network.heal();
