@@ -14,6 +14,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import bars
 import builds
 import doctor
 import faults
@@ -24,29 +25,30 @@ import pauses
 import relaunch
 import resizing
 import saving
+import scribe
 import scripts
 import sizes
 import steps
 from record import COMMIT, RESTART, RESUME, logged, of_kind, periods
-from trial import PointsTrial, ReplaysTrial, Trial
+from trial import TRIAL_S, PointsTrial, ReplaysTrial, Trial
 
 ROOT = Path(__file__).resolve().parents[2]
-# Long enough for several faults to build on each other, and short enough to try many shapes of job.
-TRIAL_S = 20.0
 RUNNERS = {
     **dict.fromkeys(hosts.DECKS, hosts.run),
     **dict.fromkeys(scripts.SCRIPTS, scripts.run),
     **dict.fromkeys(builds.SCRIPTS, builds.run),
     **dict.fromkeys(relaunch.SCENARIOS, relaunch.run),
+    **dict.fromkeys(scribe.SCRIPTS, scribe.run),
     "cut_steps": resizing.declared,
     "pauses": pauses.run,
     "steps": steps.run,
     "crowds": steps.run,
 }
 # These judge how soon a fault is named, so they run with no other trial beside them.
-ALONE = ("frames", "timed", "takeover", "named_hosts")
+ALONE = ("frames", "timed", "takeover", "named_hosts", "named_flips")
 # With these short trials, `--quick` takes a minute or two on two cores. None judges how soon a fault is named.
-QUICK = ("edited", "points", "replays", "stages", "tight", "backups", "circuits", "steps", "grown", "short_memory")
+QUICK = ["edited", "points", "replays", "stages", "tight", "backups", "circuits", "steps", "grown", "short_memory"]
+QUICK += ["few_flips", "two_of_five", "bars", "writes"]
 QUICK_S = 6.0
 
 
@@ -84,6 +86,9 @@ def summary(record: judge.Record) -> str:
     if trial["workload"] == "steps":
         resizes = logged(events, re.compile(r"(resized) from"))
         return f"{len(of_kind(events, 'afresh'))} jobs, {len(of_kind(events, 'fault'))} faults, {len(resizes)} resizes"
+    if trial["workload"] == "scribe":
+        jobs, hits, files = (len(of_kind(events, kind)) for kind in ("afresh", "fault", "written"))
+        return f"{jobs} jobs, {hits} faults, {files} files read"
     if trial["workload"] == "relaunch":
         cases = of_kind(events, "case")
         text = f"{len(cases)} jobs, {len(of_kind(events, 'fault'))} faults, {len(logged(events, RESUME))} resumptions, "
@@ -94,6 +99,12 @@ def summary(record: judge.Record) -> str:
             text += f"; results by most points in a pass: {dict(shared)}"
         for case in periods(events, "case"):
             text += "".join(f"; waited {b:.1f} of {a:.1f} s in {phase}" for phase, a, b in saving.phase_costs(case))
+        if of_kind(events, "exact"):
+            text += f"; {bars.tally(events)}"
+        if flips := of_kind(events, "flip") + of_kind(events, "early flip"):
+            text += f"; {len(flips)} flips, {sum(flip.get('is_in_build', 0) for flip in flips)} in builds"
+        if points := sum(len(stream["asked"]) for stream in of_kind(events, "stream") if "statement" in stream):
+            text += f"; {points} points"
         if of_kind(events, "hounded"):
             text += f"; most attempts in vain: {max(map(saving.attempts_in_vain, periods(events, 'case')))}"
         cuts = [period for period in periods(events, "fault") if "ends" in period[0]]
@@ -162,7 +173,7 @@ def main() -> bool:
     parser.add_argument("--lanes", type=int, default=4, help="jobs at a time; every third answers points")
     parser.add_argument("--quick", action="store_true", help="shorten the trials, and by default run only a few")
     parser.add_argument("--trial", action="append", help="run only the trial of this name")
-    parser.add_argument("--binaries", type=Path, help="a folder with hashferry, witness and stepper, else built")
+    parser.add_argument("--binaries", type=Path, help="a folder with hashferry and the solvers of witness/, else built")
     parser.add_argument("--quiet-lock", default=os.devnull, help="a file to flock while time limits are judged")
     parser.add_argument("--keep", action="store_true", help="keep the records of trials that pass")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge a record")

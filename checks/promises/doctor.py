@@ -8,6 +8,8 @@ import re
 import time
 from collections.abc import Callable
 
+import bars
+import flips
 import judge
 import loss
 import saving
@@ -35,6 +37,11 @@ Forgery = Callable[[Record], object]
 HOSTS = ("shared_cuts", "named_hosts")
 MOVED = ("moved", "moved_resized", "durable_builds")
 STREAMS = ("reader", "queue", "peaks", "grown", "carried", "one_folder", "own_folders", "synced", "adapt", *MOVED)
+FLIPS = ("flipped", "few_flips", "named_flips")
+# With the statement that their answers are judged under.
+FLEETS = dict.fromkeys((*FLIPS, "bad_link"), 55) | {"neighbours": 57, "two_of_five": 57, "racks": 58}
+FLEETS |= {"spares": 59, "left_out": 60}
+GROWN = ("both_ends", "grown_bars")
 FORGERIES: dict[str, list[tuple[int, Forgery]]] = {}
 
 
@@ -677,17 +684,150 @@ def preparation_left_out(record: Record) -> None:
             event["right"] = vectors.evaluate(case["job"] | {"preparation": []}, event["point"])
 
 
-@forges(54, "adapt")
+@forges(54, "adapt", "both_ends")
 def slopes_of_the_step_before(record: Record) -> None:
     for earlier, later in itertools.pairwise(of_kind(record.events, "exact")[::-1]):
         earlier["reply"]["slopes"] = later["reply"]["slopes"]
+
+
+def last_bit_of(field: str) -> Forgery:
+    def forgery(record: Record) -> None:
+        event = an_answer(record.events)
+        whole = json.loads(event["line"])
+        answer = whole.get("evaluations", [whole])[-1]
+        answer[field] = math.nextafter(answer[field], math.inf)
+        event["line"] = json.dumps(whole)
+
+    forgery.__name__ = f"last_bit_of_{field}"
+    return forgery
+
+
+def last_point_unanswered(record: Record) -> None:
+    record.events.remove(an_answer(record.events))
+
+
+def built_again_after_a_loss(record: Record) -> None:
+    reword(record, RESUME.pattern + ".*", "] started")
+
+
+for fleet, number in FLEETS.items():
+    for forgery in (last_bit_of("value"), last_bit_of("value_error"), last_point_unanswered):
+        forges(number, fleet)(forgery)
+    if number != 55:
+        forges(number, fleet)(built_again_after_a_loss)
+
+
+@forges(55, *FLIPS)
+def no_flip_in_a_build(record: Record) -> None:
+    for flip in of_kind(record.events, "flip"):
+        flip["is_in_build"] = False
+
+
+@forges(56, *FLIPS)
+def one_flip_unnoticed(record: Record) -> None:
+    for event in of_kind(periods(record.events, "fault")[0], "stderr"):
+        record.events.remove(event)
+
+
+@forges(56, *FLIPS, "bad_link")
+def damage_blamed_on_a_bystander(record: Record) -> None:
+    reword(record, r"127\.0\.0\.[12]\b", address(8))
+
+
+@forges(56, *FLIPS)
+def damaged_attempt_went_on(record: Record) -> None:
+    reword(record, r"restart \d+: ", "")
+
+
+@forges(56, "named_flips")
+def damage_named_late(record: Record) -> None:
+    of_kind(record.events, "flip")[0]["time"] -= flips.NAMED_S
+
+
+@forges(59, "spares")
+def idle_spare_given_a_rank(record: Record) -> None:
+    of_kind(record.events, "places")[0]["spares"][0].append(0)
+
+
+@forges(59, "spares")
+def lost_ranks_shared_out(record: Record) -> None:
+    place = of_kind(record.events, "places")[1]
+    place["working"][0].append(next(filter(None, place["spares"])).pop())
+
+
+def truth_beyond_the_error_of(*fields: str) -> Forgery:
+    def forgery(record: Record) -> None:
+        for reply, right in (pair for case in periods(record.events, "case") for pair in bars.answers(case)):
+            for field, given, error, _, reach in bars.numbers(reply, right):
+                if field in fields:
+                    beyond = given + 1.001 * error + 1e-11 * (reach + 1)
+                    right[field] = beyond if field == "value" else [beyond, *right[field][1:]]
+                    return
+
+    forgery.__name__ = f"truth_beyond_the_error_of_{fields[0]}"
+    return forgery
+
+
+forges(61, "bars", "prepared", *GROWN)(truth_beyond_the_error_of("value"))
+forges(61, "bars", "prepared", *GROWN)(truth_beyond_the_error_of("gradient", "slopes"))
+
+
+@forges(61, *GROWN)
+def slopes_without_errors(record: Record) -> None:
+    del of_kind(record.events, "exact")[-1]["reply"]["slopes_error"]
+
+
+@forges(61, *GROWN)
+def error_that_says_nothing(record: Record) -> None:
+    of_kind(record.events, "exact")[-1]["reply"]["value_error"] = 1e9
+
+
+@forges(61, *GROWN)
+def accuracy_unknown_in_silence(record: Record) -> None:
+    of_kind(record.events, "exact")[-1]["reply"]["accuracy"] = "unknown"
+    reword(record, "unknown", "")
+
+
+@forges(8, "bars")
+def error_with_other_bits(record: Record) -> None:
+    """Of the undisturbed run, as the last result may be one after a resize."""
+    case, calm = (of_kind(record.events, kind)[0] for kind in ("case", "calm"))
+    record.events = [record.trial, case, calm, {"kind": "stdout", "line": json.dumps(calm["result"])}]
+    last_bit_of("value_error")(record)
+
+
+@forges(62, "edits", "piped")
+def answer_of_two_inputs(record: Record) -> None:
+    step_lost_in_a_resize(record)
+
+
+@forges(62, "edits", "piped")
+def edit_unnoticed(record: Record) -> None:
+    reword(record, "error: ", "")
+
+
+@forges(63, "writes")
+def half_a_file(record: Record) -> None:
+    event = of_kind(record.events, "written")[0]
+    event["text"] = event["text"][: len(event["text"]) // 2]
+
+
+@forges(63, "writes")
+def file_set_back(record: Record) -> None:
+    record.events.append(of_kind(periods(record.events, "afresh")[-1], "written")[0])
+
+
+@forges(63, "writes")
+def last_file_never_written(record: Record) -> None:
+    record.events.remove(of_kind(record.events, "written")[-1])
 
 
 def verdicts(record: Record, kind: str) -> dict[str, bool]:
     """Whether each forgery for this kind of record is caught. The record itself must break no statement."""
     clean, caught = pickle.dumps(record), {}
     # A stream's result has no evaluations to forge.
-    shared = FORGERIES["relaunch"] if record.trial["workload"] == "relaunch" and kind not in STREAMS else []
+    is_stream = kind in (*STREAMS, *FLEETS, *GROWN)
+    shared = FORGERIES["relaunch"] if record.trial["workload"] == "relaunch" and not is_stream else []
     for statement, forgery in FORGERIES.get(kind, []) + shared:
         forged = pickle.loads(clean)
         forgery(forged)

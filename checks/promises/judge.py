@@ -9,9 +9,13 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+import bars
+import flips
 import loss
 import models
+import neighbours
 import saving
+import scribe
 import statuses
 from record import (
     BEGUN,
@@ -398,14 +402,15 @@ def streams(record: Record) -> Violations:
         for stream in [event for event in of_kind(case, "stream") if event["asked"]]:
             calm, own = of_kind(case, "calm")[0]["result"]["evaluations"], of_launch(case, stream)
             answers, due = printed(own, "value"), [calm[point] for point in stream["asked"]]
+            statement = stream.get("statement", 34)
             for index, (answer, right) in enumerate(zip(answers, [*due, None], strict=False)):
                 if repr(answer) != repr(right):
-                    yield 34, f"answer {index} is {answer}, not {right}"
+                    yield statement, f"answer {index} is {answer}, not {right}"
             # No host may succeed, until the reader is started again, unless this life of it answered every point.
             later = case[case.index(stream) + 1 :]
             life = list(itertools.takewhile(lambda event: not event.get("asked"), later))
             if any(event["status"] == 0 for event in of_kind(life, "exit")) and len(answers) != len(due):
-                yield 34, f"a host exited with 0 after {len(answers)} of {len(due)} answers"
+                yield statement, f"a host exited with 0 after {len(answers)} of {len(due)} answers"
 
 
 def budgets(record: Record) -> Violations:
@@ -451,13 +456,29 @@ def other_builds(record: Record) -> Violations:
 
 
 def exact_answers(record: Record) -> Violations:
-    """An entry with no reply of its own stands for an evaluation of each result."""
     for case, *events in periods(record.events, "case"):
-        results = [result["evaluations"] for result in printed(events, "evaluations") if result["evaluations"]]
-        for index, event in enumerate(of_kind(events, "exact")):
-            for reply in [event["reply"]] if "reply" in event else [result[index] for result in results]:
-                if "value" not in reply or not agrees(case["job"], reply, event["right"]):
-                    yield 54, f"{case['name']}, answer {index}: {reply}, and the state vector gives {event['right']}"
+        is_truncated = case["job"].get("min_coefficient") or case["job"].get("max_weight")
+        for index, (reply, right) in enumerate(bars.answers(events)):
+            if "value" not in reply or not (is_truncated or agrees(case["job"], reply, right)):
+                yield 54, f"{case['name']}, answer {index}: {reply}, and the state vector gives {right}"
+
+
+def error_bars(record: Record) -> Violations:
+    for case in periods(record.events, "case"):
+        yield from bars.violations(case)
+
+
+def flipped_bits(record: Record) -> Violations:
+    yield from flips.violations(record.events)
+
+
+def places(record: Record) -> Violations:
+    for case in periods(record.events, "case"):
+        yield from neighbours.violations(case)
+
+
+def inputs_and_files(record: Record) -> Violations:
+    yield from scribe.violations(record.events)
 
 
 def hit_resizes(record: Record) -> Violations:
@@ -567,9 +588,13 @@ JUDGES = {
         other_builds,
         traces,
         exact_answers,
+        error_bars,
+        flipped_bits,
+        places,
         hit_resizes,
     ],
     "pauses": [pauses],
+    "scribe": [endings, resumptions, expectations, inputs_and_files],
     "steps": [endings, declared_state, expectations, hit_resizes],
     "hosts": [endings, resumptions, culprits_by_host, contributions, lineage, surviving_history, shown_status],
     "witness": [

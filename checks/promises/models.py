@@ -63,6 +63,15 @@ def stepper(steps: int, is_crowded: bool) -> str:
     return f"{trail} {digest()}"
 
 
+def scribe(content: bytes, readers: int, steps: int) -> list[int]:
+    """The trail of checks/witness/scribe.rs after each step, if so many ranks always read this content."""
+    total = readers * functools.reduce(lambda digest, byte: mix(digest ^ byte), content, 0) & MASK
+    trails = [0]
+    for _ in range(steps):
+        trails.append(mix(trails[-1] ^ total))
+    return trails[1:]
+
+
 def splitmix(x: int) -> int:
     x = x + 0x9E3779B97F4A7C15 & MASK
     x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 & MASK

@@ -103,7 +103,7 @@ def solve(case: Case) -> None:
         case.recorder.add("exact", point=point, right=vectors.evaluate(case.job, point))
 
 
-def adapt(case: Case) -> None:
+def adapt(case: Case, end_share: float = 0) -> None:
     """A driver asks for the slopes, and grows the circuit by the steepest generator's first string and other gates."""
     draw, job = case.random, case.job
 
@@ -137,6 +137,11 @@ def adapt(case: Case) -> None:
         steepest = max(zip(map(abs, reply.get("slopes", [0])), job["pool"], strict=False), key=lambda each: each[0])[1]
         chosen = {key: value for key, value in steepest[0].items() if key != "coefficient"}
         step = [chosen | {"angle": draw.uniform(-1, 1)}, *gates(draw, draw.randint(0, 8))]
-        job = job | {"gates": step + job["gates"]}
-        note(case, job, job["parameters"], ask({"grow": step, "at": "start"}, steps))
+        side = "end" if end_share and draw.random() < end_share else "start"
+        job = job | {"gates": step + job["gates"] if side == "start" else job["gates"] + step}
+        note(case, job, job["parameters"], ask({"grow": step, "at": side}, steps))
     talk.end()
+
+
+def adapt_at_both_ends(case: Case) -> None:
+    adapt(case, end_share=0.4)

@@ -10,10 +10,13 @@ from pathlib import Path
 from signal import SIGKILL
 
 import backups
+import bars
 import budgets
 import costs
+import flips
 import growth
 import hounding
+import neighbours
 import operators
 import pools
 import rebuilding
@@ -365,6 +368,18 @@ SCENARIOS = {
     "cut_resize": (shapes.either_kind, resizing.solved),
     "prepared": (pools.prepared, pools.solve),
     "adapt": (pools.with_pool, pools.adapt),
+    "both_ends": (pools.with_pool, pools.adapt_at_both_ends),
+    "bars": (bars.truncated, pools.solve),
+    "grown_bars": (bars.growing, pools.adapt_at_both_ends),
+    "flipped": (flips.shape, flips.flipped),
+    "few_flips": (flips.shape, flips.few_flips),
+    "named_flips": (flips.shape, flips.named_flips),
+    "bad_link": (flips.shape, flips.bad_link),
+    "neighbours": (neighbours.shape, neighbours.neighbours),
+    "two_of_five": (lambda draw: neighbours.shape(draw, fewest=5), neighbours.two_of_five),
+    "racks": (neighbours.shape, neighbours.racks),
+    "spares": (neighbours.shape, neighbours.spares),
+    "left_out": (lambda draw: neighbours.shape(draw, fewest=5), neighbours.left_out),
 }
 
 

@@ -17,6 +17,8 @@ from record import COMMIT, Event, Recorder, logged, of_kind
 TIMEOUT_S = 3.0
 # A job that shows no progress for this long has hung.
 PATIENCE_S = 60.0
+# Long enough for several faults to build on each other, and short enough to try many shapes of job.
+TRIAL_S = 20.0
 
 
 class Stuck(Exception):

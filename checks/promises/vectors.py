@@ -63,8 +63,26 @@ def inner(left: Vector, right: Vector) -> complex:
     return sum(a.conjugate() * b for a, b in zip(left, right, strict=True))
 
 
+def reach(job: Job) -> Job:
+    """How far from 0 each true answer can lie."""
+
+    def norm(entries: list[Job]) -> float:
+        return float(sum(abs(entry["coefficient"]) for entry in entries))
+
+    size, turns = norm(job["observable"]), [0.0] * len(job["parameters"])
+    for gate in job["gates"]:
+        if "parameter" in gate:
+            turns[gate["parameter"]] += abs(gate.get("scale", 1))
+    return {
+        "value": size,
+        "values": [size] * len(job.get("values_of_last", [])),
+        "gradient": [size * turn for turn in turns],
+        "slopes": [size * norm(generator) for generator in job.get("pool", [])],
+    }
+
+
 def evaluate(job: Job, point: list[float]) -> Job:
-    """The value, the gradient and the pool's slopes."""
+    """The value, the gradient, the pool's slopes and the values of the last gates."""
     start = sum(1 << qubit for qubit in job["initial_state"])
     state = [complex(at == start) for at in range(1 << job["qubits"])]
     for gate in job["preparation"] + job["gates"]:
@@ -76,4 +94,6 @@ def evaluate(job: Job, point: list[float]) -> Job:
             gradient[gate["parameter"]] += inner(seen, apply(string(gate, gate.get("scale", 1)), state)).imag
         state, seen = (apply(unitary(gate, point, is_inverse=True), each) for each in (state, seen))
     slopes = [inner(seen, apply(weighted(generator), state)).imag for generator in job.get("pool", [])]
-    return {"value": value, "gradient": gradient, "slopes": slopes}
+    tails = [job["gates"][len(job["gates"]) - count :] for count in job.get("values_of_last", [])]
+    values = [evaluate(job | {"gates": tail, "values_of_last": [], "pool": []}, point)["value"] for tail in tails]
+    return {"value": value, "gradient": gradient, "slopes": slopes, "values": values, "reach": reach(job)}
