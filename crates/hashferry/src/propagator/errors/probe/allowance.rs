@@ -70,15 +70,14 @@ impl Allowance {
     /// The rows that a rank sends in one post.
     pub fn post_rows(self, words: usize) -> usize {
         let [least, most] = [24 << 10, 1 << 20].map(|bytes: usize| bytes.div_ceil(Table::sent_bytes(words)));
-        (self.rows / 8).clamp(least, most)
+        (self.rows / 16).clamp(least, most)
     }
 
     /// The most that a rank takes.
     pub fn bytes(self, words: usize, parameters: usize, processes: u32) -> u64 {
-        // A rank takes up to 320 KiB of lanes at once, from however small posts.
-        let post_bytes = self.post_rows(words) * Table::sent_bytes(words);
-        let arriving_bytes = (self.ranks as usize * post_bytes).min((2 * post_bytes).max(320 << 10));
-        let posts_bytes = if self.ranks > 1 { post_bytes + arriving_bytes + 8 * processes as usize } else { 0 };
+        // Early and late lanes each have a frame that leaves and one that arrives. No stretch deals a rank four shares.
+        let posts = if self.ranks > 1 { 2 * self.ranks.min(5) as usize } else { 0 };
+        let posts_bytes = posts * self.post_rows(words) * Table::sent_bytes(words) + 16 * processes as usize;
         let slopes_bytes =
             most_bytes::<f64>(parameters as u64, if parameters > WHOLE_PARAMETERS { processes } else { 1 });
         let table_bytes = (self.rows + self.batch() + 64) as u64 * Table::row_bytes(words);
@@ -87,7 +86,7 @@ impl Allowance {
             + Directions::bytes(parameters)
             + self.scratch_bytes(words)
             + posts_bytes as u64
-            + Prediction::page_ends_bytes(10)
+            + Prediction::page_ends_bytes(12)
     }
 
     /// The part of that which is in no buffer.
