@@ -1,7 +1,7 @@
 # A job is a list
 
 Until `30f970d` the launcher [worked out](program-and-input.md) which files were a job's inputs, from inotify, times of access, open descriptors and a hook
-in Python's start. That took about 3,200 lines. The README still listed eleven ways for a change to go unseen, and the known bugs ten ways for a sound job
+in Python's start. That took about 3,200 lines. The README still listed ten ways for a change to go unseen, and the known bugs ten ways for a sound job
 to be refused. Each patch was a better guess, and each had a next hole, because the kernel does not say who read or wrote a file. Four more faults were found later:
 an input that was edited in mid-run gave a mixed answer, `run -- solver < deck` answered for no input, a set of strings gave other bits in each run,
 and a cleaner that took the file `sources` ended a sound job.
