@@ -859,14 +859,14 @@ hf_status hf_keys_hash(const struct hf_keys *keys, const uint64_t *data, size_t 
 // Fills in the slot of each key. Missing keys are added, with a row in each column.
 hf_status hf_keys_insert(struct hf_keys *keys, const uint64_t *data, size_t count, uint32_t *slots);
 
-// Fills in the slot of each key, or `HF_ABSENT`.
+// Fills in the slot of each key, or `HF_ABSENT`. Any number of threads may do so at once.
 hf_status hf_keys_find(struct hf_keys *keys, const uint64_t *data, size_t count, uint32_t *slots);
 
 // Adds those of the keys that this rank owns.
 hf_status hf_keys_insert_own(struct hf_world *world, struct hf_keys *keys, const uint64_t *data, size_t count);
 
 // Sends keys to their owners in an open round, where they are inserted. Collective. `slots` is set to those of the
-// `hf_route_arrived` keys that came here, and lasts until the next insertion or search.
+// `hf_route_arrived` keys that came here, and lasts until the next insertion.
 hf_status hf_keys_send(struct hf_world *world,
                        struct hf_keys *keys,
                        const uint64_t *data,

@@ -3,7 +3,7 @@
 use std::ffi::{c_char, c_void};
 use std::ptr;
 
-use hashferry::{Buffer, Combine, Keys, Result, Table};
+use hashferry::{Buffer, Combine, Keys, Result, Table, World};
 
 use crate::foreign::{array, array_mut, free, one, one_mut, out, out_handle, text};
 use crate::limits::MAX_KEY_WORDS;
@@ -21,13 +21,19 @@ pub const HF_ABSENT: u32 = 0xFFFF_FFFFu32;
 pub struct hf_keys {
     pub(crate) keys: Keys,
     words: usize,
-    /// What the last search found.
+    /// Those of the last insertion.
     slots: Buffer<u32>,
 }
 
 impl hf_keys {
     unsafe fn read<'a>(&self, data: *const u64, count: usize) -> Result<&'a [u64]> {
         array(data, count.saturating_mul(self.words), "data")
+    }
+
+    /// A copy of keys that lie in the table or in a column, and so would move while they are being added.
+    fn copy_if_own(&self, world: &World, data: &[u64]) -> Result<Option<Buffer<u64>>> {
+        let is_own = self.keys.holds(data.as_ptr().cast())?;
+        is_own.then(|| Buffer::collect(world.budget(), data.iter().copied())).transpose()
     }
 }
 
@@ -96,20 +102,6 @@ pub unsafe extern "C" fn hf_keys_hash(
     })
 }
 
-unsafe fn search(
-    keys: *mut hf_keys,
-    (data, count): (*const u64, usize),
-    slots: *mut u32,
-    how: fn(&Keys, &[u64], &mut Buffer<u32>) -> Result<()>,
-) -> hf_status {
-    guard(|| {
-        let keys = one_mut(keys, "keys")?;
-        let (data, slots) = (keys.read(data, count)?, array_mut(slots, count, "slots")?);
-        keys.slots.clear();
-        how(&keys.keys, data, &mut keys.slots).map(|()| slots.copy_from_slice(&keys.slots))
-    })
-}
-
 /// Fills in the slot of each key. Missing keys are added, with a row in each column.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_keys_insert(
@@ -118,10 +110,15 @@ pub unsafe extern "C" fn hf_keys_insert(
     count: usize,
     slots: *mut u32,
 ) -> hf_status {
-    search(keys, (data, count), slots, Keys::insert)
+    guard(|| {
+        let keys = one_mut(keys, "keys")?;
+        let (data, slots) = (keys.read(data, count)?, array_mut(slots, count, "slots")?);
+        keys.slots.clear();
+        keys.keys.insert(data, &mut keys.slots).map(|()| slots.copy_from_slice(&keys.slots))
+    })
 }
 
-/// Fills in the slot of each key, or `HF_ABSENT`.
+/// Fills in the slot of each key, or `HF_ABSENT`. Any number of threads may do so at once.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_keys_find(
     keys: *mut hf_keys,
@@ -129,7 +126,10 @@ pub unsafe extern "C" fn hf_keys_find(
     count: usize,
     slots: *mut u32,
 ) -> hf_status {
-    search(keys, (data, count), slots, Keys::find)
+    guard(|| {
+        let keys = one(keys, "keys")?;
+        keys.keys.try_table()?.find_into(keys.read(data, count)?, array_mut(slots, count, "slots")?)
+    })
 }
 
 /// Adds those of the keys that this rank owns.
@@ -142,13 +142,15 @@ pub unsafe extern "C" fn hf_keys_insert_own(
 ) -> hf_status {
     enter(world, |state| {
         let keys = one(keys, "keys")?;
-        let words = keys.read(data, count)?.iter().copied();
+        let data = keys.read(data, count)?;
+        let copy = keys.copy_if_own(&state.world, data)?;
+        let words = copy.as_deref().unwrap_or(data).iter().copied();
         state.exchange(|world| keys.keys.insert_own(world, words))
     })
 }
 
 /// Sends keys to their owners in an open round, where they are inserted. Collective. `slots` is set to those of the
-/// `hf_route_arrived` keys that came here, and lasts until the next insertion or search.
+/// `hf_route_arrived` keys that came here, and lasts until the next insertion.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_keys_send(
     world: *mut hf_world,
@@ -162,11 +164,10 @@ pub unsafe extern "C" fn hf_keys_send(
     enter(world, |state| {
         let (handle, slots, keys) = (out_handle(route, "route")?, out(slots, "slots")?, one_mut(keys, "keys")?);
         let (data, combine) = (keys.read(data, count)?, if combine { Combine::Equal } else { Combine::No });
-        // The table's own keys would move while they are being sent.
-        let is_own = keys.keys.try_table()?.keys().as_ptr_range().contains(&data.as_ptr());
+        keys.keys.try_table()?;
         let route;
         (route, keys.slots) = state.exchange(|world| {
-            let copy = is_own.then(|| Buffer::collect(world.budget(), data.iter().copied())).transpose()?;
+            let copy = keys.copy_if_own(world, data)?;
             keys.keys.send(world, copy.as_deref().unwrap_or(data), combine)
         })?;
         *handle = Box::into_raw(Box::new(hf_route(route)));
@@ -179,7 +180,12 @@ pub unsafe extern "C" fn hf_keys_send(
 /// their order and are numbered anew, so layers with the old slots no longer fit.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_keys_retain(keys: *mut hf_keys, is_kept: *const bool, count: usize) -> hf_status {
-    guard(|| one(keys, "keys")?.keys.retain(array(is_kept, count, "is_kept")?))
+    guard(|| {
+        let (keys, flags) = (&one(keys, "keys")?.keys, array(is_kept, count, "is_kept")?);
+        // Flags that lie in a column would lose rows while they are being read.
+        let copy = keys.holds(is_kept.cast())?.then(|| flags.to_vec());
+        keys.retain(copy.as_deref().unwrap_or(flags))
+    })
 }
 
 /// Removes all keys, and empties the columns.

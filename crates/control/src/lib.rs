@@ -49,6 +49,8 @@ pub mod env {
     pub const TOKEN: &str = "HASHFERRY_TOKEN";
     /// Set by `hashferry test-resume`: the safe points after which to stop or 0, a space, and a folder for traces.
     pub const REHEARSAL: &str = "HASHFERRY_REHEARSAL";
+    /// A user sets it to 1 to vouch that nothing has changed which the builds of 94b79f1 or earlier have read.
+    pub const TRUST_BUILDS: &str = "HASHFERRY_TRUST_BUILDS";
     /// Where a user may put the job's secret. Ranks do not inherit it, since a solver may log its environment.
     pub const SECRET: &str = "HASHFERRY_SECRET";
 }

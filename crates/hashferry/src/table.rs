@@ -139,8 +139,14 @@ impl Table {
     /// Appends the slot of each key to `slots`, or [`ABSENT`](Self::ABSENT). Any number of threads may do so at once.
     pub fn find(&self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
         self.check_width(keys)?;
+        let old_len = slots.len();
+        self.find_into(keys, slots.extend_by(keys.len() / self.words)?).inspect_err(|_| slots.truncate(old_len))
+    }
+
+    /// Like [`find`](Self::find), into an array with room for each key's slot.
+    pub fn find_into(&self, keys: &[u64], slots: &mut [u32]) -> Result<()> {
+        require!(keys.len() == slots.len() * self.words, "{} words are not {} keys", keys.len(), slots.len());
         let index = self.shared_index()?;
-        let slots = slots.extend_by(keys.len() / self.words)?;
         for (batch, slots) in keys.chunks(BATCH * self.words).zip(slots.chunks_mut(BATCH)) {
             let probes = &index.probes(batch)[..slots.len()];
             index.prefetch_keys(&self.keys, probes);

@@ -35,15 +35,15 @@ public:
     // The slot of each key. Missing keys are added, with a row in each column.
     std::vector<uint32_t> insert(Words keys) { return for_each(hf_keys_insert, keys); }
 
-    // The slot of each key, or HF_ABSENT.
-    std::vector<uint32_t> find(Words keys) { return for_each(hf_keys_find, keys); }
+    // The slot of each key, or HF_ABSENT. Any number of threads may ask at once.
+    std::vector<uint32_t> find(Words keys) const { return for_each(hf_keys_find, keys); }
 
     // Adds those of the keys that this rank owns.
     void insert_own(Words keys) { check(hf_keys_insert_own(world().get(), get(), keys.data(), count(keys))); }
 
     struct Sent {
         Route route;
-        // Those of the keys that arrived here. They last until the next insertion or search.
+        // Those of the keys that arrived here. They last until the next insertion.
         Slots slots;
     };
 

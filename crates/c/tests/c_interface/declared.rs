@@ -95,3 +95,11 @@ fn a_journal_leaves_a_declared_job_the_memory_that_it_was_promised() {
     let (_, refusal) = fail(&mut launch("12MiB"));
     succeed(&mut launch(refusal.split_once("use --memory ").unwrap().1.split(',').next().unwrap()));
 }
+
+#[test]
+fn a_table_takes_arguments_from_its_own_columns_and_searches_from_threads() {
+    let (program, folder) = (compile_file("c++", "tests/programs/own_columns.cpp"), tempfile::tempdir().unwrap());
+    for way in ["retain", "send", "insert-own", "find"] {
+        assert_eq!(succeed(launch("run -n 2 --no-commit", folder.path(), &program).arg(way)), "0\n", "{way}");
+    }
+}

@@ -8,7 +8,9 @@ fn a_mistake_that_only_a_resume_would_show_is_refused_in_the_first_run() {
     succeed(launch("run -n 2", folder.path(), &program).arg("none"));
     for (mistakes, message) in [
         ("look count change pointer-in-c count-in-c before-inner after-inner", "`once`"),
-        ("unshared result list stop", "differ in a shared variable or in the result of a step"),
+        ("unshared", "differ in the shared variable \"total\""),
+        ("freed", "a step has freed \"heat\""),
+        ("result list stop", "differ in a shared variable or in the result of a step"),
         ("build", "\"heat\""),
         ("ignored", "layer 9"),
         ("handed-on", "no rank 99"),

@@ -1,6 +1,7 @@
 //! State folders that earlier releases made with `programs/stored*`. See `tests/folders/README.md`.
 
 use std::path::Path;
+use std::process::Command;
 
 use serde_json::Value;
 
@@ -113,17 +114,35 @@ fn the_ported_examples_go_on_from_the_folders_of_their_released_forms() {
     }
 }
 
-#[test]
-fn a_build_that_recorded_no_inputs_goes_on_only_at_its_own_size() {
+/// Gives the launches of a job whose build has read a variable under 94b79f1.
+fn upgraded_build() -> impl Fn(&str) -> Command {
     let scratch = tempfile::tempdir().unwrap();
     succeed(command("cp").args(["-R", &format!("{CRATE}/../../tests/folders/94b79f1-build")]).arg(scratch.path()));
-    let job = |options: &str| {
+    move |options| {
         let mut job = launch(&format!("run --dir 94b79f1-build {options}"), scratch.path(), &EARLIER_VALUES);
         job.arg("upgraded");
         job
-    };
+    }
+}
+
+#[test]
+fn a_build_that_recorded_no_inputs_moves_only_on_the_users_word() {
+    let job = upgraded_build();
+    let (status, log) = fail(&mut job("-n 3 --resize --accept-changes"));
+    assert!(status == 2 && log.contains("reads \"stride\"") && log.contains("HASHFERRY_TRUST_BUILDS=1"), "{log}");
+    assert_eq!(succeed(job("-n 3 --resize --accept-changes").env("HASHFERRY_TRUST_BUILDS", "1")), "3\n");
+    // The build has now recorded the variable, and a step has changed it.
+    assert_eq!(fail(job("-n 4 --resize").env("HASHFERRY_TRUST_BUILDS", "1")).0, 2);
+
+    let job = upgraded_build();
     assert_eq!(succeed(&mut job("-n 2 --accept-changes")), "3\n");
-    let (status, log) = fail(&mut job("-n 3 --resize"));
-    assert!(status == 2 && log.contains("reads \"stride\""), "{log}");
+    assert_eq!(fail(&mut job("-n 3 --resize")).0, 2);
     assert_eq!(succeed(&mut job("-n 2")), "3\n");
+}
+
+#[test]
+fn a_new_step_opens_no_state_that_may_hold_its_change() {
+    let job = upgraded_build();
+    let (status, log) = fail(job("-n 2 --accept-changes").env("LOOK_AND_SET", "1"));
+    assert!(status == 2 && log.contains("may hold that change already"), "{log}");
 }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <stdexcept>
 #include <string>
+#include <utility>
 #include <vector>
 
 using u64 = uint64_t;
@@ -61,6 +62,8 @@ static u64 build_before_an_upgrade(hf::World& world) {
     hf::Variable<u64> stride(world, "stride", hf::shared);
     world.once([&] { *stride = 3; });
     const u64 read = world.build([&] { return *static_cast<u64*>(hf_array_data(stride.get())); });
+    // A program that had this between its steps would have left the same commit, whatever it saw.
+    if (std::getenv("LOOK_AND_SET")) world.new_once([&] { return std::exchange(*stride, 3); });
     stop_if_asked(world);
     world.once([&] { *stride += 1; });
     world.checkpoint();
@@ -68,8 +71,8 @@ static u64 build_before_an_upgrade(hf::World& world) {
 }
 
 static u64 free_a_partial_sum(hf::World& world) {
-    std::optional<hf::Variable<u64>> part(std::in_place, world, "part", hf::sum);
     const auto add_up = [&] {
+        std::optional<hf::Variable<u64>> part(std::in_place, world, "part", hf::sum);
         world.checkpoint();
         world.steps(3, [&](u64 step) { **part += step + world.rank(); });
         const u64 total = world.once([&] { return world.all_reduce(**part); });

@@ -35,6 +35,7 @@ static void make(hf::World& world, std::string_view mistake) {
     if (mistake == "list") world.once([&] { return std::string(world.rank(), 'x'); });
     if (mistake == "stop") world.steps(3, [&](uint64_t) -> hf::MayStop<uint32_t> { return hf::Stop{world.rank()}; });
     if (mistake == "build") world.build([&] { heat[0] += 1; });
+    if (mistake == "freed") world.once([&] { (void)hf::Column<double>(std::move(heat)); });
     if (mistake == "ignored") hf_once(world.get(), ignore_a_failure, world.get(), nullptr, 0);
     if (mistake == "handed-on") hf_once(world.get(), hand_on_a_refusal, world.get(), nullptr, 0);
     if (mistake == "failed") hf_once(world.get(), fail_and_go_on, world.get(), nullptr, 0);

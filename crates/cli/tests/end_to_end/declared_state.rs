@@ -93,6 +93,7 @@ fn what_cannot_move_is_refused_and_the_folder_still_resumes() {
         ("misplaced", "not placed by the hash"),
         ("freed-input", "a `build` reads \"input\""),
         ("layer-a-rank", "retained 2 layers retains 3"),
+        ("entry-a-rank", "made 2 entries makes 3"),
         ("dropped", "layer 1 of a `build` was dropped"),
     ] {
         let solver = format!("{} {what}", example("stepping"));

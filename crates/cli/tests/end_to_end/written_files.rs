@@ -1,6 +1,7 @@
 //! The files that a solver writes with `World::write`.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 
@@ -95,4 +96,14 @@ fn a_link_is_followed_and_only_a_plain_file_is_replaced() {
     assert!(scratch.path("link").is_symlink());
     scratch.run(&format!("run -n 3 -- {solver} out")).expect(2, &["cannot write to out: it is not a plain file"]);
     assert_eq!(written(&scratch), ["sum=15", "sum.step=5"]);
+}
+
+#[test]
+fn a_private_file_stays_private_and_any_name_is_installed() {
+    let (scratch, solver) = (Scratch::new(), example("writing"));
+    scratch.write(".old-sum", "");
+    fs::set_permissions(scratch.path(".old-sum"), fs::Permissions::from_mode(0o600)).unwrap();
+    scratch.run(&format!("run -n 2 --output .old-sum -- {solver} .old-sum")).expect(0, &[]);
+    assert_eq!(fs::read(scratch.path(".old-sum")).unwrap(), b"15");
+    assert_eq!(fs::metadata(scratch.path(".old-sum")).unwrap().permissions().mode() & 0o777, 0o600);
 }

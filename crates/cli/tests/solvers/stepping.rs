@@ -222,8 +222,8 @@ fn stop_and_free(world: &mut World) -> Result<()> {
         sum = 100 * sum + end.break_value().unwrap_or(99);
     }
     let list = Variable::own(world, "power", vec![0u8; 7])?;
-    // The closure frees it, whether it is called or not.
-    sum += world.once(move |_| Ok(list.get().len() as u64))?;
+    // It goes with the closure after the loop, whether that is run or not.
+    sum += world.steps(1, move |_, _| Ok(Break(list.get().len() as u64)))?.break_value().unwrap_or(0);
     stop_if_asked(world)?;
     publish(world, u64::from(world.rank() == 0) * sum)
 }
@@ -268,6 +268,26 @@ fn publish_outside_steps(world: &mut World) -> Result<()> {
     publish(world, total.get())
 }
 
+/// Its build counts the layers of an earlier step, which are dropped later.
+fn list_layers_in_a_build(world: &mut World) -> Result<()> {
+    let scaffold = world.once(World::retain_nothing)?;
+    let count = world.build(|world| Ok(world.layers().count() as u64))?;
+    world.drop_layers_from(scaffold);
+    stop_if_asked(world)?;
+    world.checkpoint()?;
+    publish(world, u64::from(world.rank() == 0) * count)
+}
+
+/// Only a fourth rank's build opens a variable, which changes later.
+fn read_on_many_ranks(world: &mut World) -> Result<()> {
+    let input = Variable::shared(world, "input", 0)?;
+    let own = world.build(|world| Ok(if world.rank() == 3 { input.get() } else { 0 }))?;
+    change(world, || input.set(1))?;
+    stop_if_asked(world)?;
+    world.checkpoint()?;
+    publish(world, own)
+}
+
 /// Holds one thing that cannot move to another P.
 fn immovable(world: &mut World, what: &str) -> Result<()> {
     let (keys, other) = (Keys::declare(world, "keys", 2)?, Keys::declare(world, "other", 1)?);
@@ -284,6 +304,11 @@ fn immovable(world: &mut World, what: &str) -> Result<()> {
     }
     let layers = if what == "layer-a-rank" { world.size() } else { 1 };
     world.build(|world| (0..layers).try_for_each(|_| world.retain_nothing().map(drop)))?;
+    world.build(|world| {
+        let sent = [0, 7].repeat(usize::from(what == "entry-a-rank"));
+        let (route, targets) = keys.send(world, &sent, Combine::No)?;
+        world.retain(&route, Ends::new(&vec![0; route.sent()]), Ends::new(&targets))
+    })?;
     world.once(|world| {
         match what {
             "array" => own.write().push(1)?,
@@ -311,6 +336,8 @@ fn main() -> std::process::ExitCode {
         "local-and-forgetful" => work_locally(world, false),
         "local-and-sound" => work_locally(world, true),
         "lasting" => build_from_lasting_state(world),
+        "listing" => list_layers_in_a_build(world),
+        "read-on-many" => read_on_many_ranks(world),
         "amount" => send_an_amount(world),
         "stopped" => stop_and_free(world),
         "equal-sums" => keep_equal_partial_sums(world),

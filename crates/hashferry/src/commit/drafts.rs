@@ -6,9 +6,10 @@
 //! files that are already in place takes the drafts away too.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use crate::{Error, Result, World};
@@ -44,7 +45,7 @@ impl Drafts {
         let token = world.broadcast_value(&RandomState::new().hash_one(std::time::SystemTime::now()))?;
         let path = folder.join(format!("{prefix}{token:016x}{DRAFTS_END}"));
         Self::make_folder(folder)?;
-        let is_keeper = match fs::create_dir(&path) {
+        let is_keeper = match DirBuilder::new().mode(0o700).create(&path) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(Self::unwritable(folder, &error)),
             made => made.is_ok(),
         };

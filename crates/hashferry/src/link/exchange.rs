@@ -109,7 +109,8 @@ impl Links {
         if !std::mem::replace(&mut self.is_started, true) {
             for transfer in &mut self.sends {
                 let payload_bytes = transfer.payload_bytes() as u64;
-                transfer.header = Header { label: self.label, history: self.history, payload_bytes };
+                let label = self.label.with_marks(self.shared.bits);
+                transfer.header = Header { label, history: self.history, payload_bytes };
             }
             self.plan_routed();
         }
@@ -151,12 +152,13 @@ impl Links {
             return Ok(count);
         }
         let Header { label, history, payload_bytes } = transfer.header;
+        let (label, marks) = label.split_marks();
         if label != self.label || (transfer.sized && payload_bytes != transfer.payload_bytes() as u64) {
             let expected_bytes = transfer.payload_bytes();
             return Err(self.out_of_step(sender, label, payload_bytes, expected_bytes));
         }
         if history != self.history {
-            return Err(self.diverged(sender));
+            return Err(self.diverged(sender, marks));
         }
         if transfer.sized {
             return Ok(count);
@@ -173,8 +175,14 @@ impl Links {
     }
 
     #[cold]
-    fn diverged(&mut self, partner: u32) -> Error {
-        let (rank, mine) = (self.rank, self.label);
+    fn diverged(&mut self, partner: u32, marks: u32) -> Error {
+        let (rank, mine, names) = (self.rank, self.label, self.shared.differing(marks).join(" and "));
+        if !names.is_empty() {
+            return self.fail(Error::Usage(format!(
+                "rank {rank} and rank {partner} are both {mine}, but differ in the shared variable {names}; \
+                 one that may differ is a `sum` or a rank's `own`"
+            )));
+        }
         self.fail(Error::Usage(format!(
             "rank {rank} and rank {partner} are both {mine}, but have used different types of value or different \
              operations, shapes or hashes, or have not retained, joined or followed the same routes in the same order, \

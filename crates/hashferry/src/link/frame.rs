@@ -45,6 +45,15 @@ impl Label {
         Self { round, subject, width: width as u32, purpose: purpose as u32 }
     }
 
+    /// The label as it travels, with the sender's [marks](super::shared).
+    pub(super) fn with_marks(self, marks: u32) -> Self {
+        Self { purpose: self.purpose | marks, ..self }
+    }
+
+    pub(super) fn split_marks(self) -> (Self, u32) {
+        (Self { purpose: self.purpose & 0xFF, ..self }, self.purpose & !0xFF)
+    }
+
     /// Reductions, broadcasts and checks carry no contributions, so a journal leaves them out.
     pub fn is_collective(&self) -> bool {
         (Purpose::Reduce as u32..=Purpose::Check as u32).contains(&self.purpose)

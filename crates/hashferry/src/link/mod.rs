@@ -6,6 +6,7 @@ mod frame;
 mod journal;
 mod journaled;
 mod routed;
+mod shared;
 mod trace;
 mod wait;
 
@@ -17,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub(crate) use self::frame::{Label, Purpose};
 pub(crate) use self::journal::{JOURNAL_STREAM, Journal};
 use self::routed::Routed;
+use self::shared::SharedMarks;
 use self::trace::Tracer;
 use crate::agent::Agent;
 use crate::failure::Failure;
@@ -46,6 +48,7 @@ pub(crate) struct Links {
     label: Label,
     /// Sizes alone cannot tell two routes apart, so every frame carries a digest of those that were used.
     history: u64,
+    shared: SharedMarks,
     sends: Vec<frame::Transfer>,
     receives: Vec<frame::Transfer>,
     routed: Routed,
@@ -81,6 +84,7 @@ impl Links {
             is_started: false,
             label: Label::default(),
             history: 0,
+            shared: SharedMarks::default(),
             sends: Vec::new(),
             receives: Vec::new(),
             steps: 0,
@@ -90,6 +94,12 @@ impl Links {
     /// Notes a choice that all ranks must make alike. A rank that differs is refused by its next partner.
     pub fn note_choice(&mut self, choice: u64) {
         self.history = xxh3_64_with_seed(&choice.to_le_bytes(), self.history);
+    }
+
+    /// Like [`note_choice`](Self::note_choice), for a variable that the refusal should name.
+    pub fn note_shared(&mut self, name: &str, digest: u64) {
+        self.note_choice(digest);
+        self.shared.note(name, digest);
     }
 
     pub fn enter_round(&mut self, round: u64) -> Result<()> {

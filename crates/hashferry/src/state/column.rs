@@ -104,6 +104,8 @@ impl<T: Plain + Send + Sync> Cells<T> {
 
 /// A column of any type, as its table sees it.
 pub(super) trait Rows: Send + Sync {
+    fn bytes(&self) -> &[u8];
+
     fn set_rows(&mut self, rows: usize) -> Result<()>;
 
     /// Gives the rows from `first` on the values of a new key.
@@ -115,6 +117,10 @@ pub(super) trait Rows: Send + Sync {
 }
 
 impl<T: Plain + Send + Sync> Rows for Cells<T> {
+    fn bytes(&self) -> &[u8] {
+        self.values.as_bytes()
+    }
+
     fn set_rows(&mut self, rows: usize) -> Result<()> {
         let (old, len) = (self.values.len(), rows.saturating_mul(self.width()));
         if len > old {

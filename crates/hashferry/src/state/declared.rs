@@ -68,8 +68,7 @@ impl<P> Declared<P> {
     #[doc(hidden)]
     #[inline]
     pub fn try_share(&self) -> Result<RwLockReadGuard<'_, P>> {
-        let access = &self.0.access;
-        if access.is_read_only() { access.open_to_read() } else { access.open_to_write() }.and_then(|()| self.0.read())
+        self.0.access.open_to_either().and_then(|()| self.0.read())
     }
 
     /// Whether the step under way may only read it, as in a [`build`](World::build).

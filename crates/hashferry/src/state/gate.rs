@@ -4,6 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
+use hashferry_control::env::TRUST_BUILDS;
+
 use super::column::Rows;
 use super::declared::Held;
 use super::{Part, SEE_PORTING, cannot_move};
@@ -42,7 +44,11 @@ pub(super) struct Gate {
     pub is_open: Flag,
     /// That step has opened a part.
     pub was_passed: Flag,
+    /// Earlier releases' commits lack that step, and would have its sections at another level.
+    pub is_new_step: Flag,
     pub has_shown_layers: Flag,
+    /// At some time in the job, a build has listed layers that no build made.
+    pub has_shown_build_other_layers: Flag,
     /// Parts that were declared with fewer steps under way lie outside the innermost build.
     build_depth: AtomicUsize,
     /// The parts are those of a checkpoint that is still to come, so they may hold any change already.
@@ -83,7 +89,6 @@ pub(super) struct Access {
 }
 
 pub(super) enum Role {
-    Table,
     Column { table: Weak<Held<dyn Part>> },
     Scratch { table: Weak<Held<dyn Part>> },
     Other,
@@ -107,7 +112,8 @@ impl Access {
         require!(
             gate.is_open.get(),
             "{name:?} can be opened only within a step that starts no section, since a resumed job runs all other code \
-             again; put this in a `once`, and {SEE_PORTING}"
+             again; {}put this in a `once`, and {SEE_PORTING}",
+            if self.is_scratch() { "give the column a name if a later step needs its values, " } else { "" }
         );
         gate.was_passed.raise();
         // Even a column's length tells of its table.
@@ -127,14 +133,21 @@ impl Access {
         Ok(())
     }
 
+    /// For a pointer, whose writes show only in the bytes. A change that the commit holds already may not even show there.
+    pub fn open_to_either(&self) -> Result<()> {
+        let may_go_unseen = self.gate.is_new_step.get() && self.gate.is_before_checkpoint.get();
+        if self.is_read_only() && !may_go_unseen { self.open_to_read() } else { self.open_to_write() }
+    }
+
     #[cold]
     pub fn refuse_change(&self) -> Error {
         let name = &self.name;
         if self.gate.is_before_checkpoint.get() {
             return self.gate.end_job(Error::Input(format!(
-                "a step that the commit lacks would change {name:?}, and the commit was made at a later checkpoint, so it \
-                 may hold that change already. Mark the step as new and give it no result, or \
-                 finish the job with the program that began it, and {SEE_PORTING}"
+                "a step that the commit lacks could change {name:?}, and the commit was made at a later checkpoint, so it \
+                 may hold that change already. If no step up to that checkpoint changes state, move them behind it. \
+                 Otherwise mark each as new and give it no result, or finish the job with the program that began it, \
+                 and {SEE_PORTING}"
             )));
         }
         Error::Usage(format!(
@@ -146,7 +159,11 @@ impl Access {
         if !self.is_stale.get() {
             return Ok(());
         }
-        let reason = format!("a `build` reads {:?}, which is not known to be as it was then", self.name);
+        let reason = format!(
+            "a `build` reads {:?}, which is not known to be as it was then (if 94b79f1 or an earlier release ran that \
+             build, and you know that nothing it reads has changed, launch with {TRUST_BUILDS}=1)",
+            self.name
+        );
         Err(self.gate.end_job(cannot_move("the layers", &reason)))
     }
 }

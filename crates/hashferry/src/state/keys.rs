@@ -53,7 +53,7 @@ impl Keys {
         let (shape, budget) = (Shape { name: name.to_owned(), words, hash: Arc::new(hash) }, world.budget().clone());
         let table = Table::new(&budget, words);
         let part = KeysPart { shape: shape.clone(), budget: budget.clone(), table, columns: Vec::new() };
-        Ok(Self { part: Declared::with_role(world, name, part, Role::Table)?, shape, budget })
+        Ok(Self { part: Declared::new(world, name, part)?, shape, budget })
     }
 
     /// Declares an array with a value for each key, which is `fill` for a new one. All ranks must call it.
@@ -101,6 +101,14 @@ impl Keys {
     /// Like [`table`](Self::table), with an error in place of the panic.
     pub fn try_table(&self) -> Result<impl Deref<Target = Table>> {
         self.part.try_read().map(TableGuard)
+    }
+
+    /// For C: whether an address lies in the keys or in a column, which move when keys are added.
+    #[doc(hidden)]
+    pub fn holds(&self, address: *const u8) -> Result<bool> {
+        let (part, has) = (self.part.try_read()?, |bytes: &[u8]| bytes.as_ptr_range().contains(&address));
+        let mut columns = part.columns.iter().filter_map(Weak::upgrade);
+        Ok(has(part.table.keys().as_bytes()) || columns.any(|column| column.read().is_ok_and(|rows| has(rows.bytes()))))
     }
 
     /// The owner hash of each key. It may be asked between steps too.

@@ -32,12 +32,16 @@ use self::place::Place;
 use self::rebuild::Rebuilds;
 pub use self::steps::{Digest, LoopEnd, Outcome, Single, digest_of_bytes};
 pub use self::variable::{Kind, Replicated, Summand, Variable};
+use crate::Layer;
 
 /// The region that holds a [`Bookmark`](place::Bookmark).
 const PLACE_REGION: &str = "the solver's place";
 
 /// The region that holds [`Place::owed_checkpoints`], in the rare commit that a `write` makes before them.
 const OWED_REGION: &str = "the solver's checkpoints to come";
+
+/// The region that says that a build has listed layers which no build made.
+const LISTED_REGION: &str = "the solver's builds have listed other layers";
 
 /// It ends the refusals that a program for an earlier release can meet.
 const SEE_PORTING: &str = "see \"Porting a solver\" in CHANGELOG.md";
@@ -82,5 +86,13 @@ impl State {
     /// The solver has seen the layers or the round counter, which a commit holds too. So no section may follow.
     pub fn note_look(&self) {
         self.gate.has_shown_layers.raise();
+    }
+
+    /// The solver has listed these layers. A build that runs again after a resize would find only those of builds.
+    pub fn note_listing(&self, layers: impl Iterator<Item = Layer>) {
+        self.note_look();
+        if self.place.build_depth() > 0 && self.place.has_outside_builds(layers.map(|layer| layer.0)) {
+            self.gate.has_shown_build_other_layers.raise();
+        }
     }
 }

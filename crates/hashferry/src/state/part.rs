@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use super::declared::Held;
 use super::moving::{cannot_move, read_old_ranks};
-use super::{PLACE_REGION, State};
+use super::{PLACE_REGION, SEE_PORTING, State};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
 use crate::{Error, Result, Save, Saved, World};
@@ -57,6 +57,8 @@ pub(super) type AnyPart = Arc<Held<dyn Part>>;
 
 struct Entry {
     part: Weak<Held<dyn Part>>,
+    /// Its name and its depth, for when it has been freed.
+    origin: (String, usize),
     reading: Reading,
     /// The last [`Part::shared_digest`] that was compared.
     shared_digest: Option<u64>,
@@ -97,6 +99,18 @@ impl Parts {
         self.0.iter().filter(|entry| matches!(entry.reading, Reading::Done)).filter_map(|entry| entry.part.upgrade())
     }
 
+    /// Refuses any that a step has freed without having declared it. A run that skips the step would still have it.
+    pub fn forget_freed(&mut self, depth: usize) -> Result<()> {
+        for Entry { origin: (name, declared), .. } in self.0.extract_if(.., |entry| entry.part.strong_count() == 0) {
+            require!(
+                declared >= depth,
+                "a step has freed {name:?}, which a resumed job would still have, since it skips that step; free it \
+                 beside its declaration, and {SEE_PORTING}"
+            );
+        }
+        Ok(())
+    }
+
     /// A resumed run skips the step, so it could never come to the place of a commit that has such a part.
     pub fn check_none_outlives_its_step(&self, depth: usize) -> Result<()> {
         let last = self.0.iter().rev().find_map(|entry| entry.part.upgrade());
@@ -112,7 +126,7 @@ impl World {
     pub(super) fn add_part(&mut self, part: AnyPart) -> Result<()> {
         self.use_state()?;
         let (State { parts, place, expected_parts, .. }, name) = (&mut self.state, &part.access.name);
-        parts.0.retain(|entry| entry.part.strong_count() > 0);
+        parts.forget_freed(place.depth())?;
         require!(
             name != PLACE_REGION && parts.live().all(|other| other.access.name != *name),
             "{name:?} is declared twice"
@@ -123,7 +137,14 @@ impl World {
         };
         let shared_digest = part.read()?.shared_digest();
         shared_digest.into_iter().for_each(|digest| self.expect_shared(name, digest));
-        self.state.parts.0.push(Entry { part: Arc::downgrade(&part), reading, shared_digest, sections_ended: 0 });
+        let origin = (name.clone(), part.access.depth);
+        self.state.parts.0.push(Entry {
+            part: Arc::downgrade(&part),
+            origin,
+            reading,
+            shared_digest,
+            sections_ended: 0,
+        });
         Ok(())
     }
 
@@ -182,13 +203,9 @@ impl World {
         let (parts, expected) = (&self.state.parts, std::mem::take(&mut self.state.expected_parts));
         for (part, reading) in parts.0.iter().filter_map(|entry| Some((entry.part.upgrade()?, &entry.reading))) {
             match reading {
-                // To drop it here would not do: the solver can go another way just by seeing that it has the handle.
                 Reading::None => {
-                    return Err(Error::Usage(format!(
-                        "{:?} was never saved: the commit has {expected:?}. If a step freed it, free it between steps, \
-                         since a resumed job skips those that are done",
-                        part.access.name
-                    )));
+                    let name = &part.access.name;
+                    return Err(Error::Usage(format!("{name:?} was never saved: the commit has {expected:?}")));
                 }
                 Reading::Misfit(message) => return Err(Error::Usage(message.clone())),
                 Reading::Done => {}

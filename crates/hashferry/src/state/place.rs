@@ -61,8 +61,6 @@ struct Level {
     /// A new step has been skipped, which is right only if it comes before the commit's checkpoint.
     #[serde(skip)]
     needs_checkpoint: bool,
-    #[serde(skip)]
-    forbids_sections: bool,
 }
 
 impl Level {
@@ -189,11 +187,6 @@ impl Place {
         Ok(())
     }
 
-    /// Says that the step under way is one that earlier commits lack. They would have its sections at another level.
-    pub fn forbid_sections(&mut self) {
-        self.level().forbids_sections = true;
-    }
-
     /// The [`depth`](Self::depth) just within the innermost build, or 0.
     pub fn build_depth(&self) -> usize {
         let is_build = |level: &Level| level.running.as_ref().is_some_and(|running| running.section == Section::Build);
@@ -215,20 +208,20 @@ impl Place {
         self.is_resized && self.target.as_deref().is_some_and(|target| builds(target).next().is_some())
     }
 
-    pub fn bookmark(&self, parts: Vec<String>, mut layers: impl Iterator<Item = u64>) -> Bookmark {
+    /// Whether any of these layers was not made by a build that a resumed run would come by.
+    pub fn has_outside_builds(&self, mut layers: impl Iterator<Item = u64>) -> bool {
         let built: Vec<_> = builds(&self.levels).collect();
-        let has_layers_outside_builds = layers.any(|layer| !built.iter().any(|range| range.contains(&layer)));
-        Bookmark { levels: self.levels.clone(), parts, has_layers_outside_builds }
+        layers.any(|layer| !built.iter().any(|range| range.contains(&layer)))
+    }
+
+    pub fn bookmark(&self, parts: Vec<String>, layers: impl Iterator<Item = u64>) -> Bookmark {
+        Bookmark { levels: self.levels.clone(), parts, has_layers_outside_builds: self.has_outside_builds(layers) }
     }
 
     /// If it is a build of the commit that must run again, returns the first layer that it had.
     pub fn begin(&mut self, section: Section, first_layer: u64) -> Result<Option<u64>> {
         let depth = self.levels.len() - 1;
         let level = &self.levels[depth];
-        require!(
-            !level.forbids_sections,
-            "a step that writes a file or is marked as new cannot start a section; {SEE_PORTING}"
-        );
         let (mut running, mut old_first_layer) = (Running { section, step: 0, first_layer, skipped: None }, None);
         if let (Some(target), None) = (&self.target, self.rebuilding) {
             let goal = target.get(depth).ok_or_else(another_way)?;

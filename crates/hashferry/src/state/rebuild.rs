@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
+use hashferry_control::env::TRUST_BUILDS;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 use zerocopy::IntoBytes;
 
-use super::gate::Role;
 use super::part::AnyPart;
 use super::{cannot_move, read_old_ranks};
 use crate::layer::Handles;
@@ -68,8 +68,10 @@ impl Rebuilds {
 }
 
 impl World {
+    /// A build that runs again records no part that has changed since its first run, so that stays closed to it.
     pub(super) fn digest_parts(&self) -> Result<Vec<(String, u64)>> {
-        self.state.parts.live().map(|part| Ok((part.access.name.clone(), digest(&part)?))).collect()
+        let parts = self.state.parts.live().filter(|part| !part.access.is_stale.get());
+        parts.map(|part| Ok((part.access.name.clone(), digest(&part)?))).collect()
     }
 
     /// For a section that may only read. Another language can write through what it was lent for reading.
@@ -100,12 +102,9 @@ impl World {
     fn has_changed_since_build(&mut self, held: &AnyPart) -> Result<bool> {
         let (build, name, part) = (self.state.place.build_inputs().count(), &held.access.name, held.read()?);
         let regions = Save::of(|save| part.save(name, save)).names();
-        let shared = part.shared_digest().map(|digest| (name.clone(), digest));
         let are_same =
             read_old_ranks(self, |old| match saved_inputs(old)?.into_iter().nth(build).unwrap_or_default() {
-                // Those releases demanded that it stay the same, and a table that has grown shows in the count of entries.
-                Inputs::Unrecorded => Ok(matches!(held.access.role, Role::Table)),
-                Inputs::Digests(found) if shared.as_ref().is_some_and(|shared| found.contains(shared)) => Ok(true),
+                Inputs::Unrecorded => Ok(std::env::var_os(TRUST_BUILDS).is_some_and(|value| value == "1")),
                 Inputs::Digests(found) => {
                     let digests = regions.iter().map(|region| saved_digest(old, region)).collect::<Result<Vec<_>>>()?;
                     Ok(found.contains(&(name.clone(), join_digests(digests))))
@@ -150,8 +149,7 @@ impl World {
 
 fn digest(held: &AnyPart) -> Result<u64> {
     let part = held.read()?;
-    let of_regions = || join_digests(Save::of(|save| part.save(&held.access.name, save)).digests().map(|(_, one)| one));
-    Ok(part.shared_digest().unwrap_or_else(of_regions))
+    Ok(join_digests(Save::of(|save| part.save(&held.access.name, save)).digests().map(|(_, one)| one)))
 }
 
 fn join_digests(of_regions: impl IntoIterator<Item = u64>) -> u64 {

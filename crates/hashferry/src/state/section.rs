@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::part::Compared;
 use super::place::Section;
 use super::rebuild::{INPUTS_REGION, Inputs};
-use super::{LoopEnd, OWED_REGION, PLACE_REGION, SEE_PORTING, State, cannot_move};
+use super::{LISTED_REGION, LoopEnd, OWED_REGION, PLACE_REGION, SEE_PORTING, State, cannot_move};
 use crate::commit::Occasion;
 use crate::error::require;
 use crate::limits::AUTOMATIC_RADIX;
@@ -44,7 +44,7 @@ impl World {
             let only_reads = place.running_build().is_some() || place.is_before_checkpoint();
             let inputs = if only_reads { world.digest_parts()? } else { Vec::new() };
             let result = world.run_steps(digest, &mut step)?;
-            // A part that the closure owns is freed here, whether that was called or not.
+            // Under earlier releases, a closure could take a part with it, so their commits lack that.
             drop(step);
             world.check_is_unchanged(&inputs)?;
             world.end_section(result, digest, Inputs::Digests(inputs))
@@ -54,6 +54,11 @@ impl World {
     fn begin_section(&mut self, section: Section) -> Result<()> {
         self.state.gate.is_open.set(false);
         self.check_is_between_steps()?;
+        self.state.parts.forget_freed(self.state.place.depth())?;
+        require!(
+            !self.state.gate.is_new_step.get(),
+            "a step that writes a file or is marked as new cannot start a section; {SEE_PORTING}"
+        );
         if section == Section::Once {
             self.arrive_before_checkpoints()?;
         }
@@ -93,8 +98,10 @@ impl World {
         }
         let result = step(self, number);
         self.state.gate.is_open.set(false);
+        self.state.gate.is_new_step.set(false);
         let result = result?;
         self.links.check_no_round_is_unfinished()?;
+        self.state.parts.forget_freed(self.state.place.depth())?;
         self.state.steps_ended += 1;
         if self.state.gate.was_passed.take() {
             self.close_parts()?;
@@ -133,7 +140,12 @@ impl World {
         self.pass(occasion, |world, save| {
             let (place, names) = (&world.state.place, parts.iter().map(|part| &part.access.name));
             let layers = world.arena.handles().clone().into_live().map(|layer| layer.0);
-            save.value(PLACE_REGION, &place.bookmark(names.clone().cloned().collect(), layers));
+            let mut bookmark = place.bookmark(names.clone().cloned().collect(), layers);
+            if world.state.gate.has_shown_build_other_layers.get() {
+                bookmark.has_layers_outside_builds = true;
+                save.value(LISTED_REGION, &true);
+            }
+            save.value(PLACE_REGION, &bookmark);
             save.value(INPUTS_REGION, &place.build_inputs().cloned().collect::<Vec<_>>());
             if place.is_before_checkpoint() {
                 save.value(OWED_REGION, &place.owed_checkpoints());
@@ -145,8 +157,8 @@ impl World {
     /// Puts a value that all ranks must have after this step into the digest that every frame carries. So no rank waits
     /// for another here, and none takes a frame from one that differs.
     pub(super) fn expect_shared(&mut self, name: &str, digest: u64) {
-        self.links.note_choice(xxh3_64_with_seed(name.as_bytes(), self.state.steps_ended));
-        self.links.note_choice(digest);
+        let seed = xxh3_64_with_seed(&digest.to_le_bytes(), self.state.steps_ended);
+        self.links.note_shared(name, xxh3_64_with_seed(name.as_bytes(), seed));
     }
 
     /// Checks that the program has come to its commit, and compares what no frame has followed.

@@ -208,9 +208,7 @@ impl World {
         let (section, mut step) = (if single == Single::Build { Section::Build } else { Section::Once }, Some(step));
         let digest = |bytes: &[u8]| if bytes.is_empty() { 0 } else { digest(bytes) };
         self.run_section(section, &digest, move |world, _| {
-            if let Single::New { .. } = single {
-                world.state.place.forbid_sections();
-            }
+            world.state.gate.is_new_step.set(matches!(single, Single::New { .. }));
             step.take().expect("it has one step")(world).map(Some)
         })
     }

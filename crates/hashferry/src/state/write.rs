@@ -40,7 +40,7 @@ impl World {
         };
         let fill = move |world: &mut Self, _| {
             let writing = writing.get().expect("a step that runs has been prepared");
-            world.state.place.forbid_sections();
+            world.state.gate.is_new_step.raise();
             step.take().expect("it has one step")(world, &writing.draft())?;
             // A journal would repeat this step without its commit.
             world.links.journal.abandon();
@@ -82,7 +82,8 @@ impl Writing {
         self.drafts.keep(|| {
             let drafts = self.drafts.path();
             fs::remove_file(drafts.join(MARK))?;
-            let names = list(drafts, |name| !name.as_encoded_bytes().starts_with(TAKEN_START.as_bytes()))?;
+            let taken = format!("{TAKEN_START}{MARK}");
+            let names = list(drafts, |name| !name.as_encoded_bytes().starts_with(taken.as_bytes()))?;
             for name in &names {
                 let draft = File::open(drafts.join(name))?;
                 if !draft.metadata()?.is_file() {
@@ -90,6 +91,10 @@ impl Writing {
                         ErrorKind::InvalidInput,
                         format!("the draft of {name:?} is not a plain file"),
                     ));
+                }
+                if let Ok(old) = fs::metadata(self.folder.join(name)) {
+                    // A file system without permissions may refuse.
+                    let _ = draft.set_permissions(old.permissions());
                 }
                 draft.sync_all()?;
             }

@@ -192,8 +192,23 @@ fn ranks_that_differ_in_a_shared_value_are_refused_even_if_no_round_follows() {
         |world, rank| world.steps(3, |_, _| Ok(Break(rank))).map(drop),
         |world, rank| world.steps_while(|_, step| Ok(step < rank)),
     ];
-    for program in programs {
-        assert_refused("differ in a shared variable or in the result", |world| program(world, world.rank().into()));
+    for (number, program) in programs.into_iter().enumerate() {
+        let words = if number < 5 { "differ in the shared variable \"x\"" } else { "in the result of a step" };
+        assert_refused(words, |world| program(world, world.rank().into()));
+    }
+}
+
+#[test]
+fn the_refusal_names_the_shared_variables_that_differ() {
+    for (differing, named) in [("b", "variable \"b\";"), ("ac", "variable \"a\" and \"c\";")] {
+        assert_refused(named, |world| {
+            let mut declare = |name| Ok((Variable::shared(world, name, 0)?, differing.contains(name)));
+            let variables = ["a", "b", "c"].into_iter().map(&mut declare).collect::<Result<Vec<_>>>()?;
+            world.once(|world| {
+                variables.iter().for_each(|(variable, differs)| variable.set(u32::from(*differs) * world.rank()));
+                Ok(())
+            })
+        });
     }
 }
 
@@ -328,6 +343,26 @@ fn a_part_may_not_outlive_the_step_that_declared_it() {
         let mut kept = None;
         world.steps(1, |world, _| Variable::shared(world, "late", 0).map(|late| kept = Some(late)))
     });
+}
+
+#[test]
+fn a_step_frees_only_what_it_has_declared() {
+    type Program = fn(&mut World, &mut dyn FnMut() -> Result<()>) -> Result<()>;
+    let programs: [Program; 4] = [
+        |world, free| world.once(|_| free()),
+        |world, free| world.steps(2, |_, step| if step == 0 { free() } else { unreachable!() }),
+        |world, free| world.once(|world| free().and_then(|()| world.once(|_| unreachable!()))),
+        |world, free| world.build(|world| free().and_then(|()| Variable::own(world, "outer", 0).map(drop))),
+    ];
+    for program in programs {
+        assert_refused("a step has freed \"outer\"", |world| {
+            let mut handles = vec![Variable::own(world, "outer", 0)?];
+            program(world, &mut || {
+                handles.clear();
+                Ok(())
+            })
+        });
+    }
 }
 
 #[test]

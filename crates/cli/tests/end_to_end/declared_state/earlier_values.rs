@@ -22,6 +22,19 @@ fn results_outlast_the_variables_and_the_loops_that_they_came_from() {
 }
 
 #[test]
+fn later_commits_remember_why_a_build_cannot_run_again() {
+    for (mode, size, right, reason) in
+        [("listing", 2, "1", "retained outside a `build`"), ("read-on-many", 3, "0", "a `build` reads \"input\"")]
+    {
+        let (scratch, solver) = (Scratch::new(), format!("{} {mode}", example("stepping")));
+        let go_on = |size| scratch.run(&format!("run -n {size} --dir state --resize -- {solver}"));
+        stop(&scratch, "-n 2 --dir state", &solver);
+        assert_eq!(go_on(size).expect(0, &[]).stdout.trim(), right);
+        go_on(4).expect(2, &[reason]);
+    }
+}
+
+#[test]
 fn an_accepted_change_runs_the_rounds_of_a_journal_afresh() {
     let (scratch, solver) = (Scratch::new(), format!("{} amount", example("stepping")));
     let launch = |options: &str, (name, value)| {

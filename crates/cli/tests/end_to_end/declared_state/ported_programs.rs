@@ -95,7 +95,7 @@ fn stored_folders_outlast_a_wrong_port() {
     let port = example("ported");
     for (name, liberty, status, reason) in [
         ("sums-finished", "write", 2, "may or may not be this `write`"),
-        ("sums-finished", "shared", 1, "differ in a shared variable"),
+        ("sums-finished", "shared", 1, "differ in the shared variable \"own sum\""),
         ("change-finished", "unmarked", 2, "may hold that change already"),
         ("change-finished", "no-checkpoint", 1, "keep each checkpoint where it was"),
         ("loop-under-way", "unmarked", 1, "mark it as new"),
