@@ -1,0 +1,101 @@
+# Every answer has an error
+
+A truncated answer could be far off, and nothing said so. Over half of the answers of drawn circuits were off by more than 1e-3. A job built at zeros was
+off by 0.154 elsewhere at any cut-off, and 1,500 short steps gave 0.999 for 0.071. Now each evaluation has an error. The value's is a bound, and the slopes' are cautious estimates.
+The code is `propagator/errors`. Jobs with no gradient have [their own entry](errors-with-no-gradient.md).
+
+## What a prototype had shown
+
+It ran in one process, on 640 drawn circuits against state vectors.
+
+| sign of a wrong answer | wrong values missed | wrong gradients missed |
+| --- | --: | --: |
+| distance from the build | 38% | 52% |
+| difference from nested sub-graphs | 40% | 78% |
+| difference from a build at the point | 57% | 87% |
+| the norm that the build dropped | 13% | 25% |
+| the norm that leaves the graph in an unpruned replay | 1% | 12% |
+| a *probe*, on 3,424 other circuits | 0 of 8,278 | 0 of 10,180 |
+
+Stochastic truncation blew up on the headline circuit. The probe was a second recorded build at the evaluated point, of 65,536 terms or more, whose threshold was found by bisection. Each term carried a derivative too, so
+that it followed what slopes need. The error was the gap to its answer plus `g D`. There `D²` sums about `|sin θ| x²` over the terms that a gate leaves unpaired, and `g` is twice the observable's 1-norm over its 2-norm.
+Its errors were 20 to 115 times too large, and it would have slowed small jobs 7 to 30 times.
+
+## The engine
+
+An evaluation may take twice as long, or 50 ms more, and the worst rank may grow by a tenth. The least rank takes 2 MiB, so that is 200 KiB. A term is a key and 49 bytes, so a rank can hold 3,400.
+Scaling one takes about ten cycles, and a pair with its lookup and sign about a hundred. So 50 ms are about ten million terms through gates, whose record would take tens of megabytes. Memory is the tighter limit by far.
+
+| choice | instead of | why |
+| --- | --- | --- |
+| No record. The way back undoes each gate, with an adjoint beside each coefficient | a build and a replay | the record would be a hundred times the room. One kernel serves both ways |
+| A full table drops its smallest quarter, and raises its own threshold | bisection, with up to seven builds | one pass, and room and work are known beforehand. What is dropped is counted, so a crowded rank makes errors wider and never wrong |
+| Four derivatives in single precision | one, and its largest path | the same 16 bytes. Up to four parameters get one each. A largest path cannot be undone |
+| Owners from a linear hash that is 0 on a run of gates | a round for each gate | a run ends when a sample of 48 or more keys would crowd one rank. Under 512 terms, one rank works alone |
+| Work is counted, and shared out over the gates that are left | a clock | errors repeat to the bit |
+| It gives up once it has left out three quarters of the 1-norm | finishing | hopeless points cost a part of one way |
+
+It uses only posts, reductions and safe points. A cut holds its rows and the finished pass, and no journal reaches from a replay into a probe, since the next launch may ask for other errors.
+
+The first kernel took 77 ms of processor time a rank on 48 qubits of chemistry, by `perf`. A fifth went to finding the gates that act on each term, bit by bit. It now transposes 64 keys at a time, and only
+terms that are large enough are asked whether they want a partner. I cut the allowance of work by a quarter at the same time, so I have no figure for either change alone.
+
+At first the probe sat on the first ranks, which also hold a small replay and the results. At P = 96 the worst rank was then 0.9 MiB over the median, and a test allows 0.75. It now sits on the last ones.
+Its need first left out the frames of late lanes, and a job with a large `error_terms` ran out of its planned budget.
+
+## The estimate that I built first was wrong
+
+I began with `g D`. It missed none of 1,342 wrong values and 30,152 slopes of drawn circuits, with the prototype's families among them. Then a drawn test of the `pauli` solver missed two numbers in 29,756.
+
+A rotation with `k` controls is `2^k` small gates that all act alike on the state. What they lose are thousands of different strings, and all count with one sign. A spin that is coupled to many others does the same.
+No sum of squares can see that. These are 720 values and slopes of such circuits, with 20 to 4,096 gates, whose answers are a cosine:
+
+| the probe's own error | missed | worst that I saw |
+| --- | --: | --- |
+| `g D` | 278 | ± 0.14, off by 1.99 |
+| the larger of that and `L` times the observable's 1-norm over that of the terms which were kept. At the build's own point it was still `g D` | 173 | elsewhere ± 0.87, off by 1.43 |
+| `L`, the sum of the sizes of all that was left out | 0 | |
+
+`L` is a bound, since no string's expectation is over 1. So I deleted the guess, with its weights for short steps and for dropped terms. I had expected `L` to be useless. On 1,146 evaluations of ordinary drawn circuits it was not:
+
+| | accuracy unknown | median error over true error: value | largest slope |
+| --- | --: | --: | --: |
+| `g D`, with the build's own threshold, as in the prototype | 155 | 9.9 | 17.4 |
+| `g D`, 16 times finer | 148 | 1.4 | 2.4 |
+| `g D`, 64 times finer | 149 | 1.1 | 1.2 |
+| `L`, 64 times finer, in two thirds of the room | 255 | 1.0 | 1.3 |
+
+The medians leave the unknown ones out. What narrows an error is a probe that is finer than the build, since the gap then measures it. Other settings, each changed alone from the second row, did little:
+
+| change | unknown | value | largest slope |
+| --- | --: | --: | --: |
+| `sin² θ` for `abs(sin θ)` in `D` | 138 | 1.2 | 1.5 |
+| derivatives' squares weigh 0.001 in a term's size, not 0.01 | 147 | 1.6 | 3.7 |
+| they weigh 0.1 | 150 | 1.2 | 1.7 |
+| new terms may start at under half the size of those just dropped; kept | 143 | 1.4 | 2.4 |
+
+The price is paid by large jobs. A probe with a hundredth of their terms leaves out more than the whole 1-norm, so their accuracy is unknown. `g D` had said little more there: ± 0.7 to ± 1 on eight jobs of 1.5 to 32 million terms.
+At the build's own point the build's own `L` is a bound too, so builds add it up. A rank stops once it has far more than its share, which in the named `ising` jobs is while they have few terms.
+
+## Slopes
+
+A slope's error is its gap to the probe's, plus `T` times the derivatives that were left out, plus `2 T` times the coefficients. `T` is the largest sum of its parameter's scales over gates that share a bit.
+That is no bound. A bound would take all of its scales for `2 T`, which is 127 times `T` in the headline circuit, and a derivative for each parameter.
+Beyond four parameters the derivatives are mixed and may cancel, so they count twice, and the largest single one eight times more. All slopes then share one doubt, which is why a small one has a wide error.
+
+The way back must count too. With 200 terms, and without it or the margins, 55 of 18,903 slopes were missed, one with ± 1e-13 for 3e-3.
+
+## When a point has strayed
+
+Either the probe shows a gap that the cut-off does not explain, or the value's error away from the build is over a tenth of the 1-norm. I first asked also for twice the error at the build. That left 2 of 144 values that
+were off by over 0.03 with no warning. Without it, none of 473 on fresh circuits had none.
+
+## Not tried
+
+Most of `L` is in strings that flip many qubits and are lost near the end. If the gates that are left can flip qubit `q` by `φ(q)` at most, such a string's expectation is at most the product of `φ(q)` over its flips.
+That would keep `L` a bound, and steer the probe to the terms that matter. It needs a new rule from the algebra, and gains most where each gate flips one qubit.
+
+## Checks
+
+Besides the figures in [the manual](../docs/propagator.md#errors), 989 fresh circuits of nine families on two ranks had 3,028 wrong values and 68,986 wrong slopes, and none was missed.
+The median error was 1.1 times the true one for values, 2.0 for a gradient's largest, and 40 for single slopes. The accuracy of 870 of 3,767 evaluations was unknown.
