@@ -99,3 +99,7 @@ That would keep `L` a bound, and steer the probe to the terms that matter. It ne
 
 Besides the figures in [the manual](../docs/propagator.md#errors), 989 fresh circuits of nine families on two ranks had 3,028 wrong values and 68,986 wrong slopes, and none was missed.
 The median error was 1.1 times the true one for values, 2.0 for a gradient's largest, and 40 for single slopes. The accuracy of 870 of 3,767 evaluations was unknown.
+
+A probe of 300,000 terms on three ranks kept its bits through five kills under default commits, and through seven under `--commit-every 25`. `ising-10m` has the bits of the release. Its errors took 17 µs, and one rank grew by 92 KiB of 495 MiB.
+
+Two costs miss the aim. With rules in numpy a probe calls Python for each gate, which took 0.5 s beside an evaluation of 0.04 s. And results that fill a rank, as thousands of long gradients do, take twice the room with their errors.
