@@ -1,0 +1,87 @@
+# The leader places the ranks
+
+**The problem.** Each agent worked out the layout from the list of members: equal shares, heirs among the next eight, and copies on `machine ^ 1`.
+On 32 real machines, destroying 20 and 21 lost the job. Fault scripts on one host then showed that the same rule was behind other failures. One full disk stopped all
+hosts, one host whose ranks died used up every restart in a second, and a job that filled its memory could not take over.
+
+Bits do not depend on placement, and the survey finds copies wherever they lie. So the leader now computes each attempt's layout in a pure function (`protocol/placement.rs`
+and `copies.rs`), and sends it with the muster. The rules of voting and the folder's format are as they were.
+
+## Figures
+
+16 launchers on one loopback served points of `ising-200k` at P = 32, and a client checked every bit. The release was its optimised build, and the new code a test build. The machine was shared,
+with a load of 40 to 70 on 32 cores. The first two rows were run old and new in turn, three times.
+
+| fault | `30f970d` | now |
+| --- | --- | --- |
+| hosts 4 to 7 are destroyed with their disks | exit 1, the commit lost, three times | answers pause for 5.9, 6.0 and 6.3 s, of which 4 s is the wait for a silent host |
+| one disk gives EIO | all exit with 75, three times | resumed after 0.3 and 0.7 s. My limit of 15 s on the whole script cut off the third run before it had printed. Other runs took 0.3 to 1.2 s |
+| one disk is filled | not run again | resumed 0.2 s after the failed write was named (one run) |
+| one host's ranks are killed every 30 ms | not run again | left out and resumed after 0.3 s (one run) |
+| one host is drained | no such command | answers pause for 0.5, 0.5 and 1.6 s |
+| a host of 12 is lost, where each runs 10 ranks of `ising-10m` and has room for 11 | not run again | resumed after 6.1 s, of which 1.1 s went to the attempt that did not fit (one run) |
+
+None of this has been run on separate machines.
+
+## Where copies go
+
+| option | verdict |
+| --- | --- |
+| Each machine copies to the one half the list on, round a ring | With an odd count, each shares data with two others, so twice as many double losses are fatal. |
+| Pairs `m` and `m + ceil(M/2)` | It moves the copies of three hosts for no gain. |
+| Pairs `m` and `m + floor(M/2)` | Chosen. Two and three hosts keep their layout. With racks, the list is first sorted by rack. |
+
+Machines whose partners are away used to pair with the next such machine. After a lost run those are all neighbours, so the take-over itself put both copies side by side. Now they pair only if they are
+far apart, and otherwise copy one way to the far machine that keeps least. So during a take-over some folders hold three machines' ranks.
+
+**The upgrade.** I expected the move to need no code, since `prepare` fetches whatever a machine lacks. But a store kept all that it had surveyed until its first commit. That is three shares beside a
+commit of two, where `plan` asks for four, and a finished job would have kept them for good. Now, once every member has sealed its store, a folder *sheds* the ranks that have moved away, before
+any cut. Data files mix ranks, so that copies the rest, in four steps.
+
+| hosts | `plan` | the release resumes | the upgrade | after it |
+| --: | --: | --: | --: | --: |
+| 4 | 55,864 | 39,316 | 43,388 | 27,592 |
+| 5 | 67,579 | 47,340 | 47,416 | 33,328 |
+
+These are KiB on the fullest host's tmpfs, sampled about every millisecond, for a uniform synthetic job of 3 million terms. Nothing is shed after a change of P or on a longer list,
+since the user may still go back to the old one.
+
+## Who inherits
+
+The next eight machines took the ranks of a whole lost run: five times their load, for a quarter of 128. Now each lost machine picks the eight with most cores for a rank, and the
+worst has 44 ranks where it had 32. The least possible is 43.
+
+| option | verdict |
+| --- | --- |
+| Always share by free memory | Free memory is noisy, and one large host would get every rank and slow all. Each heir and its buddy also open a connection to the one second copy. |
+| Give the leader each rank's need | A solver that declares nothing has none, and a count under way has none yet. |
+| Share by cores, and by room once that has been refused | Chosen. It needs no estimate, and costs one attempt that fails at its start. The leader then stays with room. |
+
+## Hosts that live and are left out
+
+A sick host could simply exit, and be taken over as dead. But `mpirun` would then kill the rest. And if the others proved too few, they would wait for minutes and name the wrong
+cause. So it stays as an onlooker, and the leader has one rule for three *excuses*: a failed disk, a probation, and a wish to leave. It tries without those hosts. If the rest are too few, a failed disk ends the job with
+its own error, a host on probation is used anyway, and one that wished to leave is told why it cannot.
+
+Three deaths with no progress begin a probation. If one of those ranks then dies elsewhere, the crash is the solver's, and the probation ends.
+
+`drain` calls an abstract socket that is named after the folder's inode. A file as the request could be found by a later launch, and a signal would kill an agent of an earlier release.
+
+## What the simulation found
+
+- A leader that woke from a pause let a host go whose folder it still needed. The host's agent had been started anew, so it was no member by its life. Seed 1,956 of the drains destroyed that disk and lost
+  the majority. Leave now takes a folder that has promised neither the carrying attempt nor any later one.
+- Followers of a drained leader waited out its silence, unless they saw its port close. They now drop it when they hear its own farewell.
+- One of 60,000 further schedules failed. That was the simulation, which put a commit down to the wrong attempt when a follower had just dropped its leader.
+
+The cases were written beside the code, not before it. I then switched off racks, sharing by room, shedding and leaving out, and their tests failed. The old pairing stays as a mutation, with a test that it loses data.
+
+## What remains
+
+- **Slow hosts** are neither named nor relieved. `Membership::excuse` is where that would join.
+- **Own shares are equal.** Only inherited ranks follow cores and room. One small host still refuses the job in its launcher, before any leader hears of the others' room.
+- `plan` does not say how many losses a job survives, and Slurm's topology is not read.
+- A bundled job does not build again when both copies of a rank stay away.
+- Restarts do not back off. A new leader forgets probations, and learns them again for three restarts. A failed disk is not tried again until its launcher is.
+- Sharing by room can open two connections for each lost rank to one machine. That is not counted in an agent's need for files or memory.
+- Reports reach the leader unmerged.
