@@ -15,7 +15,7 @@ with a load of 40 to 70 on 32 cores. The first two rows were run old and new in 
 | fault | `30f970d` | now |
 | --- | --- | --- |
 | hosts 4 to 7 are destroyed with their disks | exit 1, the commit lost, three times | answers pause for 5.9, 6.0 and 6.3 s, of which 4 s is the wait for a silent host |
-| one disk gives EIO | all exit with 75, three times | resumed after 0.3 and 0.7 s. My limit of 15 s on the whole script cut off the third run before it had printed. Other runs took 0.3 to 1.2 s |
+| one disk gives EIO | all exit with 75, three times | resumed after 0.3 and 0.7 s. My limit of 15 s on the whole script cut off the third run before it had printed. Seven other runs took 0.2 to 1.2 s |
 | one disk is filled | not run again | resumed 0.2 s after the failed write was named (one run) |
 | one host's ranks are killed every 30 ms | not run again | left out and resumed after 0.3 s (one run) |
 | one host is drained | no such command | answers pause for 0.5, 0.5 and 1.6 s |

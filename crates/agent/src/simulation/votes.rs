@@ -227,6 +227,10 @@ impl World {
         ledger.write(&folder).unwrap();
     }
 
+    fn drop_names(&mut self) {
+        self.all().for_each(|machine| self.change_ledger(machine, |ledger| ledger.tenure = Default::default()));
+    }
+
     /// Leaves in the ledgers only what the oldest release wrote.
     fn strip_ledgers(&mut self) {
         let strip = |ledger: &mut Ledger| (ledger.tenure, ledger.lineage, ledger.reported) = Default::default();
@@ -457,7 +461,7 @@ fn nameless_folders_of_two_runs_are_refused_and_one_that_was_only_away_is_not() 
     world.lose_power(2);
     world.commit_more(4);
     world.black_out();
-    world.all().for_each(|machine| world.change_ledger(machine, |ledger| ledger.tenure = Default::default()));
+    world.drop_names();
     assert!(world.succeed(None).resumed_from_round >= 12);
 }
 
@@ -707,7 +711,9 @@ fn a_nameless_folder_gives_way_to_no_majority_of_a_run_that_is_further_on() {
 
 #[test]
 fn nor_to_a_backup_that_has_been_run_beyond_it() {
-    for (age, launches) in [World::age_ledgers, World::strip_ledgers].into_iter().flat_map(|age| [(age, 1), (age, 3)]) {
+    for (age, launches) in
+        [World::drop_names, World::age_ledgers, World::strip_ledgers].into_iter().flat_map(|age| [(age, 1), (age, 3)])
+    {
         let [mut world, mut backup] = [(); 2].map(|()| running(3, few_restarts));
         backup.black_out();
         backup.boot_all();
