@@ -40,7 +40,7 @@ STREAMS = ("reader", "queue", "peaks", "grown", "carried", "one_folder", "own_fo
 FLIPS = ("flipped", "few_flips", "named_flips")
 # With the statement that their answers are judged under.
 FLEETS = dict.fromkeys((*FLIPS, "bad_link"), 55) | {"neighbours": 57, "two_of_five": 57, "racks": 58}
-FLEETS |= {"spares": 59, "left_out": 60}
+FLEETS |= {"spares": 59, "left_out": 60, "drained": 64}
 GROWN = ("both_ends", "grown_bars")
 FORGERIES: dict[str, list[tuple[int, Forgery]]] = {}
 
@@ -753,6 +753,11 @@ def idle_spare_given_a_rank(record: Record) -> None:
 def lost_ranks_shared_out(record: Record) -> None:
     place = of_kind(record.events, "places")[1]
     place["working"][0].append(next(filter(None, place["spares"])).pop())
+
+
+@forges(64, "drained")
+def reader_drained(record: Record) -> None:
+    of_kind(record.events, "drain")[0]["status"] = 0
 
 
 def truth_beyond_the_error_of(*fields: str) -> Forgery:

@@ -1,5 +1,6 @@
 """Hosts that are destroyed with their disks, under a stream of points: neighbours, racks, and those with spares."""
 
+import subprocess
 import time
 from collections.abc import Iterator, Sequence
 from random import Random
@@ -7,9 +8,10 @@ from random import Random
 from case import Case
 from fleet import Fleet
 from launch import Process
-from record import RESUME, Event, address, of_kind
+from record import RESTART, RESUME, Event, address, of_kind
 from shapes import Shape, served
 from tampering import SYNCS, tampering
+from trial import PATIENCE_S
 
 # None of these may be needed, or be said to have happened.
 LOSSES = ["--accept-loss", "undone", r"\] started$"]
@@ -122,7 +124,35 @@ def left_out(case: Case) -> None:
         fleet.finish()
 
 
+def drain(case: Case, machine: int, expected: int) -> None:
+    command = ["timeout", str(PATIENCE_S), case.binary, "drain", "--dir", f"host-{machine}"]
+    case.recorder.add("fault", name=f"drain host {machine}")
+    done = subprocess.run(command, cwd=case.folder, capture_output=True, text=True)
+    case.recorder.add("drain", machine=machine, status=done.returncode, expected=expected, stderr=done.stderr)
+
+
+def drained(case: Case) -> None:
+    """As soon as the command returns, the host's disk goes, and so does the host that kept its copies."""
+    count = case.random.randint(5, 8)
+    with Fleet(case, 64, [None] * count) as fleet:
+        refill(fleet)
+        first = case.random.randrange(1, count // 2)
+        leaver, partner = case.random.sample([first, first + count // 2], 2)
+        with case.recorder.expecting(64, "a drain", never=[RESTART.pattern]):
+            drain(case, 0, expected=1)
+            fleet.settle()
+            drain(case, leaver, expected=0)
+            case.finish([fleet.launches.pop(leaver)], 75)
+        fleet.wipe([leaver])
+        destroy(fleet, [partner], "stay away")
+        refill(fleet)
+        fleet.finish()
+
+
 def violations(case: list[Event]) -> Iterator[tuple[int, str]]:
+    for event in of_kind(case, "drain"):
+        if event["status"] != event["expected"]:
+            yield 64, f"draining host {event['machine']} gave {event['status']}: {event['stderr']}"
     places = of_kind(case, "places")
     for place in places:
         homes = list(zip(places[0]["working"], place["working"], strict=True))

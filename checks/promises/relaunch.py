@@ -378,6 +378,7 @@ SCENARIOS = {
     "neighbours": (neighbours.shape, neighbours.neighbours),
     "two_of_five": (lambda draw: neighbours.shape(draw, fewest=5), neighbours.two_of_five),
     "racks": (neighbours.shape, neighbours.racks),
+    "drained": (neighbours.shape, neighbours.drained),
     "spares": (neighbours.shape, neighbours.spares),
     "left_out": (lambda draw: neighbours.shape(draw, fewest=5), neighbours.left_out),
 }

@@ -22,7 +22,7 @@ from trial import TIMEOUT_S, TRIAL_S, Stuck
 
 STEPS, LINES = 40, 4
 OLD, NEW = b"coupling 0.98\n", b"coupling 0.90\n"
-EDITS = ["in place", "by a rename", "by a map", "by a link", "with its folder"]
+EDITS = ["in place", "by a rename", "by a map", "by an open map", "by a link", "with its folder"]
 # The options and the argument that put the input on the job's list.
 LISTINGS = [("", "in/deck"), ("", "deck=in/deck"), ("--input in/deck", "-iin/deck"), ("--input in", "-iin/deck")]
 
@@ -109,12 +109,14 @@ class Scribe:
 
 
 @contextlib.contextmanager
-def edited(folder: Path, how: str) -> Iterator[None]:
+def edited(folder: Path, how: str, open_map: mmap.mmap | None = None) -> Iterator[None]:
     """Meanwhile the input has other content, of the same size."""
     path, before = folder / "in/deck", (folder / "in/deck").stat()
 
     def put(content: bytes) -> None:
-        if how == "in place":
+        if open_map:
+            open_map[:] = content
+        elif how == "in place":
             with path.open("r+b") as file:
                 file.write(content)
             os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
@@ -139,7 +141,12 @@ def edited(folder: Path, how: str) -> Iterator[None]:
 
 def edits(job: Scribe, number: int) -> None:
     """Each way in turn. The edit is undone after a few steps, or only once the job has stopped."""
-    how, is_undone = EDITS[number % len(EDITS)], number % 2 == 0
+    how, is_undone, open_map = EDITS[number // 2 % len(EDITS)], number % 2 == 0, None
+    if how == "by an open map":
+        # As in a notebook that has made the input with `numpy.memmap`, and still holds it.
+        with (job.folder / "in/deck").open("r+b") as file:
+            open_map = mmap.mmap(file.fileno(), 0)
+        open_map[:] = OLD
     if how == "by a link":
         (job.folder / "in").rename(job.folder / "old")
         (job.folder / "in").symlink_to("old")
@@ -150,7 +157,7 @@ def edits(job: Scribe, number: int) -> None:
     name = f"edit {job.options} {job.input} {how}" + ", and undo that" * is_undone
     job.recorder.add("fault", name=name)
     with job.recorder.expecting(62, name, says=[r"error: .*\bin\b.* changed"]), contextlib.ExitStack() as edit:
-        edit.enter_context(edited(job.folder, how))
+        edit.enter_context(edited(job.folder, how, open_map))
         time.sleep(job.random.uniform(0.02, 0.1))
         if is_undone:
             edit.close()
