@@ -13,7 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hashferry._gaps import describe, zero_gaps
-from hashferry._native import digest
+from hashferry._native import InputError, digest
+
+# The commonest come first.
+CONSTANTS = [float, int, np.float64, str, np.int64, bool, type(None), complex, bytes]
+CONSTANTS += [np.dtype(code).type for code in "?" + np.typecodes["AllFloat"] + np.typecodes["AllInteger"]]
 
 # A later one would keep an array read-only.
 _PROTOCOL = 4
@@ -31,9 +35,19 @@ class _Elements:
 
 class _Pickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
-        """numpy would leave a long array within the bytes that it was read from, where it cannot be resized."""
-        is_plain_array = type(value) is np.ndarray and not value.dtype.hasobject
-        return (np.array, (_Elements(value), value.dtype)) if is_plain_array else NotImplemented
+        if type(value) is np.ndarray and not value.dtype.hasobject:
+            # numpy would leave a long array within the bytes that it was read from, where it cannot be resized.
+            # By its name, a built-in dtype comes back as itself, so that the copy has the same pickle.
+            return np.array, (_Elements(value), value.dtype.char if value.dtype.isbuiltin == 1 else value.dtype)
+        if _is_of_numpy_random(type(value)) and getattr(value, "seed_seq", None):
+            # numpy 1 would give the copy fresh entropy to spawn from.
+            return type(value), (value.seed_seq,), value.state
+        return NotImplemented
+
+
+def _is_of_numpy_random(kind: type) -> bool:
+    """It spares other programs the import."""
+    return kind.__module__.startswith("numpy.random.")
 
 
 def dumps(value: object) -> bytes:
@@ -48,8 +62,7 @@ def members(kind: type) -> tuple[str, ...] | None:
     """The attributes that lead to all that an instance holds, if a pickle is known to bring it back as it was."""
     if kind is SimpleNamespace or kind is random.Random:
         return ("__dict__",)
-    # The first test spares other programs the import of numpy.random.
-    if kind.__module__.startswith("numpy.random."):
+    if _is_of_numpy_random(kind):
         if issubclass(kind, np.random.BitGenerator):
             return ("seed_seq",)
         known = {"Generator": ("bit_generator",), "RandomState": ("_bit_generator",), "SeedSequence": ("entropy",)}
@@ -90,6 +103,17 @@ def _blocks(array: NDArray[Any]) -> Iterator[bytes]:
         block = flat[first : first + _BLOCK_ELEMENTS]
         # The sum takes the sign from a zero.
         yield zero_gaps(block + 0 if array.dtype.kind in "fc" else block).tobytes()
+
+
+def add_shares(first: Any, second: Any) -> Any:
+    """numpy would stretch one shape to fit another, which keeps the total only of a lone zero."""
+    shapes = [np.shape(share) for share in (first, second) if np.ndim(share) or share != 0]
+    if len(set(shapes)) > 1:
+        raise InputError(
+            "a `sum` variable cannot move to another number of processes, since its shares have the shapes "
+            f"{shapes[0]} and {shapes[1]}; the folder is unchanged, and carries on at the old number"
+        )
+    return first + second
 
 
 def zero_like(value: Any) -> Any:

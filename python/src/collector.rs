@@ -11,6 +11,9 @@ pub const OLDEST_GENERATION: u8 = 2;
 /// A finaliser in another thread's collection may be waiting for this thread.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
+/// A pool's thread gives its result first, and lets go of its arguments when it next has the GIL.
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
+
 thread_local! {
     static IS_RUNNING: Cell<bool> = const { Cell::new(false) };
     static HAS_RUN: Cell<bool> = const { Cell::new(false) };
@@ -45,7 +48,7 @@ pub fn collect(py: Python<'_>, generation: u8) -> PyResult<()> {
         if HAS_RUN.get() || Instant::now() > deadline {
             return Ok(());
         }
-        py.detach(|| std::thread::sleep(Duration::from_millis(1)));
+        pause(py);
     }
 }
 
@@ -57,5 +60,13 @@ pub fn despite_collecting<T>(py: Python<'_>, survivor: impl Fn() -> Option<T>) -
         }
         collect(py, generation)?;
     }
+    let deadline = Instant::now() + LONGEST_HOLD;
+    while survivor().is_some() && Instant::now() < deadline {
+        pause(py);
+    }
     Ok(survivor())
+}
+
+fn pause(py: Python<'_>) {
+    py.detach(|| std::thread::sleep(Duration::from_millis(1)));
 }

@@ -70,7 +70,7 @@ impl PyKeys {
         ensure!(!bytes.is_empty(), PyValueError, "a row needs at least one byte");
         let fill = <[Untyped]>::ref_from_bytes(&bytes).expect("any bytes will do");
         // With its dtype in its name, a column cannot come back as another.
-        let (column, _lease) = match name.map(|name| format!("{name}: {dtype}")) {
+        let (column, lease) = match name.map(|name| format!("{name}: {dtype}")) {
             Some(name) => world
                 .get()
                 .declare_part(py, &name, |world| keys.wide_column(world, &name, fill))
@@ -78,7 +78,7 @@ impl PyKeys {
             None => (keys.scratch(fill).map_err(raise)?, None),
         };
         let name = name.unwrap_or("scratch").to_owned();
-        Ok(PyColumn { name, column, _lease, table, dtype: dtype.unbind(), row_shape: row.shape().to_vec() })
+        Ok(PyColumn { name, column, lease, table, dtype: dtype.unbind(), row_shape: row.shape().to_vec() })
     }
 
     fn __len__(&self) -> PyResult<usize> {
@@ -140,18 +140,25 @@ impl PyKeys {
 pub struct PyColumn {
     name: String,
     pub column: Column<Untyped>,
-    _lease: Option<Lease>,
+    lease: Option<Lease>,
     /// A column cannot be restored without its table.
     table: Py<PyKeys>,
     pub dtype: Py<PyArrayDescr>,
     pub row_shape: Vec<usize>,
 }
 
+impl PyColumn {
+    pub fn is_scratch(&self) -> bool {
+        self.lease.is_none()
+    }
+}
+
 #[pymethods]
 impl PyColumn {
     #[getter]
     fn values<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let is_read_only = self.column.is_read_only();
+        let loans = &self.table.get().world.get().loans;
+        let is_read_only = self.column.is_read_only() || loans.are_read_only() && !self.is_scratch();
         let (pin, bytes) = if is_read_only {
             let cells = self.column.try_read().map_err(raise)?;
             (cells.pin(), ptr::from_ref(cells.as_bytes()).cast_mut())
@@ -159,7 +166,7 @@ impl PyColumn {
             let mut cells = self.column.try_write().map_err(raise)?;
             (cells.pin(), ptr::from_mut(cells.as_mut_bytes()))
         };
-        let (dtype, loan) = (self.dtype.bind(py), self.table.get().world.get().loans.lend_view(&self.name));
+        let (dtype, loan) = (self.dtype.bind(py), loans.lend_view(&self.name));
         let shape = [&[bytes.len() / array::size_bytes(dtype, &self.row_shape)], &self.row_shape[..]].concat();
         let view = array::lend(bytes, Box::new((self.column.clone(), pin, loan)), dtype.clone(), &shape)?;
         if is_read_only {

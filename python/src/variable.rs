@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyTuple, PyType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::array::owns_its_elements;
 use crate::compare::digest;
@@ -80,7 +81,9 @@ impl Value {
     }
 
     fn add(&mut self, other: &Self) -> Result<()> {
-        *self = in_python(|py| Self::copy_of(self.object(py)?.add(other.object(py)?)?));
+        *self = in_python(|py| {
+            Self::copy_of(py.import(VALUES)?.call_method1("add_shares", (self.object(py)?, other.object(py)?))?)
+        });
         Ok(())
     }
 
@@ -102,8 +105,14 @@ pub struct PyVariable {
     name: String,
     is_sum: bool,
     loans: Arc<Loans>,
-    /// The object that the step under way has, once it has asked.
-    lent: Mutex<Option<Py<PyAny>>>,
+    lent: Mutex<Option<Lent>>,
+}
+
+/// What the step under way has, once it has asked.
+struct Lent {
+    object: Py<PyAny>,
+    /// If it got a copy, the hash of that copy's own pickle.
+    unchanged: Option<u128>,
 }
 
 impl PyVariable {
@@ -115,21 +124,21 @@ impl PyVariable {
         Ok(Self { part, _lease, name: name.to_owned(), is_sum, loans: world.loans.clone(), lent: Mutex::default() })
     }
 
-    /// Gives the step this object, and returns the one that it had.
-    fn lend(this: &Bound<'_, Self>, object: Bound<'_, PyAny>) -> Option<Py<PyAny>> {
-        let earlier = locked(&this.get().lent).replace(object.unbind());
-        if earlier.is_none() {
-            this.get().loans.lend_variable(this);
-        }
-        earlier
+    fn is_read_only(&self) -> bool {
+        self.part.is_read_only() || self.loans.are_read_only()
     }
 
     pub fn take_back(&self, py: Python<'_>) -> PyResult<()> {
-        let Some(object) = locked(&self.lent).take().map(|object| object.into_bound(py)) else { return Ok(()) };
-        if self.part.is_read_only() {
-            let (name, held) = (&self.name, self.part.try_read().map_err(raise)?.clone_ref(py));
-            let is_same = digest(&object)? == digest(&loads(&held.pickle(py)?)?)?;
-            ensure!(is_same, UsageError, "a step that may only read, such as a `build`, has changed {name:?}");
+        let Some(Lent { object, unchanged }) = locked(&self.lent).take() else { return Ok(()) };
+        let (object, is_unchanged) = (object.into_bound(py), |pickle: &[u8]| unchanged == Some(xxh3_128(pickle)));
+        if self.is_read_only() {
+            ensure!(
+                is_unchanged(dumps(&object)?.as_bytes()),
+                UsageError,
+                "{:?} was changed by code that may only read, such as a `build` or a function that gives a tape an \
+                 array; do that in a `once`",
+                self.name
+            );
             return Ok(());
         }
         if self.is_sum {
@@ -138,8 +147,12 @@ impl PyVariable {
         // Freeing an object may run any code, so that waits until the borrow has ended.
         let replace = |value| self.part.try_write().map(|mut held| std::mem::replace(&mut *held, value)).map_err(raise);
         // The library's own reference must not count as the program's.
-        replace(Value::Object(py.None()))?;
-        replace(Value::copy_of(object)?).map(drop)
+        let earlier = Some(replace(Value::Object(py.None()))?).filter(|_| unchanged.is_some());
+        match (Value::copy_of(object)?, earlier) {
+            // Each further copy of a set could have another order.
+            (Value::Pickle(pickle), Some(earlier)) if is_unchanged(pickle.as_bytes(py)) => replace(earlier).map(drop),
+            (value, _) => replace(value).map(drop),
+        }
     }
 }
 
@@ -173,28 +186,34 @@ impl PyVariable {
     #[getter]
     fn value<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
         let (py, variable) = (this.py(), this.get());
-        let lent = || locked(&variable.lent).as_ref().map(|object| object.bind(py).clone());
         // Nothing shows whether the step will change the object, so it counts as written.
-        let is_read_only = variable.part.is_read_only();
+        let is_read_only = variable.is_read_only();
         let held = match is_read_only {
             true => variable.part.try_read().map_err(raise)?.clone_ref(py),
             false => variable.part.try_write().map_err(raise)?.clone_ref(py),
         };
-        if let Some(object) = lent() {
-            return Ok(object);
+        if let Some(lent) = &*locked(&variable.lent) {
+            return Ok(lent.object.bind(py).clone());
         }
         let object = if is_read_only { loads(&held.pickle(py)?)? } else { held.object(py)? };
+        let is_copy = is_read_only || matches!(held, Value::Pickle(_));
+        let unchanged = if is_copy { Some(xxh3_128(dumps(&object)?.as_bytes())) } else { None };
+        variable.loans.lend_variable(this);
         // Another thread of the step may have asked meanwhile.
-        Ok(lent().unwrap_or_else(|| {
-            Self::lend(this, object.clone());
-            object
-        }))
+        let mut lent = locked(&variable.lent);
+        Ok(lent.get_or_insert_with(|| Lent { object: object.clone().unbind(), unchanged }).object.bind(py).clone())
     }
 
     #[setter]
-    fn set_value(this: &Bound<'_, Self>, value: Bound<'_, PyAny>) -> PyResult<()> {
+    fn set_value(this: &Bound<'_, Self>, mut object: Py<PyAny>) -> PyResult<()> {
         drop(this.get().part.try_write().map_err(raise)?);
-        Self::lend(this, value);
+        match &mut *locked(&this.get().lent) {
+            Some(lent) => std::mem::swap(&mut lent.object, &mut object),
+            none => {
+                *none = Some(Lent { object, unchanged: None });
+                this.get().loans.lend_variable(this);
+            }
+        }
         Ok(())
     }
 }

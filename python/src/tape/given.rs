@@ -1,14 +1,15 @@
 //! A tape's calls are made between steps, where declared state is closed. So what they take from that is fetched within
-//! the tape's own steps.
+//! the tape's own steps. A run that resumes among those fetches it again, so fetching may change nothing.
 
 use std::ops::Deref;
 use std::sync::OnceLock;
 
 use hashferry::{Plain, Result, Source};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::array::Array;
-use crate::error::in_python;
+use crate::error::{ensure, in_python};
 use crate::keys::{PyColumn, PyKeys};
 use crate::variable::PyVariable;
 use crate::world::PyWorld;
@@ -26,6 +27,11 @@ pub struct Given<'a> {
 impl<'a> Given<'a> {
     /// A mere array is checked at once, so that a wrong one leaves the world usable.
     pub fn new(world: &'a PyWorld, object: &Bound<'_, PyAny>, check: Check<'a>) -> PyResult<Self> {
+        ensure!(
+            !object.cast::<PyColumn>().is_ok_and(|column| column.get().is_scratch()),
+            PyValueError,
+            "a scratch column holds nothing of earlier steps; give the column a name"
+        );
         let is_fetched = object.is_callable()
             || object.is_instance_of::<PyKeys>()
             || object.is_instance_of::<PyColumn>()
@@ -36,12 +42,8 @@ impl<'a> Given<'a> {
 
     /// Call it within a step.
     pub fn array(&self) -> &Array {
-        self.array.get_or_init(|| {
-            in_python(|py| {
-                let array = (self.check)(&self.fetch_copy(py)?)?;
-                self.world.loans.take_back(py).map(|()| array)
-            })
-        })
+        let fetch = |py: Python<'_>| self.world.loans.lend_to_read(py, || (self.check)(&self.fetch_copy(py)?));
+        self.array.get_or_init(|| in_python(fetch))
     }
 
     fn fetch_copy<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
