@@ -47,7 +47,9 @@ Microseconds a step, the slowest of three runs that alternated, at P = 2, with a
 | an array of 8 MB | 4.5 | 2.1 | 10 | 16 |
 | a list of 1,000 | 3.7 | 13 | 18 | 14 |
 
-The list misses the aim, at 11 ns an element. Nothing shows which elements a step has touched, so all are looked at. A proxy that recorded changes would not be a list to numpy or `json`.
+The list missed the aim, at 11 ns an element. Nothing shows which elements a step has touched, so all are looked at. A proxy that recorded changes would not be a list to numpy or `json`.
+The looking was not what cost: under the stable ABI, an iterator calls into Python for the length, the element and each change of its count. The container's own `tp_traverse`, which the collector uses,
+takes 2.4 ns an element. Three alternating runs at a load of 60 gave 3.5, 3.9 and 3.6 µs, against the old 3.1, 2.6 and 3.7. The cost still grows with the length, and the old one did not.
 
 The examples at P = 4, in seconds: the median and the range, under a load of about 95.
 
@@ -85,8 +87,28 @@ The price is that state in a cycle stays until its name is declared again or its
 
 ## Results that old folders lack
 
-30f970d did not save how a loop ended. In Rust the type shows whether the caller wants that, but not in Python. Refusing would bar every old folder, and `None` would claim that the loop ran out. So such a loop returns
-an object that raises when it is used. Only a test by identity or by type, such as `is None`, gets past it.
+30f970d did not save how a loop ended. In Rust the type shows whether the caller wants that, but not in Python. Refusing would bar every old folder, and `None` would claim that the loop ran out.
+
+| option | outcome |
+| --- | --- |
+| return a stand-in that raises when it is used | the first design. `is None` cannot raise, and is just how a program asks whether its loop ran out |
+| a keyword with which a program asks for the result | a port that forgot it would never run the step that shows the mistake, if its first launch were in a finished folder |
+| **always return an `Outcome`, whose `.value` raises if it is missing** | chosen, also for `new_once`. Every run gets the same type, so only asking can tell them apart |
+
+## What a second model found
+
+Each of these gave a wrong answer with status 0.
+
+| what happened | the wrong guess | the rule now |
+| --- | --- | --- |
+| A build made a layer for each key of a dict. A later step reordered that, and a resize gave 4,693,050 for 4,737,450 | the digest that compares ranks would also do for "unchanged since the build". It ignores order on purpose | that test takes the saved bytes |
+| The same with a set that a later step only read: 8,855,500 for 8,826,100 | a copy of a copy has the same order. It had another in 15% of drawn sets of 3 integers, and 63% of those of 50 | a step that leaves its copy unchanged leaves the pickle. That takes one more pickle, about 1.5 µs for a set of 10 |
+| A replay's `factors` drew from a generator in a variable, and a run that resumed within the replay drew again | fetching an array has no effect | what gives a tape an array may only read |
+| Shares `[2]` and `[0, 0, 1]` of a histogram were merged into `[2, 2, 3]` | `+` refuses unequal shapes. numpy broadcasts | shapes must be equal, or one share a lone 0 |
+| Under numpy 1.26, `generator.value.spawn` gave other numbers in each run | a pickle keeps a generator's seeds. Only numpy 2's does | the pickle holds them |
+
+A pool's thread lets go of its arguments only after it has given its result, so a view could seem to outlive its step. Drawn timing never showed it in 14,000 steps, but a slow callback does.
+A survivor now gets two seconds to go. That decides only when an error is raised, and never an answer.
 
 ## The prototype's 60 programs
 

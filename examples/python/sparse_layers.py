@@ -80,7 +80,7 @@ with hashferry.join(f"sparse layers {sys.argv[1:]}") as world:
         def read_out() -> str:
             return str(world.all_reduce(odd_draws(after, keys_and_phases()[0], evaluation) @ values.values))
 
-        world.once(fill, new=True)
+        world.new_once(fill)
         start = time.perf_counter()
         tape.replay(values, direction=direction)
         if world.rank == 0:

@@ -36,7 +36,7 @@ from hashferry._native import (
 )
 from hashferry._operator import operator_parts
 from hashferry._optimize import Minimum, minimize
-from hashferry._steps import Stop
+from hashferry._steps import Outcome, Stop
 from hashferry._threads import run_in_threads
 
 __all__ = [
@@ -54,6 +54,7 @@ __all__ = [
     "LinearHash",
     "Minimum",
     "OpenLayer",
+    "Outcome",
     "PairTape",
     "PartnerLostError",
     "PauliJob",

@@ -13,7 +13,7 @@ from typing import Any, ClassVar, Generic, Literal, NoReturn, TypeAlias, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from hashferry._steps import Stop
+from hashferry._steps import Outcome, Stop
 
 __all__ = [
     "AccuracyWarning",
@@ -464,20 +464,21 @@ class World:
     def broadcast(self, values: NDArray[Any], root: int = 0) -> None:
         """Overwrites `values` with those of `root`. Collective."""
     def barrier(self) -> None: ...
-    def steps(self, count: int | None, step: Callable[[int], Stop[_T] | None]) -> _T | None:
+    def steps(self, count: int | None, step: Callable[[int], Stop[_T] | Outcome[None] | None]) -> Outcome[_T | None]:
         """Calls `step` with each number below `count`, or without end. Collective.
 
         A safe point after each saves all declared state and the layers. A resumed program runs from its top and skips
         the steps that are done. A step either uses declared state and runs rounds, or holds further steps.
 
-        All ranks may return `Stop(value)` at once. The loop then returns a copy of the value, also in a run that skips
+        All ranks may return `Stop(value)` at once. The outcome then has a copy of the value, also in a run that skips
         it. An exception that leaves a step ends the attempt, even if it is caught.
         """
-    def once(self, step: Callable[[], _T], *, new: bool = False) -> _T:
-        """A single step. Its result must be equal on all ranks, and every run gets a copy of it. Collective.
+    def once(self, step: Callable[[], _T]) -> _T:
+        """A single step. Its result must be equal on all ranks, and every run gets a copy of it. Collective."""
+    def new_once(self, step: Callable[[], _T]) -> Outcome[_T]:
+        """A `once` around code that stood between steps while an earlier release ran the job.
 
-        `new` marks code that stood between steps while an earlier release ran the job. If that release's commit lies
-        beyond it, it is skipped, and its result raises `UsageError` when it is used.
+        If that release's commit lies beyond it, it is skipped, and the outcome's `value` raises `InputError`.
         """
     def build(self, step: Callable[[], _T]) -> _T:
         """A `once` that retains layers, and runs again after a resize. It can only read declared state."""

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use hashferry::{LoopEnd, Single, World};
+use hashferry::{Single, World};
 use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -32,9 +32,15 @@ fn digest_of_result(result: &[u8]) -> u64 {
     in_python(|py| digest(&decode(py, result)?))
 }
 
-/// The class that stands for a result that an earlier release did not save. Nothing shows whether the caller needs it.
-fn unrecorded(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
-    py.import(STEPS)?.getattr("Unrecorded")
+fn outcome_class(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
+    static OUTCOME: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    OUTCOME.import(py, STEPS, "Outcome")
+}
+
+/// There is no result if an earlier release did not save it.
+fn outcome(py: Python<'_>, result: Option<Vec<u8>>) -> PyResult<Bound<'_, PyAny>> {
+    let class = outcome_class(py)?;
+    result.map_or_else(|| class.call0(), |result| class.call1((decode(py, &result)?,)))
 }
 
 /// Calling a generator function or a coroutine function runs none of its body.
@@ -65,30 +71,28 @@ fn stop_of(returned: &Bound<'_, PyAny>) -> PyResult<Option<Vec<u8>>> {
     if returned.is_instance(STOP.import(py, STEPS, "Stop")?)? {
         return encode(&returned.getattr(intern!(py, "value"))?).map(Some);
     }
-    // A step that is no more than an inner loop passes on what that gives.
-    if !returned.is_instance(&unrecorded(py)?)? {
-        check_has_run(returned)?;
-        return Err(UsageError::new_err(format!(
-            "a step of a loop returned a value of type {}, which would be lost; return None to go on, or \
-             hashferry.Stop(value) to end the loop",
-            returned.get_type().name()?
-        )));
+    // A step that is no more than an inner loop passes on its outcome.
+    if returned.is_instance(outcome_class(py)?)? && returned.getattr("value").ok().is_none_or(|value| value.is_none()) {
+        return Ok(None);
     }
-    Ok(None)
+    check_has_run(returned)?;
+    Err(UsageError::new_err(format!(
+        "a step of a loop returned a value of type {}, which would be lost; return None to go on, or \
+         hashferry.Stop(value) to end the loop",
+        returned.get_type().name()?
+    )))
 }
 
 impl PyWorld {
-    fn single<'py>(&self, single: Single, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    fn single(&self, single: Single, step: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
         check_is_function(step)?;
-        let (py, step, is_new) = (step.py(), step.as_unbound(), matches!(single, Single::New { .. }));
+        let (py, step) = (step.py(), step.as_unbound());
         let run = |py: Python<'_>| match step.bind(py).call0()? {
             // For a new step, no bytes mean that an earlier release did its work.
-            none if none.is_none() && is_new => Ok(dumps(&none)?.as_bytes().to_vec()),
+            none if none.is_none() && matches!(single, Single::New { .. }) => Ok(dumps(&none)?.as_bytes().to_vec()),
             result => encode(&result),
         };
-        let result =
-            self.section(py, |world| world.encoded_once(single, digest_of_result, |world| self.step(world, run)))?;
-        if is_new && result.is_empty() { unrecorded(py)?.call0() } else { decode(py, &result) }
+        self.section(py, |world| world.encoded_once(single, digest_of_result, |world| self.step(world, run)))
     }
 }
 
@@ -104,20 +108,21 @@ impl PyWorld {
         };
         check_is_function(step.bind(py))?;
         let step = |world: &mut World, number| self.step(world, |py| stop_of(&step.bind(py).call1((number,))?));
-        match self.section(py, |world| world.encoded_steps(count.unwrap_or(u64::MAX), digest_of_result, step))? {
-            LoopEnd::RanOut => decode(py, &[]),
-            LoopEnd::Stopped(value) => decode(py, &value),
-            LoopEnd::Unrecorded => unrecorded(py)?.call0(),
-        }
+        let end = self.section(py, |world| world.encoded_steps(count.unwrap_or(u64::MAX), digest_of_result, step))?;
+        outcome(py, end.value().map(Option::unwrap_or_default).ok())
     }
 
-    #[pyo3(signature = (step, *, new=false))]
-    fn once<'py>(&self, step: &Bound<'py, PyAny>, new: bool) -> PyResult<Bound<'py, PyAny>> {
-        self.single(if new { Single::New { has_result: false } } else { Single::Once }, step)
+    fn once<'py>(&self, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        decode(step.py(), &self.single(Single::Once, step)?)
+    }
+
+    fn new_once<'py>(&self, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        let result = self.single(Single::New { has_result: false }, step)?;
+        outcome(step.py(), Some(result).filter(|result| !result.is_empty()))
     }
 
     fn build<'py>(&self, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        self.single(Single::Build, step)
+        decode(step.py(), &self.single(Single::Build, step)?)
     }
 
     fn write(&self, path: PathBuf, step: &Bound<'_, PyAny>) -> PyResult<()> {

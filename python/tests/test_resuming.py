@@ -45,7 +45,9 @@ def test_a_mistake_is_refused_in_the_first_run(name: str) -> None:
 @pytest.mark.parametrize("name", cases.RESIZE_REFUSED)
 def test_a_resize_that_would_be_wrong_is_refused(name: str, tmp_path: Path) -> None:
     stop(tmp_path / "state", name)
-    refused = run_ranks(f"-n 3 --resize --dir {tmp_path}/state", CASES, name)
+    # Shares are added only where ranks merge.
+    size = 1 if name == "partial_sums_of_two_shapes" else 3
+    refused = run_ranks(f"-n {size} --resize --dir {tmp_path}/state", CASES, name)
     assert (refused.returncode, cases.RESIZE_REFUSED[name] in refused.stderr) == (2, True), refused.stderr
     assert run_ranks(f"-n 2 --dir {tmp_path}/state", CASES, name).returncode == 0
 

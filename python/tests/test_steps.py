@@ -113,7 +113,13 @@ def test_the_calls_of_earlier_releases_show_their_new_form() -> None:
             hashferry.Variable[int](world, "count", initial=0)
         with pytest.raises(TypeError, match="without calling it"):
             world.once(None)
-        assert world.steps(None, lambda step: Stop(step) if step == 3 else None) == 3
+        assert world.steps(None, lambda step: Stop(step) if step == 3 else None).value == 3
+
+
+@pytest.mark.parametrize("use", [bool, str, "{}".format, lambda outcome: outcome == 0])
+def test_an_outcome_does_not_pass_for_its_value(use) -> None:
+    with hashferry.join("outcome") as world, pytest.raises(TypeError, match=r"its `\.value`"):
+        use(world.steps(1, Stop))
 
 
 SECTIONS = {
@@ -196,6 +202,19 @@ def test_a_step_may_hand_its_work_to_other_threads() -> None:
         add = lambda: list(pool.map(lambda number: seen.value.add(number), range(100)))  # noqa: E731
         world.once(lambda: pool.submit(world.once, add).result())
         assert world.once(lambda: pool.submit(world.all_reduce, len(seen.value)).result()) == 100
+
+
+def test_a_view_is_no_mistake_while_a_pool_has_yet_to_let_go_of_it() -> None:
+    def step() -> None:
+        may_end = threading.Event()
+        work = pool.submit(lambda _: may_end.wait(), column.values)
+        work.add_done_callback(lambda _: time.sleep(0.3))
+        may_end.set()
+        work.result()
+
+    with hashferry.join("pool") as world, ThreadPoolExecutor(1) as pool:
+        column = hashferry.Keys(world, "keys").column("heat", 0.0)
+        world.once(step)
 
 
 def test_a_step_that_ends_before_the_steps_of_its_thread_fails() -> None:

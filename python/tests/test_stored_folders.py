@@ -50,11 +50,12 @@ def test_a_folder_is_resized(name: str, tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     "edit",
     [
-        ("world.steps(None, sweep)", "print(world.steps(None, sweep) or 'gave up')"),
-        ("world.steps(None, sweep)", "print(world.once(lambda: 1, new=True)); world.steps(None, sweep)"),
+        ("world.steps(None, sweep)", "print(world.steps(None, sweep).value is None)"),
+        ("world.steps(None, sweep)", "print(world.new_once(lambda: 1).value is None); world.steps(None, sweep)"),
     ],
 )
 def test_a_port_cannot_use_a_result_that_the_release_did_not_save(edit: tuple[str, str], tmp_path: Path) -> None:
     name = "python-declared-finished"
-    assert "did not save its result" in launch(name, tmp_path, edit=edit).stderr
+    refused = launch(name, tmp_path, edit=edit)
+    assert (refused.returncode, "did not save its result" in refused.stderr) == (2, True), refused.stderr
     assert launch(name, tmp_path).stdout == FOLDERS[name]["answer"]

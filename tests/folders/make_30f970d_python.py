@@ -41,6 +41,7 @@ FOLDERS = [
     ("declared-finished", "ported.py declared", "-n 2", None),
     ("sum-unfinished", "ported.py partial_sum", "-n 3", "step 3"),
     ("sum-finished", "ported.py partial_sum", "-n 2", None),
+    ("array-growing", "ported.py growing_array", "-n 1", "step 3"),
     ("diffusion-replaying", "diffusion.py", "-n 3", "step 9"),
     ("diffusion-finished", "diffusion.py", "-n 2", None),
     ("tape-recording", TAPE, "-n 2", "layer 20"),

@@ -52,6 +52,16 @@ def partial_sum(world):
     return str(world.all_reduce(count.value))
 
 
+def growing_array(world):
+    history = hashferry.Variable(world, "history", np.ones(200, int))
+    for step in world.steps(6):
+        world.open_round(np.zeros(1, np.uint32), np.zeros(1))
+        history.value.resize(201 + step, refcheck=False)
+        history.value[-1] = history.value.sum()
+        pass_by(f"step {step}")
+    return str(history.value[-1])
+
+
 with hashferry.join("stored") as world:
     answer = globals()[sys.argv[1]](world)
     if world.rank == 0:

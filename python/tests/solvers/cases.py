@@ -134,7 +134,7 @@ def loop_is_left_early(job):
         return Stop("converged") if variable.value == 8 else None
 
     variable = job.variable(0)
-    outcomes = [job.steps(3, converge) or "gave up" for _ in range(2)]
+    outcomes = [job.steps(3, converge).value or "gave up" for _ in range(2)]
     yield
     return outcomes
 
@@ -166,7 +166,7 @@ def iterator_as_a_variable(job):
 @case(RIGHT, 2)
 def stop_within_an_outer_loop(job):
     def outer(number):
-        job.add(1, variable, len(job.steps(2, lambda _: None if number else Stop("ab")) or ""))
+        job.add(1, variable, len(job.steps(2, lambda _: None if number else Stop("ab")).value or ""))
 
     variable = job.variable(0)
     job.steps(3, outer)
@@ -224,6 +224,11 @@ def outer_step_swallows_the_exception(job):
 @case(REFUSED, "type bool, which would be lost")
 def step_returns_false(job):
     job.steps(2, lambda _: False)
+
+
+@case(REFUSED, "which would be lost")
+def step_returns_the_outcome_of_a_stopped_loop(job):
+    job.steps(2, lambda _: job.steps(2, Stop))
 
 
 @case(REFUSED, "differ")
@@ -332,6 +337,13 @@ def own_variable(job):
     return job.once(lambda: job.all_reduce(variable.value))
 
 
+@case(RESIZE_REFUSED, "the shapes (1,) and (3,)")
+def partial_sums_of_two_shapes(job):
+    counts = job.variable(0, kind=Variable.sum)
+    job.add(1, counts, np.bincount([2 * job.rank]))
+    yield
+
+
 # Builds
 
 
@@ -380,6 +392,35 @@ def build_reaches_a_variable_by_a_name_that_is_worked_out(job):
     yield
 
 
+@case(RESIZE_REFUSED, "a `build` reads")
+def dict_is_reordered_after_a_build(job):
+    strides = job.variable({5: 0, 7: 0})
+    job.build(lambda: list(strides.value))
+    job.once(lambda: strides.value.update({5: strides.value.pop(5)}))
+    yield
+
+
+@case(RIGHT, True)
+def set_of_a_build_is_read_again(job):
+    # These collide, so each copy of a copy has another order.
+    strides = job.variable({3, 11, 19})
+    order = job.build(lambda: list(strides.value))
+    job.get(strides)
+    yield
+    return all(job.once(lambda: list(strides.value)) == order for _ in range(3))
+
+
+@case(RIGHT, 3)
+def variable_of_a_build_is_copied_and_read_again(job):
+    variable, kept = job.variable(None), []
+    job.once(lambda: setattr(variable, "value", [np.ones(3), np.float64(1), np.ones(2), np.random.default_rng(1)]))
+    total = job.build(lambda: variable.value[0].sum())
+    job.once(lambda: kept.append(variable.value))
+    job.get(variable)
+    yield
+    return total
+
+
 @case(REFUSED, "`build` cannot change")
 def build_adds_keys(job):
     table, _ = job.table(4)
@@ -402,6 +443,33 @@ def build_draws_from_a_generator(job):
 def build_writes_to_a_column(job):
     _, column = job.table()
     job.build(lambda: column.values.fill(2))
+
+
+# What a tape fetches again when it resumes
+
+
+def replay_with(job, factors):
+    (table, column), tape = job.table(), hashferry.AddTape(job.world, "tape", np.int64)
+    others = table.column("others", 1, np.int64), table.column(None, 1, np.int64)
+    job.once(lambda: tape.record(np.arange(len(table)), table.keys(), table.hashes(table.keys()), table.find))
+    tape.finish(table.find)
+    tape.replay(column, factors=factors(*others))
+
+
+@case(REFUSED, "may only read")
+def factors_are_drawn_from_a_generator(job):
+    generator = job.variable(np.random.default_rng(1))
+    replay_with(job, lambda *_: lambda: generator.value.integers(9, size=1))
+
+
+@case(REFUSED, "read-only")
+def factors_change_a_column(job):
+    replay_with(job, lambda named, _: lambda: np.add(named.values, 1, out=named.values))
+
+
+@case(REFUSED, "give the column a name")
+def factors_are_a_scratch_column(job):
+    replay_with(job, lambda _, scratch: scratch)
 
 
 # What a step has borrowed

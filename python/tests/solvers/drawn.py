@@ -147,9 +147,9 @@ class Solver:
             case "once":
                 return world.once(lambda: work(number))
             case "loop":
-                return world.steps(dice.randrange(5), lambda step: stop_at_times(work(number + step)))
+                return world.steps(dice.randrange(5), lambda step: stop_at_times(work(number + step))).value
             case "nested":
-                return world.steps(2, lambda step: stop_at_times(self.run(seed, number + step, depth + 1, 3)))
+                return world.steps(2, lambda step: stop_at_times(self.run(seed, number + step, depth + 1, 3))).value
             case "function":
 
                 def function():

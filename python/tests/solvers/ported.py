@@ -31,7 +31,7 @@ def declared(world):
         total, found = world.all_reduce((rows.values * table.keys()).sum()), notes.value
         return f"{total} {found['sizes']} {found['counts'] @ np.arange(200)} {sorted(found['seen'])}"
 
-    world.once(lambda: table.insert_own(np.arange(40).reshape(-1, 2)), new=True)
+    world.new_once(lambda: table.insert_own(np.arange(40).reshape(-1, 2)))
     world.steps(None, sweep)
     world.checkpoint()
     return world.once(describe)
@@ -45,6 +45,16 @@ def partial_sum(world):
     count = Variable.sum(world, "count", np.zeros(2, int))
     world.steps(6, add)
     return world.once(lambda: str(world.all_reduce(count.value)))
+
+
+def growing_array(world):
+    def extend(step):
+        history.value.resize(201 + step, refcheck=False)
+        history.value[-1] = history.value.sum()
+
+    history = Variable.shared(world, "history", np.ones(200, int))
+    world.steps(6, extend)
+    return world.once(lambda: str(history.value[-1]))
 
 
 with hashferry.join("stored") as world:
