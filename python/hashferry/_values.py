@@ -36,12 +36,17 @@ class _Elements:
 class _Pickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if type(value) is np.ndarray and not value.dtype.hasobject:
+            # A copy's dtype is a new object, which would give the same value another pickle.
+            is_built_in = value.dtype.kind in "biufc" and value.dtype.isnative and not value.dtype.metadata
+            array = value.view(value.dtype.char) if is_built_in else value
             # numpy would leave a long array within the bytes that it was read from, where it cannot be resized.
-            # By its name, a built-in dtype comes back as itself, so that the copy has the same pickle.
-            return np.array, (_Elements(value), value.dtype.char if value.dtype.isbuiltin == 1 else value.dtype)
-        if _is_of_numpy_random(type(value)) and getattr(value, "seed_seq", None):
-            # numpy 1 would give the copy fresh entropy to spawn from.
-            return type(value), (value.seed_seq,), value.state
+            return np.array, (_Elements(array), array.dtype)
+        # numpy 1 would give the copy of a generator fresh entropy to spawn from.
+        if _is_of_numpy_random(type(value)):
+            if isinstance(value, np.random.Generator):
+                return type(value), (value.bit_generator,)
+            if getattr(value, "seed_seq", None):
+                return type(value), (value.seed_seq,), value.state
         return NotImplemented
 
 
