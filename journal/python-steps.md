@@ -107,6 +107,9 @@ Each of these gave a wrong answer with status 0.
 | Shares `[2]` and `[0, 0, 1]` of a histogram were merged into `[2, 2, 3]` | `+` refuses unequal shapes. numpy broadcasts | shapes must be equal, or one share a lone 0 |
 | Under numpy 1.26, `generator.value.spawn` gave other numbers in each run | a pickle keeps a generator's seeds. Only numpy 2's does | the pickle holds them |
 
+Two hundred drawn programs were begun under 30f970d, killed, ported, killed again and resized. None was wrong, but 35 were refused: a build that had read any Python variable could not be resized.
+That release's digest took in a second region, which is gone. It is now taken out of the digest when the folder is read.
+
 A pool's thread lets go of its arguments only after it has given its result, so a view could seem to outlive its step. Drawn timing never showed it in 14,000 steps, but a slow callback does.
 A survivor now gets two seconds to go. That decides only when an error is raised, and never an answer.
 

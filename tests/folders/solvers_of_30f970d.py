@@ -54,10 +54,12 @@ def partial_sum(world):
 
 def growing_array(world):
     history = hashferry.Variable(world, "history", np.ones(200, int))
+    settings = hashferry.Variable(world, "settings", {"gain": 3})
+    gain = world.build(lambda: settings.value["gain"])
     for step in world.steps(6):
         world.open_round(np.zeros(1, np.uint32), np.zeros(1))
         history.value.resize(201 + step, refcheck=False)
-        history.value[-1] = history.value.sum()
+        history.value[-1] = gain * history.value.sum()
         pass_by(f"step {step}")
     return str(history.value[-1])
 

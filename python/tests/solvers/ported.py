@@ -50,9 +50,11 @@ def partial_sum(world):
 def growing_array(world):
     def extend(step):
         history.value.resize(201 + step, refcheck=False)
-        history.value[-1] = history.value.sum()
+        history.value[-1] = gain * history.value.sum()
 
     history = Variable.shared(world, "history", np.ones(200, int))
+    settings = Variable.shared(world, "settings", {"gain": 3})
+    gain = world.build(lambda: settings.value["gain"])
     world.steps(6, extend)
     return world.once(lambda: str(history.value[-1]))
 

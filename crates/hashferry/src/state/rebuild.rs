@@ -46,7 +46,14 @@ pub(super) fn saved_inputs(saved: &mut Saved<'_>) -> Result<Vec<Inputs>> {
     if let Some(inputs) = saved.optional_value(INPUTS_REGION)? {
         return Ok(inputs);
     }
-    let builds: Vec<Vec<Found>> = saved.optional_value("what the solver's builds found")?.unwrap_or_default();
+    let mut builds: Vec<Vec<Found>> = saved.optional_value("what the solver's builds found")?.unwrap_or_default();
+    for part in builds.iter_mut().flatten().filter(|part| part.digest != 0) {
+        // A Python variable had a second region then. This undoes the joining of its digest.
+        let paths = format!("paths of {}", part.name);
+        if saved.has(&paths)? {
+            part.digest = (part.digest ^ saved_digest(saved, &paths)?).rotate_right(1);
+        }
+    }
     let inputs = |parts: Vec<Found>| match parts.iter().any(|part| part.digest == 0) {
         true => Inputs::Unrecorded,
         false => Inputs::Digests(parts.into_iter().map(|part| (part.name, part.digest)).collect()),
