@@ -272,3 +272,17 @@ fn a_machine_whose_links_fall_silent_one_by_one_is_the_only_one_named() {
         assert_eq!(world.blamed(), [(victim, Fault::CutOff)], "{seed}");
     }
 }
+
+#[test]
+fn a_failure_that_a_leader_finds_as_it_wakes_ends_the_job_only_if_it_still_leads() {
+    for (seed, is_taken_over) in (0..10).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut world = with_defaults(seed, 3, |_| {});
+        world.pause(0, seconds(if is_taken_over { 7 } else { 3 }));
+        let agent = world.agent(0).unwrap();
+        let view = agent.node.crew(agent.crew.as_ref().unwrap().epoch).unwrap();
+        view.failure = Some(crate::Error::new(ErrorKind::Resumable, "a draft is gone"));
+        world.wait(seconds(60)).unwrap();
+        assert_eq!(world.endings.len(), 3);
+        assert!(world.endings.iter().all(|(_, ending)| ending.verdict.is_ok() == is_taken_over), "{seed}");
+    }
+}

@@ -41,6 +41,8 @@ pub struct Leader {
     forgiven_before: u32,
     /// Since when it has lacked only machines that have refused the job.
     refused_since: Option<Duration>,
+    /// When it last woke from a pause, and the serial of its first directive after that.
+    waking: Option<(Duration, u64)>,
 }
 
 impl Leader {
@@ -59,6 +61,7 @@ impl Leader {
             patience: Patience::default(),
             forgiven_before: 0,
             refused_since: None,
+            waking: None,
         }
     }
 
@@ -77,7 +80,7 @@ impl Leader {
         if self.directive.first_serial == 0 {
             self.directive.first_serial = serial;
         }
-        if !self.screen(now) {
+        if self.may_have_been_fenced(now, serial) || !self.screen(now) {
             return;
         }
         self.directive.has_quorum =
@@ -121,6 +124,21 @@ impl Leader {
         (directive.epoch, directive.phase, directive.commits) = (None, Phase::Gather, Commits::default());
         (directive.waiting, directive.notices, directive.waits) = (None, Vec::new(), Vec::new());
         directive.list = Default::default();
+    }
+
+    /// A leader that wakes may have been taken over, and what fails behind the fence must not end the job. So a failure
+    /// waits until a majority has answered a new directive, or the reports that had queued up count for no quorum.
+    fn may_have_been_fenced(&mut self, now: Duration, serial: u64) -> bool {
+        let Some(woke) = self.membership.woke.filter(|woke| now - *woke <= 2 * self.config.lull()) else {
+            return false;
+        };
+        self.waking.take_if(|(earlier, _)| *earlier != woke);
+        let (_, first_serial) = *self.waking.get_or_insert((woke, serial));
+        let reports = || self.membership.entries.values().map(|entry| &*entry.report);
+        let has_failed =
+            |report: &Report| report.fatal.is_some() || report.work.iter().any(|work| work.crew.failure.is_some());
+        let answers = reports().filter(|report| report.heard.1 >= first_serial).count();
+        !self.config.is_majority(answers) && reports().any(has_failed)
     }
 
     /// Looks at the machines outside the attempt, and turns away those with another history, before anything that they
