@@ -3,11 +3,12 @@
 import contextlib
 import os
 import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
-from signal import SIGKILL, SIGTERM
+from signal import SIGKILL, SIGSTOP, SIGTERM
 
-from faults import announce, wait_for_death
+from faults import SHORT_S, announce, wait_for_death
 from launch import send
 from record import COMMIT, RESUME
 from trial import Trial
@@ -53,8 +54,10 @@ def changes(trial: Trial) -> None:
         trial.wait_for_progress()
         announce(trial, f"{ending}, and change the {name}", trial.launch.processes(), ["dead"])
         if ending == "restart":
-            # The next vote may find a changed input first, and end all ranks.
+            # No commit may be under way, or its vote would find a changed input before the restart can.
             victim = trial.random.choice(trial.launch.ranks()).pid
+            send([victim], SIGSTOP)
+            time.sleep(SHORT_S)
             with changed(trial, name):
                 send([victim], SIGKILL)
                 trial.finish(2)
