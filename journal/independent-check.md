@@ -385,3 +385,61 @@ That was [tried later](bugs/H7-an-attempt-shorter-than-its-restore.md), when cut
 The whole check ran on `04b01cd` with the seed 26137, drawn beforehand, and passed 93 of 96 trials. All three failures came from fixes that had passed their own tests:
 [`changes`](bugs/H-an-accepted-change-could-not-pass-a-journal.md), [`folders`](bugs/L-whole-folders-passed-for-lost-after-a-renaming.md) and
 [`tight`](bugs/B-a-resume-at-round-0-was-logged-as-a-start.md). The system was mended, and the trials were not changed.
+
+## After checksums, placement, errors and the job's list
+
+A model that wrote none of the product added statements 55 to 64 from the manual, with sixteen kinds of trial. It read the product's code only after
+a trial had failed, and to judge the changed tests. No earlier trial's limits, workload or seed changed.
+
+### Choices
+
+- **A relay flips the bits.** A rule in the trial's namespace sends two hosts' calls through it, and TCP then vouches for the damaged bytes. The relay parses nothing, and takes
+  the first four bytes of a read for a length. A script that looked for the old header had flipped nothing once the framing changed, and passed.
+- **Links are told apart by their lifetime and direction.** The first guess was their age. It passed, but its log showed one flip of 16 between routers. The second was that agents
+  share one two-way connection. When both call at once they keep one each way, and the trial waited for ever. Now the two hosts start first, so their first links are the agents', and
+  the judge holds each kind to the manual's reaction.
+- **Each kind of link gets its own build.** A small build has few rounds, and outlasted only three flips of six.
+- **The stream ends when the faults do.** A file of points may run out before a fault lands.
+- **The solver of `edits` reads its input in every step,** so any moment with other content shows in its result.
+
+Two failures were the check's own: `bars` drew `values_of_last` where the manual refuses them, and looked for the wrong words of a warning.
+
+### That the trials can fail
+
+Beside the forgeries:
+
+| trial | on | gave |
+| --- | --- | --- |
+| `few_flips`, three seeds, aimed at that release's partners | `30f970d` | a committed build with wrong answers, a hang, and seven flips of seven that were never reported as damage |
+| `neighbours`, `two_of_five` | `30f970d` | status 1 after hosts 7 to 9 of 12, and no answer in 120 s after hosts 2 and 3 of 5 |
+| `left_out` | `30f970d` | status 75 |
+| `writes` | a solver that renames its own drafts | a file that went from step 7 back to 5 |
+
+### What it found
+
+| trial | fault | cause |
+| --- | --- | --- |
+| `edits-35588-0`, `-42771-0` | A mixed answer with status 0, after the input's folder was swapped for 50 ms, or a link on its path was. | Only the file at the path's end was stamped, and that had not changed. |
+| `edits-50951-0` | The same after a write through a map that was open at the launch, even if it was not undone. | A page that is already dirty takes no fault, so the file's times stay. After an `fdatasync` they move again. |
+| `writes-42771-0`, `-50951-0`, `-1-0` | A leader that woke after its take-over ended the running job with 75. No file went back. | Its ranks failed at the fence, as they should. It forgave its own sleep, so old reports passed for a majority behind its verdict. |
+
+`bars` found no error that was too small. With 7 qubits it cannot show a miss that needs many, as that of a slope in a large GHZ state did.
+
+### Changed tests
+
+When copies moved half the list apart, the tests that failed were renumbered. The danger lay in those that named partners by number and went on passing.
+
+| test | verdict |
+| --- | --- |
+| `a_host_that_gets_its_folder_back_is_tried_again` | **Empty**: its two hosts no longer shared copies, so the job never waited. It has partners again, and an assertion that fails with the old numbers. |
+| `neither_half_of_an_even_split_goes_on_alone`, `a_minority_commits_nothing_and_names_the_hosts` | **Looser**: those that must not go on lacked ranks as well as votes. They hold every rank again. |
+| two cuts that name both ends, in `faults/cuts.rs` | Partners and strangers had changed places. Put back. |
+| the restart in `changes` | **Looser**: a vote could find the changed input before the restart did. The victim is now suspended first. The rest of that trial is stricter. |
+| the renumbered tests, `backups` and `sizes` | As strict. `the_other_end_of_a_cut_is_left_out_if_one_has_the_only_copy` now asserts who is left out. |
+| `a_trial_does_not_go_back_to_an_earlier_commit_while_a_pair_is_away` | As strict: all six pairs twice, for four pairs three times. |
+| `failures_without_progress_still_end_the_job`, `a_nameless_folder_that_a_spare_had_replaced_must_be_moved_away` | They follow new rules. The first keeps its limit, and the second turns a catching up into a refusal. |
+| four expected failures in `votes.rs` | Two now assert the stated limit, and two were covered by another test. One of those limits undoes a reported commit, as it did. |
+| `a_damaged_parcel_is_refused` | As strict: each bit is now flipped in the chunk that carries the parcel. |
+| `a_rebuilt_program_is_refused_and_the_commit_is_left_alone` | **Looser**, with the product: a refused launch wrote its ledger, adopted the newest commit and freed garbage. |
+| `stepper.rs`, the `grow` lines, `resumed_builds.rs`, `memory/parameters.rs` | As strict, with the same arithmetic, kills and limits. |
+| the kill in `test_propagator.py`, which now has no errors | It checks all that it did. A Rust test restarts within a probe, and no Python one does. |
