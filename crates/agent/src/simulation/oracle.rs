@@ -42,6 +42,10 @@ impl Oracle {
         from.is_some_and(|(earlier, _)| self.processes[&earlier] != self.processes[&epoch])
     }
 
+    pub fn has_resumed(&self, epoch: Epoch) -> bool {
+        self.started_from.contains_key(&epoch)
+    }
+
     pub fn rank_cuts(&mut self, place: Place, rank: u32, content: Content) {
         self.cuts.insert((place, rank), content);
     }
