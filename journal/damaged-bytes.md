@@ -61,8 +61,19 @@ far end could report silence first, and the damage would go unnamed.
 Agents repeat their state on each new link, so a damaged message costs only a call. But a result of 100 MB might never cross a link whose heartbeats do. The fifth damaged message therefore ends
 the attempt, and `--max-restarts` bounds the whole.
 
-A job does not leave out a host for damage, as it does for a lasting cut. A cut is seen to heal, because heartbeats pass again. A link that damages one chunk in a million passes heartbeats all along, so
-the time to take its host back would be a guess. The job goes on while it commits, and otherwise exits with 75 and names the pair.
+At first no host was left out for damage, so one bad network card ended a job of any size with 75. The reason given was that a cut is seen to heal, while a link that damages one chunk in a million passes
+heartbeats all along. But nothing shows that dying ranks have healed either, and a probation that doubles serves for them. Damage now uses the same one, after three attempts with no progress.
+
+The receiver finds the damage, but either end may cause it. Three rules for whom to blame:
+
+| rule | result |
+| --- | --- |
+| the sender | Not built. A bad receiver would have its senders left out one by one, until the rest were too few. |
+| the end of the latest link that has had most partners | Failed in the simulation, with one bad sender and one bad receiver among seven. The sender's links counted against every sound host, so four were left out, and the job ended with 75. |
+| **cover all links since the last progress, each time with the host that has most** | Chosen. It is worked out anew after each attempt, so a host that was blamed wrongly is back in the next. |
+
+One case is left. If the leader's very last message is damaged and no third host relays it, the other host takes the leader for dead, and exits with 75. The result is committed and printed. Any
+message can be the last, so an acknowledgement would only move the gap.
 
 ## The cost
 

@@ -53,8 +53,8 @@ pub const FULL_MESH_MACHINES: u16 = 16;
 /// How many machines share the ranks of a lost one, if they have the room. All of them fetch from its one second copy.
 pub const TAKEOVER_SPREAD: usize = 8;
 
-/// A machine is left out once its ranks have ended so many attempts, with no progress between. Two may be chance.
-pub const DEATHS_OF_A_SICK_MACHINE: usize = 3;
+/// A machine is left out once its ranks or its links have ended so many attempts, with no progress between. Two may be chance.
+pub const FAILURES_OF_A_SICK_MACHINE: usize = 3;
 
 /// It stays out for so many timeouts at first. To try it again may cost three more restarts, so the wait doubles each time.
 pub const PROBATION_TIMEOUTS: u32 = 10;

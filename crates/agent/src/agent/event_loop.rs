@@ -440,6 +440,7 @@ impl<'a> Agent<'a> {
                 let detail = format!("copying between its machine and {} failed: {error}", config.host(config.machine));
                 if let Some((_, view, _)) = self.current() {
                     view.symptom.get_or_insert(culprit(machine, Fault::CutOff, detail));
+                    view.damaged_from.extend(Damaged::caused(error).then_some(machine));
                 }
             }
         }

@@ -1,17 +1,27 @@
-//! Tells a machine on which ranks keep dying from a solver that crashes, and keeps that machine out for a while.
+//! Finds the machine that is to blame when attempts keep failing, and keeps it out for a while.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::Config;
 use super::message::Ident;
-use crate::bounds::{DEATHS_OF_A_SICK_MACHINE, PROBATION_TIMEOUTS};
+use crate::bounds::{FAILURES_OF_A_SICK_MACHINE, PROBATION_TIMEOUTS};
 
 /// It goes by an agent's life, so a machine whose launcher is started anew has a clean record.
 #[derive(Default)]
 pub struct Health {
     /// The ranks that have died since the job last made progress, and where.
     deaths: Vec<(u32, Ident)>,
-    probations: BTreeMap<Ident, Probation>,
+    /// The attempts that damaged bytes have ended since then, and the links that brought those.
+    damaged_attempts: usize,
+    damaged_links: BTreeSet<DamagedLink>,
+    probations: BTreeMap<(Ident, Sickness), Probation>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sickness {
+    Deaths,
+    Damage,
 }
 
 struct Probation {
@@ -19,27 +29,85 @@ struct Probation {
     length: Duration,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DamagedLink {
+    pub sender: Ident,
+    pub receiver: Ident,
+}
+
+impl DamagedLink {
+    fn ends(&self) -> [Ident; 2] {
+        [self.sender, self.receiver]
+    }
+}
+
 impl Health {
     pub fn note_progress(&mut self) {
-        self.deaths.clear();
+        *self = Self { probations: std::mem::take(&mut self.probations), ..Self::default() };
     }
 
     pub fn note_death(&mut self, rank: u32, agent: Ident, timeout: Duration, now: Duration) {
         self.deaths.push((rank, agent));
         let elsewhere = |rank| self.deaths.iter().filter(move |death| death.0 == rank && death.1 != agent);
         // A crash that follows its rank is the solver's.
-        elsewhere(rank).for_each(|(_, other)| _ = self.probations.remove(other));
+        elsewhere(rank).for_each(|(_, other)| _ = self.probations.remove(&(*other, Sickness::Deaths)));
         let own = self.deaths.iter().filter(|(rank, place)| *place == agent && elsewhere(*rank).next().is_none());
-        if own.count() >= DEATHS_OF_A_SICK_MACHINE && self.probation(agent, now).is_none() {
-            let doubled = self.probations.get(&agent).map(|last| last.length.saturating_mul(2));
-            let length = doubled.unwrap_or(timeout.saturating_mul(PROBATION_TIMEOUTS));
-            self.probations.insert(agent, Probation { since: now, length });
+        if own.count() >= FAILURES_OF_A_SICK_MACHINE {
+            self.put_on_probation((agent, Sickness::Deaths), timeout, now);
         }
     }
 
-    /// The length of the one that a machine is on.
-    pub fn probation(&self, agent: Ident, now: Duration) -> Option<Duration> {
-        let Probation { since, length } = *self.probations.get(&agent)?;
+    /// Notes the links that have ended one attempt. If the wrong end was blamed, the other now has a new partner.
+    pub fn note_damage(&mut self, links: &[DamagedLink], config: &Config, now: Duration) {
+        self.damaged_links.extend(links);
+        self.damaged_attempts += usize::from(!links.is_empty());
+        if links.is_empty() || self.damaged_attempts < FAILURES_OF_A_SICK_MACHINE {
+            return;
+        }
+        let guilty = blame(self.damaged_links.clone(), config);
+        let cleared = self.damaged_links.iter().flat_map(DamagedLink::ends).filter(|end| !guilty.contains(end));
+        cleared.for_each(|agent| _ = self.probations.remove(&(agent, Sickness::Damage)));
+        guilty.into_iter().for_each(|agent| self.put_on_probation((agent, Sickness::Damage), config.timeout, now));
+    }
+
+    fn put_on_probation(&mut self, case: (Ident, Sickness), timeout: Duration, now: Duration) {
+        if self.probation(case, now).is_none() {
+            let doubled = self.probations.get(&case).map(|last| last.length.saturating_mul(2));
+            let length = doubled.unwrap_or(timeout.saturating_mul(PROBATION_TIMEOUTS));
+            self.probations.insert(case, Probation { since: now, length });
+        }
+    }
+
+    /// Its length, while it lasts.
+    fn probation(&self, case: (Ident, Sickness), now: Duration) -> Option<Duration> {
+        let Probation { since, length } = *self.probations.get(&case)?;
         (now - since < length).then_some(length)
     }
+
+    /// Why a machine is on probation, if it is.
+    pub fn excuse(&self, agent: Ident, now: Duration) -> Option<String> {
+        let reasons = [
+            (Sickness::Deaths, "its ranks keep dying"),
+            (Sickness::Damage, "bytes to or from it keep arriving damaged"),
+        ];
+        reasons.into_iter().find_map(|(sickness, why)| {
+            Some(format!("{why}. It is tried again after {:?}", self.probation((agent, sickness), now)?))
+        })
+    }
+}
+
+/// Enough agents to explain all of the links: each time the one that has most, and of equals a sender.
+fn blame(mut links: BTreeSet<DamagedLink>, config: &Config) -> Vec<Ident> {
+    let next = || {
+        let mut counts = BTreeMap::<Ident, (usize, bool)>::new();
+        for (end, is_sender) in links.iter().flat_map(|link| [(link.sender, true), (link.receiver, false)]) {
+            let (count, has_sent) = counts.entry(end).or_default();
+            (*count, *has_sent) = (*count + 1, *has_sent || is_sender);
+        }
+        counts.retain(|end, _| config.why_needed(end.machine).is_none());
+        let (agent, _) = counts.into_iter().max_by_key(|(_, count)| *count)?;
+        links.retain(|link| !link.ends().contains(&agent));
+        Some(agent)
+    };
+    std::iter::from_fn(next).collect()
 }

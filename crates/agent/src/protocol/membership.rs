@@ -83,9 +83,8 @@ impl Membership {
 
     /// Why the job should do without a machine that is there.
     pub fn excuse(&self, report: &Report, now: Duration) -> Option<String> {
-        let dying = |length| format!("its ranks keep dying. It is tried again after {length:?}");
         let sickness = report.disk_failure.as_ref().map(ToString::to_string);
-        let sickness = sickness.or_else(|| self.health.probation(report.from, now).map(dying));
+        let sickness = sickness.or_else(|| self.health.excuse(report.from, now));
         sickness.or_else(|| report.wants_to_leave.then(|| "it is being drained".into()))
     }
 

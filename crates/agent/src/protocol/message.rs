@@ -1,6 +1,6 @@
 //! What agents tell each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -342,6 +342,8 @@ pub struct CrewView {
     pub stopped: Option<(Culprit, Duration)>,
     /// A broken link or copy, which is the culprit only if nothing else explains it.
     pub symptom: Option<Culprit>,
+    /// The machines whose bytes have arrived damaged.
+    pub damaged_from: BTreeSet<u16>,
     pub failure: Option<Error>,
     /// The last safe point of a rank that has run out of memory.
     pub failed_after: Option<u64>,

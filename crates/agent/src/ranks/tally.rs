@@ -97,6 +97,7 @@ impl Tally {
             let detail = format!("{Damaged} from its machine to {}", config.host(config.machine));
             let culprit = config.culprit(self.layout.first_rank(machine), machine, round, Fault::CutOff, detail);
             view.symptom.get_or_insert(culprit);
+            view.damaged_from.insert(machine);
         }
     }
 

@@ -1,7 +1,8 @@
-//! A machine that lives, though its disk has failed or its ranks keep dying.
+//! A machine that lives, though its disk has failed, its ranks keep dying or its links damage bytes.
 
 use std::time::Duration;
 
+use super::ranks::LAST_SAFE_POINT;
 use super::rules::{running, stopped};
 use super::world::{TIMEOUT, World, millis};
 use crate::bounds::PROBATION_TIMEOUTS;
@@ -24,6 +25,24 @@ impl World {
                 }
             }
             self.wait(millis(10)).unwrap();
+        }
+    }
+
+    /// Until the launch ends, bytes arrive damaged over the links between members that are bad, from one to another.
+    fn damage_bytes(&mut self, is_bad: fn(u16, u16) -> bool) {
+        while self.endings.is_empty() {
+            for agent in self.agents.iter_mut().flatten() {
+                let (to, Some(crew)) = (agent.ident.machine, &mut agent.crew) else { continue };
+                let mut senders = crew.layout.members.iter().filter(|from| **from != to && is_bad(**from, to));
+                // The first damage stalls the job, so one report is all that can be counted on.
+                if let Some((&from, view)) = senders.next().zip(agent.node.crew(crew.epoch)) {
+                    view.symptom = Some(self.config.culprit(0, from, 0, Fault::CutOff, "bytes were damaged"));
+                    view.damaged_from.insert(from);
+                    // Its ranks get no further.
+                    crew.ranks.iter_mut().for_each(|rank| rank.passed = LAST_SAFE_POINT);
+                }
+            }
+            self.wait(millis(1)).unwrap();
         }
     }
 }
@@ -117,5 +136,39 @@ fn a_machine_that_the_job_needs_is_tried_until_the_restarts_are_used_up() {
     for mut world in [new, full, reading, running(2, default_restarts)] {
         world.crash_ranks(5 * TIMEOUT, |_, machine| machine == 0);
         world.fail(ErrorKind::Failed, &["giving up after 10 restarts: rank 0 on host0"]);
+    }
+}
+
+#[test]
+fn a_machine_whose_links_keep_damaging_bytes_is_left_out() {
+    type IsBad = fn(u16, u16) -> bool;
+    let cases: [(u16, Option<u16>, IsBad, &[u16]); 6] = [
+        (3, None, |from, _| from == 0, &[0]),
+        (3, None, |_, to| to == 2, &[2]),
+        (7, None, |from, to| from == 3 || to == 3, &[3]),
+        (5, None, |from, to| (from, to) == (1, 4), &[1]),
+        (5, Some(0), |from, to| (from, to) == (0, 4), &[4]),
+        (7, None, |from, to| from == 1 || to == 5, &[1, 5]),
+    ];
+    for (machines, reader, is_bad, sick) in cases {
+        let mut world = running(machines, |world| {
+            (world.config.max_restarts, world.config.reader, world.config.timeout) = (10, reader, 30 * TIMEOUT);
+        });
+        world.damage_bytes(is_bad);
+        assert!(world.verdict().unwrap().unwrap().restarts <= 3 + 2 * sick.len() as u32);
+        let notices = &world.last_directive.as_ref().unwrap().notices;
+        let is_out =
+            |machine: &u16| notices.iter().any(|notice| notice.contains(&format!("host{machine} is left out")));
+        assert_eq!(Vec::from_iter(world.all().filter(is_out)), sick);
+    }
+}
+
+#[test]
+fn damage_on_every_link_still_ends_the_job() {
+    for machines in [2, 5] {
+        let mut world = running(machines, default_restarts);
+        world.damage_bytes(|_, _| true);
+        world.fail(ErrorKind::Resumable, &["giving up after 10 restarts", "bytes were damaged"]);
+        assert!(world.succeed(None).resumed_from_round >= 8);
     }
 }

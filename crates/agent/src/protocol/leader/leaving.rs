@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{Attempt, Leader};
 use crate::protocol::NO_MAJORITY;
+use crate::protocol::health::DamagedLink;
 use crate::protocol::message::{Ident, Report};
 use crate::protocol::recovery::{self, Ruling};
 use crate::{Culprit, Error, Fault};
@@ -22,17 +23,23 @@ impl Leader {
         self.membership.fresh(now, self.config.lull()).find_map(|report| report.disk_failure.clone())
     }
 
-    pub(super) fn note_death(&mut self, culprit: &Culprit, now: Duration) {
-        let health = &mut self.membership.health;
+    pub(super) fn note_failure(&mut self, culprit: &Culprit, now: Duration) {
         if self.directive.failures_in_a_row() == 0 {
-            health.note_progress();
+            self.membership.health.note_progress();
         }
-        let agent =
-            self.attempt.iter().flat_map(|attempt| &attempt.members).find(|agent| agent.machine == culprit.machine);
-        if let Some(agent) =
-            agent.filter(|_| culprit.fault == Fault::Dead && self.config.why_needed(culprit.machine).is_none())
+        let Some(Attempt { members, epoch, .. }) = &self.attempt else { return };
+        let agent_of = |machine: u16| members.iter().copied().find(|agent| agent.machine == machine);
+        let links = self.membership.works(members, *epoch).flat_map(|(report, work)| {
+            let senders = work.crew.damaged_from.iter().copied().filter_map(agent_of);
+            senders.map(|sender| DamagedLink { sender, receiver: report.from })
+        });
+        let (links, health) = (Vec::from_iter(links), &mut self.membership.health);
+        health.note_damage(&links, &self.config, now);
+        if let Some(agent) = agent_of(culprit.machine)
+            && culprit.fault == Fault::Dead
+            && self.config.why_needed(culprit.machine).is_none()
         {
-            health.note_death(culprit.rank, *agent, self.config.timeout, now);
+            health.note_death(culprit.rank, agent, self.config.timeout, now);
         }
     }
 

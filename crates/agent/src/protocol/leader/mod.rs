@@ -212,7 +212,7 @@ impl Leader {
         if setback.is_crash && last_commit.is_some_and(|(attempt, point)| !attempt.is_surely_new(point)) {
             self.directive.experience.forgiven = self.forgiven_before;
         }
-        self.note_death(&setback.culprit, now);
+        self.note_failure(&setback.culprit, now);
         let is_last = setback.count.saturating_sub(self.directive.experience.forgiven) > self.config.max_restarts;
         if is_last {
             let kind = if setback.is_crash { ErrorKind::Failed } else { ErrorKind::Resumable };

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use serde_json::Value;
 
-use super::proxy::{Link, Place, Proxy};
+use super::proxy::{HOSTS, Link, Place, Proxy};
 use super::{Log, TIMEOUT};
 use crate::support::{Running, Scratch};
 
@@ -15,8 +15,12 @@ const POINT: &str = "[0.7, 1.4]";
 const DATA_BYTES: usize = 300;
 
 fn start(scratch: &Scratch, options: &str) -> [Running; 2] {
-    [0, 1].map(|machine| {
-        let place = format!("--hosts 127.0.0.1,127.0.0.2 --port 7431 --machine {machine} --dir disk-{machine}");
+    start_many(scratch, options)
+}
+
+fn start_many<const M: usize>(scratch: &Scratch, options: &str) -> [Running; M] {
+    std::array::from_fn(|machine| {
+        let place = format!("--hosts {} --port 7431 --machine {machine} --dir disk-{machine}", HOSTS[..M].join(","));
         let secret = "export HASHFERRY_SECRET='a secret of the tests'";
         Running::start(&mut scratch.command_after(secret, &format!("{JOB} {place} {options}")))
     })
@@ -30,7 +34,7 @@ fn answer(run: &mut Running) -> [Value; 2] {
 }
 
 #[track_caller]
-fn assert_right_answer(hosts: &mut [Running; 2]) {
+fn assert_right_answer(hosts: &mut [Running]) {
     static RIGHT: LazyLock<[Value; 2]> = LazyLock::new(|| answer(&mut Scratch::new().start(JOB)));
     assert_eq!(answer(&mut hosts[0]), *RIGHT);
 }
@@ -179,5 +183,20 @@ fn endless_damage_between_agents_ends_the_job() {
     let Some(proxy) = Proxy::enter("damaged_bytes::endless_damage_between_agents_ends_the_job") else { return };
     for (place, least_bytes) in [(Place::Handshake, 0), (Place::Body, DATA_BYTES)] {
         flip_for_ever(&proxy, Link::Agents, place, least_bytes, &format!("{TIMEOUT} --max-restarts 0"));
+    }
+}
+
+#[test]
+fn a_host_whose_links_always_damage_bytes_is_left_out() {
+    let Some(proxy) = Proxy::enter("damaged_bytes::a_host_whose_links_always_damage_bytes_is_left_out") else { return };
+    for (link, machine) in [(Link::Routers, 1), (Link::Copies, 2)] {
+        let scratch = Scratch::new();
+        proxy.ruin(link, machine, DATA_BYTES);
+        let mut hosts = start_many::<3>(&scratch, TIMEOUT);
+        assert_right_answer(&mut hosts);
+        let [log, ..] = hosts.map(|host| host.finish().expect(0, &[]).stderr);
+        Log(&log).assert_no_commit_is_lost();
+        let last_notice = log.lines().rfind(|line| line.contains("is left out")).unwrap();
+        assert!(last_notice.contains(HOSTS[usize::from(machine)]) && last_notice.contains("damaged"), "{log}");
     }
 }

@@ -10,6 +10,8 @@ use hashferry_control::seal::SEAL_BYTES;
 use super::namespace::Namespace;
 use crate::support::Scratch;
 
+pub const HOSTS: [&str; 3] = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
+
 const INSIDE: &str = "HASHFERRY_TEST_BEHIND_PROXY";
 
 /// Calls to the agents' port go to the proxy, and the proxy's own calls go to the agents.
@@ -41,6 +43,8 @@ struct Order {
     place: Place,
     least_bytes: usize,
     times: usize,
+    /// If given, only the links of this machine.
+    machine: Option<u16>,
 }
 
 #[derive(Clone, Default)]
@@ -60,12 +64,12 @@ impl Proxy {
         }
         std::fs::write("entered", "").unwrap();
         let proxy = Self::default();
-        for host in ["127.0.0.1", "127.0.0.2"] {
+        for (machine, host) in (0..).zip(HOSTS) {
             let (listener, proxy) = (TcpListener::bind((host, 7432)).unwrap(), proxy.clone());
             thread::spawn(move || {
                 for caller in listener.incoming().flatten() {
                     let proxy = proxy.clone();
-                    thread::spawn(move || proxy.serve(&caller, &TcpStream::connect((host, 7433))?));
+                    thread::spawn(move || proxy.serve(&caller, &TcpStream::connect((host, 7433))?, machine));
                 }
             });
         }
@@ -74,7 +78,13 @@ impl Proxy {
 
     /// Flips a bit in each of the next chunks whose bodies are long enough.
     pub fn flip(&self, link: Link, place: Place, least_bytes: usize, times: usize) {
-        *self.0.lock().unwrap() = Some(Order { link, place, least_bytes, times });
+        *self.0.lock().unwrap() = Some(Order { link, place, least_bytes, times, machine: None });
+    }
+
+    /// Flips a bit in every long body to or from one machine.
+    pub fn ruin(&self, link: Link, machine: u16, least_bytes: usize) {
+        let order = Order { link, place: Place::Body, least_bytes, times: usize::MAX, machine: Some(machine) };
+        *self.0.lock().unwrap() = Some(order);
     }
 
     pub fn heal(&self) {
@@ -85,18 +95,19 @@ impl Proxy {
         self.0.lock().unwrap().is_some_and(|order| order.times == 0)
     }
 
-    fn serve(&self, mut caller: &TcpStream, mut agent: &TcpStream) -> io::Result<()> {
+    fn serve(&self, mut caller: &TcpStream, mut agent: &TcpStream, called: u16) -> io::Result<()> {
         caller.set_nodelay(true).and(agent.set_nodelay(true))?;
         caller.write_all(&read_chunk(agent)?)?;
         let greeting = read_chunk(caller)?;
-        let (.., link): (u16, u64, SocketAddr, [u8; 32], u8) =
+        let (calling, .., link): (u16, u64, SocketAddr, [u8; 32], u8) =
             postcard::from_bytes(&greeting[GREETING_OFFSET..]).unwrap();
-        agent.write_all(&self.damage(greeting, link, &[Place::Handshake]))?;
+        let ends = [calling, called];
+        agent.write_all(&self.damage(greeting, link, ends, &[Place::Handshake]))?;
         caller.write_all(&read_chunk(agent)?)?;
         thread::scope(|scope| {
             for (from, mut to) in [(caller, agent), (agent, caller)] {
                 scope.spawn(move || {
-                    let damage = |chunk| self.damage(chunk, link, &[Place::Length, Place::Body]);
+                    let damage = |chunk| self.damage(chunk, link, ends, &[Place::Length, Place::Body]);
                     while read_chunk(from).and_then(|chunk| to.write_all(&damage(chunk))).is_ok() {}
                     to.shutdown(Shutdown::Write)
                 });
@@ -105,11 +116,12 @@ impl Proxy {
         Ok(())
     }
 
-    fn damage(&self, mut chunk: Vec<u8>, link: u8, places: &[Place]) -> Vec<u8> {
+    fn damage(&self, mut chunk: Vec<u8>, link: u8, ends: [u16; 2], places: &[Place]) -> Vec<u8> {
         if let Some(order) = &mut *self.0.lock().unwrap()
             && order.link as u8 == link
             && places.contains(&order.place)
             && chunk.len() >= SEAL_BYTES + order.least_bytes
+            && order.machine.is_none_or(|machine| ends.contains(&machine))
             && order.times > 0
         {
             let byte = if order.place == Place::Length { 2 } else { chunk.len() - 1 };
