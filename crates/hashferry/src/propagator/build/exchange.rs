@@ -80,7 +80,9 @@ impl Exchange {
         mut sweeping: Option<(&Rules<'_>, &mut dyn Algebra)>,
         pass_bytes: usize,
     ) -> Result<()> {
-        let (mut seen, mut sent, notice_bytes) = (Seen::EMPTY, 0, cargo.packing.notice_bytes());
+        // The passes fix the order of the terms, and so the last bits of a result. Tails must not move them.
+        let notice_bytes = cargo.packing.notice_bytes() - cargo.packing.width.tail_bytes();
+        let (mut seen, mut sent) = (Seen::EMPTY, 0);
         loop {
             let mut is_swept = true;
             if let Some((rules, algebra)) = &mut sweeping {
@@ -300,6 +302,21 @@ mod tests {
         mail.flush(packing)?;
         arrivals.take_all(terms)?;
         terms.each_batch(terms.iter(), 5, |_, _| Ok(())).map(|()| terms.len())
+    }
+
+    #[test]
+    fn wide_notices_take_as_many_passes_as_narrow_ones() {
+        let passes = |world: &mut World, width| {
+            let (budget, before) = (world.budget().clone(), world.rounds());
+            let (terms, arrivals) = (&mut Terms::new(&budget, 2, false), &mut Arrivals::new(&budget));
+            let (mail, links) = (&mut Mail::new(&budget, width), &mut Links::new(&budget));
+            mail.unsent.extend_by(100_000)?.0.fill(Notice::default());
+            let mut cargo = Cargo { terms, mail, links, arrivals, packing: Packing::new(1, 9, width), dealing: None };
+            Exchange::new(world, 2)?.run(world, &mut cargo, None, 100_000).map(|()| world.rounds() - before)
+        };
+        let both = crate::local::run(1, |world| Ok([passes(world, Width::Narrow)?, passes(world, Width::Wide)?]));
+        let [narrow, wide] = both.unwrap()[0];
+        assert!(narrow > 5 && wide == narrow, "{wide} for {narrow}");
     }
 
     proptest! {
