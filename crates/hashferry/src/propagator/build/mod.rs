@@ -340,7 +340,7 @@ impl Build {
             // The old build is freed before the new one takes memory.
             self.mail = Mail::new(world.budget(), needed);
             self.record = Record::new(world);
-            *self = Self::start(world, setting, algebra)?;
+            *self = Self { counts_leaks: self.counts_leaks, ..Self::start(world, setting, algebra)? };
         }
         self.mail = Mail::new(world.budget(), needed);
         Ok(())
