@@ -110,6 +110,9 @@ Each of these gave a wrong answer with status 0.
 Two hundred drawn programs were begun under 30f970d, killed, ported, killed again and resized. None was wrong, but 35 were refused: a build that had read any Python variable could not be resized.
 That release's digest took in a second region, which is gone. It is now taken out of the digest when the folder is read.
 
+The first fix for the seeds knew numpy's generators by the name of their module. Under numpy 2.2 that broke every copy of one, since the type of its compiled functions has no such name. Now the types themselves are listed.
+The tests of steps pass under Python 3.10 with numpy 1.26 and 2.2, and under 3.11 and 3.13. Drawn values of 44 kinds, changed through kept names, agreed with a model that pickles after every step.
+
 A pool's thread lets go of its arguments only after it has given its result, so a view could seem to outlive its step. Drawn timing never showed it in 14,000 steps, but a slow callback does.
 A survivor now gets two seconds to go. That decides only when an error is raised, and never an answer.
 

@@ -5,6 +5,7 @@ import functools
 import io
 import pickle
 import random
+import sys
 from collections.abc import Callable, Iterator
 from types import FunctionType, SimpleNamespace
 from typing import Any
@@ -42,17 +43,25 @@ class _Pickler(pickle.Pickler):
             # numpy would leave a long array within the bytes that it was read from, where it cannot be resized.
             return np.array, (_Elements(array), array.dtype)
         # numpy 1 would give the copy of a generator fresh entropy to spawn from.
-        if _is_of_numpy_random(type(value)):
-            if isinstance(value, np.random.Generator):
+        if "numpy.random" in sys.modules:
+            if type(value) is np.random.Generator:
                 return type(value), (value.bit_generator,)
-            if getattr(value, "seed_seq", None):
+            if _members_of_numpy_generators().get(type(value)) == ("seed_seq",) and value.seed_seq:
                 return type(value), (value.seed_seq,), value.state
         return NotImplemented
 
 
-def _is_of_numpy_random(kind: type) -> bool:
-    """It spares other programs the import."""
-    return kind.__module__.startswith("numpy.random.")
+@functools.cache
+def _members_of_numpy_generators() -> dict[type, tuple[str, ...]]:
+    """It imports numpy.random, which other programs should be spared."""
+    from numpy.random import MT19937, PCG64, PCG64DXSM, SFC64, Generator, Philox, RandomState, SeedSequence
+
+    return {
+        Generator: ("bit_generator",),
+        RandomState: ("_bit_generator",),
+        SeedSequence: ("entropy",),
+        **dict.fromkeys([MT19937, PCG64, PCG64DXSM, Philox, SFC64], ("seed_seq",)),
+    }
 
 
 def dumps(value: object) -> bytes:
@@ -67,11 +76,8 @@ def members(kind: type) -> tuple[str, ...] | None:
     """The attributes that lead to all that an instance holds, if a pickle is known to bring it back as it was."""
     if kind is SimpleNamespace or kind is random.Random:
         return ("__dict__",)
-    if _is_of_numpy_random(kind):
-        if issubclass(kind, np.random.BitGenerator):
-            return ("seed_seq",)
-        known = {"Generator": ("bit_generator",), "RandomState": ("_bit_generator",), "SeedSequence": ("entropy",)}
-        return known.get(kind.__name__)
+    if "numpy.random" in sys.modules and (known := _members_of_numpy_generators().get(kind)):
+        return known
     bases = [vars(base) for base in kind.__mro__[:-1]]
     has_hooks = any(_HOOKS & base.keys() or base.get("__slots__") or "__module__" not in base for base in bases)
     if has_hooks or not kind.__dictoffset__ or kind in copyreg.dispatch_table:

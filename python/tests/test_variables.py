@@ -111,6 +111,19 @@ def test_the_next_step_finds_what_a_resume_would() -> None:
         assert world.once(lambda: variable.value.cache) == 0
 
 
+class Compiled:
+    """Like the type of Cython 3.1's functions, it has no text for its module."""
+
+    __module__ = property()
+
+    def __reduce__(self) -> Any:
+        return int, (7,)
+
+
+def test_a_value_is_copied_whatever_its_module_is_called() -> None:
+    assert run_in_threads(1, lambda world: world.once(Compiled)) == [7]
+
+
 PADDED = np.dtype([("flag", "u1"), ("x", "f8")], align=True)
 
 
