@@ -25,8 +25,6 @@ None of the losers in this table and the next was built. Their sizes are worked 
 The first idea was the first rank of each host. But a second rank can report a module after the first has cut at the same safe point, and a rank can be
 several cuts ahead of another. So a cut takes whatever no cut at its own or an earlier safe point has.
 
-The list can be read only once an attempt has opened the commit. So a refused launch now writes the ledger and tidies the folder, as any attempt does. The commit stays.
-
 A finished job makes no new commit, so `--accept-changes` would be needed at each later launch. The file `accepted` covers that one case. It names its commit,
 and losing it costs only the option.
 
@@ -51,7 +49,7 @@ from `touch`, but would miss an edit that was undone, so any new stamp stops it.
 I took a file's stamp for enough. The independent check then swapped an input's folder, or a link to it, for 50 ms, and got a mixed answer with status 0. The way to each file
 is now watched too. That is exact for links. A folder's rename shows as a `ctime` without an `mtime`, which a new file in it before the next vote would hide.
 Stopping at any new `ctime` would stop every job that writes beside its input, and inotify does not see other hosts. A container's overlay gives the same sign when it
-copies a folder up, as for a new `__pycache__`. The time of birth tells that apart. Not every file system has one, so for code only the links on its way count.
+copies a folder up, as for a new `__pycache__`. The time of birth tells that apart.
 
 `--accept-changes` holds only against the commit that the launch found. Otherwise a script that always gives it would accept an edit at a restart.
 
@@ -67,12 +65,51 @@ Files beyond 1 GiB used to go by size and time. All are hashed now. The value in
 | **peek at one page, and take more only once the rank has read that** | chosen. The commit holds the length and hash of what was given, and whether it ended. |
 
 A terminal cannot be given again, and a host that takes rank 0 over may have another input. There the rank's pipe holds one line break, and the job is refused if that is gone.
-So only a job that reads is stopped. One case stays open: a finished job that read an empty input prints its old answer if the next launch's pipe is still silent when it ends.
+So only a job that reads is stopped.
 
 ## Python's hash seed
 
 `run` sets it. Under `mpirun` nobody does, and it cannot be set once Python runs. A warning would leave the wrong answer. Refusing only a resume would let a job
 run for days and then find its commits useless. So the first join is refused, unless it commits nothing.
+
+## What a review found
+
+A second model took the cases that the first design had left open. Each wrong answer below was reproduced with status 0, but for the edit within one tick, which
+this machine's kernel stamps finely.
+
+| fault | the wrong guess | rule |
+| --- | --- | --- |
+| An input's folder was swapped, put back, and gained a file. | inotify is no use, since it misses other hosts. | It is exact for this host, and asking only for `IN_MOVE_SELF` keeps its queue empty. Times still serve for other hosts. |
+| An input was edited through a map that was already dirty. | Every write sets a time. | The launch writes the file's dirty pages out, so the next write faults. `sync_file_range` does that with no flush of the disk's cache for each file. `tmpfs` cleans no page, so its files are hashed before each vote. |
+| An edit fell in the same tick as the write before it. | The same. | If an input is under five minutes old, the launch waits one tick: 10 ms, or 1 s where times are whole seconds. |
+| A module's folder was replaced by an older one after the import. | Overlays make a folder's times useless for code. | They are ignored only on an overlay that has no times of birth. |
+| A module of a skipped step had moved, lay in a container, or was shadowed by another checkout. | It will be compared when it is loaded. It never is. | Ranks report `sys.path`. The module is sought there, then at its old path, and the launch is refused if it is gone. Refusing at the old path alone would stop hosts that keep code in different places. |
+| A module with a relative path was taken for its namesake after `chdir`. | A relative path that still leads to a file leads to the same one. | It must lead to one file from the rank's folder and from the launch's. |
+| A job that had read an empty input took a silent pipe for one. | Whether a rank has read an empty input cannot be known. | See below. |
+
+**Empty input.** A read at the end of a pipe leaves no trace, so every job launched with `/dev/null` counted as having read it. That refused sound jobs, as in a later
+`while read` loop, and forced the guess that a silent pipe is empty. Now an input that is known to be empty is given as an empty memory file, whose time of access shows a read.
+One that ends later gets the terminal's line break, and the attempt ends if that is read. Counting it as read would have spared that restart, but would refuse any job that
+is launched once by a script and once over `ssh`. A socket with a message of no bytes would show the read too, but `/dev/stdin` cannot be opened on a socket.
+
+**A refused launch wrote to the folder,** since the list was read only from an opened commit. The index alone finds it. So before its promise, each host that holds the
+leader's newest commit compares its inputs. Its own newest would not do, since it may have missed an accepted change. A host that holds every rank's part also has
+its ranks report their code first. With less, a name that is missing from its parts would pass for a change.
+
+**Two sound jobs were stopped:** one whose `--input` folder got a `__pycache__`, and one that met a single stale handle. A look is now tried three times, and then ends the attempt.
+
+### What no look can find
+
+The manual lists three changes that go unseen. In each, a harmless history ends in the very same state, so any rule that refuses one refuses both.
+
+- *Another host swaps a folder, puts it back and adds a file.* The folder and its parent keep their inodes, and each has one new time as both `mtime` and `ctime`. So they have
+  if the job writes a file in each. Network file systems send no events. Refusing both would stop every job that writes beside its input and in its working folder.
+- *A module's folder is replaced after the import, and gains a file.* A module keeps its path, but neither the inode nor the bytes that it came from, and the folder is unknown until the rank
+  reports it, so nothing can watch it. Its times and its parent's are those that two new `__pycache__` folders leave, as in the first run of any package. Only a hook in
+  Python's start could tell, and that is what this design removed. Libraries are safe, since a mapping follows its file.
+- *A file in `tmpfs` is edited through a map and changed back.* The kernel takes no part in either write, and the bytes and times are as before.
+
+A private copy of each file would close all three, but absolute paths bypass it.
 
 ## Cost
 

@@ -1,9 +1,12 @@
 """A folder belongs to the code that its ranks have loaded, and to the seed of Python's hashes."""
 
+import mmap
 import os
 import shutil
 import subprocess
 import sys
+import tempfile
+import threading
 import zipfile
 from pathlib import Path
 
@@ -58,6 +61,10 @@ def write_library(name: str, mark: bytes = b"") -> None:
     Path(name).write_bytes(library.read_bytes() + mark)
 
 
+def state() -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in Path("state").rglob("*") if path.is_file()}
+
+
 def launch(options: str = "", python: str = "-Bum solver") -> subprocess.CompletedProcess[str]:
     return command("run", "-n2", "--dir=state", *options.split(), "--", sys.executable, *python.split())
 
@@ -77,7 +84,9 @@ def expect_refusal(text: str, options: str = "", python: str = "-Bum solver") ->
 def test_an_edited_module_is_refused_until_it_is_accepted_once(edited: str) -> None:
     expect_answer()
     edit(edited)
+    before = state()
     expect_refusal(f"{edited} has changed")
+    assert state() == before
     expect_answer("--accept-changes")
     expect_answer()
 
@@ -161,6 +170,83 @@ def test_so_is_one_whose_link_is_turned_to_an_older_tree_after_its_import() -> N
     os.symlink("new", "turned")
     add_lines("sys.path.append('link')", "import model; world.barrier(); world.rank or os.rename('turned', 'link')")
     expect_refusal("model.py, which has changed")
+
+
+def test_so_is_one_whose_folder_is_replaced_by_an_older_one() -> None:
+    write({"lib/model.py": "# loaded", "older/model.py": "# older"})
+    if subprocess.getoutput("stat --format %W lib") == "0":
+        pytest.skip("a folder's rename, which an overlay without times of birth does not show")
+    swap = "world.rank or (os.rename('lib', 'away'), os.rename('older', 'lib'))"
+    add_lines("sys.path.append('lib')", f"import model; world.barrier(); {swap}; world.barrier()")
+    expect_refusal("model.py, which has changed")
+
+
+def test_a_module_of_a_skipped_step_is_sought_where_it_would_be_imported(monkeypatch: pytest.MonkeyPatch) -> None:
+    os.remove("late.py")
+    write({"../one/late.py": "FACTOR = 3\n", "../other/late.py": "FACTOR = 4\n"})
+    monkeypatch.setenv("PYTHONPATH", "../one", prepend=":")
+    expect_answer()
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", "../other", prepend=":")
+        expect_refusal("other/late.py has changed")
+    os.rename("../one", "../moved")
+    expect_refusal("one/late.py, which an earlier step loaded, is gone")
+    monkeypatch.setenv("PYTHONPATH", "../moved", prepend=":")
+    expect_answer()
+    edit("../moved/late.py")
+    expect_refusal("moved/late.py has changed")
+
+
+def test_so_it_is_in_a_container() -> None:
+    if subprocess.getstatusoutput("unshare -rm true")[0]:
+        pytest.skip("a container, which needs user namespaces")
+    os.remove("late.py")
+    write({"image/late.py": "FACTOR = 3\n", "app/late.py": "FACTOR = 3\n"})
+    add_lines("sys.path.append('app')")
+    line = f"mount --bind image app && exec {sys.executable} -B solver.py"
+    for edited, status in [("app/late.py", 0), ("app/late.py", 0), ("image/late.py", 2)]:
+        edit(edited)
+        ended = command("run", "-n2", "--dir=state", "--", "unshare", "-rm", "sh", "-c", line)
+        assert ended.returncode == status and ("late.py has changed" in ended.stderr) == bool(status), ended.stderr
+
+
+@pytest.mark.parametrize("neighbour", ["model.py", "other.py"])
+def test_a_relative_path_is_refused_once_its_rank_has_changed_folder(neighbour: str) -> None:
+    write({"model.py": "# loaded", f"work/{neighbour}": "# not loaded"})
+    add_lines("import model; model.__file__ = 'model.py'")
+    expect_answer()
+    shutil.rmtree("state")
+    add_lines("import model; model.__file__ = 'model.py'; os.chdir('work')")
+    expect_refusal("model.py by a relative path")
+
+
+def test_python_may_cache_the_modules_of_an_input_folder_which_must_gain_nothing_else() -> None:
+    write({"lib/model.py": ""})
+    add_lines("sys.dont_write_bytecode = False; sys.path.append('lib'); import model")
+    expect_answer("--input lib")
+    shutil.rmtree("lib/__pycache__")
+    expect_answer("--input lib")
+    add_lines(in_the_step="open('lib/new', 'w')")
+    expect_refusal("lib/new has changed while the job ran", "--no-commit --input lib --output lib/log")
+
+
+@pytest.mark.parametrize("disk", [".", "/dev/shm"])
+def test_an_edit_through_a_map_that_is_dirty_already_gives_no_result(disk: str) -> None:
+    add_lines(in_the_step="world.rank or (open('joined', 'w').close(), open('edited').read())")
+    os.mkfifo("joined")
+    os.mkfifo("edited")
+    with tempfile.NamedTemporaryFile(dir=disk) as file:
+        file.truncate(1)
+        with mmap.mmap(file.fileno(), 1) as deck:
+            deck[0] = 1
+
+            def edit_deck() -> None:
+                Path("joined").read_text()
+                deck[0] = 2
+                Path("edited").write_text("")
+
+            threading.Thread(target=edit_deck, daemon=True).start()
+            expect_refusal("has changed while the job ran", f"--no-commit --input {file.name}")
 
 
 def test_so_is_one_that_is_edited_and_loaded_again() -> None:

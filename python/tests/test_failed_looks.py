@@ -1,8 +1,10 @@
 """A call on a job's file may fail, as on a network disk. That does not show that the file is absent."""
 
+import os
 import shutil
 import subprocess
 import sys
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -30,30 +32,78 @@ def job(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
         Path(name).write_text("# A")
 
 
-def launch(name: str = "", call: str = "", when: int | str = 0) -> subprocess.CompletedProcess[str]:
+def launch(name: str = "", call: str = "", when: int | str = 0, restarts: int = 0) -> subprocess.CompletedProcess[str]:
     """In each thread, the calls of these numbers on the file fail."""
     options = f"-f --seccomp-bpf -o trace --trace={call} --inject={call}:error=ESTALE:when={when}"
     spoil = ["strace", *options.split(), "-P", Path(name).absolute()]
-    job = [hashferry.executable(), "run", "-n1", "--dir=state", "--", Path("go").absolute(), Path("input").absolute()]
+    job = [hashferry.executable(), "run", "-n1", "--dir=state", f"--max-restarts={restarts}", "--"]
+    job += [Path("go").absolute(), Path("input").absolute()]
     words = list(map(str, [*spoil, *job] if name else job))
     return subprocess.run(words, capture_output=True, text=True, timeout=100, check=False)
 
 
+@pytest.mark.parametrize("tries", [1, 3])
 @pytest.mark.parametrize("name", ["go", "input", "model.py"])
-def test_a_failed_look_leaves_no_file_unchecked(name: str) -> None:
-    for when in range(1, 5):
+def test_a_failed_look_leaves_no_file_unchecked(name: str, tries: int) -> None:
+    for when in range(1, 6):
         shutil.rmtree("state", ignore_errors=True)
-        first = launch(name, "statx", when)
+        first = launch(name, "statx", f"{when}..{when + tries - 1}")
         assert first.returncode == 0 or (first.returncode == 75 and "Stale file handle" in first.stderr), first.stderr
-        assert first.returncode == 0 or launch().returncode == 0
+        assert launch().returncode == 0
         Path(name).write_text(Path(name).read_text() + " # B")
         assert f"{name} has changed" in launch().stderr, when
 
 
-@pytest.mark.parametrize(
-    ("name", "call"), [("go", "statx"), ("input", "statx"), ("model.py", "statx"), ("input", "read")]
-)
-def test_nor_is_it_taken_for_a_change(name: str, call: str) -> None:
+@pytest.mark.parametrize("name", ["go", "input", "model.py"])
+def test_nor_is_it_taken_for_a_change(name: str) -> None:
     assert launch().returncode == 0
-    assert {launch(name, call, when).returncode for when in range(1, 4)} in ({0, 75}, {75})
+    assert {launch(name, "statx", f"{when}..{when + 2}").returncode for when in range(1, 4)} <= {0, 75}
     assert launch().returncode == 0
+
+
+@pytest.mark.parametrize(("name", "call"), [("input", "statx"), ("model.py", "statx"), ("input", "read")])
+def test_one_failed_call_stops_no_job(name: str, call: str) -> None:
+    assert [launch(name, call, when).returncode for when in [1, 2, 3, 1]] == [0] * 4
+
+
+def test_a_failure_that_lasts_ends_the_attempt() -> None:
+    ended = launch("input", "read", "1+", restarts=1)
+    restart = next(line for line in ended.stderr.splitlines() if "restart 1" in line)
+    assert ended.returncode == 75 and "input could not be checked" in restart
+
+
+def launch_as_user(start: str) -> subprocess.CompletedProcess[str]:
+    words = ["setpriv", "--inh-caps=-all", "--bounding-set=-all"] if os.getuid() == 0 else []
+    if words and (not shutil.which("setpriv") or subprocess.run([*words, "true"], check=False).returncode):
+        pytest.skip("a closed folder, which root sees through without setpriv")
+    words += [str(hashferry.executable()), "run", "-n1", "--dir=state", "--", sys.executable]
+    words += ["-Bc", f"import ctypes, os, sys\n{start}{SOLVER.replace(', model', '')}"]
+    return subprocess.run(words, capture_output=True, text=True, timeout=100, check=False)
+
+
+@pytest.mark.parametrize("name", ["./model.so", "../model.so", "model.zip"])
+def test_code_below_a_folder_that_cannot_be_searched_is_checked(name: str, tmp_path: Path) -> None:
+    maps = Path("/proc/self/maps").read_text().split()
+    library = next(word for word in maps if "/libm.so" in word or "/libm-" in word)
+    start = f"ctypes.CDLL('{name}')" if name.endswith(".so") else f"sys.path[0] = '{name}'; import model"
+    Path("private/project/job").mkdir(parents=True)
+    os.chdir("private/project/job")
+    (tmp_path / "private").chmod(0)
+    try:
+        ends = []
+        for mark in "112":
+            # This is both a library and an archive.
+            with zipfile.ZipFile(shutil.copyfile(library, name), "a") as archive:
+                archive.writestr(zipfile.ZipInfo("model.py"), mark)
+            ends.append(launch_as_user(start))
+    finally:
+        (tmp_path / "private").chmod(0o700)
+    assert [one.returncode for one in ends] == [0, 0, 2] and f"{Path(name).name} has changed" in ends[2].stderr, ends
+
+
+def test_a_module_whose_folder_is_closed_after_its_import_is_refused() -> None:
+    os.renames("model.py", "lib/model.py")
+    ended = launch_as_user("sys.path[0] = 'lib'; import model; os.chmod('lib', 0)")
+    Path("lib").chmod(0o700)
+    assert ended.returncode == 2 and "model.py could not be checked" in ended.stderr, ended.stderr
+    assert "committed round" not in ended.stderr

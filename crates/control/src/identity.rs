@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,12 @@ impl From<Metadata> for Stamp {
     }
 }
 
+/// A path to the same file from a folder, which passes through none above the two.
+pub fn path_from(folder: &Path, path: &Path) -> PathBuf {
+    let climb = |(ups, above)| Some(Path::new(&"../".repeat(ups)).join(path.strip_prefix(above).ok()?));
+    folder.ancestors().enumerate().find_map(climb).unwrap_or_else(|| path.into())
+}
+
 /// How a rank has come by a file of code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CodeKind {
@@ -50,6 +57,8 @@ pub enum CodeKind {
     Library,
     /// A module of its interpreter.
     Module,
+    /// No file, but the next folder in which that looks for modules.
+    SearchFolder,
 }
 
 /// A file of code that a rank has loaded.

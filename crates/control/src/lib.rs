@@ -22,7 +22,7 @@ pub use address_space::address_space_bytes;
 pub use adopt::{Adoption, AgentAddress, Settings};
 pub use board::{Board, Forecast, Order, Post, Reading, Wait};
 pub use exposure::{Exposure, MAX_EXPOSURE};
-pub use identity::{Code, CodeKind, Listing, Stamp};
+pub use identity::{Code, CodeKind, Listing, Stamp, path_from};
 pub use message::{Budgets, Cut, Edit, Failure, Requests, Resume, Sizing, Stats, ToAgent, ToRank, Welcome};
 pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};

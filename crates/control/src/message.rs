@@ -151,6 +151,8 @@ pub enum ToRank {
     Timeline(u64),
     /// No bytes if the timeline lacks those that were asked for.
     TimelinePart(Vec<u8>),
+    /// Before the welcome. The rank reports its code and says `Ready`, as it will again after that.
+    ShowCode,
 }
 
 /// What a rank learns when it joins.

@@ -16,7 +16,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 
-use self::loaded::{FILES_IN_A_REPORT, LoadedCode};
+use self::loaded::{LoadedCode, reports};
 use crate::adopt::AgentProcess;
 use crate::limits::HOLD_CHECK;
 use crate::serving::RequestFile;
@@ -71,7 +71,15 @@ impl Agent {
         let hello = ToAgent::Hello { version: PROTOCOL_VERSION, token: token.to_owned(), rank, fingerprint };
         write_all(&socket, &[&wire::encode(&hello)]).map_err(out_of_reach)?;
         let files = wire::receive_files(&socket).map_err(out_of_reach)?;
-        match (wire::receive(&socket).map_err(gone)?, <[File; 5]>::try_from(files)) {
+        let mut message = wire::receive(&socket).map_err(gone)?;
+        if matches!(message, ToRank::ShowCode) {
+            for report in reports(&LoadedCode::default().news()?).chain([ToAgent::Ready]) {
+                // If the agent has refused the rank, its next message says why.
+                let _ = write_all(&socket, &[&wire::encode(&report)]);
+            }
+            message = wire::receive(&socket).map_err(gone)?;
+        }
+        match (message, <[File; 5]>::try_from(files)) {
             (ToRank::Welcome(welcome), Ok([board, payload, requests, rings, doorbell])) => {
                 let (post, port) =
                     (Post::open(&board, welcome.post)?, Port::open([rings, doorbell], welcome.post as usize)?);
@@ -103,7 +111,7 @@ impl Agent {
     /// The agent must know the code behind whatever it lets start, commit or finish.
     fn report_code(&mut self) -> Result<()> {
         let code = self.code.as_mut().map_or(Ok(Vec::new()), LoadedCode::news)?;
-        code.chunks(FILES_IN_A_REPORT).try_for_each(|part| self.tell(&ToAgent::Loaded(part.to_vec()), &[]))
+        reports(&code).try_for_each(|report| self.tell(&report, &[]))
     }
 
     /// Waits for the answer to the last message. `pick` takes it apart, if it is of the right kind.

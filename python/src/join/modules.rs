@@ -25,7 +25,8 @@ struct Modules(HashMap<usize, Py<PyAny>>);
 
 impl Modules {
     fn news(&mut self, py: Python<'_>) -> PyResult<Vec<(String, PathBuf)>> {
-        let all = py.import(intern!(py, "sys"))?.getattr(intern!(py, "modules"))?.cast_into::<PyDict>()?.copy()?;
+        let (sys, is_first) = (py.import(intern!(py, "sys"))?, self.0.is_empty());
+        let all = sys.getattr(intern!(py, "modules"))?.cast_into::<PyDict>()?.copy()?;
         let mut news = Vec::new();
         for (name, module) in &all {
             // Asking a lazy module for an attribute would load it.
@@ -44,6 +45,11 @@ impl Modules {
                 rest.is_some_and(|rest| !rest.to_string_lossy().contains("-packages/"))
             };
             news.retain(|(_, file)| !lies_in(&standard, file) && !lies_in(&own, file));
+        }
+        if is_first {
+            let folders = sys.getattr("path")?.try_iter()?.filter_map(|folder| folder.ok()?.extract::<PathBuf>().ok());
+            let folders = folders.filter_map(|folder| std::path::absolute(Path::new(".").join(folder)).ok());
+            news.splice(..0, folders.map(|folder| (String::new(), folder)));
         }
         Ok(news)
     }

@@ -20,7 +20,7 @@ use crate::net::{Copier, Endpoint, Routes};
 use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
 use crate::ranks::{Crew, DiskWaits, News, RankListener, Tally, Teardown, Terms};
 use crate::site::Site;
-use crate::store::{Epoch, Folder, Inventory, Store};
+use crate::store::{Epoch, Folder, Inventory, Job, Store};
 use crate::trace::Trace;
 use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
 
@@ -40,6 +40,8 @@ pub struct Attempt {
     /// Of a user's solver, whose files are listed.
     pub check: Option<Arc<Check>>,
     pub list: ListCopy,
+    /// The first write to the folder, while it waits for the preview of so many ranks.
+    held_job: Option<(Job, usize)>,
 }
 
 /// This machine's part of what was last seen to be free.
@@ -106,8 +108,21 @@ impl Attempt {
         let inbox = fixtures.inbox.clone();
         let copier = Copier::new(endpoint.clone(), epoch, config.beat(), move |news| inbox.send(news.into()));
         let routes = Routes::new(endpoint.clone(), routers);
-        let (disk_waits, inventory, list) = Default::default();
-        Ok(Self { epoch, layout, crew, tally, disk_waits, copier, inventory, store: None, routes, check, list })
+        let (disk_waits, inventory, list, held_job) = Default::default();
+        Ok(Self {
+            epoch,
+            layout,
+            crew,
+            tally,
+            disk_waits,
+            copier,
+            inventory,
+            store: None,
+            routes,
+            check,
+            list,
+            held_job,
+        })
     }
 
     pub fn obey(&mut self, order: CrewOrder, fixtures: &Fixtures, view: &mut CrewView) {
@@ -180,7 +195,7 @@ impl Attempt {
                 return None;
             }
             News::Refused(error) => {
-                view.failure.get_or_insert(error);
+                self.refuse(error, &fixtures.site, view);
                 return None;
             }
             News::HasSteps => {
@@ -195,6 +210,29 @@ impl Attempt {
         };
         let _ = fixtures.outbox.send(up);
         None
+    }
+
+    pub fn preview(&mut self, job: Job, check: Arc<Check>) {
+        self.held_job = Some((job, self.crew.ranks().len()));
+        self.crew.preview(check);
+    }
+
+    /// Gives the job back after the last rank.
+    pub fn note_previewed(&mut self) -> Option<Job> {
+        self.held_job.as_mut()?.1 -= 1;
+        self.held_job.take_if(|(_, ranks)| *ranks == 0).map(|(job, _)| job)
+    }
+
+    /// The check of the job's files has failed. If that may pass, only this attempt ends.
+    pub fn refuse(&self, error: Error, site: &Site, view: &mut CrewView) {
+        if error.kind == ErrorKind::Resumable {
+            let (rank, round) =
+                (self.layout.first_rank(site.machine), view.progress.map_or(0, |progress| progress.round));
+            let culprit = site.config().culprit(rank, site.machine, round, Fault::Stalled, error.message);
+            view.dead.get_or_insert((culprit, false));
+        } else {
+            view.failure.get_or_insert(error);
+        }
     }
 
     /// Brings the view up to date with what the cuts have cost. That is known by the time that their record is written.

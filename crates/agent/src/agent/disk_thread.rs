@@ -154,6 +154,15 @@ impl Worker {
         if self.pass_on(self.newer_folders.as_ref().and_then(|folders| folders.refuse(&job))) {
             return Ok(());
         }
+        if let (&Job::Promise { newest: Some(commit), .. }, Some(check)) = (&job, check)
+            && let Some(preview) = check.preview(commit).transpose()
+        {
+            self.inbox.send(match preview {
+                Ok(preview) => Input::Preview(epoch, job, preview.into()),
+                Err(error) => Input::FilesRefused(epoch, error),
+            });
+            return Ok(());
+        }
         if let (Job::Seal { .. }, Some(check)) = (&job, check) {
             let (commit, annexes) = self.runner.annexes();
             let listed = check.inherit(commit, &annexes)?.map(|entries| self.inbox.send(Input::Listed(epoch, entries)));
@@ -184,7 +193,10 @@ impl Worker {
         }
         let done = self.runner.execute(epoch, job)?;
         // A vote covers every cut that has arrived by now, so the inputs are looked at last.
-        if matches!(done, Done::Synced(_)) && self.pass_on(check.and_then(|check| check.check_inputs().err())) {
+        if matches!(done, Done::Synced(_))
+            && let Some(Err(error)) = check.map(Check::check_inputs)
+        {
+            self.inbox.send(Input::FilesRefused(epoch, error));
             return Ok(());
         }
         // What a successor may have missed must not be reported.

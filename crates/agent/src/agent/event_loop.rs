@@ -390,6 +390,16 @@ impl<'a> Agent<'a> {
                 }
             }
             Input::Refused(error) => self.node.fail(error),
+            Input::FilesRefused(epoch, error) => {
+                if let Some((attempt, view, fixtures)) = self.current().filter(|(attempt, ..)| attempt.epoch == epoch) {
+                    attempt.refuse(error, &fixtures.site, view);
+                }
+            }
+            Input::Preview(epoch, job, check) => {
+                if let Some(attempt) = self.attempt_of(epoch) {
+                    attempt.preview(job, check);
+                }
+            }
             Input::Rank { crew, post, news } => {
                 let Some((attempt, view, fixtures)) =
                     self.current().filter(|(attempt, ..)| attempt.crew.number() == crew)
@@ -398,6 +408,11 @@ impl<'a> Agent<'a> {
                 };
                 match (attempt.epoch, attempt.note(post, news, fixtures, view, now)) {
                     (epoch, Some(News::CutsAreReady)) => self.take(Input::CutsAreReady(epoch), now),
+                    (epoch, Some(News::Previewed)) => {
+                        if let Some(job) = attempt.note_previewed() {
+                            self.disk_thread.send(epoch, job, None);
+                        }
+                    }
                     (_, Some(News::Broke(error))) if is_disk_error(&error) => self.suffer(&error, self.config.machine),
                     (_, Some(News::Broke(error))) => self.fail(ErrorKind::Failed, &error),
                     _ => {}

@@ -3,11 +3,13 @@
 use std::io;
 
 use crate::Error;
-use crate::identity::Entry;
+use std::sync::Arc;
+
+use crate::identity::{Check, Entry};
 use crate::launcher_messages::FromLauncher;
 use crate::net::CopyNews;
 use crate::ranks::News;
-use crate::store::{Done, Epoch, Standing};
+use crate::store::{Done, Epoch, Job, Standing};
 
 /// What the agent's other threads tell its loop.
 pub enum Input {
@@ -24,6 +26,10 @@ pub enum Input {
     },
     /// The disk thread has found that the job must not go on.
     Refused(Error),
+    /// The same for the check of an attempt's files.
+    FilesRefused(Epoch, Error),
+    /// It gives this job back, until the ranks' code has passed this check.
+    Preview(Epoch, Job, Arc<Check>),
     /// It has read this machine's part of the commit's list of files.
     Listed(Epoch, Vec<Entry>),
     CutsAreReady(Epoch),

@@ -9,32 +9,36 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use hashferry_control::{Code, CodeKind, Stamp, wire};
+use hashferry_control::{Code, CodeKind, Stamp, path_from, wire};
 
-use super::hashing::{Digests, is_newer, shorten, stamp_of, unix_time};
+use super::hashing::{Digests, is_newer, patiently, shorten, stamp_of, unix_time};
 use super::inputs::{HASH_SEED, Input, Inputs, Role, hash_seed};
+use super::place::{Place, SearchPath};
 use super::refusals::Refusals;
 use super::stdin::{Feed, Taken};
 use super::stored::{self, Item};
-use super::way::{has_moved, links_to, way_to};
+use super::way::{Renames, has_moved, has_turned, way_to};
 use super::{ABSENT, Digest, Entry, Name};
 use crate::protocol::{Config, Layout};
 use crate::site::Site;
 use crate::store::{Annex, Commit, Folder};
-use crate::{Error, system};
+use crate::{DiskWatch, Error, ErrorKind, system};
 
 /// What an agent keeps from one attempt to the next.
 pub struct Memory {
     /// The commit that the launch has found. A change is accepted against this one only.
     first_commit: OnceLock<Option<Commit>>,
     digests: Mutex<Digests>,
+    renames: Mutex<Renames>,
 }
 
 impl Memory {
     pub fn new(site: &Site) -> Self {
         // An agent that is started again in mid-launch cannot tell which commit that was.
         let first_commit = if site.has_committed { OnceLock::from(None) } else { OnceLock::new() };
-        Self { first_commit, digests: Mutex::default() }
+        let _watch = site.launch.inputs.as_ref().map(|_| DiskWatch::over_inputs(site.launch.timeout));
+        let renames = Renames::watch(site.launch.inputs.iter().flat_map(|inputs| inputs.way.keys()));
+        Self { first_commit, digests: Mutex::default(), renames: renames.into() }
     }
 }
 
@@ -44,13 +48,14 @@ pub struct Check {
     inputs: Arc<Inputs>,
     config: Arc<Config>,
     accepts_changes: bool,
+    is_takeover: bool,
     ranks: Vec<u32>,
     /// The Unix time before which no rank ran.
     began: Duration,
     working_folder: PathBuf,
     folder: Folder,
     memory: Arc<Memory>,
-    feed: Option<Feed>,
+    feed: Option<Arc<Feed>>,
     committed_stdin: OnceLock<Taken>,
     /// The whole list of the commit, from all hosts. It is set before the ranks are welcomed.
     pub committed: OnceLock<HashMap<Name, Digest>>,
@@ -59,9 +64,9 @@ pub struct Check {
 
 #[derive(Default)]
 struct State {
-    /// This host's list, which only grows, and the digest of each name on it.
+    /// This host's list, which only grows, and where each name stands on it.
     items: Vec<Item>,
-    digests: HashMap<Name, Digest>,
+    positions: HashMap<Name, usize>,
     /// Those that the leader is yet to be offered.
     news: Vec<Entry>,
     /// How many items the cuts up to each safe point hold.
@@ -74,19 +79,33 @@ struct State {
     /// The files that are listed by their paths, and those of them that must not change while the ranks run.
     listed: HashSet<Stamp>,
     watched: Vec<Input>,
+    /// Those in memory, where a write through a map may set no time.
+    unstamped: HashMap<Stamp, Digest>,
     /// The code that some rank has reported.
     loaded: HashMap<Name, Stamp>,
+    /// Those that the ranks have joined with, each with a process that has it.
+    search_paths: HashMap<SearchPath, u32>,
     saved_stdin: Option<Taken>,
     ready_ranks: usize,
     done_ranks: usize,
 }
 
 impl State {
-    fn add(&mut self, entry: Entry, path: Option<&Path>) {
-        if self.digests.insert(entry.name.clone(), entry.digest) != Some(entry.digest) {
+    fn add(&mut self, entry: Entry, place: Option<Place>) {
+        if self.digest(&entry.name) == Some(&entry.digest) {
+            // Code may have moved since the commit.
+            let position = self.positions[&entry.name];
+            self.items[position] = Item::Entry(entry, place);
+        } else {
+            self.positions.insert(entry.name.clone(), self.items.len());
             self.news.push(entry.clone());
-            self.items.push(Item::Entry(entry, path.map(Into::into)));
+            self.items.push(Item::Entry(entry, place));
         }
+    }
+
+    fn digest(&self, name: &Name) -> Option<&Digest> {
+        let Item::Entry(entry, _) = &self.items[*self.positions.get(name)?] else { return None };
+        Some(&entry.digest)
     }
 }
 
@@ -100,9 +119,10 @@ impl Check {
         let first_rank = site.placed.as_ref().map(|_| std::os::unix::process::parent_id());
         Ok(Some(Self {
             accepts_changes: site.launch.accept_changes,
+            is_takeover: layout.members.len() < site.hosts.len(),
             began: first_rank.and_then(system::start_time).unwrap_or_else(unix_time),
             working_folder: std::env::current_dir().unwrap_or_default(),
-            feed: if ranks.first() == Some(&0) { Feed::start(is_elsewhere())? } else { None },
+            feed: if ranks.first() == Some(&0) { Feed::start(is_elsewhere())?.map(Arc::new) } else { None },
             committed_stdin: OnceLock::new(),
             committed: OnceLock::new(),
             state: Mutex::default(),
@@ -116,20 +136,65 @@ impl Check {
 
     /// Rank 0's standard input, if that rank runs here.
     pub fn stdin(&self) -> Option<BorrowedFd<'_>> {
-        self.feed.as_ref().map(|feed| feed.pipe.as_fd())
+        self.feed.as_ref().map(|feed| feed.file.as_fd())
+    }
+
+    /// Holds the inputs against the list in this host's folder, so that a refused launch writes nothing. If that is the
+    /// whole list, it returns a check that serves only to do the same for the ranks' code.
+    pub fn preview(&self, commit: Commit) -> Result<Option<Self>, Error> {
+        if self.accepts_changes || self.memory.first_commit.get().is_some() {
+            return Ok(None);
+        }
+        let preview = Self {
+            inputs: self.inputs.clone(),
+            config: self.config.clone(),
+            ranks: self.ranks.clone(),
+            working_folder: self.working_folder.clone(),
+            folder: self.folder.clone(),
+            memory: self.memory.clone(),
+            feed: self.feed.clone(),
+            committed_stdin: OnceLock::new(),
+            committed: OnceLock::new(),
+            state: Mutex::default(),
+            ..*self
+        };
+        let annexes = Annex::all_in(&self.folder, commit);
+        let is_whole = annexes.len() == commit.processes as usize;
+        // Damage is the survey's affair.
+        let Ok(entries) = preview.read_list(Some(commit), annexes.iter()) else { return Ok(None) };
+        let _ = preview.committed.set(entries?.into_iter().map(|entry| (entry.name, entry.digest)).collect());
+        // Any host's part has all inputs but those of other hosts.
+        if self.ranks.is_empty() || !(is_whole || self.inputs.listing.host_inputs.is_empty()) {
+            return Ok(None);
+        }
+        preview.list_inputs_once(&mut preview.state())?;
+        // Code that no rank here loads is sought only if these ranks hold its entry.
+        *preview.state() = State::default();
+        let is_ready = is_whole && preview.read_list(Some(commit), self.own(&annexes)).is_ok();
+        Ok(is_ready.then_some(preview))
     }
 
     /// Takes over the part of the commit's list that this host's ranks hold. Returns it, for the leader.
     pub fn inherit(&self, commit: Option<Commit>, annexes: &[Annex]) -> io::Result<Result<Vec<Entry>, Error>> {
         let is_first = *self.memory.first_commit.get_or_init(|| commit) == commit;
+        self.state().accepted = commit.filter(|_| self.accepts_changes && is_first);
+        self.read_list(commit, self.own(annexes))
+    }
+
+    /// After a change of P, an old rank goes to the new one of the same remainder.
+    fn own<'a>(&self, annexes: &'a [Annex]) -> impl Iterator<Item = &'a Annex> {
+        annexes.iter().filter(|annex| self.ranks.binary_search(&(annex.rank % self.config.processes)).is_ok())
+    }
+
+    fn read_list<'a>(
+        &self,
+        commit: Option<Commit>,
+        annexes: impl Iterator<Item = &'a Annex>,
+    ) -> io::Result<Result<Vec<Entry>, Error>> {
         let state = &mut *self.state();
-        state.accepted = commit.filter(|_| self.accepts_changes && is_first);
-        // After a change of P, an old rank goes to the new one of the same remainder.
-        let own =
-            annexes.iter().filter(|annex| self.ranks.binary_search(&(annex.rank % self.config.processes)).is_ok());
         let parts = match commit.and_then(|commit| stored::read_accepted(&self.folder, commit)) {
             Some(items) => vec![Some(items)],
-            None => own.map(|annex| Ok(stored::decode(&annex.read()?))).collect::<io::Result<_>>()?,
+            None => annexes.map(|annex| Ok(stored::decode(&annex.read()?))).collect::<io::Result<_>>()?,
         };
         if state.accepted.is_none() && parts.contains(&None) {
             return Ok(Err(self.refuse().earlier_release()));
@@ -139,7 +204,7 @@ impl Check {
         // Of what is said about standard input, the last counts.
         for item in parts.into_iter().flatten().flatten().rev() {
             match item {
-                Item::Entry(Entry { name: Name::Input(path), .. }, _) | Item::Entry(_, Some(path))
+                Item::Entry(Entry { name: Name::Input(path), .. }, _) | Item::Entry(_, Some(Place { path, .. }))
                     if self.inputs.is_output(path.as_ref()) => {}
                 // An argument that named no file at the first launch stays off the list, whatever is accepted.
                 Item::Entry(ref entry @ Entry { name: Name::Input(ref path), digest: ABSENT }, _)
@@ -149,7 +214,7 @@ impl Check {
                 }
                 Item::Entry(old, _) if state.accepted.is_some() => _ = state.replaced.insert(old.name, old.digest),
                 Item::Stdin(_) if state.accepted.is_some() => {}
-                Item::Entry(entry, path) => state.add(entry, path.as_ref().map(Path::new)),
+                Item::Entry(entry, place) => state.add(entry, place),
                 Item::Stdin(taken) => _ = self.committed_stdin.set(taken),
             }
         }
@@ -162,10 +227,16 @@ impl Check {
         self.list_inputs_once(state)?;
         for Code { kind, name, path, stamp } in code {
             let whole_path = Path::new(&path);
-            // So a copy of the project has its own file.
             let path = whole_path.strip_prefix(&self.working_folder).unwrap_or(whole_path);
+            if kind == CodeKind::SearchFolder {
+                names.search_path.0.push(path.into());
+                continue;
+            }
             if self.inputs.is_output(path) {
                 continue;
+            }
+            if whole_path.is_relative() && self.stamp_of(path)? != stamp.ok() {
+                return Err(self.refuse().relative_code(path));
             }
             let stamp = stamp.map_err(|number| match io::Error::from_raw_os_error(number) {
                 error if error.kind() == io::ErrorKind::NotFound => self.refuse().unknown_code(path),
@@ -186,28 +257,34 @@ impl Check {
             if state.loaded.insert(name.clone(), stamp) == Some(stamp) && !is_newer(stamp, started) {
                 continue;
             }
+            // The working folder may lie below one that the user cannot search.
+            let from_here = path_from(&self.working_folder, whole_path);
+            let path =
+                if self.stamp_of(path)?.is_none() && self.stamp_of(&from_here)?.is_some() { &from_here } else { path };
             // In a container, the same path may lead to another file.
-            let inside = Path::new(&format!("/proc/{pid}/root")).join(whole_path.strip_prefix("/").unwrap_or(path));
-            let outside = (self.stamp_of(path)? == Some(stamp)).then_some(path);
-            let links = outside.into_iter().flat_map(links_to);
-            let is_as_loaded = self.folder.counted(|| !links.chain([stamp]).any(|stamp| is_newer(stamp, started)));
-            let digest = self.digest(outside.unwrap_or(&inside), stamp)?.filter(|_| is_as_loaded);
+            let is_in_container = self.stamp_of(path)? != Some(stamp);
+            let reach = |path: &Path| self.reach(is_in_container.then_some(pid), path);
+            let is_as_loaded = !self.look(path, || has_turned(whole_path, started, reach))?;
+            let digest = self.digest(&reach(path), stamp)?.filter(|_| is_as_loaded && !is_newer(stamp, started));
             let digest = digest.ok_or_else(|| self.refuse().unknown_code(path))?;
-            self.list(state, Entry { name, digest }, outside)?;
+            let searched = self.look(path, || names.search_path.end_of(path, reach))?;
+            self.list(state, Entry { name, digest }, Some(Place { path: path.into(), is_in_container, searched }))?;
         }
         Ok(self.news(state))
     }
 
     /// A rank has reported all that it has loaded before it joined. Returns what is new for the leader.
-    pub fn note_ready(&self) -> Result<Vec<Entry>, Error> {
+    pub fn note_ready(&self, pid: u32, code: &RankCode) -> Result<Vec<Entry>, Error> {
         let state = &mut *self.state();
         self.list_inputs_once(state)?;
         state.ready_ranks += 1;
+        state.search_paths.insert(code.search_path.clone(), pid);
         if state.ready_ranks == self.ranks.len() {
             self.check_unloaded_code(state)?;
             if let Some((feed, committed)) = self.feed.as_ref().zip(self.committed_stdin.get().copied()) {
                 feed.compare(committed, self.config.timeout).map_err(|why| self.refuse().stdin(why))?;
             }
+            self.check_stdin()?;
         }
         Ok(self.news(state))
     }
@@ -215,7 +292,7 @@ impl Check {
     /// Names a change that has been accepted, once.
     pub fn take_notice(&self) -> Option<String> {
         let state = &mut *self.state();
-        let has_changed = |(name, old): &(&Name, &Digest)| state.digests.get(name).is_some_and(|new| new != *old);
+        let has_changed = |(name, old): &(&Name, &Digest)| state.digest(name).is_some_and(|new| new != *old);
         let notice = format!("{} has changed; carrying on anyway", state.replaced.iter().find(has_changed)?.0);
         state.replaced.clear();
         Some(notice)
@@ -243,12 +320,29 @@ impl Check {
     pub fn check_inputs(&self) -> Result<(), Error> {
         let watched = self.state().watched.clone();
         for file in &watched {
-            if self.stamp_of(file.path.as_ref())? != file.stamp {
-                return Err(self.refuse().edited(file.path.as_ref()));
+            let path = Path::new(&file.path);
+            if self.stamp_of(path)? != file.stamp {
+                return Err(self.refuse().edited(path));
+            }
+            let unstamped = file.stamp.and_then(|stamp| Some((stamp, *self.state().unstamped.get(&stamp)?)));
+            if let Some((stamp, digest)) = unstamped
+                && Digests::default()
+                    .of(path, stamp, &self.folder)
+                    .map_err(|error| self.refuse().unreadable(path, &error))?
+                    != Some(digest)
+            {
+                return Err(self.refuse().edited(path));
             }
         }
+        let mut gains = self.inputs.gains();
+        while let Some((folder, gain)) = self.folder.counted(|| gains.next()) {
+            if let Some(file) = gain.map_err(|error| self.refuse().unreadable(folder, &error))? {
+                return Err(self.refuse().edited(file.as_ref()));
+            }
+        }
+        let renamed = self.memory.renames.lock().expect("nobody panics with it locked").so_far();
         for (step, stamp) in &self.inputs.way {
-            if self.folder.counted(|| has_moved(step.as_ref(), *stamp))
+            if (renamed.contains(step) || self.look(step.as_ref(), || has_moved(step.as_ref(), *stamp))?)
                 && let Some(file) = watched.iter().find(|file| way_to(file.path.as_ref()).contains(Path::new(step)))
             {
                 return Err(self
@@ -346,42 +440,70 @@ impl Check {
         let stamp = self.stamp_of(path)?.filter(is_what_ranks_read).ok_or_else(edited)?;
         let digest = self.digest(path, stamp)?.ok_or_else(edited)?;
         state.listed.insert(stamp);
+        if file.role != Role::Command && self.folder.counted(|| system::is_in_memory(path)) {
+            state.unstamped.insert(stamp, digest);
+        }
         state.watched.push(Input { stamp: Some(stamp), ..file.clone() });
         Ok(Some(Entry { name, digest }))
     }
 
-    fn list(&self, state: &mut State, entry: Entry, path: Option<&Path>) -> Result<(), Error> {
+    fn list(&self, state: &mut State, entry: Entry, place: Option<Place>) -> Result<(), Error> {
         let Entry { name, digest } = &entry;
-        let title = || match (path, self.inputs.files.iter().find(|file| file.role == Role::Command)) {
-            (Some(path), _) => path.display().to_string(),
+        let title = || match (&place, self.inputs.files.iter().find(|file| file.role == Role::Command)) {
+            (Some(place), _) if !place.is_in_container => place.path.display().to_string(),
             (None, Some(command)) if *name == Name::Command => format!("{name} {}", command.path.display()),
-            (None, _) => name.to_string(),
+            _ => name.to_string(),
         };
-        match (self.committed().get(name), state.digests.get(name)) {
+        match (self.committed().get(name), state.digest(name)) {
             (Some(old), _) if old != digest => Err(self.refuse().changed(format_args!("{} has changed", title()))),
             (None, _) if self.is_resuming() && matches!(name, Name::Code(CodeKind::Program, _)) => {
                 Err(self.refuse().changed(format_args!("{name} is new to the job")))
             }
             (_, Some(other)) if other != digest => Err(self.refuse().ranks_differ(name)),
             _ => {
-                state.add(entry, path);
+                state.add(entry, place);
                 Ok(())
             }
         }
     }
 
-    /// A resumed rank skips the steps that loaded some code. Code that is not at its old path is compared when it is loaded.
+    /// A resumed rank skips the steps that loaded some code.
     fn check_unloaded_code(&self, state: &State) -> Result<(), Error> {
-        for item in &state.items {
-            if let Item::Entry(Entry { name, digest }, Some(path)) = item
-                && !state.loaded.contains_key(name)
-                && let Some(stamp) = self.stamp_of(path.as_ref())?
-                && self.digest(path.as_ref(), stamp)? != Some(*digest)
-            {
-                return Err(self.refuse().changed(format_args!("{} has changed", path.display())));
+        state.items.iter().try_for_each(|item| match item {
+            Item::Entry(entry, Some(place)) if !state.loaded.contains_key(&entry.name) => {
+                self.find_unloaded(state, entry.digest, place)
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// Looks where the ranks would load it from now, or else where it was.
+    fn find_unloaded(&self, state: &State, digest: Digest, place: &Place) -> Result<(), Error> {
+        let (old, mut other) = (Path::new(&place.path), None);
+        for (search_path, pid) in &state.search_paths {
+            let reach = |path: &Path| self.reach(place.is_in_container.then_some(*pid), path);
+            let searched = place.searched.as_ref().map(|end| self.look(old, || search_path.find(end.as_ref(), reach)));
+            let found = match searched.transpose()?.flatten() {
+                None => self.stamp_of(&reach(old))?.map(|stamp| (old.into(), stamp)),
+                found => found,
+            };
+            match found {
+                Some((path, stamp)) if self.digest(&reach(&path), stamp)? == Some(digest) => return Ok(()),
+                found => other = other.or(found),
             }
         }
-        Ok(())
+        Err(match other {
+            Some((path, _)) => self.refuse().changed(format_args!("{} has changed", path.display())),
+            // This kind makes the others wait for the host that is away.
+            None if self.is_takeover => Error::new(ErrorKind::Limit, format!("a host lacks {}", old.display())),
+            None => self.refuse().changed(format_args!("{}, which an earlier step loaded, is gone", old.display())),
+        })
+    }
+
+    /// The agent's path for a rank's, if that is in the container of this process.
+    fn reach(&self, container: Option<u32>, path: &Path) -> PathBuf {
+        let Some(pid) = container else { return path.into() };
+        Path::new(&format!("/proc/{pid}/root")).iter().chain(self.working_folder.join(path).iter().skip(1)).collect()
     }
 
     /// The leader hears a host's first list in one piece.
@@ -412,26 +534,35 @@ impl Check {
     }
 
     fn stamp_of(&self, path: &Path) -> Result<Option<Stamp>, Error> {
-        self.folder.counted(|| stamp_of(path)).map_err(|error| self.refuse().unreadable(path, &error))
+        self.look(path, || stamp_of(path))
+    }
+
+    fn look<T>(&self, path: &Path, look: impl FnOnce() -> io::Result<T>) -> Result<T, Error> {
+        self.folder.counted(look).map_err(|error| self.refuse().unreadable(path, &error))
     }
 
     fn digest(&self, path: &Path, stamp: Stamp) -> Result<Option<Digest>, Error> {
-        match self.memory.digests.lock().expect("nobody panics with it locked").of(path, stamp, &self.folder) {
+        let mut digests = self.memory.digests.lock().expect("nobody panics with it locked");
+        match patiently(|| digests.of(path, stamp, &self.folder)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             digest => digest.map_err(|error| self.refuse().unreadable(path, &error)),
         }
     }
 }
 
-/// The names under which one rank has loaded code, each with its path. A host may have hundreds of ranks with thousands
-/// of modules each, so both are hashed.
+/// What one rank has reported.
 #[derive(Default)]
-pub struct RankCode(HashMap<u64, u64>);
+pub struct RankCode {
+    /// The names under which it has loaded code, each with its path. A host may have hundreds of ranks with thousands
+    /// of modules each, so both are hashed.
+    paths: HashMap<u64, u64>,
+    search_path: SearchPath,
+}
 
 impl RankCode {
     /// Whether the name has been given to another path. If it is free, this path takes it.
     fn is_taken(&mut self, name: &Name, path: &Path) -> bool {
-        let (name, path) = (self.0.hasher().hash_one(name), self.0.hasher().hash_one(path.as_os_str()));
-        *self.0.entry(name).or_insert(path) != path
+        let (name, path) = (self.paths.hasher().hash_one(name), self.paths.hasher().hash_one(path.as_os_str()));
+        *self.paths.entry(name).or_insert(path) != path
     }
 }

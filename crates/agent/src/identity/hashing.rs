@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use hashferry_control::Stamp;
 
 use super::Digest;
-use crate::bounds::{BLOCK_BYTES, FILE_CLOCK_LEAD};
+use crate::bounds::{BLOCK_BYTES, FILE_CLOCK_LEAD, READ_RETRY_PAUSES};
 use crate::store::Folder;
 
 pub fn shorten(hash: blake3::Hash) -> Digest {
@@ -22,14 +22,25 @@ pub fn shows_absence(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(ENOENT | ENOTDIR | ENAMETOOLONG | ELOOP | EINVAL | EILSEQ | EACCES | EPERM))
 }
 
+/// Looks again after a failure that may pass, as on a busy file server.
+pub fn patiently<T>(mut look: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    for pause in READ_RETRY_PAUSES {
+        match look() {
+            Err(error) if !shows_absence(&error) => std::thread::sleep(pause),
+            result => return result,
+        }
+    }
+    look()
+}
+
 /// `None` unless it is a file or a folder. It opens that, since NFS may answer a plain `stat` from its cache.
 pub fn stamp_of(path: &Path) -> io::Result<Option<Stamp>> {
-    let cached = match path.metadata() {
+    let cached = match patiently(|| path.metadata()) {
         Ok(file) if file.is_file() || file.is_dir() => file,
         Err(error) if !shows_absence(&error) => return Err(error),
         _ => return Ok(None),
     };
-    match File::open(path).and_then(|file| file.metadata()) {
+    match patiently(|| File::open(path)?.metadata()) {
         Err(error) if shows_absence(&error) => Ok(Some(cached.into())),
         file => Ok(Some(file?.into())),
     }

@@ -4,15 +4,23 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf, absolute};
+use std::time::Duration;
 use std::{fs, io};
 
 use hashferry_control::{Listing, Stamp};
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
-use super::hashing::{shows_absence, stamp_of};
+use super::hashing::{patiently, shows_absence, stamp_of, unix_time};
 use super::way::{own_stamp, way_to};
-use crate::{DiskWatch, Error, ErrorKind};
+use crate::bounds::FILE_CLOCK_LEAD;
+use crate::{DiskWatch, Error, ErrorKind, system};
+
+/// The longest tick of the clock by which Linux stamps files.
+const KERNEL_TICK: Duration = Duration::from_millis(10);
+
+/// Python writes this beside the modules that it imports.
+const BYTECODE: &str = "__pycache__";
 
 /// The variable that fixes the order of Python's sets of strings.
 pub const HASH_SEED: &str = "PYTHONHASHSEED";
@@ -47,6 +55,8 @@ pub struct Inputs {
     pub(super) files: Vec<Input>,
     /// Their stamps show a file that is added.
     pub(super) folders: Vec<Input>,
+    /// Those in which the job makes files, so that only their names can show that.
+    written_folders: Vec<(OsString, HashSet<OsString>)>,
     /// The folders and links on the way to each file.
     pub(super) way: HashMap<OsString, Stamp>,
 }
@@ -54,7 +64,8 @@ pub struct Inputs {
 impl Inputs {
     /// Looks at the files, and reads none. There is no `program` if the ranks run already.
     pub fn find(program: Option<&OsStr>, arguments: &[OsString], listing: Listing) -> Result<Self, Error> {
-        let mut inputs = Self { listing: listing.clone(), files: Vec::new(), folders: Vec::new(), way: HashMap::new() };
+        let (files, folders, written_folders, way) = Default::default();
+        let mut inputs = Self { listing: listing.clone(), files, folders, written_folders, way };
         let named = [
             (Role::HostInput, listing.host_inputs),
             (Role::Input, listing.inputs),
@@ -72,11 +83,25 @@ impl Inputs {
             !is_repeat && (file.role == Role::HostInput || file.stamp.is_none_or(|stamp| !own.contains(&stamp)))
         });
         let way = inputs.files.iter().filter(|file| file.stamp.is_some()).flat_map(|file| way_to(file.path.as_ref()));
-        inputs.way = way
-            .inspect(|_| DiskWatch::note_life())
-            .filter_map(|step| own_stamp(&step).map(|stamp| (step.into(), stamp)))
-            .collect();
+        for step in way.inspect(|_| DiskWatch::note_life()) {
+            let stamp =
+                own_stamp(&step).map_err(|error| Error::new(ErrorKind::Resumable, failed_look(&step, &error)))?;
+            inputs.way.extend(stamp.map(|stamp| (step.into(), stamp)));
+        }
+        inputs.let_clocks_tick();
         Ok(inputs)
+    }
+
+    /// A write within the same tick as the last one would leave a file's times as they are. Some disks keep only seconds.
+    fn let_clocks_tick(&self) {
+        let times = self.files.iter().chain(&self.folders).filter_map(|file| Some(file.stamp?.changed));
+        let ticks = times
+            .filter(|time| time.abs_diff(unix_time()) < FILE_CLOCK_LEAD)
+            .map(|time| KERNEL_TICK + Duration::from_secs((time.subsec_nanos() == 0).into()));
+        for _ in 0..ticks.max().unwrap_or_default().as_millis() / KERNEL_TICK.as_millis() {
+            std::thread::sleep(KERNEL_TICK);
+            DiskWatch::note_life();
+        }
     }
 
     fn add(&mut self, role: Role, path: &Path) -> Result<(), Error> {
@@ -89,22 +114,47 @@ impl Inputs {
             return if is_named { refusal("is among the outputs too") } else { Ok(()) };
         }
         let input = |stamp| Input { role, path: path.into(), stamp };
-        match path.metadata() {
-            Ok(file) if file.is_file() => self.files.push(input(stamp_of(path).map_err(failed)?)),
+        match patiently(|| path.metadata()) {
+            Ok(file) if file.is_file() => {
+                self.files.push(input(stamp_of(path).map_err(failed)?));
+                if role != Role::Command {
+                    system::clean_pages(path, file.len());
+                }
+            }
             Ok(file) if file.is_dir() && is_explicit => {
-                // The job may make an output in it.
-                if !self.listing.outputs.iter().any(|output| lies_in(output.as_ref(), path)) {
-                    self.folders.push(input(stamp_of(path).map_err(failed)?));
+                let (stamp, files) = (stamp_of(path).map_err(failed)?, self.files_in(path).map_err(failed)?);
+                if self.listing.outputs.iter().any(|output| lies_in(output.as_ref(), path))
+                    || files.iter().any(|file| file.as_bytes().ends_with(b".py"))
+                {
+                    self.written_folders.push((path.into(), files.iter().cloned().collect()));
+                } else {
+                    self.folders.push(input(stamp));
                 }
-                for file in fs::read_dir(path).map_err(failed)? {
-                    self.add(role, &file.map_err(failed)?.path())?;
-                }
+                files.iter().try_for_each(|file| self.add(role, file.as_ref()))?;
             }
             Err(error) if !shows_absence(&error) => return Err(failed(error)),
             _ if role == Role::Input => return refusal("is not there, or is neither a file nor a folder"),
             _ => self.files.push(input(None)),
         }
         Ok(())
+    }
+
+    /// But for those that the job makes.
+    fn files_in(&self, folder: &Path) -> io::Result<Vec<OsString>> {
+        let files: Vec<_> = patiently(|| fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect())?;
+        Ok(files
+            .into_iter()
+            .filter(|file| !file.ends_with(BYTECODE) && !self.is_output(file))
+            .map(Into::into)
+            .collect())
+    }
+
+    /// Each input folder in which the job makes files, and any other file that it has gained.
+    pub(super) fn gains(&self) -> impl Iterator<Item = (&Path, io::Result<Option<OsString>>)> {
+        self.written_folders.iter().map(|(folder, old)| {
+            let files = self.files_in(folder.as_ref());
+            (folder.as_ref(), files.map(|files| files.into_iter().find(|file| !old.contains(file))))
+        })
     }
 
     pub(super) fn is_output(&self, path: &Path) -> bool {

@@ -8,6 +8,7 @@ mod agreement;
 mod check;
 mod hashing;
 mod inputs;
+mod place;
 mod refusals;
 mod stdin;
 mod stored;
@@ -59,7 +60,7 @@ impl fmt::Display for Name {
             Self::Variable(name) => write!(out, "the variable {}", name.display()),
             Self::Code(CodeKind::Program, name) => write!(out, "the program {name}"),
             Self::Code(CodeKind::Library, name) => write!(out, "the library {name}"),
-            Self::Code(CodeKind::Module, name) => write!(out, "the module {name}"),
+            Self::Code(_, name) => write!(out, "the module {name}"),
             Self::HostInput { path, machine, machines } => {
                 write!(out, "{} (of machine {machine} of {machines})", path.display())
             }

@@ -60,6 +60,13 @@ impl Refusals<'_> {
         ))
     }
 
+    pub fn relative_code(&self, path: &Path) -> Error {
+        self.here(format_args!(
+            "a rank has loaded {} by a relative path, and has changed its working folder. Load it by an absolute one",
+            path.display()
+        ))
+    }
+
     pub fn earlier_release(&self) -> Error {
         self.here(format_args!(
             "the commits in {} are of an earlier release, and have no list of the job's files. If the saved state holds \
@@ -75,7 +82,7 @@ impl Refusals<'_> {
             io::ErrorKind::PermissionDenied => {
                 self.here(format_args!("{}. Leave it unchecked with {}", failed_look(path, error), self.list("output")))
             }
-            _ => Error { kind: ErrorKind::Resumable, ..self.here(failed_look(path, error)) },
+            _ => Error::new(ErrorKind::Resumable, failed_look(path, error)),
         }
     }
 
@@ -86,12 +93,18 @@ impl Refusals<'_> {
                 "rank 0 reads standard input, which is a terminal and could not be given again after a restart. \
                  Redirect it from a file, a pipe or /dev/null",
             ),
+            BadStdin::Silent => self.here(
+                "the job has read standard input, which has now paused for longer than --timeout. Give it the same \
+                 again, or /dev/null if it had none",
+            ),
+            BadStdin::Late => {
+                Error::new(ErrorKind::Resumable, "its standard input has proved empty only after it had started")
+            }
             // This kind makes the others wait for the host that is away.
             BadStdin::Elsewhere => Error::new(ErrorKind::Limit, "only rank 0's own host has its standard input"),
-            BadStdin::Failed(error) => Error {
-                kind: ErrorKind::Resumable,
-                ..self.here(format_args!("standard input cannot be read: {error}"))
-            },
+            BadStdin::Failed(error) => {
+                Error::new(ErrorKind::Resumable, format!("standard input cannot be read: {error}"))
+            }
         }
     }
 

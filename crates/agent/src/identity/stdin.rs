@@ -2,14 +2,15 @@
 //!
 //! An idle pipe cannot be told from a slow one, so nothing waits for input that the rank has not asked for. The rank
 //! gets a pipe that holds one page, and what is left in that shows whether it has read any. Until it has, the launcher's
-//! own input is only peeked at, since it may be the rest of a shell's script.
+//! own input is only peeked at, since it may be the rest of a shell's script. Reading an empty pipe leaves no trace, so
+//! no input at all is given as an empty file, whose time of access does.
 
-use std::fs::File;
-use std::io::{self, IsTerminal, PipeReader, PipeWriter, Read, Seek, SeekFrom, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::fs::{File, FileTimes};
+use std::io::{self, IsTerminal, PipeWriter, Read, Seek, SeekFrom, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hashferry_control::Stamp;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -124,6 +125,12 @@ impl Source {
         }
     }
 
+    /// Whether it is known by now to give nothing.
+    fn is_empty(&self) -> io::Result<bool> {
+        let has_bytes = self.input.metadata().map(|file| file.is_file() && file.len() > self.start)?;
+        Ok(!has_bytes && matches!(self.read_at(&mut [0], 0, Access::Peek), Ok(Some(0))))
+    }
+
     /// Only a file has one.
     fn stamp(&self) -> io::Result<Option<Stamp>> {
         self.input.metadata().map(|file| file.is_file().then(|| file.into()))
@@ -155,6 +162,10 @@ struct Given {
 pub enum BadStdin {
     Changed,
     Terminal,
+    /// It has paused for too long to be compared with a commit.
+    Silent,
+    /// It has proved empty after the rank had started. The next attempt can give that.
+    Late,
     /// The rank has been taken over, and its input is with the launcher of another host.
     Elsewhere,
     Failed(io::Error),
@@ -168,12 +179,33 @@ impl From<io::Error> for BadStdin {
 
 /// Rank 0's standard input in one attempt.
 pub struct Feed {
-    pub pipe: PipeReader,
+    pub file: File,
     source: &'static Source,
     stamp: Option<Stamp>,
-    is_elsewhere: bool,
-    /// `None` if the input cannot be given.
-    given: Option<Arc<Mutex<Given>>>,
+    supply: Supply,
+}
+
+/// What a feed's file is.
+enum Supply {
+    Pipe(Arc<Mutex<Given>>),
+    Empty,
+    /// These two are pipes with `NO_INPUT`.
+    Terminal,
+    Elsewhere,
+}
+
+/// Its time of access stays at the epoch until it is read. Where reads do not set that, it counts as read.
+fn empty_file() -> io::Result<File> {
+    let file = hashferry_control::memory_file("hashferry-stdin", 0)?;
+    let set = |time| file.set_times(FileTimes::new().set_accessed(time));
+    set(UNIX_EPOCH)?;
+    file.read_at(&mut [0], 0)?;
+    set(if is_read(&file)? { UNIX_EPOCH } else { file.metadata()?.modified()? })?;
+    Ok(file)
+}
+
+fn is_read(file: &File) -> io::Result<bool> {
+    Ok(file.metadata()?.accessed()? != UNIX_EPOCH)
 }
 
 fn lock(given: &Mutex<Given>) -> MutexGuard<'_, Given> {
@@ -184,56 +216,72 @@ impl Feed {
     /// `None` unless the launcher keeps its input for rank 0.
     pub fn start(is_elsewhere: bool) -> io::Result<Option<Self>> {
         let Some(source) = SOURCE.get() else { return Ok(None) };
-        let ((pipe, mut writer), stamp) = (io::pipe()?, source.stamp()?);
+        let stamp = source.stamp()?;
+        let supply = if is_elsewhere {
+            Supply::Elsewhere
+        } else if source.input.is_terminal() {
+            Supply::Terminal
+        } else if source.is_empty()? {
+            return Ok(Some(Self { file: empty_file()?, source, stamp, supply: Supply::Empty }));
+        } else {
+            Supply::Pipe(Arc::default())
+        };
+        let (pipe, mut writer) = io::pipe()?;
         fcntl_setpipe_size(&writer, PAGE_BYTES)?;
-        let given = (!is_elsewhere && !source.input.is_terminal()).then(Arc::<Mutex<Given>>::default);
-        match given.clone() {
-            None => writer.write_all(NO_INPUT)?,
-            Some(given) => mailbox::spawn("stdin", move || {
+        if let Supply::Pipe(given) = &supply {
+            let given = given.clone();
+            mailbox::spawn("stdin", move || {
                 if let Err(error) = feed(source, &writer, &given) {
                     let mut given = lock(&given);
                     given.failure = Some(error);
                     let _ = writer.write_all(NO_INPUT);
                 }
-            })?,
+            })?;
+        } else {
+            writer.write_all(NO_INPUT)?;
         }
-        Ok(Some(Self { pipe, source, stamp, is_elsewhere, given }))
+        Ok(Some(Self { file: OwnedFd::from(pipe).into(), source, stamp, supply }))
     }
 
     /// Fails unless the input begins with what a commit has taken.
     pub fn compare(&self, committed: Taken, patience: Duration) -> Result<(), BadStdin> {
-        if self.given.is_none() {
+        if matches!(self.supply, Supply::Terminal | Supply::Elsewhere) {
             return Ok(());
         }
+        let take = |page: &mut [u8], offset| self.source.take_within(page, offset, patience)?.ok_or(BadStdin::Silent);
         let (mut hasher, mut page) = (blake3::Hasher::new(), [0; PAGE_BYTES]);
         while hasher.count() < committed.bytes {
             let page = &mut page[..(committed.bytes - hasher.count()).min(PAGE_BYTES as u64) as usize];
-            let Some(count @ 1..) = self.source.take_within(page, hasher.count(), patience)? else { break };
+            let count @ 1.. = take(page, hasher.count())? else { break };
             hasher.update(&page[..count]);
         }
         let is_same = shorten(hasher.finalize()) == committed.digest
-            && match (committed.has_ended, committed.bytes) {
-                (false, _) => true,
-                // An idle pipe may stand for no input. If it ever gives any, `taken` fails.
-                (true, 0) => !matches!(self.source.read_at(&mut page, 0, Access::Peek), Ok(Some(1..))),
-                (true, bytes) => self.source.take_within(&mut page, bytes, patience)? == Some(0),
-            };
+            && (!committed.has_ended || take(&mut page, committed.bytes)? == 0);
         if is_same { Ok(()) } else { Err(BadStdin::Changed) }
     }
 
     /// What the job has taken by now, in this attempt or before its commit.
     pub fn taken(&self, committed: Option<Taken>) -> Result<Option<Taken>, BadStdin> {
-        let given = self.given.as_deref().map(lock);
-        let unread_bytes = ioctl_fionread(&self.pipe).map_err(io::Error::from)?;
-        let Some(given) = given else {
-            let why = if self.is_elsewhere { BadStdin::Elsewhere } else { BadStdin::Terminal };
-            return if unread_bytes > 0 { Ok(committed) } else { Err(why) };
+        let unread_bytes = || ioctl_fionread(&self.file).map_err(io::Error::from);
+        let given = match &self.supply {
+            Supply::Pipe(given) => lock(given),
+            Supply::Empty => {
+                let nothing = Taken { bytes: 0, has_ended: true, digest: shorten(blake3::hash(&[])) };
+                return Ok(committed.max(is_read(&self.file)?.then_some(nothing)));
+            }
+            Supply::Terminal | Supply::Elsewhere if unread_bytes()? > 0 => return Ok(committed),
+            Supply::Terminal => return Err(BadStdin::Terminal),
+            Supply::Elsewhere => return Err(BadStdin::Elsewhere),
         };
+        let unread_bytes = unread_bytes()?;
         if let Some(error) = &given.failure {
             let is_untouched = unread_bytes > 0 && given.hasher.count() == 0;
             return if is_untouched { Ok(committed) } else { Err(io::Error::other(error.to_string()).into()) };
         }
         let (bytes, has_ended) = (given.hasher.count(), given.has_ended);
+        if has_ended && bytes == 0 {
+            return if unread_bytes > 0 { Ok(committed) } else { Err(BadStdin::Late) };
+        }
         if unread_bytes == bytes && !has_ended {
             return Ok(committed);
         }
@@ -259,7 +307,7 @@ fn feed(source: &Source, mut pipe: &PipeWriter, given: &Mutex<Given>) -> io::Res
         let mut given = lock(given);
         given.has_ended = count == 0;
         given.hasher.update(&page[..count]);
-        pipe.write_all(&page[..count])?;
+        pipe.write_all(if (offset, count) == (0, 0) { NO_INPUT } else { &page[..count] })?;
         drop(given);
         let mut room = [PollFd::new(pipe, PollFlags::OUT)];
         if count == 0 || (wait(&mut room, None)? && room[0].revents() != PollFlags::OUT) {

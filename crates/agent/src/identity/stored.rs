@@ -1,11 +1,11 @@
 //! The list on disk. Each rank's annex holds a part, and the commit's list is all of them together.
 
-use std::ffi::OsString;
 use std::io;
 
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
+use super::place::Place;
 use super::stdin::Taken;
 use crate::store::{Chain, Commit, Folder};
 
@@ -17,8 +17,8 @@ const ACCEPTED: &str = "accepted";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item {
-    /// Code has its path, so that it can be checked though a resumed rank does not load it.
-    Entry(Entry, Option<OsString>),
+    /// Code has its place, so that it can be checked though a resumed rank does not load it.
+    Entry(Entry, Option<Place>),
     /// Replaces any earlier one.
     Stdin(Taken),
 }
@@ -51,7 +51,8 @@ pub fn read_accepted(folder: &Folder, commit: Commit) -> Option<Vec<Item>> {
 #[test]
 fn a_damaged_list_never_decodes() {
     let entry = |name: &str| Entry { name: super::Name::Input(name.into()), digest: [7; 16] };
-    let items = [Item::Entry(entry("deck"), None), Item::Entry(entry("model"), Some("model.py".into()))];
+    let place = Place { path: "lib/model.py".into(), is_in_container: false, searched: Some("model.py".into()) };
+    let items = [Item::Entry(entry("deck"), None), Item::Entry(entry("model"), Some(place))];
     let mut annex = HEADING.to_vec();
     items.iter().for_each(|item| push(&mut annex, item));
     assert_eq!(decode(&annex).unwrap(), items);

@@ -1,11 +1,20 @@
 //! The folders and links on the way to a file. Moving one changes what a path leads to, and no file's own stamp.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::ffi::OsString;
+use std::fs::Metadata;
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use hashferry_control::Stamp;
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+use super::hashing::{is_newer, patiently, shows_absence};
+use crate::{DiskWatch, system};
 
 /// The kernel follows no more in one path.
 const MOST_LINKS: usize = 40;
@@ -25,28 +34,85 @@ pub fn way_to(path: &Path) -> BTreeSet<PathBuf> {
     way
 }
 
-/// The stamp of a link or a folder itself.
-pub fn own_stamp(step: &Path) -> Option<Stamp> {
-    step.symlink_metadata().ok().filter(|own| !own.is_file()).map(Stamp::from)
+/// A link or a folder itself.
+fn look(step: &Path) -> io::Result<Option<Metadata>> {
+    match patiently(|| step.symlink_metadata()) {
+        Err(error) if shows_absence(&error) => Ok(None),
+        own => Ok(Some(own?).filter(|own| !own.is_file())),
+    }
 }
 
-/// The stamps of the links alone.
-pub fn links_to(path: &Path) -> impl Iterator<Item = Stamp> {
-    way_to(path).into_iter().filter(|step| step.is_symlink()).filter_map(|step| own_stamp(&step))
+pub fn own_stamp(step: &Path) -> io::Result<Option<Stamp>> {
+    Ok(look(step)?.map(Stamp::from))
 }
 
-/// Whether it has been away since it had the stamp `old`. Any change of a link shows that. A new file in a folder sets
-/// both of that folder's times, but a rename sets only its `ctime`, and that of its parent.
-pub fn has_moved(step: &Path, old: Stamp) -> bool {
-    let Ok(own) = step.symlink_metadata() else { return false };
-    let now = Stamp::from(own.clone());
-    if now == old || own.is_symlink() {
-        return now != old;
+/// Whether its times show that it has been away since it had the stamp `old`.
+pub fn has_moved(step: &Path, old: Stamp) -> io::Result<bool> {
+    look(step)?.filter(|own| old != own.clone().into()).map_or(Ok(false), |own| shows_move(step, own, old.changed))
+}
+
+/// Whether times show that the path may have led elsewhere since that Unix time. `reach` turns it into the agent's.
+pub fn has_turned(path: &Path, since: Duration, reach: impl Fn(&Path) -> PathBuf) -> io::Result<bool> {
+    for step in way_to(path).iter().map(|step| reach(step)) {
+        if let Some(own) = look(&step)?.filter(|own| is_newer(own.clone().into(), since))
+            && shows_move(&step, own, since)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether a change since that Unix time was a move. That of a link always is. A new file in a folder sets both of that
+/// folder's times, but a rename sets only its `ctime`, and that of its parent.
+fn shows_move(step: &Path, own: Metadata, since: Duration) -> io::Result<bool> {
+    if own.is_symlink() {
+        return Ok(true);
     }
     // A container's overlay makes a folder anew, with its old `mtime`, when anything below it is first written.
-    let is_made_anew = own.created().is_ok_and(|birth| birth > SystemTime::UNIX_EPOCH + old.changed);
-    let has_one_time = (own.ctime(), own.ctime_nsec()) == (own.mtime(), own.mtime_nsec());
-    let has_parent_changed = || own_stamp(&step.join("..")).is_some_and(|up| up.changed + RENAME_TIME >= now.changed);
+    let is_made_anew =
+        || own.created().map_or_else(|_| system::is_layered(step), |birth| birth > SystemTime::UNIX_EPOCH + since);
+    if (own.ctime(), own.ctime_nsec()) == (own.mtime(), own.mtime_nsec()) || is_made_anew() {
+        return Ok(false);
+    }
+    let now = Stamp::from(own);
+    let has_parent_changed = own_stamp(&step.join(".."))?.is_some_and(|up| up.changed + RENAME_TIME >= now.changed);
     // The first look may have come between the kernel's setting of the two times.
-    !is_made_anew && !has_one_time && has_parent_changed() && own_stamp(step) == Some(now)
+    Ok(has_parent_changed && own_stamp(step)? == Some(now))
+}
+
+/// The kernel's word on which folders this host has renamed, since a new file in one wipes that from its times.
+pub struct Renames {
+    /// `None` if the user has no queue left.
+    queue: Option<OwnedFd>,
+    folders: HashMap<i32, Vec<OsString>>,
+    renamed: Vec<OsString>,
+}
+
+impl Renames {
+    pub fn watch<'a>(steps: impl Iterator<Item = &'a OsString>) -> Self {
+        let mut steps = steps.peekable();
+        let queue = steps.peek().and_then(|_| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok());
+        let (events, mut folders) =
+            (WatchFlags::MOVE_SELF | WatchFlags::ONLYDIR | WatchFlags::DONT_FOLLOW, HashMap::<_, Vec<_>>::new());
+        for step in steps.inspect(|_| DiskWatch::note_life()) {
+            if let Some(Ok(watch)) = queue.as_ref().map(|queue| inotify::add_watch(queue, step, events)) {
+                folders.entry(watch).or_default().push(step.clone());
+            }
+        }
+        Self { queue, folders, renamed: Vec::new() }
+    }
+
+    pub fn so_far(&mut self) -> Vec<OsString> {
+        if let Some(queue) = &self.queue {
+            let mut buffer = [MaybeUninit::uninit(); 1024];
+            let mut events = inotify::Reader::new(queue, &mut buffer);
+            while let Ok(event) = events.next() {
+                if event.events().contains(ReadFlags::MOVE_SELF) {
+                    self.renamed.extend(self.folders.remove(&event.wd()).unwrap_or_default());
+                }
+            }
+        }
+        self.renamed.clone()
+    }
 }

@@ -291,8 +291,8 @@ impl Attempt {
             actions.push(Action::Crew(CrewOrder::EndFetches));
         }
         let job = match (phase, work.stage) {
-            (Phase::Promise { founding }, Stage::Entered) if work.crew.stage >= CrewStage::Joined => {
-                Job::Promise { founding: *founding }
+            (Phase::Promise { founding, newest }, Stage::Entered) if work.crew.stage >= CrewStage::Joined => {
+                Job::Promise { founding: *founding, newest: *newest }
             }
             (Phase::Survey { commit, provisional, absent }, Stage::Promised)
                 if (self.surveying, self.provisional) != (Some(*commit), *provisional) =>

@@ -145,6 +145,8 @@ pub enum Phase {
     Muster(Vec<Ident>, Arc<Layout>),
     Promise {
         founding: bool,
+        /// The commit that the attempt means to go on from, unless a provisional one may take its place.
+        newest: Option<Commit>,
     },
     Survey {
         commit: Commit,

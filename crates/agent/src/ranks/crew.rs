@@ -154,6 +154,10 @@ impl Crew {
         self.rank_io.send(Task::Call(call));
     }
 
+    pub fn preview(&self, check: Arc<Check>) {
+        self.call(Call::Preview(check));
+    }
+
     pub fn welcome(&self, terms: Terms) {
         self.call(Call::Welcome(Arc::new(terms)));
     }

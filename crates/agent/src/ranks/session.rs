@@ -36,6 +36,7 @@ pub struct Terms {
 /// For every rank of a crew.
 #[derive(Clone)]
 pub enum Call {
+    Preview(Arc<Check>),
     Welcome(Arc<Terms>),
     /// An encoded message.
     Say(Arc<[u8]>),
@@ -68,6 +69,8 @@ pub struct Session {
     /// What its cuts of this attempt have written of the job's list.
     annex_bytes: u64,
     code: RankCode,
+    /// Takes its reports until it is ready for the first time.
+    preview: Option<Arc<Check>>,
     wants_request: bool,
     /// The start of its next result or answer.
     parts: Vec<u8>,
@@ -90,6 +93,7 @@ impl Session {
             uncommitted_bytes: 0,
             annex_bytes: 0,
             code: RankCode::default(),
+            preview: None,
             wants_request: false,
             parts: Vec::new(),
             outgoing: VecDeque::new(),
@@ -102,6 +106,10 @@ impl Session {
         let Some(post) = self.post else { return false };
         let was_held_back = self.is_held_back();
         match call {
+            Call::Preview(check) => {
+                self.preview = Some(check.clone());
+                self.say(&ToRank::ShowCode);
+            }
             Call::Welcome(terms) => {
                 let (rank, store) = (self.shared.ranks[post], &terms.store);
                 let heirlooms = |old: u32| {
@@ -244,6 +252,12 @@ impl Session {
         };
         let news = match (message, &self.terms) {
             (ToAgent::Failed(failure), _) => News::Failed(failure),
+            (ToAgent::Loaded(_), Some(_)) => return Ok(()),
+            (ToAgent::Loaded(_), None) if self.preview.is_some() => return Ok(()),
+            (ToAgent::Ready, _) if self.preview.is_some() => {
+                (self.preview, self.code) = Default::default();
+                News::Previewed
+            }
             (ToAgent::Hello { .. }, _) | (_, None) => return Err(misuse(format!("rank {rank} spoke out of turn"))),
             (ToAgent::Cut(mut cut), Some(terms)) => {
                 let Cut { safe_point, awaited, .. } = cut;
@@ -279,7 +293,6 @@ impl Session {
                 self.wants_request = true;
                 News::WantsRequest
             }
-            (ToAgent::Loaded(_), _) => return Ok(()),
             (ToAgent::Ready, _) => News::Ready,
             (ToAgent::Part(part), _) => return self.whole(part).map(|parts| self.parts = parts),
             (ToAgent::Publish(result), _) => News::Published(self.whole(result)?),
@@ -316,12 +329,17 @@ impl Session {
 
     /// Shows a message to the check of the job's files, before it has any effect. Returns what a cut adds to its annex.
     fn check_files(&mut self, post: usize, message: &mut ToAgent) -> Result<Vec<u8>, Error> {
-        let Some(check) = self.terms.as_ref().and_then(|terms| terms.check.as_ref()) else { return Ok(Vec::new()) };
-        let offer = |entries| self.shared.tell(post, News::Listed(entries));
+        let check = self.preview.as_ref().or_else(|| self.terms.as_ref()?.check.as_ref());
+        let Some(check) = check else { return Ok(Vec::new()) };
+        let offer = |entries| {
+            if self.preview.is_none() {
+                self.shared.tell(post, News::Listed(entries));
+            }
+        };
         match message {
             ToAgent::Loaded(code) => offer(check.note_code(self.pid, &mut self.code, std::mem::take(code))?),
             ToAgent::Ready => {
-                offer(check.note_ready()?);
+                offer(check.note_ready(self.pid, &self.code)?);
                 check.take_notice().into_iter().for_each(|notice| self.shared.tell(post, News::Notice(notice)));
             }
             ToAgent::Cut(cut) => return check.annex(self.shared.ranks[post], cut.safe_point, self.annex_bytes),

@@ -30,6 +30,8 @@ pub enum News {
     Broke(io::Error),
     /// What is new on this host's list of the job's files.
     Listed(Vec<Entry>),
+    /// Its code has passed the preview.
+    Previewed,
     /// A file is not what that list says.
     Refused(Error),
     Published(Vec<u8>),

@@ -1,9 +1,12 @@
 //! A stream that the agent adds to a rank's own, which the rank does not see. It is copied and moves as they do.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use hashferry_control::{Cut, Edit};
 
+use super::disk::Folder;
+use super::history::{History, Moment};
 use super::live::Store;
 use super::provisional::number_beside;
 use super::record::Commit;
@@ -24,6 +27,19 @@ pub struct Annex {
 }
 
 impl Annex {
+    /// Those that a folder's index names, with no survey.
+    pub fn all_in(folder: &Folder, commit: Commit) -> Vec<Self> {
+        let mut annexes = BTreeMap::new();
+        History::toward(folder, commit, |moment| {
+            if let Ok(Moment { rank, at, streams }) = moment
+                && at == commit
+            {
+                annexes.insert(rank, Self { rank, extents: streams.get(ANNEX).cloned().unwrap_or_default() });
+            }
+        });
+        annexes.into_values().collect()
+    }
+
     pub fn read(&self) -> io::Result<Vec<u8>> {
         let (mut bytes, mut buffer) = (Vec::new(), Vec::new());
         for extent in &self.extents {

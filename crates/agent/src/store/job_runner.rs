@@ -26,7 +26,8 @@ use crate::mutation::Mutation;
 #[derive(Clone, Debug, PartialEq)]
 pub enum Job {
     /// Refuse older epochs from now on. `founding` means that all machines are there and none knows of a record.
-    Promise { founding: bool },
+    /// A solver's files are first held against the `newest` commit.
+    Promise { founding: bool, newest: Option<Commit> },
     /// Find which ranks are whole at a commit, here and in the folders of some absent machines. With
     /// `looks_back`, also find where the other ranks were last whole. The same for the ranks of a provisional commit.
     Survey { commit: Commit, provisional: Option<Commit>, absent: Vec<u16>, looks_back: bool },
@@ -198,7 +199,7 @@ impl JobRunner {
     /// After an error the runner must be dropped: a second sync can report success with the data gone.
     pub fn execute(&mut self, epoch: Epoch, job: Job) -> io::Result<Done> {
         Ok(match job {
-            Job::Promise { founding } => {
+            Job::Promise { founding, .. } => {
                 if !self.ledger.promise(epoch) {
                     return Ok(Done::Refused);
                 }

@@ -46,8 +46,9 @@ impl Attempt {
         };
         let survey =
             commit.map(|commit| Job::Survey { commit, provisional: None, absent: Vec::new(), looks_back: false });
-        for job in
-            [Some(Job::Promise { founding: true }), survey, Some(Job::Adopt(Arc::new(adoption)))].into_iter().flatten()
+        for job in [Some(Job::Promise { founding: true, newest: None }), survey, Some(Job::Adopt(Arc::new(adoption)))]
+            .into_iter()
+            .flatten()
         {
             runner.execute(epoch, job).unwrap();
         }
@@ -180,7 +181,7 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
             moves_fence: false,
             newcomers,
         };
-        runner.execute(epoch, Job::Promise { founding: true }).unwrap();
+        runner.execute(epoch, Job::Promise { founding: true, newest: None }).unwrap();
         let survey = Job::Survey { commit: old, provisional, absent: Vec::new(), looks_back: false };
         let Done::Surveyed(found) = runner.execute(epoch, survey).unwrap() else { unreachable!() };
         assert!(counter == 1 || found.parts.contains_key(&0), "{:?}", found.findings);
@@ -262,8 +263,8 @@ fn a_ledger_refuses_older_epochs_after_a_restart() {
     let (mut runner, _) = JobRunner::open(folder, 0, 1, Arc::default()).unwrap();
     let rival = Epoch { id: 10, ..new.epoch };
     for (epoch, job) in [
-        (old.epoch, Job::Promise { founding: false }),
-        (rival, Job::Promise { founding: false }),
+        (old.epoch, Job::Promise { founding: false, newest: None }),
+        (rival, Job::Promise { founding: false, newest: None }),
         (old.epoch, Job::Record(old)),
     ] {
         assert!(matches!(runner.execute(epoch, job), Ok(Done::Refused)));

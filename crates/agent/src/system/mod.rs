@@ -3,6 +3,7 @@
 mod cgroup;
 mod file_call;
 mod file_handle;
+mod file_times;
 mod heap;
 mod limits;
 mod lookup;
@@ -19,6 +20,7 @@ use std::process::ExitStatus;
 pub use cgroup::is_frozen;
 pub use file_call::{FileCall, file_call};
 pub use file_handle::file_handle;
+pub use file_times::{clean_pages, is_layered};
 pub use heap::keep_freed_memory;
 pub use limits::{blame, limit_behind};
 pub use lookup::addresses_of;

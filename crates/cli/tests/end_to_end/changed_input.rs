@@ -23,23 +23,26 @@ fn shell(scratch: &Scratch, line: &str) {
     assert!(scratch.program("sh").args(["-c", line]).status().unwrap().success());
 }
 
+fn state(scratch: &Scratch) -> Vec<(Option<Vec<u8>>, PathBuf)> {
+    scratch.tree("state").into_iter().map(|path| (fs::read(&path).ok(), path)).collect()
+}
+
 fn await_commit(run: &mut Running) {
     run.wait_for_log("committed round");
 }
 
 #[test]
-fn a_rebuilt_program_is_refused_and_the_commit_is_left_alone() {
+fn a_rebuilt_program_is_refused_and_the_folder_is_left_alone() {
     let (scratch, collatz) = (Scratch::new(), example("collatz"));
-    let committed_round = || scratch.json("status --dir state")["committed_round"].as_u64().unwrap();
     shell(&scratch, &format!("mkdir bin; cp {collatz} solver; cp solver bin"));
     let first = scratch.run("run --commit-every 5 -n 2 --dir state -- ./solver").expect(0, &[]).stdout;
     assert_eq!(scratch.run("run --commit-every 5 -n 2 --dir state -- bin/solver").expect(0, &[RESUMED]).stdout, first);
 
     shell(&scratch, "echo >> solver");
-    let before = committed_round();
+    let before = state(&scratch);
     let refused = scratch.run("run --commit-every 5 -n 2 --dir state -- ./solver");
     assert_eq!(refused.expect(2, &["the program ./solver has changed", "with --accept-changes"]).stdout, "");
-    assert!(committed_round() >= before);
+    assert!(state(&scratch) == before);
     assert_eq!(scratch.run("run --commit-every 5 -n 2 --dir state -- bin/solver").expect(0, &[RESUMED]).stdout, first);
 
     scratch
@@ -53,15 +56,17 @@ fn a_rebuilt_program_is_refused_and_the_commit_is_left_alone() {
 
 #[test]
 fn a_changed_script_or_input_is_refused_until_it_is_put_back() {
-    for machines in ["", "--machines 2"] {
+    for machines in ["", "--machines 2", "--machines 4"] {
         let scratch = scratch_with("read rate < rate", "collatz");
-        let command = format!("run --commit-every 5 -n 2 {machines} --dir state -- sh solver.sh --rate=rate unread");
+        let command = format!("run --commit-every 5 -n 4 {machines} --dir state -- sh solver.sh --rate=rate unread");
         ["rate", "unread"].iter().for_each(|name| scratch.write(name, "0.98\n"));
         scratch.run(&command).expect(0, &[]);
+        let before = state(&scratch);
         for name in ["solver.sh", "rate", "unread"] {
             let old = fs::read_to_string(scratch.path(name)).unwrap();
             scratch.write(name, old.replace("0.98", "0.90").replace("read rate", "read RATE"));
             scratch.run(&command).expect(2, &[&format!(", {name} has changed. ")]);
+            assert!(state(&scratch) == before, "{machines} {name}");
             scratch.write(name, old);
         }
         scratch.run(&command).expect(0, &[RESUMED]);
@@ -178,14 +183,18 @@ fn nothing_is_committed_after_an_edit_though_it_is_undone_and_changes_are_accept
 
 #[test]
 fn nor_after_a_folder_or_a_link_on_an_inputs_way_is_swapped_and_put_back() {
-    for swap in ["ln -sfn other in; ln -sfn real in", "mv real old; mv other real; mv real other; mv old real"] {
+    let moves = "mv real old; mv other real; mv real other; mv old real";
+    for swap in ["ln -sfn other in; ln -sfn real in", moves, &format!("{moves}; touch real/new")] {
         let scratch = scratch_with("", "plodding");
         shell(&scratch, "mkdir real other; echo 1 > real/deck; echo 2 > other/deck; ln -s real in");
         let mut run = scratch.start(&format!("run {STORED} -n 2 -- sh solver.sh in/deck"));
         await_commit(&mut run);
         scratch.write("real/harmless", "");
         let rank = run.hold_after_commit(run.committed_round() + 15);
+        // No vote may come between the moves and the new file.
+        run.launcher().signal(Signal::STOP);
         shell(&scratch, swap);
+        run.launcher().signal(Signal::CONT);
         rank.signal(Signal::CONT);
         run.finish().expect(2, &["in/deck", "has changed while the job ran"]);
     }

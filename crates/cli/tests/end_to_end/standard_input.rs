@@ -80,6 +80,28 @@ fn so_it_must_if_the_resumed_rank_skips_the_reading() {
 }
 
 #[test]
+fn so_it_must_if_that_found_nothing_however_late_the_pipe_ends() {
+    for first in ["JOB < /dev/null", "sleep 1 | JOB"] {
+        let scratch = scratch_with(&format!("[ -e round ] || {READS_ALL}"));
+        run(&scratch, first).expect(0, &[]);
+        run(&scratch, "(sleep 1; echo 4) | JOB").expect(2, &["standard input has changed"]);
+        run(&scratch, "sleep 0.3 | JOB").expect(0, &["resumed from"]);
+        let mut idle = start(&scratch, "--timeout 2s", "JOB");
+        idle.wait_for_log("paused for longer than --timeout");
+        idle.finish().expect(2, &[]);
+    }
+}
+
+#[test]
+fn an_empty_input_that_was_not_read_binds_no_later_launch() {
+    for first in ["JOB < /dev/null", "sleep 0.2 | JOB"] {
+        let scratch = scratch_with("");
+        assert!(!run(&scratch, first).expect(0, &[]).stderr.contains("restart 1"));
+        run(&scratch, "seq 3 | JOB").expect(0, &["resumed from"]);
+    }
+}
+
+#[test]
 fn more_may_follow_a_pipe_whose_end_was_not_reached() {
     let (scratch, solver) = (Scratch::new(), example("plodding"));
     let resumed = format!("{solver} 40; {READS_ALL}");

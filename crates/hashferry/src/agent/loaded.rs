@@ -9,12 +9,12 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use hashferry_control::{Code, CodeKind, Stamp};
+use hashferry_control::{Code, CodeKind, Stamp, ToAgent, path_from};
 
 use crate::{Result, World};
 
 /// The agent may hold a message of each of its ranks at once. This keeps one to about 10 KB.
-pub const FILES_IN_A_REPORT: usize = 64;
+const FILES_IN_A_REPORT: usize = 64;
 
 /// These change with every update of the system, which no job should have to be told of.
 const SYSTEM_FOLDERS: [&str; 4] = ["/lib", "/lib64", "/usr/lib", "/usr/lib64"];
@@ -23,7 +23,8 @@ const NOT_THE_USERS: [&str; 7] =
     ["/libhashferry", "/hashferry/_native", "/lib-dynload/", "/libpython3", "/memfd:", "/dev/zero", "/anon_hugepage"];
 const OWN_EXECUTABLE: &str = "/proc/self/exe";
 
-/// Gives the name and the file of each module that has been loaded since its last call.
+/// Gives the name and the file of each module that has been loaded since its last call. The first call begins with
+/// the folders of the search path, which have no name.
 type NewModules = Box<dyn FnMut() -> Result<Vec<(String, PathBuf)>> + Send + Sync>;
 
 /// Makes one for each job that this process joins.
@@ -58,6 +59,7 @@ impl LoadedCode {
         }
         for (name, path) in self.new_modules.as_mut().map_or(Ok(Vec::new()), |new_modules| new_modules())? {
             news.push(match &*name {
+                "" => code(CodeKind::SearchFolder, name, path),
                 "__main__" => code(CodeKind::Program, file_name(&path), path),
                 _ => code(CodeKind::Module, name, path),
             });
@@ -90,13 +92,17 @@ impl LoadedCode {
     }
 }
 
+pub fn reports(code: &[Code]) -> impl Iterator<Item = ToAgent> {
+    code.chunks(FILES_IN_A_REPORT).map(|part| ToAgent::Loaded(part.to_vec()))
+}
+
 fn code(kind: CodeKind, name: String, path: PathBuf) -> Code {
-    Code { kind, name, stamp: look(&path), path: std::path::absolute(&path).unwrap_or(path).into() }
+    Code { kind, name, stamp: look(&path), path: path.components().collect::<PathBuf>().into() }
 }
 
 fn look(path: &Path) -> Result<Stamp, i32> {
     // The working folder may lie below one that the user cannot search, as after `sudo -u`.
-    let from_here = || path.strip_prefix(std::env::current_dir().ok()?).ok()?.metadata().ok();
+    let from_here = || path_from(&std::env::current_dir().ok()?, path).metadata().ok();
     path.metadata().or_else(|error| from_here().ok_or(error.raw_os_error().unwrap_or(libc::EINVAL))).map(Stamp::from)
 }
 

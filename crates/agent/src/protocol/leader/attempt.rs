@@ -279,9 +279,12 @@ impl Attempt {
             }
             Phase::Muster(..) if crews_are(CrewStage::Joined) => {
                 self.fingerprint = summary::fingerprint(&self.config, works).map_err(|error| Turn::End(Err(error)))?;
-                let founding = self.newest_record(works)?.is_none();
+                let record = self.newest_record(works)?;
+                let (founding, newest) = (record.is_none(), record.and_then(|record| record.commit));
+                let newest =
+                    newest.filter(|commit| survey::named_beside(&self.config, *commit, works).next().is_none());
                 self.is_restart = !founding || restarts > 0;
-                Phase::Promise { founding }
+                Phase::Promise { founding, newest }
             }
             Phase::Promise { .. } if have(Stage::Promised) => {
                 let commit = self.newest_record(works)?.and_then(|record| record.commit);

@@ -1,0 +1,39 @@
+//! Where to find code that a resumed rank does not load, because it skips the steps that did.
+
+use std::ffi::OsString;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use hashferry_control::Stamp;
+use serde::{Deserialize, Serialize};
+
+use super::hashing::stamp_of;
+
+/// Where a rank has loaded a file from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    /// From the working folder if it lies in that, so that a copy of the project has its own file.
+    pub path: OsString,
+    pub is_in_container: bool,
+    /// The end of that path, if the rank's search path leads to the file by it.
+    pub searched: Option<OsString>,
+}
+
+/// The folders in which a rank's interpreter looks for modules when it joins.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct SearchPath(pub Vec<PathBuf>);
+
+impl SearchPath {
+    /// The first file with this end. `reach` turns a rank's path into the agent's.
+    pub fn find(&self, end: &Path, reach: impl Fn(&Path) -> PathBuf) -> io::Result<Option<(PathBuf, Stamp)>> {
+        let look = |path: PathBuf| Ok(stamp_of(&reach(&path))?.map(|stamp| (path, stamp)));
+        self.0.iter().find_map(|folder| look(folder.join(end)).transpose()).transpose()
+    }
+
+    /// The shortest end of a file's path by which it is found.
+    pub fn end_of(&self, path: &Path, reach: impl Fn(&Path) -> PathBuf) -> io::Result<Option<OsString>> {
+        let ends = self.0.iter().filter_map(|folder| path.strip_prefix(folder).ok()).filter(|end| end.is_relative());
+        let Some(end) = ends.min_by_key(|end| end.as_os_str().len()) else { return Ok(None) };
+        Ok(self.find(end, reach)?.filter(|(first, _)| first == path).map(|_| end.into()))
+    }
+}
