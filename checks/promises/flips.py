@@ -10,6 +10,7 @@ from case import Case
 from fleet import Fleet
 from record import RESTART, SAVED, Event, address, logged, of_kind, periods
 from shapes import LONG_TIMEOUT_S, Shape, kicked_ring, narrow_circuit, with_points
+from trial import TIMEOUT_S
 from wire import Link, Wire, tapped
 
 DAMAGED = re.compile(r"(.*bytes were damaged on their way.*)")
@@ -118,7 +119,7 @@ def flip_in_recovery(fleet: Fleet, wire: Wire) -> None:
 
 
 def ruin(fleet: Fleet, wire: Wire) -> None:
-    """Every large read is damaged, until the job gives up. The link is then repaired."""
+    """Every large read is damaged, until the job gives up. With more restarts it must get round the link."""
     fleet.kill("kill every host", fleet.machines)
     name = f"damage every large read between {wire.ends}"
     fleet.case.recorder.add("fault", name=name)
@@ -128,6 +129,11 @@ def ruin(fleet: Fleet, wire: Wire) -> None:
         fleet.start(fleet.machines, "--max-restarts 2")
         fleet.case.wait("the job's end", fleet.launches[0].has_ended)
         fleet.finish(75)
+    either = "|".join(map(address, wire.ends))
+    with fleet.case.recorder.expecting(56, name, never=[rf"\b(?!{either})127\S+ is left out"]):
+        fleet.start(fleet.machines, f"--max-restarts 10 --timeout {TIMEOUT_S}s")
+        fleet.await_answers()
+    fleet.kill("kill every host, and repair the link", fleet.machines)
     wire.aim = None
     fleet.start(fleet.machines)
     fleet.settle()
