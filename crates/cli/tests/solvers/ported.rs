@@ -20,7 +20,7 @@ fn added(world: &mut World, step: impl FnOnce(&mut World) -> Result<()>) -> Resu
 }
 
 fn write_if_asked(world: &mut World) -> Result<()> {
-    if has_liberty("write") { world.write("file", |_, _| Ok(())) } else { Ok(()) }
+    if has_liberty("write") { world.write("file", |_, draft| Ok(std::fs::write(draft, "new")?)) } else { Ok(()) }
 }
 
 fn last_checkpoint(world: &mut World) -> Result<()> {
@@ -40,7 +40,8 @@ fn keep_a_partial_sum(world: &mut World) -> Result<u64> {
         own_sum.set((u64::from(world.rank())..100).step_by(world.size() as usize).sum());
         Ok(())
     })?;
-    let total = world.once(|world| sum(world, own_sum.get()))?;
+    let add_up = |world: &mut World| sum(world, own_sum.get());
+    let total = if has_liberty("unmarked") { world.once(add_up) } else { world.new_once(add_up) }?;
     last_checkpoint(world).map(|()| total)
 }
 
@@ -57,6 +58,9 @@ fn look_after_a_change(world: &mut World) -> Result<u64> {
     let scale = Variable::shared(world, "scale", 1)?;
     added(world, |_| scale.try_write().map(|mut scale| *scale *= 2))?;
     let seen = world.new_once(|_| Ok(scale.get()))?;
+    if has_liberty("late-write") {
+        world.write("file", |_, _| Ok(()))?;
+    }
     last_checkpoint(world)?;
     Ok(STORED_RANKS * seen)
 }

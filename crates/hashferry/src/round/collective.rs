@@ -50,7 +50,7 @@ impl World {
     }
 
     /// Like [`reduce`](Self::reduce), and every rank gets the same bits. `combine` must be the same on all, so a
-    /// closure must be given at one place in the program.
+    /// closure must be given at one place in the program. What it captures is not compared.
     #[track_caller]
     pub fn all_reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
         self.expect_same_reduction(&combine);

@@ -37,9 +37,6 @@ use crate::Layer;
 /// The region that holds a [`Bookmark`](place::Bookmark).
 const PLACE_REGION: &str = "the solver's place";
 
-/// The region that holds [`Place::owed_checkpoints`], in the rare commit that a `write` makes before them.
-const OWED_REGION: &str = "the solver's checkpoints to come";
-
 /// The region that says that a build has listed layers which no build made.
 const LISTED_REGION: &str = "the solver's builds have listed other layers";
 
@@ -58,8 +55,6 @@ pub(crate) struct State {
     expected_parts: Vec<String>,
     /// Those of them that have not been read back.
     unread_parts: Vec<String>,
-    /// What that commit's place owed.
-    owed_checkpoints: Vec<usize>,
     /// That commit was made before the program was ported.
     lacks_new_steps: bool,
     /// That commit has layers that no build would bring back at another P, and they have not been moved.

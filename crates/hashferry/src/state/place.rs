@@ -144,6 +144,17 @@ impl Place {
         rest.iter().all(|done| done.section == Section::Commit).then_some(rest.len())
     }
 
+    /// An unmarked step that the commit lacks is taken for new, unless the one before it could as well be the new one.
+    pub fn check_needs_no_mark(&self) -> Result<()> {
+        let last = self.levels[self.depth()].done.last();
+        require!(
+            self.checkpoints_to_go().is_none() || last.is_none_or(|done| done.section != Section::Once),
+            "this program has more single steps in a row than the commit, and nothing tells which were added; \
+             mark those as new, or put them behind the checkpoint if they came there, and {SEE_PORTING}"
+        );
+        Ok(())
+    }
+
     /// Ends the catching up if only checkpoints are left of it, and returns whether it did.
     pub fn stop_before_checkpoints(&mut self) -> bool {
         let Some(count) = self.checkpoints_to_go() else { return false };
@@ -154,19 +165,6 @@ impl Place {
     /// Whether it has stopped so, and has yet to pass those checkpoints.
     pub fn is_before_checkpoint(&self) -> bool {
         self.levels.iter().any(|level| level.owed_checkpoints > 0)
-    }
-
-    /// How many those are, at each level.
-    pub fn owed_checkpoints(&self) -> Vec<usize> {
-        self.levels.iter().map(|level| level.owed_checkpoints).collect()
-    }
-
-    pub fn owe_checkpoints(&mut self, counts: &[usize]) {
-        self.levels.iter_mut().zip(counts).for_each(|(level, count)| level.owed_checkpoints += count);
-    }
-
-    pub fn check_needs_no_checkpoint(&self) -> Result<()> {
-        self.levels.iter().try_for_each(Level::check_may_end)
     }
 
     /// The section that the program which made the commit began here, while the solver is skipping.
@@ -322,7 +320,7 @@ impl Place {
     }
 
     pub fn check_has_arrived(&self) -> Result<()> {
-        if self.target.is_some() { Err(another_way()) } else { self.check_needs_no_checkpoint() }
+        if self.target.is_some() { Err(another_way()) } else { self.levels.iter().try_for_each(Level::check_may_end) }
     }
 
     fn is_beyond_commit(&self) -> bool {

@@ -4,20 +4,16 @@ use super::moving::{agreed, serialised};
 use super::place::{Bookmark, Section};
 use super::rebuild::{INPUTS_REGION, saved_inputs};
 use super::steps::lacks_result;
-use super::{LISTED_REGION, OWED_REGION, PLACE_REGION, Rebuilds, SEE_PORTING, read_old_ranks};
+use super::{LISTED_REGION, PLACE_REGION, Rebuilds, SEE_PORTING, read_old_ranks};
 use crate::error::require;
 use crate::{Error, Layer, Result, Saved, World};
 
-/// A commit's place, whether an earlier release made it, and the checkpoints that it owed.
-type Goal = (Bookmark, bool, Vec<usize>);
+/// A commit's place, and whether an earlier release made it.
+type Goal = (Bookmark, bool);
 
 fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
     let foreign = || Error::Input("the commit was made by a program with its own safe points".to_owned());
-    Ok((
-        saved.value(PLACE_REGION)?.ok_or_else(foreign)?,
-        !saved.has(INPUTS_REGION)?,
-        saved.optional_value(OWED_REGION)?.unwrap_or_default(),
-    ))
+    Ok((saved.value(PLACE_REGION)?.ok_or_else(foreign)?, !saved.has(INPUTS_REGION)?))
 }
 
 impl World {
@@ -38,12 +34,11 @@ impl World {
         let is_resized = self.inherited_size().is_some();
         if is_resized {
             let form = |(bookmark, ..): &Goal| serialised(&bookmark.clone().without_results());
-            (bookmark, self.state.lacks_new_steps, self.state.owed_checkpoints) =
-                agreed(self, PLACE_REGION, read_goal, form)?;
+            (bookmark, self.state.lacks_new_steps) = agreed(self, PLACE_REGION, read_goal, form)?;
             read_old_ranks(self, |old| read_goal(old).map(|(other, ..)| bookmark.note_other_results(other)))?;
             self.state.rebuilds = Some(Rebuilds::new(self)?);
         } else if self.is_resumed() {
-            (bookmark, self.state.lacks_new_steps, self.state.owed_checkpoints) = read_goal(&mut self.saved())?;
+            (bookmark, self.state.lacks_new_steps) = read_goal(&mut self.saved())?;
             bookmark.set_build_inputs(saved_inputs(&mut self.saved())?);
             let has_listed = self.saved().optional_value(LISTED_REGION)?.unwrap_or(false);
             self.state.gate.has_shown_build_other_layers.set(has_listed);
@@ -81,8 +76,7 @@ impl World {
     /// Earlier releases had no `write`. It takes the place of code between steps, or else of a `once`.
     pub(super) fn allow_for_new_write(&mut self) -> Result<()> {
         self.use_state()?;
-        let place = &self.state.place;
-        if self.state.lacks_new_steps && place.next_of_commit() == Some(Section::Once) {
+        if self.state.lacks_new_steps && self.state.place.next_of_commit() == Some(Section::Once) {
             return self.all_or_fail("a step", |_| {
                 Err(Error::Input(format!(
                     "the commit was made by an earlier release, and has a single step here that may or may not be this \
@@ -90,8 +84,7 @@ impl World {
                 )))
             });
         }
-        let follows_commit = place.checkpoints_to_go().is_some() && place.check_needs_no_checkpoint().is_ok();
-        if follows_commit { Ok(()) } else { self.allow_for_new_step(false) }
+        self.allow_for_new_step(false)
     }
 
     /// Arrives if only checkpoints lie between here and the commit. A program that has been ported may have put a step
@@ -102,7 +95,6 @@ impl World {
 
     /// Readies the state, at the place of the commit or at the start of the build that it cut short.
     pub(super) fn arrive(&mut self, restarted_build: Option<Layer>) -> Result<()> {
-        self.state.place.owe_checkpoints(&self.state.owed_checkpoints);
         let parts = format!("{:?}", self.state.expected_parts);
         self.check_has_parts_of_commit(restarted_build.is_some())?;
         self.finish_rebuilds(restarted_build)?;

@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::part::Compared;
 use super::place::Section;
 use super::rebuild::{INPUTS_REGION, Inputs};
-use super::{LISTED_REGION, LoopEnd, OWED_REGION, PLACE_REGION, SEE_PORTING, State, cannot_move};
+use super::{LISTED_REGION, LoopEnd, PLACE_REGION, SEE_PORTING, State, cannot_move};
 use crate::commit::Occasion;
 use crate::error::require;
 use crate::limits::AUTOMATIC_RADIX;
@@ -147,9 +147,6 @@ impl World {
             }
             save.value(PLACE_REGION, &bookmark);
             save.value(INPUTS_REGION, &place.build_inputs().cloned().collect::<Vec<_>>());
-            if place.is_before_checkpoint() {
-                save.value(OWED_REGION, &place.owed_checkpoints());
-            }
             names.zip(&guards).for_each(|(name, part)| part.save(name, save));
         })
     }

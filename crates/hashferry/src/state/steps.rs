@@ -202,8 +202,10 @@ impl World {
         digest: Digest,
         step: impl FnOnce(&mut Self) -> Result<Vec<u8>>,
     ) -> Result<Vec<u8>> {
-        if let Single::New { has_result } = single {
-            self.allow_for_new_step(has_result)?;
+        match single {
+            Single::New { has_result } => self.allow_for_new_step(has_result)?,
+            Single::Once => self.all_or_fail("a step", |world| world.state.place.check_needs_no_mark())?,
+            Single::Build => {}
         }
         let (section, mut step) = (if single == Single::Build { Section::Build } else { Section::Once }, Some(step));
         let digest = |bytes: &[u8]| if bytes.is_empty() { 0 } else { digest(bytes) };

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::SEE_PORTING;
 use super::place::Section;
 use crate::commit::Occasion;
 use crate::commit::drafts::{TAKEN_START, list};
@@ -33,7 +34,11 @@ impl World {
                 "a `build` cannot write a file, since it runs again after a resize"
             );
             if !world.state.place.is_catching_up() {
-                world.state.place.check_needs_no_checkpoint()?;
+                require!(
+                    !world.state.place.is_before_checkpoint(),
+                    "the commit lacks this `write`, and was made at a later checkpoint; put the `write` behind that, \
+                     and {SEE_PORTING}"
+                );
                 let _ = writing.set(Writing::open(world, path.as_ref())?);
             }
             Ok(())

@@ -96,8 +96,11 @@ fn stored_folders_outlast_a_wrong_port() {
     for (name, liberty, status, reason) in [
         ("sums-finished", "write", 2, "may or may not be this `write`"),
         ("sums-finished", "shared", 1, "differ in the shared variable \"own sum\""),
+        ("sums-finished", "unmarked", 1, "nothing tells which"),
         ("change-finished", "unmarked", 2, "may hold that change already"),
         ("change-finished", "no-checkpoint", 1, "keep each checkpoint where it was"),
+        ("change-finished", "write unmarked", 2, "may hold that change already"),
+        ("change-finished", "late-write", 1, "put the `write` behind that"),
         ("loop-under-way", "unmarked", 1, "mark it as new"),
     ] {
         let folder = Folder::copy(name);
@@ -107,9 +110,10 @@ fn stored_folders_outlast_a_wrong_port() {
 }
 
 #[test]
-fn stored_folders_get_no_change_twice_after_a_write_has_committed() {
+fn stored_folders_put_no_later_state_into_a_file_that_was_written_before_their_commit() {
     let (folder, port) = (Folder::copy("change-finished"), example("ported"));
-    for size in ["-n 2"].iter().chain(&SIZES) {
-        folder.open(size, &port, "write unmarked").expect(2, &["may hold that change already"]);
-    }
+    folder.scratch.write("file", "old");
+    let finished = folder.open("-n 2", &port, "write");
+    assert_eq!(std::fs::read(folder.scratch.path("file")).unwrap(), b"old");
+    assert_eq!(finished.expect(0, &[]).stdout.trim(), folder.listed["answer"]);
 }
