@@ -33,6 +33,10 @@ The journal of frames is given up after a write, since a recovery from a journal
 - **One prefix for all drafts** would have two jobs of a parameter sweep, with one output folder, take each other's drafts away. The prefix is a hash of rank 0's file name.
 - **Renaming only the draft** loses data in silence: `np.save("total", x)` writes `total.npy`. Everything in the drafts' folder is renamed.
 - **Renaming over whatever is there** would replace a link, or `/dev/null` for root. Links are followed, and only plain files are replaced.
+- **Running a `write` that an old release's commit lacks,** if only checkpoints lay between. The commit may hold changes that came after it, and those went into the file before the job was refused.
+  It is now skipped like any new step, which also spared commits a list of the checkpoints still to come.
+- **A rename forgets the old file's permissions,** so a private file became readable. The draft now gets them, and the drafts' folder is its owner's alone.
+- **Leaving out all names that start with `.old-`,** as what was taken away does, lost a solver's file of such a name in silence.
 - We meant to test the commit's part with one rank on three machines, where no barrier could tell a woken rank that it is alone. The launcher refuses that today, since every
   machine needs a rank. Barriers then show as much as the commit does. Hosts that run no ranks will make it necessary.
 

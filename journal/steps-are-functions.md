@@ -48,8 +48,11 @@ folder for good. Restored variables are compared again instead, and a resize com
 
 The plan was to refuse a resize if anything that a build had opened was later opened for writing. But `keys.send` opens a table for writing without adding a key, and
 C and Python lend only writable arrays. That rule would have refused nearly all their resizes. So a build records a digest of each part, and when it runs again it can open only
-those whose bytes in the commit are the same. That accepts no more wrong programs, and `30f970d` had stored the same digests. Earlier releases stored none. Their builds may open
-only tables, and are held to their count of entries. That misses a table whose keys were swapped for as many others, which their manual forbade.
+those whose bytes in the commit are the same. That accepts no more wrong programs, and `30f970d` had stored the same digests.
+
+Earlier releases stored none. At first their builds could open tables and nothing else. That was a guess, and wrong both ways: it passed a table whose keys had been swapped, and
+refused a column that had never changed. No rule can do better from the commit, since a build that read keys A, later swapped for B, can leave the same bytes as one that read B.
+So such a resize is refused unless the user vouches for it. The build then records its digests, so that is needed once.
 
 What is lost: `30f970d` could resize a job whose build had read a small variable that changed later, or looked up keys in a table that grew.
 
@@ -59,9 +62,17 @@ A port adds steps that an old commit lacks. If the commit lies beyond one, it ho
 
 Ignoring checkpoints at the end was not enough. Take `x *= 2` between the last loop and a checkpoint. If the checkpoint is ignored, the new step doubles `x` again. My next rule let
 such steps only read, which refused the faithful port of that program. Now a marked change is skipped and the checkpoint must then follow, and any other step there may only read.
-`write` commits at its start, which would have lost that restriction in the next launch, so its commit carries it.
+Nothing is committed until that checkpoint is passed, so the restriction holds in each launch.
 
-A forgotten mark is refused unless the commit happens to have another single step at that place. Old commits give steps no names, so nothing can tell those apart.
+Some wrong ports cannot be refused, because each has a sound twin with the same calls and the same commit:
+
+| the port | it is wrong if the old program was | and sound if that was |
+| --- | --- | --- |
+| `once(a); once(b)`, with a commit after one step | `a; once(b)` | `once(a); once(b)` |
+| `new_once(a); checkpoint`, with a commit at the checkpoint | `checkpoint; a` | `a; checkpoint` |
+
+Old commits give steps no names, and the old program is gone, so a rule that refused the first would refuse the second. Asking for a mark on old steps too would only move the mistake.
+The manual lists these. If the commit lies beyond the run of single steps, their count shows a forgotten mark.
 
 The release's `stepping everything` and the independent check's `stepper` were stopped at each of 42 safe points, and carried on by their ports at 2 and 3 processes. All 84 answers were right.
 
@@ -89,6 +100,32 @@ The noise is larger than the differences: an earlier series of five had `heat` a
 
 I expected the Rust library to shrink, and it grew by about 470 lines. The guesses in it were few, since most lay in Python. Kinds, results of loops, new steps,
 sources for tapes and `retain` took more than they had.
+
+## What a second model found
+
+It had written none of this. Each row has a test that failed before the fix.
+
+| fault | the wrong guess | the rule now |
+| --- | --- | --- |
+| In C, a marked `seen = x; x = 3` before an old commit's checkpoint returned 3 | a change always shows in the bytes. It does not if the commit holds it already | there, a marked step may take no pointer |
+| A second resize ran a build on a changed variable, and gave 1 for 0 | a build opens the same parts at every P, so one that runs again may record them all anew | it records only those that are as it first found them |
+| A resize was allowed after a build had listed layers that were later dropped | parts are all that a build can read | such a listing bars a resize |
+| One single step too many before a finished job's checkpoint was taken for the new one | the added step comes last. The one before it may be the added one, and get the old one's result | it needs its mark if it follows a single step |
+| `hf_keys_retain` with flags that lie in a column mixed up the rows, with status 0. Sending keys from a column crashed | Rust's borrows guard C's arguments too | they are copied |
+| Threads that called `hf_keys_find` together overwrote each other's slots | sharing the index was enough, but the handle had one buffer | it writes to the caller's array |
+
+**A part that is freed within a step** is now refused in the first run. [Dropping it on arrival](bugs/H5-a-part-freed-within-a-step-bars-a-resume.md) had been tried, and gave wrong answers.
+The price is that a Rust `once` cannot own a part's last handle. That was sound, but from within the call it looks just like `Option::take`.
+
+**Naming the variable** in which ranks differ needs more than one digest, and a rank cannot ask its partner, which may be anywhere. A longer header would cost every frame, and bits taken from
+the history would weaken the check. The label had 24 unused bits, so each of the first six variables gets four. A name that is given is right, and one time in 16 none is.
+
+**What a reduction's closure captures** cannot be compared. Its bytes are addresses and padding, which differ between sound ranks. Trying it on made-up values can panic, as for a modulus of 0,
+and proves nothing about others. Banning captures would refuse `(a + b) % modulus`, and a closure could still read a static. So the manual states the limit.
+
+A C++ program was drawn from a seed in two forms: for `30f970d`, with changes between its steps, and as its port, half of them with `write`. The old form was stopped or killed, and the port
+went on through 462 kills and 950 resizes. Of 1,692 folders, 1,515 gave the straight run's answer and files. The rest were refused for a `write` just before an old `once`.
+With a quarter of the marks left out, 12 of 976 went wrong, all with a commit between sections, and none that was finished.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A part that is freed within a later step bars a resume
 
-This bug is open.
+This bug is gone: Rust and C [refuse the first run](../steps-are-functions.md#what-a-second-model-found), and Python keeps the part. What follows is how it stood before.
 
 **Found by** a model that wrote none of the code, testing Python and C++ solvers through kills. `94b79f1` has it too.
 
