@@ -99,7 +99,7 @@ fn stored_folders_outlast_a_wrong_port() {
         ("sums-finished", "unmarked", 1, "nothing tells which"),
         ("change-finished", "unmarked", 2, "may hold that change already"),
         ("change-finished", "no-checkpoint", 1, "keep each checkpoint where it was"),
-        ("change-finished", "write unmarked", 2, "may hold that change already"),
+        ("change-finished", "write unmarked", 1, "nothing tells which"),
         ("change-finished", "late-write", 1, "put the `write` behind that"),
         ("loop-under-way", "unmarked", 1, "mark it as new"),
     ] {
