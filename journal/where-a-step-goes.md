@@ -18,3 +18,10 @@ Records of earlier releases began with an `Option`, whose two tags became the fi
 A record keeps whether its line had `at`. Otherwise a line that was refused, and then sent again with `"start"`, would match the stored step when the input is repeated, and the step would be added twice.
 
 Steps at the end opened two traps in the Qiskit converter, which both became refusals. It leaves out final measurements, which such a step would follow. And a transpiled circuit ends on other qubits than it starts on.
+
+## After a refused step
+
+At first a refused line got its error and the input went on, as after a bad point. An old file of unequal steps then lost some of them, got answers for what was left, and ended with status 0. A typing mistake in a step
+had always done so. The wrong guess was that lines are independent: a point changes nothing, but every later line depends on a step.
+
+So after any error for a line that starts with `{`, all lines are refused until `{"steps": N}`. That goes for pipes too, since `cat` makes a pipe of a file. Python's `grow` sends that line itself, as its caller has had the exception.

@@ -25,7 +25,7 @@ DOUBTS = {
     "strayed": "the point has left what the job's build can answer, so the value and the gradient may be far off. "
     "`job.evaluate(point)` gives their errors, and `job.rebuild(point)` builds there. At its own point, truncate less",
     "unknown": "the accuracy of this answer is unknown: the cut-offs drop too much for its error to be estimated, "
-    "or the job's `dir` holds it without one. Lower `min_coefficient`, or raise `max_weight` or `max_length`",
+    "or the job's `dir` holds it without one. Truncate less, or in a job with a gradient raise `error_terms`",
 }
 
 # How the launcher's log says the same.
@@ -70,12 +70,17 @@ class Standing:
         self.parameters: list[float] = []
         self.operator: str | None = None
         self.builds = 1
+        # Whether it is clear which step the next call follows.
+        self.has_place = True
 
     def begin(self, ready: Reply) -> None:
         self.terms, self.pairs, self.parameters = ready["terms"], ready["pairs"], ready["parameters"]
         self.steps, self.operator = ready.get("grown_steps", 0), ready.get("operator")
+        self.has_place = self.steps == 0 and "warning" not in ready
 
     def note(self, request: object, reply: Reply) -> None:
+        if isinstance(request, dict) and "steps" in request:
+            self.has_place = "error" not in reply
         if "error" in reply:
             return
         self.operator = reply.get("operator", self.operator)
@@ -219,16 +224,17 @@ class PauliJob:
         Without `at` they go to the start, and are refused unless their order among the steps is of no account.
 
         If its `dir` holds steps already, `continue_from` must first say whether these are repeated or added to.
-        A step that outgrows the budget raises `BudgetError`, and is not added.
+        A step that outgrows the budget raises `BudgetError`, and a bad one `ValueError`. Neither is added.
         """
         request = {"grow": json.loads(json.dumps([dict(gate) for gate in gates], default=plain)), "at": at}
         if self._guard is not None:
             self._guard.check_step(request["grow"], is_at_end=at == "end")
         try:
             (reply,) = self._ask([request])
-        except BudgetError:
+        except (BudgetError, ValueError):
             # The caller now knows that the step was not added.
-            self.continue_from(self.steps)
+            if self._standing.has_place:
+                self.continue_from(self.steps)
             raise
         self._tell_doubts([reply], stacklevel=3)
         return self._result(reply)

@@ -193,10 +193,11 @@ fn equal_steps_are_never_taken_for_old_or_new_ones_unasked() {
 fn a_file_that_made_the_steps_gets_the_same_replies_whatever_else_it_holds() {
     let (scratch, steps) = ring();
     let long_point = format!("[0.2,{}1.3]", " ".repeat(17 << 20));
-    let first = [&long_point, OTHER_POINT, "{\"grow\": [{\"pauli\": \"Y999\"}]}", &steps[0], &steps[0], OTHER_POINT];
+    let bad = "{\"grow\": [{\"pauli\": \"Y999\"}]}";
+    let first = [&long_point, OTHER_POINT, bad, "{\"steps\": 0}", &steps[0], &steps[0], OTHER_POINT];
     let second = [OTHER_POINT, "{\"steps\": 2}", &steps[1]];
     let right = [&first[..], &second].map(|lines| served(&scratch, lines, SERVE).1);
-    assert_eq!((&right[0][5]["steps"], &right[1][0]["steps"]), (&json!(2), &json!(2)));
+    assert_eq!((&right[0][6]["steps"], &right[1][0]["steps"]), (&json!(2), &json!(2)));
     assert_eq!([&first[..], &second].map(|lines| served(&scratch, lines, SERVE).1), right);
 
     // As Windows saves it, and as standard input.
@@ -204,7 +205,7 @@ fn a_file_that_made_the_steps_gets_the_same_replies_whatever_else_it_holds() {
     let again = Running::start(&mut scratch.command_after("exec <saved", &format!("{SERVE} -"))).finish();
     assert_eq!(lines_of(&again.expect(0, &[]))[1..], right[1]);
     // A longer file may be the first with more steps, or a sequel.
-    serve(&scratch, &[&first[1..], &[&steps[1]]].concat(), SERVE).expect(2, &["does not say"]);
+    serve(&scratch, &[&first[1..3], &first[4..], &[&steps[1]]].concat(), SERVE).expect(2, &["does not say"]);
 }
 
 #[test]
@@ -289,15 +290,31 @@ fn a_step_whose_answer_overflows_is_not_kept() {
     let job = json!({"kind": "pauli", "qubits": 1, "gradient": false, "gates": [], "observable": observable});
     scratch.write("job.json", job.to_string());
     let step = |angle: f64| json!({"grow": [{"pauli": "X0", "angle": angle}]}).to_string();
-    let replies = lines_of(&piped(&scratch, &[step(-0.8), step(0.01)]));
+    let replies = lines_of(&piped(&scratch, &[vec![step(-0.8), step(0.01)], after(0, &[step(0.01)])].concat()));
     assert!(replies[1]["error"].as_str().unwrap().contains("overflowed"), "{replies:?}");
-    assert_eq!(replies[2], unharmed(&scratch, &[step(0.01)])[0]);
+    assert!(replies[2]["error"].is_string(), "{replies:?}");
+    assert_eq!(replies[4], unharmed(&scratch, &[step(0.01)])[0]);
     assert_eq!(lines_of(&piped(&scratch, &["[]"]))[0]["grown_steps"], 1);
 
-    let lines = after(1, &[step(-0.8), step(0.02), step(-0.8), step(0.03)]);
+    let lines = [after(1, &[step(-0.8)]), after(1, &[step(0.02), step(-0.8)]), after(2, &[step(0.03)])].concat();
     let [first, again] = [(); 2].map(|()| serve(&scratch, &lines, SERVE));
-    assert_eq!((first.status, &lines_of(&first)[1..6]), (again.status, &lines_of(&again)[1..6]));
-    assert_eq!(lines_of(&again)[5]["steps"], 3);
+    assert_eq!((first.status, &lines_of(&first)[1..8]), (again.status, &lines_of(&again)[1..8]));
+    assert_eq!(lines_of(&again)[7]["steps"], 3);
+}
+
+#[test]
+fn no_line_is_answered_for_a_circuit_that_lacks_a_refused_step() {
+    let (scratch, steps) = ring();
+    let meant = [&steps[0][..], &steps[1], OTHER_POINT, &steps[0]];
+    let unplaced = json!({"grow": steps[1].parse::<Value>().unwrap()["grow"]}).to_string();
+    for bad in [unplaced, steps[1].replace("grow", "gorw"), steps[1].replacen("pauli", "paul", 1)] {
+        let lines = after(0, &[meant[0], &bad, meant[2], meant[3]]);
+        for finished in [serve(&scratch, &lines, SERVE), serve(&scratch, &lines, SERVE), piped(&scratch, &lines)] {
+            let replies = lines_of(&finished.expect(2, &["the line for step 2 got an error"]));
+            assert!(replies.len() == 6 && replies[3..].iter().all(|reply| reply["error"].is_string()), "{replies:?}");
+        }
+    }
+    assert_eq!(served(&scratch, &after(0, &meant), SERVE).1[1..], unharmed(&scratch, &meant));
 }
 
 #[test]

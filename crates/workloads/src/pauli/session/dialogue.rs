@@ -212,7 +212,8 @@ impl<'a> Dialogue<'a> {
     /// Takes a sound `steps` line, or a step that the folder has grown on without, and leaves the operator as it is.
     pub fn pass_idle_line(&mut self, line: &[u8]) -> Option<Reply> {
         if let Ok(step) = self.grown.job().parse_step(line) {
-            return self.dropped_before(&step).ok()?.inspect(|_| self.maker.line += 1);
+            let reply = self.dropped_before(&step).ok()?.filter(|reply| *reply != Reply::Overflow);
+            return reply.inspect(|_| self.maker.line += 1);
         }
         let steps = PauliJob::parse_step_count(line).ok()??;
         (steps <= self.steps_within_reach() as u64).then(|| self.go_to(steps).ok())?
@@ -297,13 +298,15 @@ impl<'a> Dialogue<'a> {
 
     /// Takes a line of `grow` or of `steps`.
     fn change_place(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Stop> {
-        let error = match (self.grown.job().parse_step(line), PauliJob::parse_step_count(line)) {
-            (Ok(step), _) => return self.grow(step, next),
-            (_, Ok(Some(steps))) => return self.go_to(steps),
-            (Err(error), count) => count.err().unwrap_or(error),
+        let reply = match (self.grown.job().parse_step(line), PauliJob::parse_step_count(line)) {
+            (Ok(step), _) => self.grow(step, next),
+            (_, Ok(Some(steps))) => self.go_to(steps),
+            (Err(error), count) => Err(count.err().unwrap_or(error).into()),
         };
-        self.place.note_bad_line();
-        Err(error.into())
+        if matches!(reply, Ok(Reply::Overflow) | Err(Stop::Refused(_))) {
+            self.place.note_bad_line();
+        }
+        reply
     }
 
     /// Steps that later lines of this file have made were not there when this line was first read.

@@ -101,11 +101,17 @@ impl Place {
         }
     }
 
-    /// A bad line may have been meant to say where the input goes on from.
+    /// A bad line may have been meant to add a step, or to say where the input goes on from. Later lines would then be
+    /// answered for another circuit than they mean.
     pub fn note_bad_line(&mut self) {
-        if let Self::Unsaid(steps) = *self {
-            *self = Self::Unknown(refusal(steps, "a bad line may have said where to go on from"));
-        }
+        *self = Self::Unknown(match *self {
+            Self::Unsaid(steps) => refusal(steps, "a bad line may have said where to go on from"),
+            Self::After(steps) => format!(
+                "the line for step {} got an error; mend it, or send {{\"steps\": {steps}}} to go on without it",
+                steps + 1
+            ),
+            Self::Before(_) | Self::Unknown(_) => return,
+        });
     }
 
     /// The steps that a point follows.
