@@ -64,7 +64,8 @@ impl Server {
         }
         let watch = input::watch(&path, launch.timeout);
         let (file, server, (answer_sender, answers)) = (input::open(&path)?, Self::default(), mpsc::channel());
-        let mut replies = Replies { is_reading: true, ..Replies::default() };
+        let error_seconds = job.additions.errors.are_wanted.then_some(0.0);
+        let mut replies = Replies { is_reading: true, error_seconds, ..Replies::default() };
         match job.additions.method {
             Method::Afresh => replies.dialogue = Some(answer_sender),
             _ => replies.unannounced = Some(job.parameters.clone()),
@@ -205,12 +206,12 @@ impl Server {
         self.replies().explain(error)
     }
 
-    /// Call when the job has ended.
-    pub fn finish(self) -> Result<()> {
+    /// Call when the job has ended. Returns the seconds that its answers' errors took, if it gives any.
+    pub fn finish(self) -> Result<Option<f64>> {
         let mut replies = self.replies();
         replies.verdict()?;
         replies.kept.take().into_iter().for_each(KeptAnswers::remove);
-        Ok(())
+        Ok(replies.error_seconds)
     }
 }
 
@@ -242,8 +243,9 @@ fn stop_when_driver_dies() {
 }
 
 fn evaluated(answer: &[u8]) -> postcard::Result<Reply> {
-    let evaluation = Evaluation::from(postcard::from_bytes::<Outcome>(answer)?);
-    Ok(if evaluation.is_finite() { Reply::Answer(evaluation) } else { Reply::overflow() })
+    let (outcome, error_seconds) = postcard::from_bytes::<(Outcome, f64)>(answer)?;
+    let evaluation = Evaluation::from(outcome);
+    Ok(if evaluation.is_finite() { Reply::Answer { evaluation, error_seconds } } else { Reply::overflow() })
 }
 
 fn built(answer: &[u8]) -> postcard::Result<Reply> {

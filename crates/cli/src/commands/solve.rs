@@ -57,10 +57,11 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let explain = |error| server.iter().fold(admission.explain(error), |error, server| server.explain(error));
     let finished = finished.map_err(explain).map_err(|error| clear_up_after_driver(arguments, error))?;
     let delivered = finished.deliver(|outcome| {
-        server.map_or(Ok(()), Server::finish)?;
+        let error_seconds = server.map_or(Ok(None), Server::finish)?;
         let Some(mut outcome) = outcome else { return Ok(()) };
 
-        let answer = decode(&outcome.result.take().unwrap_or_default())?;
+        let mut answer = decode(&outcome.result.take().unwrap_or_default())?;
+        answer.error_seconds = answer.error_seconds.or(error_seconds);
         let solved = Solved {
             results: Results::new(&answer, &[])?,
             seconds: Seconds::new(answer, loading.unwrap_or(0.0), launched),

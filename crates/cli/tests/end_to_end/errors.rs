@@ -118,3 +118,15 @@ fn error_terms_find_an_accuracy_that_was_unknown_and_leave_it_the_same_job() {
     scratch.vary("job.json", "job.json", json!({"gradient": false}));
     scratch.run("solve job.json -n 1").expect(2, &["at error_terms", "makes no probe"]);
 }
+
+#[test]
+fn the_errors_of_served_points_are_timed() {
+    let scratch = ring(&kinds()[0]);
+    let seconds = |line: &str| {
+        scratch.write("lines", line);
+        let output = scratch.run("solve job.json -n 2 --json --points lines").expect(0, &[]).stdout;
+        output.lines().last().unwrap().parse::<Value>().unwrap()["seconds"]["errors"].as_f64()
+    };
+    assert!(seconds("[0.6, 0.9]") > Some(0.0));
+    assert_eq!(seconds(r#"{"evaluate": [0.6, 0.9], "errors": false}"#), Some(0.0));
+}

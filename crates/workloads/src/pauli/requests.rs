@@ -1,12 +1,12 @@
 //! The requests of a job that serves, and the answers to them.
 //!
 //! A request is the count of its point's numbers, those numbers, and how the job has changed: its growth, or its
-//! latest build. Ranks read it from a shared file.
+//! latest build. Ranks read it from a shared file. A point's answer is its outcome, and the seconds of its errors.
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use hashferry::{Error, Evaluations, Letter, Point, Result, SharedRequests, World};
+use hashferry::{Error, Evaluations, Gathering, Letter, Point, Result, SharedRequests, World};
 
 use super::Found;
 use super::results::{write_expectation, write_fresh};
@@ -66,7 +66,7 @@ pub fn answer_all(world: &mut World, first_id: u64, pass: &Evaluations) -> Resul
         let mut letter = Letter::default();
         letter.write_value(world, &REPLAYED)?;
         write_expectation(world, &mut letter, &mut gathering, point)?;
-        letter.answer(world, id)?;
+        send(world, letter, id, Some((&mut gathering, point)))?;
     }
     Ok(())
 }
@@ -75,6 +75,13 @@ pub fn answer_all(world: &mut World, first_id: u64, pass: &Evaluations) -> Resul
 pub fn answer(world: &mut World, id: u64, found: Found, pass: Option<&Evaluations>) -> Result<()> {
     let mut letter = Letter::default();
     letter.write_value(world, &FRESH)?;
-    write_fresh(world, &mut letter, found, pass.map(Evaluations::gather).as_mut().map(|pass| (pass, 0)))?;
+    let mut pass = pass.map(Evaluations::gather);
+    write_fresh(world, &mut letter, found, pass.as_mut().map(|pass| (pass, 0)))?;
+    send(world, letter, id, pass.as_mut().map(|pass| (pass, 0)))
+}
+
+fn send(world: &mut World, mut letter: Letter, id: u64, replayed: Option<(&mut Gathering<'_>, usize)>) -> Result<()> {
+    let errors = replayed.map_or(Ok(None), |(pass, point)| pass.errors(world, point))?;
+    letter.write_value(world, &errors.map_or(0.0, |errors| errors.seconds))?;
     letter.answer(world, id)
 }

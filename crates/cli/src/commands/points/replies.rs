@@ -28,7 +28,12 @@ pub enum Reply {
         terms: u64,
         pairs: u64,
     },
-    Answer(Evaluation),
+    Answer {
+        #[serde(flatten)]
+        evaluation: Evaluation,
+        #[serde(skip)]
+        error_seconds: f64,
+    },
     Afresh(afresh::Reply),
     /// The line is bad.
     Refusal {
@@ -109,6 +114,8 @@ pub struct Replies {
     /// The line and the steps that the last reply was for.
     pub last_line: usize,
     pub steps: usize,
+    /// What the errors of the printed answers took, unless the job leaves them out.
+    pub error_seconds: Option<f64>,
 }
 
 impl Replies {
@@ -117,6 +124,9 @@ impl Replies {
             && let Some((Place::Settled(reply), ticket)) = self.queue.front()
         {
             self.last_line = ticket.number;
+            if let (Reply::Answer { error_seconds, .. }, Some(sum)) = (reply, &mut self.error_seconds) {
+                *sum += error_seconds;
+            }
             if let Err(error) = print(json(reply)) {
                 self.loss.get_or_insert(error);
             }
