@@ -65,8 +65,10 @@ def kill_once(cue: str, program: Path, *arguments: object) -> str:
     with subprocess.Popen(list(map(str, words)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as launcher:
         next(line for line in launcher.stderr if cue in line)
         os.kill(ranks(launcher.pid)[1], signal.SIGKILL)
-        assert "restart 1: rank 1" in launcher.stderr.read()
-        return launcher.stdout.read()
+        # An answer that fills its pipe would hold up the end of the log.
+        output, log = launcher.communicate()
+        assert "restart 1: rank 1" in log
+        return output
 
 
 def wait_until(condition: Callable[[], object], seconds: float = 30) -> None:

@@ -46,10 +46,20 @@ def test_the_example_is_short_and_matches_the_reference(job: Path) -> None:
 def test_the_example_keeps_its_bits_through_a_kill(tmp_path: Path) -> None:
     # No rank runs more than 256 cuts ahead of the commit, and these points take about 600 rounds.
     job, points = tmp_path / "job.json", [[0.5 + step / 999, 0.9] for step in range(400)]
-    job.write_text(json.dumps(json.loads(RING_JOB.read_text()) | {"evaluate_at": points, "errors": False}))
+    job.write_text(json.dumps(json.loads(RING_JOB.read_text()) | {"evaluate_at": points}))
     undisturbed = run_ranks("-n 2 --no-commit", EXAMPLE, job).stdout
     assert_is_right(job, undisturbed)
     assert numbers(kill_once("committed round", EXAMPLE, job)) == numbers(undisturbed)
+
+
+def test_so_do_its_errors_through_a_kill_in_a_probe(tmp_path: Path) -> None:
+    job, points = tmp_path / "job.json", [[0.2 + step / 99, 0.3] for step in range(6)]
+    job.write_text(json.dumps(json.loads(RING_JOB.read_text()) | {"parameters": points[0], "evaluate_at": points[1:]}))
+    undisturbed = run_ranks("-n 2 --no-commit", EXAMPLE, job).stdout
+    assert_is_right(job, undisturbed)
+    assert all(1e-6 < each["value_error"] < 0.5 for each in json.loads(undisturbed)["evaluations"])
+    for calls in (0, 40):
+        assert kill_once("in a probe", Path(__file__).parent / "solvers/probed.py", job, calls) == undisturbed
 
 
 def test_majorana_monomials_match_their_matrices() -> None:
