@@ -8,7 +8,8 @@ An answer that was stored without errors gets the limits. To estimate it later w
 At first those limits held the rounding of the gates. A test of an old folder then gave other bits at its second launch, since a run that an earlier release began has not added up its angles. The limits need no such term.
 
 **`minimize`** asks for errors only at the points that it moves to, while their builds are alive. To ask once at the end would take one more build, since the last one is as a rule a confirming build elsewhere.
-For a large job a build costs far more than a few probes. I did not time the two. The wish is part of each request, not a switch, so it does not matter to which commit the ranks have gone back.
+On Ising chains of 6, 24 and 40 spins, with 2, 3 and 5 layers at P = 2, a search made 7 or 8 builds and 4 or 5 probes. The probes took at most 18, 11 and 33 ms in all.
+The worst of three searches took 0.24, 0.31 and 0.59 s, against 0.27, 0.33 and 0.54 s for `30f970d`, at a load of about 85, and ended on the same values. One more build would cost as much, so it stays. The wish is part of each request, not a switch, so it does not matter to which commit the ranks have gone back.
 
 **Default folders.** `solve` keeps its folder after a refusal, so that more memory can go on from there. A script that catches `BudgetError` never does, and left one for each try. So it did after
 status 1 or 2. `PauliJob` now has the launcher remove the folder unless the status is 75. One more case showed no message at all: a job that stopped between two calls, and was then closed.

@@ -59,7 +59,28 @@ The last row's constants were chosen on the very sample that it passes. A count 
 | 127 kicked spins, 20 kicks of 0.3 | 1e-4 | 9,230 | 6e-3 | 0.14 | 26 |
 
 So many answers that are good to three digits read "accuracy unknown". That is a real loss, and we took it because a bar that is 100 times too small is a wrong answer.
-A bound that knows the state would be the way forward. Nothing that looks only at the sizes of what was dropped can do better than `L`, since the spin in a field attains it.
+Nothing that looks only at the sizes of what was dropped can do better than `L`, since the spin in a field attains it. The estimate is kept [as a patch](../experiments/errors-from-squares/README.md).
+
+## Bounds that know the state
+
+A dropped string adds its size times its expectation in the state that the remaining gates make. `experiments/bounds-that-know-the-state/quench.py` weighs the sizes in three ways, for the 4 by 4 quench:
+
+- *Can count*: 0 if the string flips a qubit that no remaining gate flips, and else 1.
+- *Reach*: the product of `min(1, sinh φ)` over the qubits that it flips, where `φ` sums the angles of the remaining gates that flip that qubit. Each must be flipped an odd number of times, so this is a bound if no gate flips two.
+- *Worth*: the size of its true expectation, from 40 draws at each gate. No bound that takes strings one by one can beat that.
+
+| steps | cut-off | distance | `L` | can count | reach | worth |
+| --: | --: | --: | --: | --: | --: | --: |
+| 10 | 1e-3 | 5e-2 | 4.1 | 3.5 | 0.87 | 0.18 |
+| 10 | 1e-5 | 1e-3 | 2.3 | 1.8 | 0.20 | 0.02 |
+| 10 | 1e-6 | 1e-4 | 1.3 | 0.94 | 0.077 | 0.006 |
+| 14 | 1e-5 | 2e-3 | 36 | 30 | 4.2 | 0.21 |
+| 20 | 1e-4 | 4e-2 | 622 | 561 | 162 | 4.8 |
+
+The first gains a quarter at most, since one layer of kicks can undo any flip. The reach gains more than I had guessed, 4 to 16 times, and makes the ten steps known. Four steps later they are unknown again.
+
+It is not in the product, because it is not cheap. The sweep finds a term's leak from its mask alone, and would have to walk every key at every stage. The algebra would have to name its flips, and two-qubit flips, as in molecules, need another rule.
+It also holds for one state only, so a pool, a written operator and a job that may grow at its start would need `L` beside it. It would be worth that for shallow Ising circuits.
 
 ## The cost
 
