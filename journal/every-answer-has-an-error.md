@@ -79,8 +79,8 @@ At the build's own point the build's own `L` is a bound too, so builds add it up
 
 ## Slopes
 
-A slope's error is its gap to the probe's, plus `T` times the derivatives that were left out, plus `2 T` times the coefficients. `T` is the largest sum of its parameter's scales over gates that share a bit.
-That is no bound. A bound would take all of its scales for `2 T`, which is 127 times `T` in the headline circuit, and a derivative for each parameter.
+A slope's error is its gap to the probe's, plus `T` times the derivatives that were left out, plus `S` times the coefficients. `S` is the sum of its parameter's scales, and `T` the largest such sum over gates that share a bit.
+That is no bound, which would take a derivative for each parameter.
 Beyond four parameters the derivatives are mixed and may cancel, so they count twice, and the largest single one eight times more. All slopes then share one doubt, which is why a small one has a wide error.
 
 The way back must count too. With 200 terms, and without it or the margins, 55 of 18,903 slopes were missed, one with ± 1e-13 for 3e-3.
@@ -90,10 +90,14 @@ The way back must count too. With 200 terms, and without it or the margins, 55 o
 Either the probe shows a gap that the cut-off does not explain, or the value's error away from the build is over a tenth of the 1-norm. I first asked also for twice the error at the build. That left 2 of 144 values that
 were off by over 0.03 with no warning. Without it, none of 473 on fresh circuits had none.
 
-## Not tried
+## What a second look found
 
-Most of `L` is in strings that flip many qubits and are lost near the end. If the gates that are left can flip qubit `q` by `φ(q)` at most, such a string's expectation is at most the product of `φ(q)` over its flips.
-That would keep `L` a bound, and steer the probe to the terms that matter. It needs a new rule from the algebra, and gains most where each gate flips one qubit.
+Another state vector drew 2,039 jobs, with GHZ interferometers and twisting echoes among them. No value was missed, but 201 slopes of those two kinds were, by up to six times.
+The coefficients had counted only `2 T` times, on the guess that a lost string stays short. In a GHZ state it spreads to all `N` qubits and turns with each one's phase. They now count `S` times, which no circuit can pass.
+That part of an error is so `N / 2` times wider where `N` qubits share a parameter. Of 46,883 wrong numbers in 1,862 such jobs one was then missed, by 1e-8 of its error: the derivatives' single precision, which now has a margin.
+
+Some answers were also `estimated`, with no warning, whose slopes had only their limits and were 0 for 0.8. The accuracy had gone by the value alone. A slope of which nothing can be said now makes it unknown, and the value keeps its bound.
+With both changes, the manual's 600 evaluations have 155 unknown ones in place of 110. Counting a lost string by what it can still be worth was [tried apart](errors-with-no-gradient.md#bounds-that-know-the-state).
 
 ## Checks
 
@@ -102,4 +106,4 @@ The median error was 1.1 times the true one for values, 2.0 for a gradient's lar
 
 A probe of 300,000 terms on three ranks kept its bits through five kills under default commits, and through seven under `--commit-every 25`. `ising-10m` has the bits of the release. Its errors took 17 µs, and one rank grew by 92 KiB of 495 MiB.
 
-Two costs miss the aim. With rules in numpy a probe calls Python for each gate, which took 0.5 s beside an evaluation of 0.04 s. And results that fill a rank, as thousands of long gradients do, take twice the room with their errors.
+Two costs miss the aim. With rules in numpy a probe calls Python for each gate, which took 0.5 s beside an evaluation of 0.04 s. A probe that gives up, as on `ising-ring.json`, takes 45 to 65 ms under load. And results that fill a rank, as thousands of long gradients do, take twice the room with their errors.

@@ -588,7 +588,7 @@ typedef struct hf_bytes {
 // They are too, and the point has left what the build can answer. A build at this point may do better.
 #define HF_ACCURACY_STRAYED 3
 
-// They are the limits, which hold for any answer.
+// Some are at or near the limits, which hold for any answer. The value may still have a narrow bound.
 #define HF_ACCURACY_UNKNOWN 4
 
 // They do, which is the default.

@@ -17,7 +17,7 @@ pub const HF_ACCURACY_EXACT: hf_accuracy = 1;
 pub const HF_ACCURACY_ESTIMATED: hf_accuracy = 2;
 /// They are too, and the point has left what the build can answer. A build at this point may do better.
 pub const HF_ACCURACY_STRAYED: hf_accuracy = 3;
-/// They are the limits, which hold for any answer.
+/// Some are at or near the limits, which hold for any answer. The value may still have a narrow bound.
 pub const HF_ACCURACY_UNKNOWN: hf_accuracy = 4;
 
 /// How far an evaluation may be from that of the untruncated circuit.

@@ -96,10 +96,9 @@ impl fmt::Display for Pauli {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let is_unknown = self.grounds.as_ref().is_some_and(|grounds| grounds.accuracy == Accuracy::Unknown.name());
         let slopes = |slopes, errors| with_errors(slopes, if is_unknown { &[] } else { errors });
-        match is_unknown {
-            true => write!(f, "value {:?} (accuracy unknown)", self.value)?,
-            false => write!(f, "value {}", with_error(self.value, self.value_error))?,
-        }
+        // A value may have a useful bound where its slopes have none.
+        let error = self.value_error.filter(|&error| !is_unknown || error < self.value.abs());
+        write!(f, "value {}{}", with_error(self.value, error), if is_unknown { " (accuracy unknown)" } else { "" })?;
         if let Some(dropped) = self.dropped {
             let fresh = self.fresh_value.map(|value| format!("fresh {}, ", with_error(value, self.fresh_value_error)));
             write!(f, " ({}dropped {dropped:.2e})", fresh.unwrap_or_default())?;

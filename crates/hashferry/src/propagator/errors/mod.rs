@@ -29,7 +29,7 @@ use crate::{Result, World};
 /// A build or a propagation that keeps less of the squared norm has an unknown accuracy.
 pub const LEAST_KEPT: f64 = 0.75;
 
-/// So has a value if what was lost could change it by this share of the observable's 1-norm.
+/// So has a value or a slope if what was lost could change it by this share of the largest that it can be.
 pub const MOST_LEFT_OUT: f64 = 0.75;
 
 /// How far an [`Evaluation`](super::Evaluation) may be from that of the untruncated circuit. All numbers are finite.
@@ -58,7 +58,7 @@ pub enum Accuracy {
     /// The same, and the point has left what the build can answer. Build again there, or more finely if it is the
     /// build's own point.
     Strayed,
-    /// They are the limits, which hold for any answer.
+    /// Some are at or near the limits, which hold for any answer. The value may still have a narrow bound.
     Unknown,
 }
 

@@ -1,17 +1,17 @@
 //! Turns what is known of an evaluation into its errors.
 
 use super::probe::{Directions, Sighting};
-use super::{Accuracy, Bounds, Errors, Findings};
+use super::{Accuracy, Bounds, Errors, Findings, MOST_LEFT_OUT};
 use crate::propagator::dealt::pieces;
 use crate::propagator::{Circuit, Evaluations, Point};
 use crate::{Result, World};
 
-/// A term that was lost would have turned with the later gates. Its slope is taken to be at most so many depths.
-const DEPTHS: f64 = 2.0;
-
 /// Where parameters share directions, their derivatives may cancel by chance. So all that was lost counts so many times,
 /// and the largest single loss, for which chance does not average out, so many times more.
 const CANCELLING: [f64; 2] = [2.0, 8.0];
+
+/// Derivatives have single precision. They round at each gate, and in sums of up to so many.
+const LONGEST_SUM: usize = 4096;
 
 /// A gap to the probe is taken to be real once it is this share of the probe's own error, which is seldom approached.
 const CLEAR_GAP: f64 = 0.25;
@@ -61,7 +61,10 @@ impl Verdict<'_> {
             Evidence::Nothing => self.set_slopes(world, (pass, number), |_, _, _| f64::MAX).map(|()| UNKNOWN)?,
         };
         let (error, accuracy) = match (found, at_build) {
-            ((_, Accuracy::Unknown), Some(bound)) => (bound + 4.0 * rounding, Accuracy::Estimated),
+            // The build's own bound says nothing of slopes.
+            ((_, Accuracy::Unknown), Some(bound)) if pass.parameters() == 0 => {
+                (bound + 4.0 * rounding, Accuracy::Estimated)
+            }
             ((error, accuracy), Some(bound)) => (error.min(bound + 4.0 * rounding), accuracy),
             (found, None) => found,
         };
@@ -83,20 +86,24 @@ impl Verdict<'_> {
         let (value_doubt, [expected, expected_of_slope]) = (unit * seen.left_out + rounding, self.expected_gaps());
         let gap = (value - norms.constant * seen.constant_worth - norms.largest * seen.value).abs();
         let mut is_off = gap > expected + CLEAR_GAP * value_doubt;
+        let mut has_unknown_slope = false;
 
         let all_directions = losses.tangents.iter().map(|size| size * size).sum::<f64>().sqrt();
         let shared = CANCELLING[0] * all_directions + CANCELLING[1] * losses.largest_tangent.sqrt();
+        let margin = 1.0 + f64::from(f32::EPSILON) * (self.circuit.gate_count() + LONGEST_SUM) as f64;
         self.set_slopes(world, place, |parameter, gap, scales| {
             let tangents = if directions.are_shared() { shared } else { losses.tangents[parameter as usize] };
             let depth = directions.depth(parameter);
-            let doubt =
-                unit * (depth * tangents + scales.min(DEPTHS * depth) * losses.coefficients) + scales * rounding;
+            // A lost term may spread until every gate of the parameter turns it, as in a GHZ state.
+            let doubt = unit * (depth * margin * tangents + scales * losses.coefficients) + scales * rounding;
+            has_unknown_slope |= doubt > MOST_LEFT_OUT * scales * most;
             is_off |= gap > depth * expected_of_slope + CLEAR_GAP * doubt;
             gap + doubt
         })?;
         let error = gap + value_doubt;
         Ok(match is_off || (!self.is_at_build && error > VAGUE * most) {
             true => (error, Accuracy::Strayed),
+            false if has_unknown_slope => (error, Accuracy::Unknown),
             false => (error, Accuracy::Estimated),
         })
     }

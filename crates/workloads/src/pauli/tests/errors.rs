@@ -176,6 +176,31 @@ fn the_error_covers_the_path_that_a_small_gate_of_a_huge_scale_lacks() {
     assert_owns_up(solved(&file, 1)[0][1], 0.9);
 }
 
+/// The last gate drops a string on one qubit. It would have spread to all ten, and turned with the phase of each.
+#[test]
+fn the_error_covers_the_slope_of_a_phase_that_a_ghz_state_multiplies() {
+    let fan = |sign: f64| (1..10).map(move |qubit| json!({"pauli": format!("Z0 X{qubit}"), "angle": sign * FRAC_PI_2}));
+    let undo = |sign: f64| (1..10).map(move |qubit| json!({"pauli": format!("X{qubit}"), "angle": -sign * FRAC_PI_2}));
+    let mut gates = vec![json!({"pauli": "Y0", "angle": FRAC_PI_2})];
+    gates.extend(fan(1.0).chain(undo(1.0)));
+    gates.extend((0..10).map(|qubit| json!({"pauli": format!("Z{qubit}"), "parameter": 0})));
+    gates.extend(fan(-1.0).chain(undo(-1.0)).chain([json!({"pauli": "X0", "angle": 1e-5})]));
+    let file = json!({
+        "qubits": 10, "observable": terms(&[("Z0", 1.0)]), "gates": gates, "parameters": [0], "min_coefficient": 1e-3,
+    });
+    assert_owns_up(solved(&file, 1)[0][1], 1e-4);
+}
+
+/// The build bounds the value. A probe of so few terms loses what the slopes need.
+#[test]
+fn slopes_of_which_nothing_can_be_said_are_warned_of() {
+    for error_terms in [1, 2] {
+        let claims = &solved(&with(tilted_spin("Y0", &[0.9, -0.9]), json!({"error_terms": error_terms})), 1)[0];
+        assert_owns_up(claims[1], 0.7f64.sin());
+        assert!(claims[0].error < 1e-9 && claims[0].accuracy != Accuracy::Estimated, "{error_terms}: {claims:?}");
+    }
+}
+
 fn afresh(qubits: usize, observable: &str, gates: Vec<Value>, min_coefficient: f64) -> Value {
     json!({
         "qubits": qubits, "observable": terms(&[(observable, 1.0)]), "gates": gates, "gradient": false,
