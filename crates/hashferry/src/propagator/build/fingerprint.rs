@@ -154,22 +154,32 @@ mod tests {
         }
     }
 
-    /// Gates flip each of the first 88 bits, and some stages later the last bit.
-    fn flips() -> Result<Circuit> {
+    /// Gates flip each of the first 88 bits, and some stages later the last bit. After the twelfth, so many do not turn.
+    fn flips(pause: usize) -> Result<Circuit> {
         let mut circuit = CircuitWriter::new(2, 128);
         circuit.term_of_words(&[0, (FIRST >> 64) as u64], 1.0)?;
-        let idle = std::iter::repeat_n((101, 102), 200);
-        for (shift, test) in (0..88).map(|bit| (bit, 127)).chain(idle).chain([(LAST_BIT, 127)]) {
+        // They must act on the terms, or the circuit leaves them out.
+        let idle = |gates| std::iter::repeat_n(LAST_BIT + 1, gates);
+        for shift in (0..12).chain(idle(pause)).chain(12..88).chain(idle(200)).chain([LAST_BIT]) {
             let angle = Angle::Parameter { index: shift as _, scale: 1.0 };
-            circuit.gate(&Gate { shift: vec![shift], test: vec![test], angle })?;
+            circuit.gate(&Gate { shift: vec![shift], test: vec![127], angle })?;
         }
         Ok(circuit.finish())
     }
 
     #[test]
     fn a_build_with_many_terms_tells_apart_two_with_one_narrow_fingerprint() {
+        assert_tells_apart(0);
+    }
+
+    #[test]
+    fn so_does_one_that_had_filed_terms_while_they_were_few() {
+        assert_tells_apart(200);
+    }
+
+    fn assert_tells_apart(pause: usize) {
         let mut maps = KeyMaps::new(&Budget::unlimited(), 2).unwrap();
-        Fingerprint::set_maps(&mut maps, 2, flips().unwrap().digest()).unwrap();
+        Fingerprint::set_maps(&mut maps, 2, flips(pause).unwrap().digest()).unwrap();
         let images = maps.of_words(&[(1, 1 << (LAST_BIT - 64))]);
         let unseen =
             u128::from(images[LOW]) | u128::from(images[HIGH] & low_bits(HIGH_BITS)) << LOW_BITS | 1 << LAST_BIT;
@@ -180,8 +190,11 @@ mod tests {
         for processes in [1, 3] {
             let found = local::run(processes, |world| {
                 let built_at = point(std::f64::consts::FRAC_PI_2);
-                let mut propagator = Propagator::new(world, flips()?, Chain(keys.clone()), &built_at[..], Some(1e-9))?;
-                Ok((propagator.build(world)?.terms, propagator.evaluate(world, &point(1.2)[..])?.value))
+                let mut propagator =
+                    Propagator::new(world, flips(pause)?, Chain(keys.clone()), &built_at[..], Some(1e-9))?;
+                let terms = propagator.build(world)?.terms;
+                assert!(propagator.state.findings.left_out.is_some(), "the bound on the value's error is lost");
+                Ok((terms, propagator.evaluate(world, &point(1.2)[..])?.value))
             });
             let (terms, value) = found.unwrap()[0];
             assert_eq!(terms, keys.len() as u64);
