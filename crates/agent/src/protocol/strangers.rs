@@ -196,7 +196,9 @@ fn unaware_of<'a>(seat: &Seat, reports: &[&'a Report], trusted: impl Fn(&Seat) -
             return false;
         };
         let has_rival = own.epoch.counter == epoch.counter && own.epoch != epoch;
-        seat.has_caught_up && !seat.is_copy && (seat.promised < epoch.counter || has_rival) && trusted(seat)
+        // Folders that were added since the last commit are not among those machines.
+        let is_voter = seat.has_caught_up && !seat.is_copy && seat.tenure.added_to <= machines;
+        is_voter && (seat.promised < epoch.counter || has_rival) && trusted(seat)
     };
     let unaware: Vec<_> = census::folders(reports).filter(is_unaware).collect();
     if 2 * unaware.len() >= usize::from(machines) { unaware } else { Vec::new() }

@@ -91,5 +91,7 @@ fn run_moves(seed: u64) -> Checked {
 
 #[test]
 fn random_moves_of_copies_lose_no_commit() {
+    // Added hosts that had missed an attempt made a sound folder pass for another history.
+    assert_eq!(run_moves(4899), Ok(()));
     assert_all_pass(run_moves);
 }
