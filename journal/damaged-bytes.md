@@ -72,8 +72,11 @@ The receiver finds the damage, but either end may cause it. Three rules for whom
 | the end of the latest link that has had most partners | Failed in the simulation, with one bad sender and one bad receiver among seven. The sender's links counted against every sound host, so four were left out, and the job ended with 75. |
 | **cover all links since the last progress, each time with the host that has most** | Chosen. It is worked out anew after each attempt, so a host that was blamed wrongly is back in the next. |
 
-One case is left. If the leader's very last message is damaged and no third host relays it, the other host takes the leader for dead, and exits with 75. The result is committed and printed. Any
-message can be the last, so an acknowledgement would only move the gap.
+A proxy then flipped a bit every 5 to 100 KB on all links of one host, inward, outward or both, with three to five hosts at the default timeout. In all five runs that host alone was left out after
+three restarts. Answers of `ising-200k` paused for 8.5 to 10.2 s, under a load of about 90, and all 695 were right.
+
+One case is left. If the leader's very last message is damaged and no third host relays it, the other host waits for the leader through all of its restarts, and exits with 75. That took 23 s at
+`--timeout 2s`. Nothing is lost. The leader could stay to take a new call, but its port would then meet the next command of a script, which it refuses as another job.
 
 ## The cost
 

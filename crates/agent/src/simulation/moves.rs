@@ -65,7 +65,8 @@ fn run_moves(seed: u64) -> Checked {
             7 => world.cuts.clear(),
             8 | 9 => world.agent(machine).into_iter().for_each(|agent| agent.node.ask_to_leave()),
             10 => world.hang_disk(machine, millis(rng.u64(..3000))),
-            11 => world.rearrange(&mut rng),
+            // A new order would give a drained machine's number to another disk.
+            11 if doomed.is_empty() => world.rearrange(&mut rng),
             _ => {}
         }
         if rng.u8(..4) == 0 && world.has_copies_since(last_loss) {
