@@ -81,7 +81,7 @@ At the build's own point the build's own `L` is a bound too, so builds add it up
 
 A slope's error is its gap to the probe's, plus `T` times the derivatives that were left out, plus `S` times the coefficients. `S` is the sum of its parameter's scales, and `T` the largest such sum over gates that share a bit.
 That is no bound, which would take a derivative for each parameter.
-Beyond four parameters the derivatives are mixed and may cancel, so they count twice, and the largest single one eight times more. All slopes then share one doubt, which is why a small one has a wide error.
+Beyond four parameters the derivatives are mixed and may cancel, so they count at least twice, and the largest single one eight times more. All slopes then share one doubt, which is why a small one has a wide error.
 
 The way back must count too. With 200 terms, and without it or the margins, 55 of 18,903 slopes were missed, one with ± 1e-13 for 3e-3.
 
@@ -97,7 +97,12 @@ The coefficients had counted only `2 T` times, on the guess that a lost string s
 That part of an error is so `N / 2` times wider where `N` qubits share a parameter. Of 46,883 wrong numbers in 1,862 such jobs one was then missed, by 1e-8 of its error: the derivatives' single precision, which now has a margin.
 
 Some answers were also `estimated`, with no warning, whose slopes had only their limits and were 0 for 0.8. The accuracy had gone by the value alone. A slope of which nothing can be said now makes it unknown, and the value keeps its bound.
-With both changes, the manual's 600 evaluations have 155 unknown ones in place of 110. Counting a lost string by what it can still be worth was [tried apart](errors-with-no-gradient.md#bounds-that-know-the-state).
+
+No drawn job showed the third fault, which I found by reading the weights. They were pseudo-random, so among `p` parameters some two all but cancel: 4 pairs of 100 to under a tenth, and 136 of 1,000.
+Give such a pair two angles that undo each other, and three gates on one qubit have a slope of 0 ± 0.0012 for 0.005. The weights now lie on a super-Fibonacci spiral. In about 430 counts from 5 to 100,000, no two were
+closer than `1.14 / cbrt(p)`, so the lost derivatives count `cbrt(p)` times. A grid would be as even, but four of its points often cancel exactly. A fifth number that cannot cancel cannot be undone on the way back.
+
+With all three changes, the manual's 600 evaluations have 162 unknown ones in place of 110; the last added 7. Counting a lost string by what it can still be worth was [tried apart](errors-with-no-gradient.md#bounds-that-know-the-state).
 
 ## Checks
 

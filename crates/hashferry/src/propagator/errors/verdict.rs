@@ -6,7 +6,7 @@ use crate::propagator::dealt::pieces;
 use crate::propagator::{Circuit, Evaluations, Point};
 use crate::{Result, World};
 
-/// Where parameters share directions, their derivatives may cancel by chance. So all that was lost counts so many times,
+/// Where parameters share directions, many derivatives may cancel by chance. So all that was lost counts at least so often,
 /// and the largest single loss, for which chance does not average out, so many times more.
 const CANCELLING: [f64; 2] = [2.0, 8.0];
 
@@ -89,7 +89,8 @@ impl Verdict<'_> {
         let mut has_unknown_slope = false;
 
         let all_directions = losses.tangents.iter().map(|size| size * size).sum::<f64>().sqrt();
-        let shared = CANCELLING[0] * all_directions + CANCELLING[1] * losses.largest_tangent.sqrt();
+        let cancelling = CANCELLING[0].max(directions.most_cancelling());
+        let shared = cancelling * all_directions + CANCELLING[1] * losses.largest_tangent.sqrt();
         let margin = 1.0 + f64::from(f32::EPSILON) * (self.circuit.gate_count() + LONGEST_SUM) as f64;
         self.set_slopes(world, place, |parameter, gap, scales| {
             let tangents = if directions.are_shared() { shared } else { losses.tangents[parameter as usize] };

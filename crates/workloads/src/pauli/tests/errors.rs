@@ -156,6 +156,18 @@ fn the_error_covers_the_slopes_of_angles_that_undo_each_other() {
     assert_owns_up(solved(&tilted_spin("Y0", &[0.9, -0.9]), 1)[0][1], 0.7f64.sin());
 }
 
+/// The probe drops their term too, and has only a weighted sum of the two derivatives.
+#[test]
+fn so_it_does_among_a_thousand_parameters() {
+    let mut parameters = vec![0.0; 1000];
+    (parameters[128], parameters[830]) = (0.9, -0.9);
+    let file = json!({
+        "qubits": 1, "observable": terms(&[("Y0", 1.0)]), "parameters": parameters, "min_coefficient": 1e-2,
+        "gates": [{"pauli": "Y0", "angle": 1e-4}, {"pauli": "Z0", "parameter": 128}, {"pauli": "Z0", "parameter": 830}],
+    });
+    assert_owns_up(solved(&file, 1)[0][1 + 128], 1e-4);
+}
+
 #[test]
 fn the_error_covers_the_value_at_a_point_far_from_the_build() {
     let file = json!({

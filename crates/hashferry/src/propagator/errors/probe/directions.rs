@@ -1,6 +1,8 @@
 //! The four directions in which a probe differentiates its coefficients, so that it follows the terms that slopes need.
 //!
-//! Up to four parameters have a direction each. More share all four, with pseudo-random weights.
+//! Up to four parameters have a direction each. More share all four, with weights that keep any two well apart.
+
+use std::f64::consts::{SQRT_2, TAU};
 
 use wide::f32x4;
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,6 +23,7 @@ pub struct Directions {
     /// A parameter's depth is the largest sum of the sizes of its scales over gates that share a bit, or any more. Very
     /// many parameters share these.
     depths: Buffer<f64>,
+    parameters: usize,
 }
 
 impl Directions {
@@ -40,7 +43,7 @@ impl Directions {
                 *depth = join(*depth, scales);
             }
         }
-        Ok(Self { depths })
+        Ok(Self { depths, parameters })
     }
 
     pub fn bytes(parameters: usize) -> u64 {
@@ -52,20 +55,34 @@ impl Directions {
     }
 
     pub fn are_shared(&self) -> bool {
-        self.depths.len() > DIRECTIONS
+        self.parameters > DIRECTIONS
+    }
+
+    /// The most by which one parameter's derivative can shrink another's, where they share directions.
+    pub fn most_cancelling(&self) -> f64 {
+        libm::cbrt(self.parameters as f64)
     }
 
     /// How fast an angle turns in each direction.
     pub fn rates(&self, angle: Angle) -> f32x4 {
         let Angle::Parameter { index, scale } = angle else { return f32x4::ZERO };
         let rate = if scale == 0.0 { 0.0 } else { (scale / self.depth(index.into())) as f32 };
-        let drawn = xxh3_64(index.as_bytes());
-        let weights: [f32; DIRECTIONS] = std::array::from_fn(|direction| match self.are_shared() {
-            true => f32::from((drawn >> (16 * direction)) as i16) + 0.5,
-            false => f32::from(direction == index as usize),
-        });
-        f32x4::from(weights) * (rate / weights.iter().map(|weight| weight * weight).sum::<f32>().sqrt())
+        let weights = match self.are_shared() {
+            true => on_spiral(index, self.parameters),
+            false => std::array::from_fn(|direction| f32::from(direction == index as usize)),
+        };
+        f32x4::from(weights) * rate
     }
+}
+
+/// A unit vector on the super-Fibonacci spiral. Any two of `count`, with either sign, are over `1 / cbrt(count)` apart.
+fn on_spiral(index: u32, count: usize) -> [f32; DIRECTIONS] {
+    let place = f64::from(index) + 0.5;
+    let [(a, b), (c, d)] = [SQRT_2, 1.533_751_168_755_204].map(|period| libm::sincos(TAU * (place / period).fract()));
+    // With one sign, a run of neighbours would add up to about 0.
+    let (share, sign) = (place / count as f64, if xxh3_64(index.as_bytes()) & 1 == 0 { 1.0 } else { -1.0 });
+    let [near, far] = [share, 1.0 - share].map(|square| sign * square.sqrt());
+    [near * a, near * b, far * c, far * d].map(|weight| weight as f32)
 }
 
 /// Visits a cell, a parameter and the size of a scale, for each bit of each gate that has a parameter.
@@ -80,4 +97,22 @@ fn each_cell(circuit: &Circuit, mut visit: impl FnMut(usize, usize, f64)) -> Res
         bits.iter()
             .for_each(|&bit| visit(xxh3_64([index, bit].as_bytes()) as usize % CELLS, index as usize, scale.abs()));
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::table::squares;
+    use super::*;
+
+    #[test]
+    fn no_two_parameters_cancel_by_more_than_the_margin() {
+        for count in (5..150).chain([500, 1000, 3000]) {
+            let all = Vec::from_iter((0..count).map(|index| f32x4::from(on_spiral(index, count as usize))));
+            let least = (count as f32).cbrt().powi(-2);
+            for (place, &one) in all.iter().enumerate() {
+                let mut sums = all[..place].iter().flat_map(|&other| [one + other, one - other]);
+                assert!(sums.all(|sum| squares(sum.to_array()) > least), "{place} of {count}");
+            }
+        }
+    }
 }
