@@ -85,6 +85,9 @@ this machine's kernel stamps finely.
 | A module's folder was replaced by an older one after the import. | Overlays make a folder's times useless for code. | They are ignored only on an overlay that has no times of birth. |
 | A module of a skipped step had moved, lay in a container, or was shadowed by another checkout. | It will be compared when it is loaded. It never is. | Ranks report `sys.path`. The module is sought there, then at its old path, and the launch is refused if it is gone. Refusing at the old path alone would stop hosts that keep code in different places. |
 | A module with a relative path was taken for its namesake after `chdir`. | A relative path that still leads to a file leads to the same one. | It must lead to one file from the rank's folder and from the launch's. |
+| A module that put an object in its place in `sys.modules` was not listed. | Every entry there knows its file. | Python's path finder is asked for that name's file. |
+| Python ran the old bytecode of a source that was edited within one second, at one size. The list had the new source, and a resume without the cache mixed the two. | A module is its source. | Outside installed packages, a cache that is no newer than its source is compared with that source, compiled again. |
+| A library `libhashferry_model.so` was not listed. | The start of a name shows whose it is. | Whole names. |
 | A job that had read an empty input took a silent pipe for one. | Whether a rank has read an empty input cannot be known. | See below. |
 
 **Empty input.** A read at the end of a pipe leaves no trace, so every job launched with `/dev/null` counted as having read it. That refused sound jobs, as in a later

@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import py_compile
 import shutil
 import subprocess
 import sys
@@ -292,6 +293,33 @@ def test_modules_with_no_file_of_their_own_stop_nothing() -> None:
     made_up = "made_up = sys.modules['made_up'] = type(sys)('made_up'); made_up.__file__ = 'nowhere.py'"
     add_lines(f"{made_up}; sys.modules['barred'] = None; sys.modules[7] = sys")
     expect_answer()
+
+
+@pytest.mark.parametrize("stand_in", ["types.SimpleNamespace()", "types.ModuleType('early')"])
+def test_a_module_that_puts_something_else_in_its_place_is_checked(stand_in: str) -> None:
+    write({"early.py": f"import sys, types\nnew = sys.modules['early'] = {stand_in}\nnew.FACTOR = 2\n"})
+    expect_answer()
+    edit("early.py")
+    expect_refusal("early.py has changed")
+
+
+@pytest.mark.parametrize("name", ["early.py", "late.py"])
+def test_bytecode_that_has_outlived_an_edit_is_refused(name: str) -> None:
+    py_compile.compile(name, invalidation_mode=py_compile.PycInvalidationMode.TIMESTAMP)
+    old = os.stat(name)
+    os.utime(name, ns=(0, old.st_mtime_ns))
+    expect_answer("--no-commit")
+    write({name: "FACTOR = 7\n"})
+    os.utime(name, ns=(0, old.st_mtime_ns))
+    expect_refusal(".pyc, which is not what its source now says")
+
+
+def test_a_library_whose_name_begins_like_hashferrys_is_the_users() -> None:
+    add_lines("ctypes.CDLL('./libhashferry_model.so')")
+    write_library("libhashferry_model.so")
+    expect_answer()
+    edit("libhashferry_model.so")
+    expect_refusal("libhashferry_model.so has changed")
 
 
 def test_the_package_hooks_nothing() -> None:

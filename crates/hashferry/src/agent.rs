@@ -73,7 +73,7 @@ impl Agent {
         let files = wire::receive_files(&socket).map_err(out_of_reach)?;
         let mut message = wire::receive(&socket).map_err(gone)?;
         if matches!(message, ToRank::ShowCode) {
-            for report in reports(&LoadedCode::default().news()?).chain([ToAgent::Ready]) {
+            for report in reports(&LoadedCode::default().news()).chain([ToAgent::Ready]) {
                 // If the agent has refused the rank, its next message says why.
                 let _ = write_all(&socket, &[&wire::encode(&report)]);
             }
@@ -110,8 +110,9 @@ impl Agent {
 
     /// The agent must know the code behind whatever it lets start, commit or finish.
     fn report_code(&mut self) -> Result<()> {
-        let code = self.code.as_mut().map_or(Ok(Vec::new()), LoadedCode::news)?;
-        reports(&code).try_for_each(|report| self.tell(&report, &[]))
+        let code = self.code.as_mut().map_or(Ok(Vec::new()), LoadedCode::news);
+        reports(&code).try_for_each(|report| self.tell(&report, &[]))?;
+        code.map(drop)
     }
 
     /// Waits for the answer to the last message. `pick` takes it apart, if it is of the right kind.

@@ -19,8 +19,17 @@ const FILES_IN_A_REPORT: usize = 64;
 /// These change with every update of the system, which no job should have to be told of.
 const SYSTEM_FOLDERS: [&str; 4] = ["/lib", "/lib64", "/usr/lib", "/usr/lib64"];
 /// Parts of the paths of hashferry's own code, of Python's, and of mappings that are no files.
-const NOT_THE_USERS: [&str; 7] =
-    ["/libhashferry", "/hashferry/_native", "/lib-dynload/", "/libpython3", "/memfd:", "/dev/zero", "/anon_hugepage"];
+const NOT_THE_USERS: [&str; 9] = [
+    "/libhashferry.so",
+    "/libhashferry_c.so",
+    "/libhashferry_native.so",
+    "/hashferry/_native",
+    "/lib-dynload/",
+    "/libpython3",
+    "/memfd:",
+    "/dev/zero",
+    "/anon_hugepage",
+];
 const OWN_EXECUTABLE: &str = "/proc/self/exe";
 
 /// Gives the name and the file of each module that has been loaded since its last call. The first call begins with
@@ -92,8 +101,9 @@ impl LoadedCode {
     }
 }
 
-pub fn reports(code: &[Code]) -> impl Iterator<Item = ToAgent> {
-    code.chunks(FILES_IN_A_REPORT).map(|part| ToAgent::Loaded(part.to_vec()))
+pub fn reports(news: &Result<Vec<Code>>) -> impl Iterator<Item = ToAgent> {
+    let parts = news.iter().flat_map(|code| code.chunks(FILES_IN_A_REPORT)).map(|part| ToAgent::Loaded(part.to_vec()));
+    parts.chain(news.as_ref().err().map(|error| ToAgent::Failed(error.into())))
 }
 
 fn code(kind: CodeKind, name: String, path: PathBuf) -> Code {
