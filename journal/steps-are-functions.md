@@ -131,3 +131,9 @@ With a quarter of the marks left out, 12 of 976 went wrong, all with a commit be
 
 `drawn_programs` now also draws stops with values, sums, scratch columns, `retain` and pair tapes. With 60 seeds for each of its four tests, no kill or resize changed an answer.
 Ten faults were planted together, one in each rule, and each rule's test failed.
+
+## A build that lists the layers
+
+The first fix for a build that had listed layers which were later dropped kept a note of that in every commit. Folders of earlier releases have no such note, so their resizes could still
+go wrong. The rule now needs no record. Handles count up, so the place alone says whether any earlier layer is not built again, and a build that then asks for `layers` as it runs again refuses the resize.
+That also refuses a build whose earlier layers had all been dropped before it. It can keep the handles that it needs instead.

@@ -152,9 +152,8 @@ impl World {
 
     /// The layers that are retained, oldest first. A solver with steps may ask only where it may run a round.
     pub fn layers(&self) -> impl DoubleEndedIterator<Item = Layer> + use<> {
-        let live = || self.arena.handles().clone().into_live();
-        self.state.note_listing(live());
-        live()
+        self.state.note_listing(self.arena.handles().next());
+        self.arena.handles().clone().into_live()
     }
 
     /// Frees the layers before `layer`, in memory now and on disk at the next commit. All ranks must call it.

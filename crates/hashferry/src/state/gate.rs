@@ -47,8 +47,8 @@ pub(super) struct Gate {
     /// Earlier releases' commits lack that step, and would have its sections at another level.
     pub is_new_step: Flag,
     pub has_shown_layers: Flag,
-    /// At some time in the job, a build has listed layers that no build made.
-    pub has_shown_build_other_layers: Flag,
+    /// A build that runs again has listed the layers, and may have found more the first time.
+    pub has_shown_too_few_layers: Flag,
     /// Parts that were declared with fewer steps under way lie outside the innermost build.
     build_depth: AtomicUsize,
     /// The parts are those of a checkpoint that is still to come, so they may hold any change already.

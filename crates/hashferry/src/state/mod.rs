@@ -37,9 +37,6 @@ use crate::Layer;
 /// The region that holds a [`Bookmark`](place::Bookmark).
 const PLACE_REGION: &str = "the solver's place";
 
-/// The region that says that a build has listed layers which no build made.
-const LISTED_REGION: &str = "the solver's builds have listed other layers";
-
 /// It ends the refusals that a program for an earlier release can meet.
 const SEE_PORTING: &str = "see \"Porting a solver\" in CHANGELOG.md";
 
@@ -83,11 +80,12 @@ impl State {
         self.gate.has_shown_layers.raise();
     }
 
-    /// The solver has listed these layers. A build that runs again after a resize would find only those of builds.
-    pub fn note_listing(&self, layers: impl Iterator<Item = Layer>) {
+    /// The solver has listed the layers before `next`. A build that runs again after a resize finds only those of builds,
+    /// and no commit says which of the others were still there the first time.
+    pub fn note_listing(&self, next: Layer) {
         self.note_look();
-        if self.place.build_depth() > 0 && self.place.has_outside_builds(layers.map(|layer| layer.0)) {
-            self.gate.has_shown_build_other_layers.raise();
+        if self.is_rebuilding() && self.place.has_outside_builds(1..next.0) {
+            self.gate.has_shown_too_few_layers.raise();
         }
     }
 }

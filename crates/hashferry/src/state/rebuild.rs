@@ -123,7 +123,7 @@ impl World {
     /// Leaves the layers, the next handle and the radix of the commit. A build that was cut short starts again at
     /// `restarted_build`.
     pub(super) fn finish_rebuilds(&mut self, restarted_build: Option<Layer>) -> Result<()> {
-        if self.state.lacks_layers {
+        if self.state.lacks_layers || self.state.gate.has_shown_too_few_layers.get() {
             return Err(cannot_move("the layers", "some were retained outside a `build`"));
         }
         if restarted_build.is_some() {

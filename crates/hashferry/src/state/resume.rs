@@ -4,7 +4,7 @@ use super::moving::{agreed, serialised};
 use super::place::{Bookmark, Section};
 use super::rebuild::{INPUTS_REGION, saved_inputs};
 use super::steps::lacks_result;
-use super::{LISTED_REGION, PLACE_REGION, Rebuilds, SEE_PORTING, read_old_ranks};
+use super::{PLACE_REGION, Rebuilds, SEE_PORTING, read_old_ranks};
 use crate::error::require;
 use crate::{Error, Layer, Result, Saved, World};
 
@@ -40,8 +40,6 @@ impl World {
         } else if self.is_resumed() {
             (bookmark, self.state.lacks_new_steps) = read_goal(&mut self.saved())?;
             bookmark.set_build_inputs(saved_inputs(&mut self.saved())?);
-            let has_listed = self.saved().optional_value(LISTED_REGION)?.unwrap_or(false);
-            self.state.gate.has_shown_build_other_layers.set(has_listed);
         } else {
             return Ok(());
         }

@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::part::Compared;
 use super::place::Section;
 use super::rebuild::{INPUTS_REGION, Inputs};
-use super::{LISTED_REGION, LoopEnd, PLACE_REGION, SEE_PORTING, State, cannot_move};
+use super::{LoopEnd, PLACE_REGION, SEE_PORTING, State, cannot_move};
 use crate::commit::Occasion;
 use crate::error::require;
 use crate::limits::AUTOMATIC_RADIX;
@@ -140,11 +140,7 @@ impl World {
         self.pass(occasion, |world, save| {
             let (place, names) = (&world.state.place, parts.iter().map(|part| &part.access.name));
             let layers = world.arena.handles().clone().into_live().map(|layer| layer.0);
-            let mut bookmark = place.bookmark(names.clone().cloned().collect(), layers);
-            if world.state.gate.has_shown_build_other_layers.get() {
-                bookmark.has_layers_outside_builds = true;
-                save.value(LISTED_REGION, &true);
-            }
+            let bookmark = place.bookmark(names.clone().cloned().collect(), layers);
             save.value(PLACE_REGION, &bookmark);
             save.value(INPUTS_REGION, &place.build_inputs().cloned().collect::<Vec<_>>());
             names.zip(&guards).for_each(|(name, part)| part.save(name, save));
