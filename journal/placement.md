@@ -57,6 +57,24 @@ worst has 44 ranks where it had 32. The least possible is 43.
 | Give the leader each rank's need | A solver that declares nothing has none, and a count under way has none yet. |
 | Share by cores, and by room once that has been refused | Chosen. It needs no estimate, and costs one attempt that fails at its start. The leader then stays with room. |
 
+## Hosts of different sizes
+
+One host with room for 70% of its share had the job refused, though the seven others had twice what they needed. Its launcher gave the verdict alone, before any leader had heard of the others.
+
+| option | verdict |
+| --- | --- |
+| Always deal by free memory | Equal hosts would get a new layout at each launch, and copy ranks for noise. |
+| Always start with equal shares, and deal by room when a rank runs out | A job that is known to be too large would start its ranks and build until it failed, where it used to be refused at once. |
+| Each launcher reports its room and the need that it knows | Chosen, with the second way for a job of unknown size. The leader takes the largest need, since one host may alone have the count. |
+
+A rank leaves a host that is present only if that gives the tightest rank 1/32 more, or the known need. So hosts that differ by noise keep their layout. Eight hosts with `ising-200k` at P = 64 now run
+9, 9, 8, 2, 9, 9, 9 and 9 ranks. The small one ran out in the count, which went on from round 114. The price is that a refusal for the hosts' memory waits until all have joined.
+
+A small host that replaces a lost one used to refuse by itself, and the job waited. Now it joins, and its ranks' refusal would have ended a job that had committed. So the launch remembers the budget under which it has run,
+and waits if a rank fails with less than that.
+
+The simulation's cases came first here. Of 600 drawn clusters of unequal hosts, which have just the room to do without one, 505 failed before the change.
+
 ## Hosts that live and are left out
 
 A sick host could simply exit, and be taken over as dead. But `mpirun` would then kill the rest. And if the others proved too few, they would wait for minutes and name the wrong
@@ -64,6 +82,12 @@ cause. So it stays as an onlooker, and the leader has one rule for three *excuse
 its own error, a host on probation is used anyway, and one that wished to leave is told why it cannot.
 
 Three deaths with no progress begin a probation. If one of those ranks then dies elsewhere, the crash is the solver's, and the probation ends.
+
+A new leader used to forget probations, and paid three more restarts to learn each again. To copy them from the last directive is not enough, since a machine 0 that is started anew leads without having seen one.
+So each host reports its own. Clocks differ, so a probation that is not yet served begins again.
+
+A drained launcher exits with 75, so that no script takes it for a finished job. Under `mpirun` and `srun` it exits with 0, since they may kill the other tasks for a failure, and take the status from those anyway.
+To stay as an onlooker would not do: the user is about to switch that host off.
 
 `drain` calls an abstract socket that is named after the folder's inode. A file as the request could be found by a later launch, and a signal would kill an agent of an earlier release.
 
@@ -78,10 +102,10 @@ The cases were written beside the code, not before it. I then switched off racks
 
 ## What remains
 
-- **Slow hosts** are neither named nor relieved. `Membership::excuse` is where that would join.
-- **Own shares are equal.** Only inherited ranks follow cores and room. One small host still refuses the job in its launcher, before any leader hears of the others' room.
-- `plan` does not say how many losses a job survives, and Slurm's topology is not read.
+- **Slow hosts** are neither named nor relieved. `Membership::excuse` is where that would join, and [rules for it](slow-hosts.md) have been compared on a model.
+- **Own shares do not follow cores.** Sharing by room gives the tightest rank the most memory, which can load a large host more than the job needs.
+- A small host keeps all of its partner's second copies, and a folder in memory is not sized for that.
+- Slurm's topology is not read.
 - A bundled job does not build again when both copies of a rank stay away.
-- Restarts do not back off. A new leader forgets probations, and learns them again for three restarts. A failed disk is not tried again until its launcher is.
+- Restarts do not back off. A failed disk is not tried again until its launcher is.
 - Sharing by room can open two connections for each lost rank to one machine. That is not counted in an agent's need for files or memory.
-- Reports reach the leader unmerged.

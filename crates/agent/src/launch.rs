@@ -31,6 +31,8 @@ pub struct Launch {
     pub dir: Option<PathBuf>,
     /// Each rank's budget. `None` shares out the host's [`Room`](crate::Room).
     pub memory_bytes: Option<u64>,
+    /// What the caller has worked out about memory. With it, no rank's budget is more than its share of the host.
+    pub reckoning: Option<Reckoning>,
     /// How long a rank or a machine may be unreachable before the attempt fails.
     pub timeout: Duration,
     /// How often to resume before giving up.
@@ -71,6 +73,7 @@ impl Launch {
             payload: Vec::new(),
             dir: None,
             memory_bytes: None,
+            reckoning: None,
             timeout: Self::TIMEOUT,
             max_restarts: 10,
             pace: Pace::Timed,
@@ -84,6 +87,15 @@ impl Launch {
             trace: None,
         }
     }
+}
+
+/// One host's part in the verdict on a job's memory, which takes the room of all hosts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reckoning {
+    /// What this host's ranks may take together.
+    pub room_bytes: u64,
+    /// What a rank needs, at least.
+    pub need_bytes: u64,
 }
 
 /// When to commit.

@@ -38,7 +38,7 @@ pub use drain::drain;
 pub use folder::{glance, status};
 pub use hashferry_control::{Blocking, make_durable, write_whole};
 pub use identity::Inputs;
-pub use launch::{Arrangement, Hosts, Launch, Pace, Placement};
+pub use launch::{Arrangement, Hosts, Launch, Pace, Placement, Reckoning};
 pub use launcher::{DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, tell_refusal};
 pub use net::{is_own, resolve_all};
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};

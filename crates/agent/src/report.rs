@@ -194,6 +194,8 @@ pub enum ErrorKind {
     Failed,
     /// A limit of the system's that is not one of memory, as on open files or processes.
     Limit,
+    /// This host has left a job that goes on.
+    Drained,
 }
 
 impl Error {
@@ -211,7 +213,7 @@ impl Error {
         match self.kind {
             ErrorKind::Usage => 2,
             ErrorKind::Budget | ErrorKind::Limit => 3,
-            ErrorKind::Resumable => 75,
+            ErrorKind::Resumable | ErrorKind::Drained => 75,
             ErrorKind::Failed => 1,
         }
     }

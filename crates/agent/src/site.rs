@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::{MAX_IO_THREADS, MAX_JOURNAL_IO_THREADS};
 use crate::net::{Directory, Endpoint};
-use crate::protocol::{Config, Ident, Layout, Means, Setback};
+use crate::protocol::{Config, Ident, Layout, Means, Setback, homes};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
@@ -49,7 +49,7 @@ impl Site {
     /// A job on this machine alone, as yet without a folder.
     pub fn alone(launch: Launch) -> Self {
         Self {
-            memory_bytes: crate::Room::of(&launch).ranks_bytes,
+            memory_bytes: launch.reckoning.map_or_else(|| crate::Room::of(&launch).ranks_bytes, |it| it.room_bytes),
             launch,
             machine: 0,
             hosts: vec![rustix::system::uname().nodename().to_string_lossy().into_owned()],
@@ -84,10 +84,25 @@ impl Site {
             take_over,
             resize,
             arrangement: self.launch.arrangement.clone(),
-            means: Means { cores: self.own_cores() as u64, room_bytes: self.memory_bytes },
+            means: Means {
+                cores: self.own_cores() as u64,
+                room_bytes: self.memory_bytes,
+                allowed_bytes: self.launch.memory_bytes.into_iter().chain(crate::mappable_bytes()).min(),
+                need_bytes: self.launch.reckoning.map_or(0, |reckoning| reckoning.need_bytes),
+            },
+            anchored_ranks: self.anchored_ranks(),
             placed,
             reader: (self.takes_requests && !self.shares_launcher()).then_some(0),
         }
+    }
+
+    fn anchored_ranks(&self) -> u32 {
+        let inputs = self.launch.inputs.as_ref();
+        if self.placed.is_some() || inputs.is_some_and(|inputs| !inputs.listing.host_inputs.is_empty()) {
+            return self.launch.processes;
+        }
+        // Rank 0 reads the standard input or the requests.
+        u32::from(inputs.is_some() || self.takes_requests)
     }
 
     /// Whether one launcher hears all the agents, so that only the one in charge should speak of the job.
@@ -188,7 +203,8 @@ impl Site {
         let launch = &self.launch;
         let share_bytes = self.memory_bytes / local_ranks.max(1) as u64;
         // A budget that the user chose was meant for the machine's own ranks, not for those that it takes over.
-        let most_bytes = if layout.members.len() < self.hosts.len() { share_bytes } else { u64::MAX };
+        let is_rearranged = layout.members.len() < self.hosts.len() || layout.machine_of != homes(&self.config());
+        let most_bytes = if is_rearranged || launch.reckoning.is_some() { share_bytes } else { u64::MAX };
         let most_bytes = most_bytes.min(crate::mappable_bytes().unwrap_or(u64::MAX));
         Welcome {
             size: launch.processes,

@@ -34,6 +34,6 @@ pub fn report(error: &Error) {
         (Some(dir), ErrorKind::Failed | ErrorKind::Usage) => {
             say(format_args!("the job's state is kept in {}", dir.display()));
         }
-        (None, _) => {}
+        (None, _) | (_, ErrorKind::Drained) => {}
     }
 }

@@ -102,6 +102,11 @@ impl Launcher {
             }
             (Ok((_, folder)), Some(loss)) => Error { dir: folder.map(DefaultFolder::keep), ..loss },
             (Err(error), Some(loss)) => Error { dir: error.dir, ..loss },
+            // `mpirun` and `srun` may kill all tasks if one fails. They take the job's status from the others.
+            (Err(error), None) if error.kind == ErrorKind::Drained && self.shares_log => {
+                display::say(error);
+                return Ok(Finished { outcome: None, folder: None });
+            }
             (Err(error), None) => error,
         };
         // Every host has the same to say. Two say it, since one of them may be the culprit.

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::Config;
 use super::message::Ident;
 use crate::bounds::{FAILURES_OF_A_SICK_MACHINE, PROBATION_TIMEOUTS};
@@ -18,15 +20,22 @@ pub struct Health {
     probations: BTreeMap<(Ident, Sickness), Probation>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Sickness {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
+pub enum Sickness {
     Deaths,
     Damage,
 }
 
 struct Probation {
-    since: Duration,
+    until: Duration,
     length: Duration,
+}
+
+/// A probation as other machines know it, whose clocks differ.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sentence {
+    length: Duration,
+    is_served: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,14 +83,25 @@ impl Health {
         if self.probation(case, now).is_none() {
             let doubled = self.probations.get(&case).map(|last| last.length.saturating_mul(2));
             let length = doubled.unwrap_or(timeout.saturating_mul(PROBATION_TIMEOUTS));
-            self.probations.insert(case, Probation { since: now, length });
+            self.probations.insert(case, Probation { until: now.saturating_add(length), length });
         }
     }
 
     /// Its length, while it lasts.
     fn probation(&self, case: (Ident, Sickness), now: Duration) -> Option<Duration> {
-        let Probation { since, length } = *self.probations.get(&case)?;
-        (now - since < length).then_some(length)
+        let Probation { until, length } = *self.probations.get(&case)?;
+        (now < until).then_some(length)
+    }
+
+    pub fn sentences(&self, now: Duration) -> BTreeMap<(Ident, Sickness), Sentence> {
+        let sentence = |&Probation { until, length }| Sentence { length, is_served: now >= until };
+        self.probations.iter().map(|(case, probation)| (*case, sentence(probation))).collect()
+    }
+
+    /// Takes on an earlier leader's sentence. One that is not yet served begins again.
+    pub fn inherit(&mut self, case: (Ident, Sickness), Sentence { length, is_served }: Sentence, now: Duration) {
+        let until = if is_served { now } else { now.saturating_add(length) };
+        self.probations.entry(case).or_insert(Probation { until, length });
     }
 
     /// Why a machine is on probation, if it is.

@@ -107,7 +107,7 @@ impl Member {
         {
             actions.push(Action::Farewell(farewell.clone()));
             if farewell.is_ok() {
-                let error = Error::new(ErrorKind::Resumable, "this host has been drained, and the others carry on");
+                let error = Error::new(ErrorKind::Drained, "this host has been drained, and the others carry on");
                 return self.end(Ending { verdict: Err(error), has_quorum: false }, actions);
             }
         }
@@ -133,6 +133,11 @@ impl Member {
             && members.contains(&self.report.from)
         {
             self.enter(epoch, members, layout.clone(), actions);
+        }
+        // Only a leader that has heard this agent knows of its earlier probations.
+        if self.attempt.is_some() || directive.audience.lives.contains(&self.report.from.life) {
+            let own = directive.probations.iter().filter(|((agent, _), _)| *agent == self.report.from);
+            self.report.probations = own.map(|((_, sickness), sentence)| (*sickness, *sentence)).collect();
         }
         if self.attempt.is_some() {
             self.report.experience = directive.experience;

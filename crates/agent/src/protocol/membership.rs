@@ -45,6 +45,11 @@ impl Membership {
 
     pub fn hear(&mut self, report: Arc<Report>, now: Duration) {
         let agent = report.from;
+        if self.entries.get(&agent.machine).is_none_or(|entry| entry.report.from != agent) {
+            for (sickness, sentence) in &report.probations {
+                self.health.inherit((agent, *sickness), *sentence, now);
+            }
+        }
         let before = self.entries.insert(agent.machine, Entry { report, heard: now, is_gone: false });
         if before.is_none() {
             self.last_arrival = now;

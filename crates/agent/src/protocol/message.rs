@@ -7,6 +7,7 @@ use std::time::Duration;
 use hashferry_control::{Forecast, Order, Stats};
 use serde::{Deserialize, Serialize};
 
+use super::health::{Sentence, Sickness};
 use super::price::Prices;
 use super::{Config, Layout, Means};
 use crate::identity::{ListTail, Offer};
@@ -72,6 +73,8 @@ pub struct Experience {
     /// The safe points that recent attempts have committed in their first seconds.
     pub gain: u64,
     pub prices: Prices,
+    /// The job has run with this much memory for each rank. If it fails with less, it waits for better machines.
+    pub proven_budget_bytes: u64,
     pub has_committed: bool,
 }
 
@@ -103,6 +106,7 @@ pub struct Directive {
     pub turned_away: Vec<(Ident, String)>,
     /// A refusal stands until its agent has stopped asking.
     pub farewells: BTreeMap<Ident, Farewell>,
+    pub probations: BTreeMap<(Ident, Sickness), Sentence>,
     /// The attempt under way.
     pub epoch: Option<Epoch>,
     pub phase: Phase,
@@ -214,6 +218,8 @@ pub struct Report {
     pub wants_stop: bool,
     /// The user has asked that the job go on without this machine.
     pub wants_to_leave: bool,
+    /// Its own, so that they outlive a leader.
+    pub probations: BTreeMap<Sickness, Sentence>,
     /// The job cannot go on.
     pub fatal: Option<Error>,
     /// Its disk has failed or is full, so the job must do without it or stop.

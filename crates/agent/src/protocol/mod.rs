@@ -46,7 +46,7 @@ pub use message::Directive;
 use message::Report;
 pub use message::{CrewStage, CrewView, Ending, Farewell, Gossip, HeldBack, Ident, Setback, Stuck, Verdict};
 pub use node::Node;
-pub use placement::Means;
+pub use placement::{Means, homes};
 
 use crate::store::{Epoch, Job};
 use crate::{Arrangement, Culprit, Event, Fault, Pace, bounds};
@@ -74,6 +74,8 @@ pub struct Config {
     pub means: Means,
     /// Each rank's machine, if another launcher has placed them.
     pub placed: Option<Vec<u16>>,
+    /// So many ranks, from 0 on, may need what only their own machine has. They leave it only if it is away.
+    pub anchored_ranks: u32,
     /// The machine that alone can pass requests on to rank 0.
     pub reader: Option<u16>,
 }

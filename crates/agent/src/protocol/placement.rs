@@ -1,6 +1,6 @@
 //! Decides the layout of an attempt. It is a pure function, and no bit of a result depends on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::iter::repeat_n;
 
 use serde::{Deserialize, Serialize};
@@ -9,11 +9,42 @@ use super::{Config, Layout, copies};
 use crate::bounds::TAKEOVER_SPREAD;
 use crate::{Arrangement, Pace};
 
+/// Machines that are alike still differ in free memory, by up to about one part in so many.
+const ALIKE_ROOM_PARTS: u64 = 32;
+
 /// What a machine has for its ranks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Means {
     pub cores: u64,
     pub room_bytes: u64,
+    /// What a rank may take there, however much room there is.
+    pub allowed_bytes: Option<u64>,
+    /// What its launcher knows that a rank needs, at least.
+    pub need_bytes: u64,
+}
+
+impl Means {
+    /// What each of so many ranks has there.
+    pub fn budget_bytes(&self, ranks: u32) -> u64 {
+        let share_bytes = self.room_bytes.checked_div(ranks.into());
+        share_bytes.map_or(u64::MAX, |bytes| bytes.min(self.allowed_bytes.unwrap_or(u64::MAX)))
+    }
+}
+
+pub fn less_noise(bytes: u64) -> u64 {
+    bytes - bytes / ALIKE_ROOM_PARTS
+}
+
+/// Only some hosts may have the job's count.
+pub fn need_bytes(members: &BTreeMap<u16, Means>) -> u64 {
+    members.values().map(|means| means.need_bytes).max().unwrap_or(0)
+}
+
+/// The least memory that any rank has.
+pub fn tightest_bytes(layout: &Layout, members: &BTreeMap<u16, Means>) -> u64 {
+    let mut loads = BTreeMap::<u16, u32>::new();
+    layout.machine_of.iter().for_each(|machine| *loads.entry(*machine).or_default() += 1);
+    loads.iter().map(|(machine, load)| members[machine].budget_bytes(*load)).min().unwrap_or(u64::MAX)
 }
 
 /// How the ranks of the machines that are away are shared out.
@@ -21,17 +52,22 @@ pub struct Means {
 pub enum Sharing {
     /// Each one's go to an idle spare, or else to the few members with most cores for a rank.
     ByCores,
-    /// They go to as many members as it takes to leave the tightest rank the most memory.
+    /// They go to as many members as it takes to leave the tightest rank the most memory. So do those that a small
+    /// member has no room for.
     ByRoom,
 }
 
-/// `members` is not empty. Each runs its own ranks, so that a take-over moves little.
+/// `members` is not empty. Each runs its own ranks if it can, so that a take-over moves little.
 pub fn place(config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) -> Layout {
     let mut machine_of = homes(config);
     let mut loads: BTreeMap<_, _> = members.keys().map(|member| (*member, 0)).collect();
     let mut orphans = BTreeMap::<u16, Vec<usize>>::new();
+    let enough_bytes = if sharing == Sharing::ByRoom { enough_bytes(config.processes, members) } else { 0 };
     for (rank, home) in machine_of.iter().enumerate() {
-        match loads.get_mut(home) {
+        let may_stay = |load: u32| {
+            rank < config.anchored_ranks as usize || members[home].room_bytes / u64::from(load + 1) >= enough_bytes
+        };
+        match loads.get_mut(home).filter(|load| may_stay(**load)) {
             Some(load) => *load += 1,
             None => orphans.entry(*home).or_default().push(rank),
         }
@@ -47,12 +83,26 @@ pub fn place(config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) 
     Layout { machine_of, members: loads.into_keys().collect(), buddies: buddies.unwrap_or_default() }
 }
 
+/// A rank with this share of its own machine gains nothing by leaving it.
+fn enough_bytes(processes: u32, members: &BTreeMap<u16, Means>) -> u64 {
+    let mut next_shares: BinaryHeap<_> =
+        members.values().map(|means| (means.room_bytes, means.room_bytes, 1)).collect();
+    let deal = || {
+        let (share_bytes, room_bytes, ranks) = next_shares.pop()?;
+        next_shares.push((room_bytes / (ranks + 1), room_bytes, ranks + 1));
+        Some(share_bytes)
+    };
+    let best_bytes = std::iter::from_fn(deal).take(processes as usize).last().unwrap_or(0);
+    let allowed_bytes = members.values().map(|means| means.allowed_bytes.unwrap_or(u64::MAX)).max().unwrap_or(0);
+    need_bytes(members).clamp(less_noise(best_bytes), best_bytes).min(allowed_bytes)
+}
+
 /// Each rank's machine when all are there.
 pub fn homes(config: &Config) -> Vec<u16> {
     config.placed.clone().unwrap_or_else(|| config.arrangement.homes(config.processes, config.machines()).collect())
 }
 
-/// Who takes how many of a lost machine's ranks. They are added to `loads`.
+/// Who takes how many of the ranks that leave a machine. They are added to `loads`.
 fn heirs(
     lost: u16,
     ranks: usize,
@@ -62,7 +112,7 @@ fn heirs(
 ) -> Vec<(u16, usize)> {
     // With one more rank. Positive floats are in the order of their bits.
     let crowding = |heir: &u16, loads: &BTreeMap<u16, u32>| {
-        let Means { cores, room_bytes } = members[heir];
+        let Means { cores, room_bytes, .. } = members[heir];
         (f64::from(loads[heir] + 1) / if sharing == Sharing::ByRoom { room_bytes } else { cores } as f64).to_bits()
     };
     let mut quotas: Vec<_> = members.range(lost..).chain(members.range(..lost)).map(|(heir, _)| (*heir, 0)).collect();

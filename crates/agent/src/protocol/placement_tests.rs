@@ -10,7 +10,7 @@ use crate::simulation::config;
 type Members = BTreeMap<u16, Means>;
 
 fn alike(machines: impl Iterator<Item = u16>) -> Members {
-    machines.map(|machine| (machine, Means { cores: 4, room_bytes: 1000 })).collect()
+    machines.map(|machine| (machine, Means { cores: 4, room_bytes: 1000, ..Means::default() })).collect()
 }
 
 /// Racks of any size and order, spares, unequal machines, and any of them away.
@@ -24,7 +24,9 @@ fn for_drawn_clusters(check: impl Fn(&Config, &Members, Sharing, &Layout)) {
             config.arrangement.racks = (0..machines).map(|_| rng.u16(..racks)).collect();
         }
         let mut members = alike((0..machines).filter(|machine| *machine < 2 || rng.u8(..=odds) > 0));
-        members.values_mut().for_each(|means| *means = Means { cores: rng.u64(1..9), room_bytes: rng.u64(500..2000) });
+        members.values_mut().for_each(|means| {
+            *means = Means { cores: rng.u64(1..9), room_bytes: rng.u64(500..2000), need_bytes: u64::MAX, ..*means }
+        });
         for sharing in [Sharing::ByCores, Sharing::ByRoom] {
             check(&config, &members, sharing, &place(&config, &members, sharing));
         }
@@ -33,12 +35,13 @@ fn for_drawn_clusters(check: impl Fn(&Config, &Members, Sharing, &Layout)) {
 
 #[test]
 fn every_rank_is_kept_by_two_members_and_stays_home_if_it_can() {
-    for_drawn_clusters(|config, members, _, layout| {
+    for_drawn_clusters(|config, members, sharing, layout| {
         let mut kept: Vec<_> = members.keys().flat_map(|&machine| layout.kept_by(machine)).collect();
         kept.sort_unstable();
         assert_eq!(kept, (0..config.processes).flat_map(|rank| [rank; 2]).collect::<Vec<_>>());
         let homes = Layout::home(config).machine_of;
-        assert!(homes.iter().zip(&layout.machine_of).all(|(home, now)| home == now || !members.contains_key(home)));
+        let stay = homes.iter().zip(&layout.machine_of).all(|(home, now)| home == now || !members.contains_key(home));
+        assert!(stay || sharing == Sharing::ByRoom);
         assert!(homes.iter().all(|home| *home < config.machines() - config.arrangement.spares));
     });
 }
@@ -68,7 +71,7 @@ fn each_heir_gets_one_run_of_a_lost_machines_ranks() {
 }
 
 #[test]
-fn sharing_by_room_fits_whenever_the_members_have_room_beside_their_own_ranks() {
+fn sharing_by_room_fits_whenever_the_members_have_the_room_together() {
     for_drawn_clusters(|config, members, sharing, layout| {
         let tightest = |layout: &Layout| {
             let shares = members.iter().map(|(member, means)| (means.room_bytes, layout.ranks_of(*member).len()));
@@ -76,9 +79,20 @@ fn sharing_by_room_fits_whenever_the_members_have_room_beside_their_own_ranks() 
         };
         let need_bytes = tightest(layout) + 1;
         let places: u64 = members.values().map(|means| means.room_bytes / need_bytes).sum();
-        let could_fit = places >= config.processes.into() && tightest(&Layout::home(config)) >= need_bytes;
+        let could_fit = places >= config.processes.into();
         assert!(sharing == Sharing::ByCores || !could_fit);
     });
+}
+
+#[test]
+fn machines_that_differ_by_noise_keep_their_own_ranks() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..500 {
+        let config = config(rng.u16(2..40), rng.u32(1..2000), Pace::Timed);
+        let mut members = alike(0..config.machines());
+        members.values_mut().for_each(|means| means.room_bytes = rng.u64(97 << 20..100 << 20));
+        assert_eq!(place(&config, &members, Sharing::ByRoom), Layout::home(&config));
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::ranks::{self, Crew, LAST_OF_A_TRIAL, LAST_SAFE_POINT, Rank};
 use super::world::{Checked, Due, World, millis};
-use crate::protocol::{Action, CrewOrder, CrewStage, CrewView, HeldBack, neighbours};
+use crate::protocol::{Action, CrewOrder, CrewStage, CrewView, HeldBack, Layout, neighbours};
 use crate::store::{Done, Epoch, Parcel};
 use crate::{Error, ErrorKind, Event, Pace};
 
@@ -220,7 +220,7 @@ impl World {
             CrewOrder::Dismiss(_) => agent.crew.take().map(|_| Epoch::default()),
             _ => agent.crew.as_ref().map(|crew| crew.epoch),
         };
-        let (now, room_bytes) = (self.now, self.config.means.room_bytes);
+        let (now, room_bytes) = (self.now, self.config_of(machine).means.room_bytes);
         let Some((crew, view)) = epoch.and_then(|epoch| self.crew(machine, epoch)) else { return Ok(()) };
         let (epoch, posts) = (crew.epoch, crew.ranks.len());
         match order {
@@ -228,7 +228,10 @@ impl World {
             CrewOrder::Welcome { .. } => self.welcome(machine, epoch)?,
             // A rank needs one byte.
             CrewOrder::Start(_) if posts as u64 > room_bytes => {
-                (view.failure, view.is_crowded) = (Some(Error::new(ErrorKind::Budget, "it does not fit")), true);
+                view.failure = Some(Error::new(ErrorKind::Budget, "it does not fit"));
+                view.failed_after = Some(0);
+                let is_crowded = posts > Layout::home(&self.config).ranks_of(machine).len();
+                self.crew(machine, epoch).expect("it was looked up just now").1.is_crowded = is_crowded;
             }
             CrewOrder::Start(_) => {
                 crew.ranks.iter_mut().for_each(|rank| rank.exposure.rest_until(now));

@@ -114,8 +114,12 @@ impl World {
     /// The same in the same time, with a user who may also `step_in` at each look.
     pub fn finish_with(&mut self, lost: Option<u16>, step_in: impl Fn(&mut Self) -> Checked) -> Checked<Verdict> {
         for _ in 0..100 {
-            let is_final =
-                |verdict: &Verdict| verdict.as_ref().err().is_none_or(|error| error.kind != ErrorKind::Resumable);
+            let is_final = |verdict: &Verdict| {
+                verdict
+                    .as_ref()
+                    .err()
+                    .is_none_or(|error| !matches!(error.kind, ErrorKind::Resumable | ErrorKind::Drained))
+            };
             if let Some(verdict) =
                 self.endings.iter().map(|(_, ending)| &ending.verdict).find(|verdict| is_final(verdict))
             {

@@ -1,11 +1,12 @@
-//! Who takes a lost machine's ranks, when memory is short or spares are at hand.
+//! Who takes the ranks of a lost or small machine, when memory is short or spares are at hand.
 
 use std::sync::Arc;
 
 use super::rules::{running, stopped};
-use super::world::World;
-use crate::ErrorKind;
+use super::schedules::assert_all_pass;
+use super::world::{Checked, TIMEOUT, World, millis};
 use crate::protocol::Layout;
+use crate::{ErrorKind, Pace};
 
 impl World {
     /// That of the attempt in which this machine is.
@@ -73,4 +74,83 @@ fn spares_and_racks_may_change_between_launches() {
         world.black_out();
     }
     assert!(world.succeed(None).resumed_from_round >= 14);
+}
+
+/// A new job of three ranks a machine.
+fn with_rooms(seed: u64, rooms: &[u64], adjust: impl FnOnce(&mut World)) -> World {
+    let mut world = World::new(seed, rooms.len() as u16, 3 * rooms.len() as u32, Pace::EveryRounds(1));
+    world.rooms = (0..).zip(rooms.iter().copied()).collect();
+    world.config.max_restarts = 3;
+    adjust(&mut world);
+    world.boot_all();
+    world
+}
+
+#[test]
+fn a_small_machine_runs_fewer_ranks() {
+    for rooms in [[4, 4, 1, 3], [0, 4, 4, 4], [12, 0, 0, 0]] {
+        let mut world = with_rooms(1, &rooms, |_| {});
+        world.commit_more(2);
+        assert_eq!([0, 1, 2, 3].map(|machine| world.layout(0).unwrap().ranks_of(machine).len() as u64), rooms);
+        assert!(world.was_told("the ranks go by free memory"));
+        assert_eq!(world.verdict().unwrap().unwrap().restarts, 0);
+    }
+}
+
+#[test]
+fn a_job_that_they_cannot_hold_together_is_refused() {
+    with_rooms(1, &[4, 4, 0, 3], |_| {}).fail(ErrorKind::Budget, &["does not fit"]);
+}
+
+#[test]
+fn a_need_that_is_known_costs_no_attempt() {
+    for (rooms, attempts) in [([4, 4, 1, 3], 1), ([4, 4, 0, 3], 0)] {
+        let mut world = with_rooms(1, &rooms, |world| world.config.means.need_bytes = 1);
+        assert_eq!(world.verdict().unwrap().is_ok(), attempts > 0);
+        assert_eq!(world.began.len(), attempts);
+    }
+}
+
+#[test]
+fn a_rank_that_needs_its_own_machine_does_not_leave_it_for_room() {
+    for (anchored_ranks, rooms) in [(1, [0, 9, 9]), (9, [9, 9, 2])] {
+        let mut world = with_rooms(1, &rooms, |world| world.config.anchored_ranks = anchored_ranks);
+        world.fail(ErrorKind::Budget, &["does not fit"]);
+    }
+}
+
+#[test]
+fn a_job_that_has_run_waits_if_a_new_machine_leaves_too_little_room() {
+    for lost in [0, 1] {
+        let mut world = with_rooms(1, &[3, 3, 4], |world| world.config.max_restarts = 10);
+        world.commit_more(2);
+        for room in [1, 2] {
+            world.destroy(lost);
+            world.rooms.insert(lost, room);
+            world.boot(lost);
+            world.wait(3 * TIMEOUT).unwrap();
+        }
+        assert!(world.verdict().unwrap().is_ok());
+    }
+}
+
+/// Unequal machines, which have just the room to do without one of them.
+fn run_unequal(seed: u64) -> Checked {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let machines = rng.usize(3..7);
+    let (lost, mut rooms) = (rng.usize(..machines), vec![0; machines - 1]);
+    (0..3 * machines).for_each(|_| rooms[rng.usize(..machines - 1).min(rng.usize(..machines))] += 1);
+    rng.shuffle(&mut rooms);
+    rooms.insert(lost, rng.u64(..9));
+    let mut world = with_rooms(rng.u64(..), &rooms, |_| {});
+    world.run_until(10 * TIMEOUT, |world| world.reported_safe_point() > 1)?;
+    world.kill_rank(rng.u16(..machines as u16));
+    world.wait(millis(rng.u64(..300)))?;
+    world.destroy(lost as u16);
+    world.verdict()?.map(drop).map_err(|error| error.message)
+}
+
+#[test]
+fn unequal_machines_carry_on_whenever_they_have_the_room_together() {
+    assert_all_pass(run_unequal);
 }

@@ -119,6 +119,22 @@ fn one_gets_them_back_after_a_probation_that_doubles() {
 }
 
 #[test]
+fn a_new_leader_knows_who_is_on_probation() {
+    for (sick, is_replaced) in [(1, false), (3, false), (3, true)] {
+        let mut world = running(7, default_restarts);
+        world.work_time = millis(300);
+        world.crash_ranks(millis(500), |_, machine| machine == sick);
+        world.commit_more(2);
+        world.kill(0);
+        if is_replaced {
+            world.boot(0);
+        }
+        world.crash_ranks(8 * TIMEOUT, |_, machine| machine == sick);
+        assert_eq!(world.verdict().unwrap().unwrap().restarts, 3 + 1);
+    }
+}
+
+#[test]
 fn a_crash_that_follows_its_rank_is_the_solvers() {
     let mut world = running(5, default_restarts);
     world.crash_ranks(5 * TIMEOUT, |rank, _| rank == 4);

@@ -41,7 +41,8 @@ pub fn config(machines: u16, processes: u32, pace: Pace) -> Config {
         take_over: false,
         resize: false,
         arrangement: Arrangement::default(),
-        means: Means { cores: 1, room_bytes: 1000 },
+        means: Means { cores: 1, room_bytes: 1000, ..Means::default() },
+        anchored_ranks: 0,
         placed: None,
         reader: None,
     }
@@ -85,6 +86,8 @@ pub struct World {
     pub now: Duration,
     /// As every machine gets it, but for its own number.
     pub config: Config,
+    /// The machines whose room is not that of `config`.
+    pub rooms: BTreeMap<u16, u64>,
     pub files: Arc<Mutex<Files>>,
     pub agents: Vec<Option<Agent>>,
     /// What the first of a pair sends does not reach the second.
@@ -121,6 +124,7 @@ impl World {
             rng: Rng::with_seed(seed),
             now: Duration::ZERO,
             config: config(machines, processes, pace),
+            rooms: BTreeMap::new(),
             files: Arc::default(),
             agents: (0..machines).map(|_| None).collect(),
             cuts: BTreeSet::new(),
@@ -174,6 +178,11 @@ impl World {
         }
     }
 
+    pub fn config_of(&self, machine: u16) -> Config {
+        let room_bytes = self.rooms.get(&machine).copied().unwrap_or(self.config.means.room_bytes);
+        Config { machine, means: Means { room_bytes, ..self.config.means }, ..self.config.clone() }
+    }
+
     pub fn boot(&mut self, machine: u16) {
         if self.agent(machine).is_some() {
             return;
@@ -182,7 +191,7 @@ impl World {
         let disk = Arc::new(MemoryDisk { files: self.files.clone(), only, fuse: fuse.clone() });
         let folder = Folder::new(disk, Path::new("job"), machine, [7; 32]);
         let (runner, _) = JobRunner::open(folder, machine, self.config.machines(), Arc::default()).unwrap();
-        let (config, life) = (Arc::new(Config { machine, ..self.config.clone() }), self.rng.u64(..));
+        let (config, life) = (Arc::new(self.config_of(machine)), self.rng.u64(..));
         let mut node = Node::new(config, life, runner.standing(), None, self.now);
         for other in crate::protocol::neighbours(machine, self.config.machines()) {
             node.link_up(other, self.now);

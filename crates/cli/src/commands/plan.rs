@@ -24,6 +24,7 @@ struct Planned<'a> {
     disk_bytes: u64,
     links: u64,
     agent_files: u64,
+    losses_survived: Option<u32>,
 }
 
 #[derive(Serialize)]
@@ -34,7 +35,8 @@ struct Part<'a> {
 
 pub fn plan(Plan { job, count, options }: &Plan) -> Result<()> {
     let job = input::job(job, None)?;
-    let setting = Setting::new(&job, options, &Cluster::new(options)?).beside_old_commit(options);
+    let cluster = Cluster::new(options)?;
+    let setting = Setting::new(&job, options, &cluster).beside_old_commit(options);
     let fit = count_and_judge(&job, &setting, &SavedCount::new(&job, count.as_deref(), options), options)?;
     let prediction = &fit.prediction;
     if options.json {
@@ -50,14 +52,15 @@ pub fn plan(Plan { job, count, options }: &Plan) -> Result<()> {
             disk_bytes: fit.disk_bytes,
             links: prediction.links,
             agent_files: fit.agent_files,
+            losses_survived: fit.losses_survived,
         }))?;
     } else {
-        print(table(&fit, options.processes, &job))?;
+        print(table(&fit, options.processes, cluster.machines(), &job))?;
     }
     fit.verdict()
 }
 
-fn table(fit: &Fit, processes: u32, job: &Job) -> Table {
+fn table(fit: &Fit, processes: u32, machines: u32, job: &Job) -> Table {
     let (mut table, bound) = (Table::default(), fit.bound());
     table.row("processes", processes);
     table.row("peak memory", format_args!("{bound}{} in the worst process", ByteSize(fit.prediction.peak_bytes())));
@@ -72,6 +75,9 @@ fn table(fit: &Fit, processes: u32, job: &Job) -> Table {
     table.row("disk", format_args!("{bound}{} a host", ByteSize(fit.disk_bytes)));
     table.row("links", format_args!("at most {} a process", fit.prediction.links));
     table.row("open files", format_args!("at most {} an agent", fit.agent_files));
+    if let Some(losses) = fit.losses_survived.filter(|_| machines > 1) {
+        table.row("survives", format_args!("the loss of {bound}{losses} of its {machines} machines, one at a time"));
+    }
     let is_likely = fit.certainty == Certainty::Estimate && fit.verdict().is_ok();
     let unsure = if is_likely { "probably, by an estimate from a count at another P" } else { "not known" };
     table.row("fits", fit.fits().map_or(unsure, |fits| if fits { "yes" } else { "no" }));

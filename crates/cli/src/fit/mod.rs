@@ -42,6 +42,8 @@ pub struct Fit {
     pub agent_files: u64,
     /// What the state folder may grow to, on the fullest host's disk or on the shared one.
     pub disk_bytes: u64,
+    /// How many machines the job can do without, if its size is known.
+    pub losses_survived: Option<u32>,
     /// A paragraph for each thing of which there is too little.
     shortages: Vec<String>,
     /// Why a count has left it open whether the job fits.
@@ -72,6 +74,8 @@ impl Fit {
             smallest_processes: smallest_within(&|_| budget_bytes),
             disk_bytes: setting.disk_bytes(&prediction),
             agent_files: hashferry_agent::open_files_needed(setting.processes.div_ceil(setting.workers)),
+            losses_survived: (certainty != Certainty::LowerBound)
+                .then(|| setting.losses_survived(prediction.peak_bytes())),
             prediction,
             shortages: Vec::new(),
             doubt: None,

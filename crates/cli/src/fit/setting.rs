@@ -13,6 +13,7 @@ use crate::cluster::Cluster;
 use crate::limits;
 
 /// What the verdict depends on, besides the job. It is measured once, before the job has taken any of it.
+#[derive(Clone)]
 pub struct Setting {
     pub(super) processes: u32,
     pub(super) hosts: u32,
@@ -82,6 +83,26 @@ impl Setting {
         let stored = options.commits.dir.as_deref().filter(|_| self.copies > 0).map(hashferry_agent::glance);
         let is_old = |status: &Status| (status.processes, status.machines.into()) != (self.processes, self.machines);
         Self { old_bytes: stored.and_then(Result::ok).filter(is_old).map_or(0, |status| status.disk_bytes), ..self }
+    }
+
+    /// What this host's ranks may take together, if other hosts can run those that it has no room for.
+    pub(super) fn pooled_room_bytes(&self) -> Option<u64> {
+        (self.hosts > 1).then_some(self.room.ranks_bytes)
+    }
+
+    /// The same, on a host with room for any job.
+    pub(super) fn with_endless_room(&self) -> Self {
+        Self { room: Room { ranks_bytes: u64::MAX, ..self.room }, ..self.clone() }
+    }
+
+    /// How many machines may be lost, one after the other, while the rest are a majority and have the memory.
+    pub(super) fn losses_survived(&self, need_bytes: u64) -> u32 {
+        if self.copies == 0 || need_bytes > self.budget_bytes() {
+            return 0;
+        }
+        let room_bytes = self.room.ranks_bytes / u64::from(self.machines / self.hosts);
+        let can_carry = |rest: &u32| room_bytes / u64::from(self.processes.div_ceil(*rest)) >= need_bytes;
+        (self.machines / 2 + 1..self.machines).filter(can_carry).count() as u32
     }
 
     /// A job's need. `--commit-every` adds a journal, and takes more disk.

@@ -2,6 +2,7 @@
 
 mod attempt;
 mod leaving;
+mod room;
 mod stop;
 mod summary;
 mod survey;
@@ -16,7 +17,7 @@ use super::layout::Layout;
 use super::membership::Membership;
 use super::message::{Audience, Commits, Directive, Ident, Phase, Report, Setback, Verdict};
 use super::patience::Patience;
-use super::placement::{Sharing, place};
+use super::placement::{Sharing, homes};
 use super::recovery::{self, Ruling};
 use super::{Config, blame, strangers};
 use crate::store::Epoch;
@@ -93,28 +94,32 @@ impl Leader {
         }
         let wants_stop = reports().any(|report| report.wants_stop);
         let has_unfit_member = self.has_unfit_member();
+        let carried_the_job = self.carries_the_job();
         let turn = match &mut self.attempt {
             Some(_) if has_unfit_member => Turn::Regroup,
             Some(attempt) => attempt.step(&self.membership, &mut self.directive, wants_stop, now, is_beat),
             None if wants_stop => Turn::End(Err(self.disk_failure(now).unwrap_or_else(|| self.stopped()))),
             None => self.gather(now, is_beat),
         };
-        match turn {
-            Turn::Stay => return,
-            Turn::End(verdict) => return self.end(verdict),
-            Turn::Stop => return self.end(Err(self.stopped())),
-            Turn::Begin(attempt) => return self.begin(*attempt, serial, now),
-            Turn::Fail(setback) => {
+        if self.carries_the_job() && !carried_the_job {
+            self.note_proven_budget();
+        }
+        match self.look_for_room(turn) {
+            Some(Turn::Stay) => return,
+            Some(Turn::End(verdict)) => return self.end(verdict),
+            Some(Turn::Stop) => return self.end(Err(self.stopped())),
+            Some(Turn::Begin(attempt)) => return self.begin(*attempt, serial, now),
+            Some(Turn::Fail(setback)) => {
                 self.too_few.clear();
                 if self.suffer(setback, now) {
                     return;
                 }
             }
-            Turn::Crowded(_) if self.has_roomier_layout() => self.sharing = Sharing::ByRoom,
-            Turn::TooFew(why) | Turn::Crowded(why) => {
+            Some(Turn::TooFew(why) | Turn::Crowded(why)) => {
                 self.too_few.extend(self.attempt.as_ref().map(|attempt| (attempt.members.clone(), why)));
             }
-            Turn::Regroup => self.too_few.clear(),
+            Some(Turn::Regroup) => self.too_few.clear(),
+            None => {}
         }
         if let Some(attempt) = self.attempt.take() {
             self.missed = attempt.away();
@@ -172,6 +177,10 @@ impl Leader {
         directive.turned_away.iter().all(|(agent, _)| *agent != directive.leader)
     }
 
+    fn carries_the_job(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.carries_the_job)
+    }
+
     fn restarts(&self) -> u32 {
         self.directive.setback.as_ref().map_or(0, |setback| setback.count)
     }
@@ -181,11 +190,13 @@ impl Leader {
     }
 
     fn learn(&mut self, now: Duration, is_beat: bool) {
+        self.directive.probations = self.membership.health.sentences(now);
         let experience = &mut self.directive.experience;
         if self.last_counter == 0 {
             for earlier in self.membership.entries.values().map(|entry| entry.report.experience) {
                 experience.forgiven = experience.forgiven.max(earlier.forgiven);
                 experience.respite = experience.respite.max(earlier.respite);
+                experience.proven_budget_bytes = experience.proven_budget_bytes.max(earlier.proven_budget_bytes);
                 if earlier.has_committed {
                     (experience.has_committed, experience.prices) = (true, earlier.prices);
                 }
@@ -251,6 +262,9 @@ impl Leader {
     fn begin(&mut self, attempt: Attempt, serial: u64, now: Duration) {
         self.refuse_leavers_among(&attempt.members);
         let directive = &mut self.directive;
+        if attempt.away().is_empty() && attempt.layout.machine_of != homes(&self.config) {
+            directive.notices.push("a host is too small for an equal share, so the ranks go by free memory".into());
+        }
         (directive.epoch, directive.waiting) = (Some(attempt.epoch), None);
         directive.phase = Phase::Muster(attempt.members.clone(), attempt.layout.clone());
         (self.last_counter, self.forgiven_before) = (attempt.epoch.counter, directive.experience.forgiven);
@@ -307,7 +321,7 @@ impl Leader {
             Ruling::Found | Ruling::Resume(_) if too_few.is_none() && has_waited => {
                 let notice = |(machine, why)| format!("warning: {} is left out: {why}", config.host(machine));
                 self.directive.notices.extend(excused.into_iter().map(notice));
-                return Turn::Begin(Box::new(self.plan(&here, now)));
+                return self.plan(&here, now);
             }
             _ => {}
         }
@@ -423,7 +437,10 @@ impl Leader {
         let last = self.directive.setback.as_ref().map(|setback| &setback.culprit);
         let known = last.filter(|culprit| away.contains(&culprit.machine) || is_isolated(culprit));
         let round = self.directive.progress.round;
-        let machine = away.first().copied().unwrap_or(config.machine);
+        // If all are here and still too few, the job waits for a larger machine in place of its smallest.
+        let smallest = self.membership.entries.iter().min_by_key(|(_, entry)| entry.report.means.room_bytes);
+        let smallest = smallest.map(|(machine, _)| machine).filter(|_| !self.too_few.is_empty());
+        let machine = away.first().or(smallest).copied().unwrap_or(config.machine);
         let mut culprit =
             known.cloned().unwrap_or_else(|| config.lost_machine(&Layout::home(config), machine, round, Fault::Absent));
         if away.len() > 1 {
@@ -433,23 +450,15 @@ impl Leader {
         culprit
     }
 
-    fn plan(&self, here: &[&Report], now: Duration) -> Attempt {
+    fn plan(&self, here: &[&Report], now: Duration) -> Turn {
         let counters = here.iter().map(|report| report.standing.promised.max(report.last_epoch));
         let counter = counters.fold(self.last_counter, u64::max) + 1;
         // This agent's life is random, and it never uses a counter twice.
         let epoch = Epoch { counter, id: self.directive.leader.life.wrapping_add(self.directive.serial) };
         let members: Vec<_> = here.iter().map(|report| report.from).collect();
-        let layout = self.layout_for(&members, self.sharing);
-        Attempt::new(self.config.clone(), epoch, members, layout, now)
-    }
-
-    fn layout_for(&self, members: &[Ident], sharing: Sharing) -> Layout {
-        let means = |member: &Ident| (member.machine, self.membership.entries[&member.machine].report.means);
-        place(&self.config, &members.iter().map(means).collect(), sharing)
-    }
-
-    fn has_roomier_layout(&self) -> bool {
-        let attempt = self.attempt.as_ref().filter(|_| self.sharing == Sharing::ByCores);
-        attempt.is_some_and(|attempt| self.layout_for(&attempt.members, Sharing::ByRoom) != *attempt.layout)
+        match self.lay_out(&members) {
+            Ok(layout) => Turn::Begin(Box::new(Attempt::new(self.config.clone(), epoch, members, layout, now))),
+            Err(refusal) => Turn::End(Err(refusal)),
+        }
     }
 }

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use super::machines::Cluster;
 use super::namespace::Namespace;
 use super::{LOAD, Log, TIMEOUT, assert_resumed, signal_all, wait_for_attempt, wait_for_commit};
-use crate::support::Running;
+use crate::support::{Cgroup, Port, Running, result_bits};
 
 impl Cluster {
     fn ranks_on(&self, machine: usize) -> Vec<u32> {
@@ -72,9 +72,54 @@ fn plan_counts_on_no_spare_and_knows_what_a_small_rack_must_keep() {
 }
 
 #[test]
+fn plan_says_how_many_losses_the_job_survives() {
+    let scratch = super::scratch();
+    scratch.vary("shifts.json", "job.json", serde_json::json!({"terms": 10_000_000}));
+    let plan = |hosts: &str| format!("plan job.json -n 18 --hosts {hosts}");
+    for (hosts, losses) in [("n[1-9]", 4), ("n[1-8]", 3), ("n[1-9] --no-commit", 0)] {
+        assert_eq!(scratch.json(&plan(hosts))["losses_survived"], losses);
+    }
+    // Each host has room for three ranks, so it takes six.
+    let need_bytes = scratch.json(&plan("n[1-9]"))["peak_rss_bytes"].as_u64().unwrap();
+    let Some(host) = host_with(need_bytes * 7 / 2) else { return };
+    assert_eq!(host.run(&scratch, &plan("n[1-9] --json")).json()["losses_survived"], 3);
+}
+
+/// A cgroup that leaves about so much to the ranks.
+fn host_with(room_bytes: u64) -> Option<Cgroup> {
+    let limit = ((room_bytes + (18 << 20)) * 32 / 31).to_string();
+    Cgroup::new("memory", [("memory.limit_in_bytes", &limit), ("memory.max", &limit)])
+}
+
+#[test]
+fn a_small_host_has_a_job_refused_only_if_all_together_are_too_small() {
+    let (scratch, port) = (super::scratch(), Port::claim());
+    scratch.vary("shifts.json", "job.json", serde_json::json!({"terms": 2_000_000}));
+    let need_bytes = scratch.json("plan job.json -n 8")["peak_rss_bytes"].as_u64().unwrap();
+    let right = result_bits(&scratch.json("solve job.json -n 8 --no-commit"));
+    for (ranks, fits) in [([2, 6], true), ([2, 5], false)] {
+        let [Some(small), Some(large)] = ranks.map(|ranks| host_with(ranks * need_bytes + need_bytes / 2)) else {
+            return;
+        };
+        let hosts = [(0, &small), (1, &large)].map(|(machine, host)| {
+            let enter = format!("echo $$ > {} || exit", host.path("cgroup.procs").display());
+            let place = format!("--hosts 127.0.1.[1-2] --port {port} --machine {machine} --dir {fits}-{machine}");
+            let mut solve = scratch.command_after(&enter, &format!("solve job.json -n 8 --json {place}"));
+            Running::start(solve.env("HASHFERRY_SECRET", "a secret of the tests"))
+        });
+        for finished in hosts.map(Running::finish) {
+            match fits {
+                true => assert_eq!(result_bits(&finished.json()), right),
+                false => assert!(!finished.expect(3, &["does not fit in memory"]).stderr.contains("started")),
+            }
+        }
+    }
+}
+
+#[test]
 fn a_job_whose_spares_stay_idle_ends_and_resumes_with_the_same_bits() {
     let scratch = super::scratch();
-    let bits = |options| crate::support::result_bits(&scratch.json(&format!("solve ising-ring.json -n 3 {options}")));
+    let bits = |options| result_bits(&scratch.json(&format!("solve ising-ring.json -n 3 {options}")));
     let [plain, spared, again] =
         ["", "--machines 5 --spares 2 --dir state --trace trace", "--machines 5 --spares 3 --dir state"].map(bits);
     assert!(plain == spared && plain == again);
@@ -135,7 +180,29 @@ fn a_host_is_drained_with_no_restart_and_its_disk_is_then_not_needed() {
 }
 
 #[test]
-fn one_of_two_is_not() {
+fn a_drained_task_of_mpirun_does_not_fail_and_another_prints_the_result() {
+    let mut cluster = Cluster::new(None, 3, "");
+    for machine in 0..3 {
+        let mut task = cluster.scratch.command(&format!("{} --dir disk-{machine}", cluster.command));
+        task.env("OMPI_COMM_WORLD_RANK", machine.to_string()).env("OMPI_COMM_WORLD_SIZE", "3");
+        cluster.runs[machine] = Some(Running::start(&mut task));
+    }
+    let mut first = cluster.runs[0].take().unwrap();
+    wait_for_commit(&mut first);
+    let held = cluster.witness().rank(7);
+    held.signal(Signal::STOP);
+    let drain = cluster.scratch.start("drain --dir disk-0");
+    first.wait_for_log("asks to leave");
+    held.signal(Signal::CONT);
+    drain.finish().expect(0, &["has left the job"]);
+    assert_eq!(first.finish().expect(0, &["has been drained"]).stdout, "");
+    let mut others = cluster.finish();
+    assert_eq!(others.remove(1).expect(0, &[]).stdout, "");
+    assert_resumed(others.remove(0), 1);
+}
+
+#[test]
+fn one_of_two_is_not_drained() {
     let mut cluster = Cluster::start(2, "");
     let held = cluster.witness().rank(7);
     held.signal(Signal::STOP);
