@@ -42,3 +42,16 @@ A collision cannot be put into a circuit, since the map is drawn from the circui
 observable's, and has `keep` steer the build to it. Unit tests widen at 16 terms. With that limit raised, the test fails.
 
 A build of `30f970d` that was stopped with filed terms and notices in flight resumes as it is, because the first 88 bits have not changed.
+
+## Through kills and resumes
+
+A scratch build took the limit from its environment. It ran `ising-200k` and drawn circuits at P = 1 to 17, with the limit at 0 to 95% of their terms. Each run was killed or stopped up to six times, most under
+`--commit-every`, and a quarter were begun by `30f970d`. Counts, values and slopes were held against that release, to the bit.
+
+| found | the wrong guess | now |
+| --- | --- | --- |
+| 7 of 94 runs had other bits. The six that we looked at differed in the last bit of a slope. | That a tail changes only what is filed. It also made a notice longer, so passes ended elsewhere, and terms arrived in another order. | Passes leave tails out of their count. None of 187 runs differed, of which 78 started again. |
+| From reading: a build that started again had no bound on its value's error. | That `Build::start` makes all of a build. Its caller turns on the count of leaks. | The new build inherits that. |
+| The test above never started again. | That its idle gates made stages. They acted on no term, so the circuit dropped them. | They now act at an angle of 0, and a second case files terms before it widens. |
+
+With the limit at 300,000, `plan` asked for 22.7 MiB for `ising-1m` at P = 3, against 20.9 with narrow fingerprints. The job ran within that budget, at 21.6.
