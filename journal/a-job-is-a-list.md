@@ -101,6 +101,9 @@ its ranks report their code first. With less, a name that is missing from its pa
 
 **Two sound jobs were stopped:** one whose `--input` folder got a `__pycache__`, and one that met a single stale handle. A look is now tried three times, and then ends the attempt.
 
+The wait for a tick costs a launch with a fresh input about 6 ms: 22 to 23 ms against 15 to 17, for `run -n 1 --no-commit -- true FILE` in debug builds. Those are
+means of ten launches, taken in turn three times, at a load of 210.
+
 ### What no look can find
 
 The manual lists three changes that go unseen. In each, a harmless history ends in the very same state, so any rule that refuses one refuses both.

@@ -164,6 +164,15 @@ fn so_is_its_old_checkout_after_an_accepted_change() {
 }
 
 #[test]
+fn a_host_that_lacks_a_ranks_library_does_not_take_it_over() {
+    let Some(cluster) = cluster_with_library([0; 3]) else { return };
+    cluster.expect(EVERYONE, "", 0, "started");
+    (1..3).for_each(|host| fs::remove_file(cluster.scratch.path(&format!("host-{host}/own.so"))).unwrap());
+    cluster.expect(&[1, 2], "--take-over --max-restarts 1", 75, "a host lacks own.so");
+    cluster.expect(EVERYONE, "", 0, RESUMED);
+}
+
+#[test]
 fn hosts_are_compared_on_libraries_that_they_load_in_different_launches() {
     let Some(cluster) = cluster_with_library([0, 1, 0]) else { return };
     let wrapper = fs::read_to_string(cluster.scratch.path("solver.sh")).unwrap();
