@@ -109,3 +109,4 @@ The cases were written beside the code, not before it. I then switched off racks
 - A bundled job does not build again when both copies of a rank stay away.
 - Restarts do not back off. A failed disk is not tried again until its launcher is.
 - Sharing by room can open two connections for each lost rank to one machine. That is not counted in an agent's need for files or memory.
+- Reports reach the leader [unmerged](merging-reports.md).

@@ -28,6 +28,8 @@ pub struct Membership {
     /// The longest silence that has ended since this was last cleared.
     pub lapse: Duration,
     pub health: Health,
+    /// The leader has found the job idle and well, and nothing has changed since.
+    pub is_quiet: bool,
 }
 
 impl Membership {
@@ -40,11 +42,14 @@ impl Membership {
             last_arrival: now,
             lapse: Duration::ZERO,
             health: Health::default(),
+            is_quiet: false,
         }
     }
 
     pub fn hear(&mut self, report: Arc<Report>, now: Duration) {
         let agent = report.from;
+        self.is_quiet =
+            self.is_quiet && self.entries.get(&agent.machine).is_some_and(|last| gist(&last.report) == gist(&report));
         if self.entries.get(&agent.machine).is_none_or(|entry| entry.report.from != agent) {
             for (sickness, sentence) in &report.probations {
                 self.health.inherit((agent, *sickness), *sentence, now);
@@ -61,6 +66,7 @@ impl Membership {
     }
 
     pub fn mourn(&mut self, agent: Ident) {
+        self.is_quiet = false;
         if let Some(entry) = self.entries.get_mut(&agent.machine) {
             entry.is_gone |= entry.report.from == agent;
         }
@@ -68,7 +74,7 @@ impl Membership {
 
     /// The silence before the pause still counts.
     pub fn forgive_pause(&mut self, pause: Duration, now: Duration) {
-        (self.since, self.woke) = (now.min(self.since + pause), Some(now));
+        (self.since, self.woke, self.is_quiet) = (now.min(self.since + pause), Some(now), false);
         self.entries.values_mut().for_each(|entry| entry.heard = now.min(entry.heard + pause));
     }
 
@@ -100,4 +106,14 @@ impl Membership {
             Some((report, report.work.as_ref().filter(|work| work.epoch == epoch && report.from == *member)?))
         })
     }
+}
+
+/// A report without the figures that drift in an idle job. No verdict comes of those between beats.
+fn gist(report: &Report) -> Report {
+    let mut gist = report.clone();
+    (gist.serial, gist.heard.1, gist.experience) = Default::default();
+    if let Some(work) = &mut gist.work {
+        (work.crew.stuck, work.crew.private_bytes) = Default::default();
+    }
+    gist
 }

@@ -88,6 +88,12 @@ impl Node {
         self.news.epoch
     }
 
+    /// Whether it leads, and lets reports with no news wait for its next beat.
+    #[cfg(test)]
+    pub fn is_resting(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.membership.is_quiet)
+    }
+
     /// Whether this agent speaks for the job.
     pub fn is_in_charge(&self) -> bool {
         self.leader.is_some() && self.directive.has_quorum

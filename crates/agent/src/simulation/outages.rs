@@ -286,3 +286,46 @@ fn a_failure_that_a_leader_finds_as_it_wakes_ends_the_job_only_if_it_still_leads
         assert!(world.endings.iter().all(|(_, ending)| ending.verdict.is_ok() == is_taken_over), "{seed}");
     }
 }
+
+/// 40 machines whose beats are out of step, and whose ranks wait for a request.
+fn idle(seed: u64) -> World {
+    let mut world = with_defaults(seed, 40, |world| {
+        world.work_time = seconds(1000);
+        for machine in world.all() {
+            world.boot(machine);
+            let pause = millis(world.rng.u64(..40));
+            world.wait(pause).unwrap();
+        }
+    });
+    let first = world.agent(0).unwrap();
+    first.node.crew(first.crew.as_ref().unwrap().epoch).unwrap().is_idle = true;
+    let pause = millis(world.rng.u64(1500..1900));
+    world.wait(pause).unwrap();
+    world
+}
+
+#[test]
+fn an_idle_leader_rests_between_its_beats_until_there_is_news() {
+    for victim in 9..16 {
+        let mut world = idle(victim.into());
+        let is_roused = |world: &World| !world.agents[0].as_ref().unwrap().node.is_resting();
+        assert!(!world.run_until(seconds(2), is_roused).unwrap());
+        world.kill_rank(victim);
+        // Anything wakes its agent.
+        world.soon(victim, super::world::Due::Disk);
+        assert!(world.run_until(millis(50), |world| !world.restarts_told(0).is_empty()).unwrap());
+    }
+}
+
+#[test]
+fn its_deadlines_for_a_silence_do_not_wait_for_a_beat() {
+    for victim in 1..20 {
+        let mut world = idle(victim.into());
+        let patience = world.agent(0).unwrap().node.directive().experience.patience.unwrap();
+        world.lose_power(victim);
+        world.wait(patience / 2 + world.config.beat() / 4).unwrap();
+        assert_eq!(world.awaited_machines(0), [victim].into());
+        world.wait(patience / 2).unwrap();
+        assert_eq!(world.blamed(), [(victim, Fault::CutOff)]);
+    }
+}

@@ -14,7 +14,7 @@ use std::time::Duration;
 use attempt::{Attempt, Turn};
 
 use super::layout::Layout;
-use super::membership::Membership;
+use super::membership::{Entry, Membership};
 use super::message::{Audience, Commits, Directive, Ident, Phase, Report, Setback, Verdict};
 use super::patience::Patience;
 use super::placement::{Sharing, homes};
@@ -75,9 +75,11 @@ impl Leader {
 
     /// `serial` is the one that the directive will carry if it changes.
     pub fn step(&mut self, now: Duration, is_beat: bool, serial: u64) {
-        if matches!(self.directive.phase, Phase::End(_)) {
+        // A step reads every report, so one for each report would cost the square of the number of machines.
+        if matches!(self.directive.phase, Phase::End(_)) || (self.membership.is_quiet && !is_beat) {
             return;
         }
+        self.membership.is_quiet = false;
         if self.directive.first_serial == 0 {
             self.directive.first_serial = serial;
         }
@@ -105,7 +107,7 @@ impl Leader {
             self.note_proven_budget();
         }
         match self.look_for_room(turn) {
-            Some(Turn::Stay) => return,
+            Some(Turn::Stay) => return self.membership.is_quiet = is_beat && self.is_idle_and_well(now),
             Some(Turn::End(verdict)) => return self.end(verdict),
             Some(Turn::Stop) => return self.end(Err(self.stopped())),
             Some(Turn::Begin(attempt)) => return self.begin(*attempt, serial, now),
@@ -175,6 +177,26 @@ impl Leader {
         let onlookers = heard.filter(|agent| members.is_some_and(|members| members.binary_search(agent).is_err()));
         directive.audience = Audience { lives: onlookers.map(|agent| agent.life).collect(), is_open: false };
         directive.turned_away.iter().all(|(agent, _)| *agent != directive.leader)
+    }
+
+    /// If so, no deadline can pass before the next beat.
+    fn is_idle_and_well(&self, now: Duration) -> bool {
+        let Some(attempt) = &self.attempt else { return false };
+
+        let is_well = |member: &Ident| {
+            self.membership.entries.get(&member.machine).is_some_and(|Entry { report, heard, .. }| {
+                now - *heard + self.config.beat() <= self.config.lull()
+                    && report.unreachable.is_empty()
+                    && report.work.iter().all(|work| {
+                        work.crew.symptom.is_none() && work.crew.stopped.is_none() && work.crew.failure.is_none()
+                    })
+            })
+        };
+        self.directive.phase == Phase::Run
+            && self.directive.waiting.is_none()
+            && self.membership.works(&attempt.members, attempt.epoch).any(|(_, work)| work.crew.is_idle)
+            && !self.membership.entries.values().any(|entry| entry.report.wants_stop || entry.report.wants_to_leave)
+            && attempt.members.iter().all(is_well)
     }
 
     fn carries_the_job(&self) -> bool {

@@ -1,0 +1,27 @@
+# What an idle leader costs
+
+**The problem.** Every host's report reaches the leader at every beat. In `30f970d`, the leader of an idle job on 256 hosts took 8% of a core. The aim was 2%, with no deadline or blame getting slower. **That is missed.**
+
+**The profile.** I expected the cost to be in reading the reports. But 74% was the agent's own code, most of it the leader's step, which goes over all reports and ran each time that one came. The kernel took 21% for the agent,
+and the host's own router 4%.
+
+256 launchers ran on one loopback, with one rank each and a job of four gates that waited for points. Each figure is the CPU time of the leader's launcher and agent over 5 s, as a share of a core.
+They are test builds, run in turn but for the first run of the last row. The machine's 32 cores were shared, with a load of 60 to 170.
+
+| design | three runs | verdict |
+| --- | --- | --- |
+| A step for each report | 9.4, 11.7, 12.0% | |
+| The leader rests between beats | 4.1, 6.1, 6.1% | Chosen |
+| Its neighbours hold reports with no news until their own beats | 4.2, 4.5, 4.3% | `experiments/held-reports` |
+
+**Resting.** At a beat, the leader looks whether the job is idle, nobody is suspect, and no member's silence can reach a lull before the next beat. If so, it takes no step for a report that repeats the last.
+Any news ends the rest at once. So no deadline of a fault moves, and no message changes. Without the conditions on silences and suspects, `its_deadlines_for_a_silence_do_not_wait_for_a_beat` fails.
+Of what is left, 45% is the kernel's work for the agent, which still gets 640 reports a second. A busy job gains nothing.
+
+**Holding.** Each report says how long it was held, so a take-over comes on time. But the leader cannot suspect a host until a beat later than before, and the rules of blame lean on that moment. The simulation found two faults:
+
+- A silent host was not yet named 2.1 s after its loss.
+- When a host's links fell silent one by one, a sound partner of it was named (seed 76 of `a_machine_whose_links_fall_silent_one_by_one_is_the_only_one_named`).
+
+Two of my guesses were wrong on the way. A relay cannot tell news by comparing with the last report that it saw, since the tree changes with every directive. And an idle job's reports are not equal from beat to beat:
+the ages of waits grow, and the leader's own figures come back in them.
