@@ -9,8 +9,8 @@ use std::time::{Duration, SystemTime};
 use hashferry_control::Stamp;
 
 use super::Digest;
-use crate::bounds::{BLOCK_BYTES, FILE_CLOCK_LEAD, READ_RETRY_PAUSES};
-use crate::store::Folder;
+use crate::bounds::{BLOCK_BYTES, FILE_CLOCK_LEAD};
+use crate::store::{Folder, retry_unless};
 
 pub fn shorten(hash: blake3::Hash) -> Digest {
     std::array::from_fn(|place| hash.as_bytes()[place])
@@ -23,14 +23,8 @@ pub fn shows_absence(error: &io::Error) -> bool {
 }
 
 /// Looks again after a failure that may pass, as on a busy file server.
-pub fn patiently<T>(mut look: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    for pause in READ_RETRY_PAUSES {
-        match look() {
-            Err(error) if !shows_absence(&error) => std::thread::sleep(pause),
-            result => return result,
-        }
-    }
-    look()
+pub fn patiently<T>(look: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    retry_unless(shows_absence, look)
 }
 
 /// `None` unless it is a file or a folder. It opens that, since NFS may answer a plain `stat` from its cache.

@@ -16,6 +16,7 @@ mod way;
 
 use std::ffi::OsString;
 use std::fmt;
+use std::sync::{Mutex, MutexGuard};
 
 pub use agreement::{Agreement, ListCopy, ListTail, Offer};
 pub use check::{Check, Memory, RankCode};
@@ -73,4 +74,8 @@ impl fmt::Display for Name {
 pub struct Entry {
     name: Name,
     digest: Digest,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nobody panics with it locked")
 }

@@ -9,7 +9,7 @@ use std::fs::{File, FileTimes};
 use std::io::{self, IsTerminal, PipeWriter, Read, Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileExt, FileTypeExt};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hashferry_control::Stamp;
@@ -19,8 +19,8 @@ use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, tee};
 use serde::{Deserialize, Serialize};
 
-use super::Digest;
 use super::hashing::shorten;
+use super::{Digest, lock};
 use crate::{mailbox, system};
 
 /// Any pipe takes this much in one piece.
@@ -206,10 +206,6 @@ fn empty_file() -> io::Result<File> {
 
 fn is_read(file: &File) -> io::Result<bool> {
     Ok(file.metadata()?.accessed()? != UNIX_EPOCH)
-}
-
-fn lock(given: &Mutex<Given>) -> MutexGuard<'_, Given> {
-    given.lock().expect("nobody panics with it locked")
 }
 
 impl Feed {

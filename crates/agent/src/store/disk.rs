@@ -68,14 +68,18 @@ pub struct FileTimes {
 }
 
 /// Makes a call that only reads, and makes it again if it fails for no lasting reason, as on a busy file server.
-fn patiently<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+pub fn retry_unless<T>(is_lasting: fn(&io::Error) -> bool, mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     for pause in crate::bounds::READ_RETRY_PAUSES {
         match call() {
-            Err(error) if !proves_damage(&error) && !is_limit(&error) => std::thread::sleep(pause),
+            Err(error) if !is_lasting(&error) => std::thread::sleep(pause),
             result => return result,
         }
     }
     call()
+}
+
+fn patiently<T>(call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    retry_unless(|error| proves_damage(error) || is_limit(error), call)
 }
 
 /// One machine's folder, `machine-K`, within a job's.

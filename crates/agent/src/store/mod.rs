@@ -33,7 +33,7 @@ mod write_count;
 pub use annex::{Annex, extend_annex};
 #[cfg(test)]
 pub use disk::FileTimes;
-pub use disk::{Disk, DiskFile, Folder, LEDGER};
+pub use disk::{Disk, DiskFile, Folder, LEDGER, retry_unless};
 pub use error::{at, folder_error, is_disk_error, is_full};
 pub use format::Chain;
 pub use garbage::{is_store_file, sweep};

@@ -1,0 +1,115 @@
+//! Taking the list from a commit, and adding it to the next.
+
+use std::collections::HashSet;
+use std::io;
+use std::sync::{Mutex, OnceLock};
+
+use super::{Check, State};
+use crate::Error;
+use crate::identity::inputs::Role;
+use crate::identity::place::Place;
+use crate::identity::stored::{self, Item};
+use crate::identity::{ABSENT, Entry, Name};
+use crate::store::{Annex, Commit};
+
+impl Check {
+    /// Holds the inputs against the list in this host's folder, so that a refused launch writes nothing. If that is the
+    /// whole list, it returns a check that serves only to do the same for the ranks' code.
+    pub fn preview(&self, commit: Commit) -> Result<Option<Self>, Error> {
+        if self.accepts_changes || self.memory.first_commit.get().is_some() {
+            return Ok(None);
+        }
+        let preview = Self {
+            inputs: self.inputs.clone(),
+            config: self.config.clone(),
+            ranks: self.ranks.clone(),
+            working_folder: self.working_folder.clone(),
+            folder: self.folder.clone(),
+            memory: self.memory.clone(),
+            feed: self.feed.clone(),
+            committed_stdin: OnceLock::new(),
+            committed: OnceLock::new(),
+            state: Mutex::default(),
+            ..*self
+        };
+        let annexes = Annex::all_in(&self.folder, commit);
+        let is_whole = annexes.len() == commit.processes as usize;
+        // Damage is the survey's affair.
+        let Ok(entries) = preview.read_list(Some(commit), annexes.iter()) else { return Ok(None) };
+        let _ = preview.committed.set(entries?.into_iter().map(|entry| (entry.name, entry.digest)).collect());
+        // Any host's part has all inputs but those of other hosts.
+        if self.ranks.is_empty() || !(is_whole || self.inputs.listing.host_inputs.is_empty()) {
+            return Ok(None);
+        }
+        preview.list_inputs_once(&mut preview.state())?;
+        // Code that no rank here loads is sought only if these ranks hold its entry.
+        *preview.state() = State::default();
+        let is_ready = is_whole && preview.read_list(Some(commit), self.own(&annexes)).is_ok();
+        Ok(is_ready.then_some(preview))
+    }
+
+    /// Takes over the part of the commit's list that this host's ranks hold. Returns it, for the leader.
+    pub fn inherit(&self, commit: Option<Commit>, annexes: &[Annex]) -> io::Result<Result<Vec<Entry>, Error>> {
+        let is_first = *self.memory.first_commit.get_or_init(|| commit) == commit;
+        self.state().accepted = commit.filter(|_| self.accepts_changes && is_first);
+        self.read_list(commit, self.own(annexes))
+    }
+
+    /// What a rank's cut must add to its annex: all that no cut of this host up to that safe point holds.
+    pub fn annex(&self, rank: u32, safe_point: u64, stored_bytes: u64) -> Result<Vec<u8>, Error> {
+        let (state, mut annex) =
+            (&mut *self.state(), if stored_bytes == 0 { stored::HEADING.into() } else { Vec::new() });
+        let saved = state.saved.range(..=safe_point).map(|(_, count)| *count).max().unwrap_or(0);
+        if saved < state.items.len() {
+            state.items[saved..].iter().for_each(|item| stored::push(&mut annex, item));
+            state.saved.insert(safe_point, state.items.len());
+        }
+        if rank == 0
+            && let Some(taken) = self.taken_stdin()?
+            && state.saved_stdin.replace(taken) != Some(taken)
+        {
+            stored::push(&mut annex, &Item::Stdin(taken));
+        }
+        Ok(annex)
+    }
+
+    /// After a change of P, an old rank goes to the new one of the same remainder.
+    fn own<'a>(&self, annexes: &'a [Annex]) -> impl Iterator<Item = &'a Annex> {
+        annexes.iter().filter(|annex| self.ranks.binary_search(&(annex.rank % self.config.processes)).is_ok())
+    }
+
+    fn read_list<'a>(
+        &self,
+        commit: Option<Commit>,
+        annexes: impl Iterator<Item = &'a Annex>,
+    ) -> io::Result<Result<Vec<Entry>, Error>> {
+        let state = &mut *self.state();
+        let parts = match commit.and_then(|commit| stored::read_accepted(&self.folder, commit)) {
+            Some(items) => vec![Some(items)],
+            None => annexes.map(|annex| Ok(stored::decode(&annex.read()?))).collect::<io::Result<_>>()?,
+        };
+        if state.accepted.is_none() && parts.contains(&None) {
+            return Ok(Err(self.refuse().earlier_release()));
+        }
+        let explicit = self.inputs.files.iter().filter(|file| file.role == Role::Input);
+        let explicit: HashSet<_> = explicit.map(|file| &file.path).collect();
+        // Of what is said about standard input, the last counts.
+        for item in parts.into_iter().flatten().flatten().rev() {
+            match item {
+                Item::Entry(Entry { name: Name::Input(path), .. }, _) | Item::Entry(_, Some(Place { path, .. }))
+                    if self.inputs.is_output(path.as_ref()) => {}
+                // An argument that named no file at the first launch stays off the list, whatever is accepted.
+                Item::Entry(ref entry @ Entry { name: Name::Input(ref path), digest: ABSENT }, _)
+                    if !explicit.contains(path) =>
+                {
+                    state.add(entry.clone(), None);
+                }
+                Item::Entry(old, _) if state.accepted.is_some() => _ = state.replaced.insert(old.name, old.digest),
+                Item::Stdin(_) if state.accepted.is_some() => {}
+                Item::Entry(entry, place) => state.add(entry, place),
+                Item::Stdin(taken) => _ = self.committed_stdin.set(taken),
+            }
+        }
+        Ok(Ok(std::mem::take(&mut state.news)))
+    }
+}

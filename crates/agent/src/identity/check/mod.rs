@@ -1,0 +1,254 @@
+//! One host's part of the list in one attempt: what goes on it, and what is refused.
+
+mod code;
+mod commit;
+mod files;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
+
+use hashferry_control::{CodeKind, Stamp};
+
+pub use self::code::RankCode;
+use super::hashing::{Digests, patiently, stamp_of, unix_time};
+use super::inputs::{HASH_SEED, Input, Inputs, Role};
+use super::place::{Place, SearchPath};
+use super::refusals::Refusals;
+use super::stdin::{Feed, Taken};
+use super::stored::{self, Item};
+use super::way::Renames;
+use super::{Digest, Entry, Name, lock};
+use crate::protocol::{Config, Layout};
+use crate::site::Site;
+use crate::store::{Commit, Folder};
+use crate::{DiskWatch, Error, system};
+
+/// What an agent keeps from one attempt to the next.
+pub struct Memory {
+    /// The commit that the launch has found. A change is accepted against this one only.
+    first_commit: OnceLock<Option<Commit>>,
+    digests: Mutex<Digests>,
+    renames: Mutex<Renames>,
+}
+
+impl Memory {
+    pub fn new(site: &Site) -> Self {
+        // An agent that is started again in mid-launch cannot tell which commit that was.
+        let first_commit = if site.has_committed { OnceLock::from(None) } else { OnceLock::new() };
+        let _watch = site.launch.inputs.as_ref().map(|_| DiskWatch::over_inputs(site.launch.timeout));
+        let renames = Renames::watch(site.launch.inputs.iter().flat_map(|inputs| inputs.way.keys()));
+        Self { first_commit, digests: Mutex::default(), renames: renames.into() }
+    }
+}
+
+/// An attempt calls `preview` and `inherit`, then `note_code` and `note_ready` for each rank, `annex` and `check_inputs`
+/// for each commit, and `note_done`. They may wait for a disk, so the agent's loop makes no call but `new`.
+pub struct Check {
+    inputs: Arc<Inputs>,
+    config: Arc<Config>,
+    accepts_changes: bool,
+    is_takeover: bool,
+    ranks: Vec<u32>,
+    /// The Unix time before which no rank ran.
+    began: Duration,
+    working_folder: PathBuf,
+    folder: Folder,
+    memory: Arc<Memory>,
+    feed: Option<Arc<Feed>>,
+    committed_stdin: OnceLock<Taken>,
+    /// The whole list of the commit, from all hosts. It is set before the ranks are welcomed.
+    pub committed: OnceLock<HashMap<Name, Digest>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// This host's list, which only grows, and where each name stands on it.
+    items: Vec<Item>,
+    positions: HashMap<Name, usize>,
+    /// Those that the leader is yet to be offered.
+    news: Vec<Entry>,
+    /// How many items the cuts up to each safe point hold.
+    saved: BTreeMap<u64, usize>,
+    /// The commit whose list is being replaced, and this host's part of that list.
+    accepted: Option<Commit>,
+    replaced: HashMap<Name, Digest>,
+    /// Of listing all but code, which the first rank to speak brings about.
+    inputs_verdict: Option<Result<(), Error>>,
+    /// The files that are listed by their paths, and those of them that must not change while the ranks run.
+    listed: HashSet<Stamp>,
+    watched: Vec<Input>,
+    /// Those in memory, where a write through a map may set no time.
+    unstamped: HashMap<Stamp, Digest>,
+    /// The code that some rank has reported.
+    loaded: HashMap<Name, Stamp>,
+    /// Those that the ranks have joined with, each with a process that has it.
+    search_paths: HashMap<SearchPath, u32>,
+    saved_stdin: Option<Taken>,
+    ready_ranks: usize,
+    done_ranks: usize,
+}
+
+impl State {
+    fn add(&mut self, entry: Entry, place: Option<Place>) {
+        if self.digest(&entry.name) == Some(&entry.digest) {
+            // Code may have moved since the commit.
+            let position = self.positions[&entry.name];
+            self.items[position] = Item::Entry(entry, place);
+        } else {
+            self.positions.insert(entry.name.clone(), self.items.len());
+            self.news.push(entry.clone());
+            self.items.push(Item::Entry(entry, place));
+        }
+    }
+
+    fn digest(&self, name: &Name) -> Option<&Digest> {
+        let Item::Entry(entry, _) = &self.items[*self.positions.get(name)?] else { return None };
+        Some(&entry.digest)
+    }
+}
+
+impl Check {
+    /// `None` for a job with no list. Call before the ranks start.
+    pub fn new(site: &Site, layout: &Layout, folder: Folder, memory: Arc<Memory>) -> io::Result<Option<Self>> {
+        let Some(inputs) = site.launch.inputs.clone() else { return Ok(None) };
+        let (config, ranks) = (Arc::new(site.config()), layout.ranks_of(site.machine));
+        let is_elsewhere = || !site.shares_launcher() && Layout::home(&config).machine_of[0] != site.machine;
+        // Another launcher's first rank on this machine has started the agent.
+        let first_rank = site.placed.as_ref().map(|_| std::os::unix::process::parent_id());
+        Ok(Some(Self {
+            accepts_changes: site.launch.accept_changes,
+            is_takeover: layout.members.len() < site.hosts.len(),
+            began: first_rank.and_then(system::start_time).unwrap_or_else(unix_time),
+            working_folder: std::env::current_dir().unwrap_or_default(),
+            feed: if ranks.first() == Some(&0) { Feed::start(is_elsewhere())?.map(Arc::new) } else { None },
+            committed_stdin: OnceLock::new(),
+            committed: OnceLock::new(),
+            state: Mutex::default(),
+            inputs,
+            config,
+            ranks,
+            folder,
+            memory,
+        }))
+    }
+
+    /// Rank 0's standard input, if that rank runs here.
+    pub fn stdin(&self) -> Option<BorrowedFd<'_>> {
+        self.feed.as_ref().map(|feed| feed.file.as_fd())
+    }
+
+    /// A rank has reported all that it has loaded before it joined. Returns what is new for the leader.
+    pub fn note_ready(&self, pid: u32, code: &RankCode) -> Result<Vec<Entry>, Error> {
+        let state = &mut *self.state();
+        self.list_inputs_once(state)?;
+        state.ready_ranks += 1;
+        state.search_paths.insert(code.search_path.clone(), pid);
+        if state.ready_ranks == self.ranks.len() {
+            self.check_unloaded_code(state)?;
+            if let Some((feed, committed)) = self.feed.as_ref().zip(self.committed_stdin.get().copied()) {
+                feed.compare(committed, self.config.timeout).map_err(|why| self.refuse().stdin(why))?;
+            }
+            self.check_stdin()?;
+        }
+        Ok(self.news(state))
+    }
+
+    /// Names a change that has been accepted, once.
+    pub fn take_notice(&self) -> Option<String> {
+        let state = &mut *self.state();
+        let has_changed = |(name, old): &(&Name, &Digest)| state.digest(name).is_some_and(|new| new != *old);
+        let notice = format!("{} has changed; carrying on anyway", state.replaced.iter().find(has_changed)?.0);
+        state.replaced.clear();
+        Some(notice)
+    }
+
+    /// A rank has finished. Its result may rest on what it has read since the last vote.
+    pub fn note_done(&self) -> Result<(), Error> {
+        let mut state = self.state();
+        state.done_ranks += 1;
+        if state.done_ranks < self.ranks.len() {
+            return Ok(());
+        }
+        let taken = self.taken_stdin()?.map(Item::Stdin);
+        let accepted =
+            state.accepted.map(|commit| (commit, state.items.iter().cloned().chain(taken).collect::<Vec<_>>()));
+        drop(state);
+        self.check_inputs()?;
+        // Without the file, the change must only be accepted again.
+        let _ = accepted.map(|(commit, items)| stored::write_accepted(&self.folder, commit, &items));
+        Ok(())
+    }
+
+    /// Fails if rank 0 has read a standard input that must not count. That may lie behind a rank's own error.
+    pub fn check_stdin(&self) -> Result<(), Error> {
+        self.taken_stdin().map(drop)
+    }
+
+    fn list(&self, state: &mut State, entry: Entry, place: Option<Place>) -> Result<(), Error> {
+        let Entry { name, digest } = &entry;
+        let title = || match (&place, self.inputs.files.iter().find(|file| file.role == Role::Command)) {
+            (Some(place), _) if !place.is_in_container => place.path.display().to_string(),
+            (None, Some(command)) if *name == Name::Command => format!("{name} {}", command.path.display()),
+            _ => name.to_string(),
+        };
+        match (self.committed().get(name), state.digest(name)) {
+            (Some(old), _) if old != digest => Err(self.refuse().changed(format_args!("{} has changed", title()))),
+            (None, _) if self.is_resuming() && matches!(name, Name::Code(CodeKind::Program, _)) => {
+                Err(self.refuse().changed(format_args!("{name} is new to the job")))
+            }
+            (_, Some(other)) if other != digest => Err(self.refuse().ranks_differ(name)),
+            _ => {
+                state.add(entry, place);
+                Ok(())
+            }
+        }
+    }
+
+    /// The leader hears a host's first list in one piece.
+    fn news(&self, state: &mut State) -> Vec<Entry> {
+        if state.ready_ranks < self.ranks.len() { Vec::new() } else { std::mem::take(&mut state.news) }
+    }
+
+    fn taken_stdin(&self) -> Result<Option<Taken>, Error> {
+        let taken = self.feed.as_ref().map(|feed| feed.taken(self.committed_stdin.get().copied()));
+        taken.unwrap_or(Ok(None)).map_err(|why| self.refuse().stdin(why))
+    }
+
+    fn refuse(&self) -> Refusals<'_> {
+        Refusals(&self.config)
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.state)
+    }
+
+    fn committed(&self) -> &HashMap<Name, Digest> {
+        self.committed.get().expect("ranks speak only after their welcome")
+    }
+
+    /// Whether there is a list to compare with. Every list has this variable.
+    fn is_resuming(&self) -> bool {
+        self.committed().contains_key(&Name::Variable(HASH_SEED.into()))
+    }
+
+    fn stamp_of(&self, path: &Path) -> Result<Option<Stamp>, Error> {
+        self.look(path, || stamp_of(path))
+    }
+
+    fn look<T>(&self, path: &Path, look: impl FnOnce() -> io::Result<T>) -> Result<T, Error> {
+        self.folder.counted(look).map_err(|error| self.refuse().unreadable(path, &error))
+    }
+
+    fn digest(&self, path: &Path, stamp: Stamp) -> Result<Option<Digest>, Error> {
+        let mut digests = lock(&self.memory.digests);
+        match patiently(|| digests.of(path, stamp, &self.folder)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            digest => digest.map_err(|error| self.refuse().unreadable(path, &error)),
+        }
+    }
+}
