@@ -6,7 +6,7 @@ use numpy::{Element, PyArray1, PyArray2, PyArrayMethods, PyUntypedArray, PyUntyp
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::error::{abandon, ensure};
+use crate::error::{ensure, in_python};
 
 /// A call into numpy costs as much as some thousand keys do, so blocks are far larger than the cache would want.
 pub const BLOCK_TERMS: usize = 32_768;
@@ -29,7 +29,7 @@ impl Callbacks {
         }
         // numpy sums over a row's few words several times as fast when each column is contiguous.
         let keys = Array2::from_shape_fn((count, self.words).f(), |(row, word)| keys[row * self.words + word]);
-        Python::attach(|py| {
+        in_python(|py| {
             let keys = PyArray2::from_owned_array(py, keys);
             let answer = match shift {
                 Some(shift) => function.call1(py, (PyArray1::from_slice(py, shift), keys)),
@@ -41,8 +41,7 @@ impl Callbacks {
             let answer = answer.call_method1("astype", (numpy::dtype::<T>(py),))?.cast_into::<PyArray1<T>>()?;
             results.copy_from_slice(answer.readonly().as_slice()?);
             Ok(())
-        })
-        .unwrap_or_else(|exception| abandon(exception));
+        });
     }
 }
 

@@ -13,7 +13,8 @@ use pyo3::types::{PyBytes, PyDict};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::array::{self, Array};
-use crate::error::{UsageError, abandon, ensure};
+use crate::error::{UsageError, ensure, in_python};
+use crate::pickle::loads;
 use crate::table::PyTable;
 use crate::world::PyWorld;
 
@@ -120,7 +121,7 @@ impl PyWorld {
         }
         session.call(py, |world| {
             let held = OnceCell::new();
-            let collect = || Python::attach(|py| state.collect(py)).unwrap_or_else(|exception| abandon(exception));
+            let collect = || in_python(|py| state.collect(py));
             let save = |save: &mut _| held.get_or_init(collect).iter().for_each(|saved| saved.add_to(save));
             match point {
                 Point::Safe => world.safe_point(save),
@@ -169,7 +170,7 @@ impl PyWorld {
             );
             return Ok(default);
         }
-        let head = py.import("pickle")?.call_method1("loads", (PyBytes::new(py, &head),))?;
+        let head = loads(&PyBytes::new(py, &head))?;
         let (form, detail): (String, Bound<'py, PyAny>) = head.extract()?;
         match &*form {
             ARRAY => {

@@ -61,21 +61,7 @@ impl Value {
             Self::Object(object) => Ok(object.bind(py).clone()),
         }
     }
-}
 
-impl Serialize for Value {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        in_python(|py| Ok(to.serialize_bytes(self.pickle(py)?.as_bytes())))
-    }
-}
-
-impl<'de> Deserialize<'de> for Value {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        <&[u8]>::deserialize(from).map(|bytes| Self::Pickle(Python::attach(|py| PyBytes::new(py, bytes).unbind())))
-    }
-}
-
-impl Value {
     fn digest(&self) -> u64 {
         in_python(|py| digest(&self.object(py)?))
     }
@@ -90,6 +76,18 @@ impl Value {
     fn clear(&mut self) -> Result<()> {
         *self = in_python(|py| Self::copy_of(zero_like(&self.object(py)?)?));
         Ok(())
+    }
+}
+
+impl Serialize for Value {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        in_python(|py| Ok(to.serialize_bytes(self.pickle(py)?.as_bytes())))
+    }
+}
+
+impl<'de> Deserialize<'de> for Value {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(from).map(|bytes| Self::Pickle(Python::attach(|py| PyBytes::new(py, bytes).unbind())))
     }
 }
 

@@ -5,13 +5,13 @@ use std::ffi::{c_char, c_void};
 use std::ops::Deref;
 use std::ptr;
 
-use hashferry::{Budget, Buffer, Cells, Declared, Error, Plain, Replicated, Result, World};
+use hashferry::{Budget, Buffer, Declared, Error, Plain, Replicated, Result, World};
 
 use crate::foreign::{free, one, optional_array, out, out_handle, text};
 use crate::keys::hf_keys;
 use crate::status::{guard, hf_status, or_exit};
 use crate::value::{elements, hf_type, with_type};
-use crate::world::{enter, hf_world};
+use crate::world::{State, enter, hf_world};
 
 /// A column, a variable or a rank's own array. It is charged to the budget, and saved until it is freed.
 pub struct hf_array(Box<dyn AnyArray>);
@@ -27,57 +27,27 @@ impl hf_array {
 
 trait AnyArray: Any {
     fn open(&self) -> Result<Span>;
-
-    fn resize(&self, _count: usize) -> Result<()> {
-        Err(Error::Usage("only an array from hf_array_declare can be resized".to_owned()))
-    }
+    fn resize(&self, count: usize) -> Result<()>;
 }
 
-/// The elements lie in pages of their own, so the pointer outlasts the borrow. A build that writes through it is refused
-/// when it ends.
-fn open<V, P: Deref<Target = [V]>>(part: &Declared<P>) -> Result<Span> {
-    part.try_share().map(|values| (values.as_ptr().cast_mut().cast(), values.len()))
-}
-
-impl<V: Plain> AnyArray for Declared<Cells<V>> {
+impl<V: Plain, P: Deref<Target = [V]> + 'static> AnyArray for Declared<P> {
+    /// The elements lie in pages of their own, so the pointer outlasts the borrow. A build that writes through it is
+    /// refused when it ends.
     fn open(&self) -> Result<Span> {
-        open(self)
-    }
-}
-
-impl<V: Plain> AnyArray for Declared<Replicated<V>> {
-    fn open(&self) -> Result<Span> {
-        open(self)
-    }
-}
-
-impl<V: Plain> AnyArray for Declared<Buffer<V>> {
-    fn open(&self) -> Result<Span> {
-        open(self)
+        self.try_share().map(|values| (values.as_ptr().cast_mut().cast(), values.len()))
     }
 
     fn resize(&self, count: usize) -> Result<()> {
-        self.try_write()?.resize(count, V::new_zeroed())
+        match (self as &dyn Any).downcast_ref::<Declared<Buffer<V>>>() {
+            Some(array) => array.try_write()?.resize(count, V::new_zeroed()),
+            None => Err(Error::Usage("only an array from hf_array_declare can be resized".to_owned())),
+        }
     }
 }
 
-type Declare<'a> = Box<dyn FnOnce(&mut World) -> Result<Box<dyn AnyArray>> + 'a>;
-
-/// `check` reads the arguments, which may be refused without harm, and returns the collective part.
-unsafe fn declare<'a>(
-    world: *mut hf_world,
-    array: *mut *mut hf_array,
-    check: impl FnOnce() -> Result<Declare<'a>>,
-) -> hf_status {
-    enter(world, |state| {
-        let handle = out_handle(array, "array")?;
-        *handle = Box::into_raw(Box::new(hf_array(state.exchange(check()?)?)));
-        Ok(())
-    })
-}
-
-fn boxed<'a, A: AnyArray + 'static>(declare: impl FnOnce(&mut World) -> Result<A> + 'a) -> Result<Declare<'a>> {
-    Ok(Box::new(|world| Ok(Box::new(declare(world)?))))
+/// The collective part of a declaration. Arguments are read before it, since they may be refused without harm.
+fn declare<A: AnyArray>(state: &mut State, declare: impl FnOnce(&mut World) -> Result<A>) -> Result<*mut hf_array> {
+    Ok(Box::into_raw(Box::new(hf_array(Box::new(state.exchange(declare)?)))))
 }
 
 /// Declares an array with a row of `width` elements for each key. Collective. It grows with the table, where a new key
@@ -93,13 +63,15 @@ pub unsafe extern "C" fn hf_column_declare(
     fill: *const c_void,
     array: *mut *mut hf_array,
 ) -> hf_status {
-    declare(world, array, || {
+    enter(world, |state| {
+        let handle = out_handle(array, "array")?;
         let (keys, name) = (&one(keys, "keys")?.keys, (!name.is_null()).then(|| text(name, "name")).transpose()?);
-        with_type!(r#type, V => {
+        *handle = with_type!(r#type, V => {
             let fill = optional_array(fill.cast::<V>(), elements::<V>(1, width)?, "fill")?;
             let fill = fill.map_or_else(|| vec![V::default(); width], <[V]>::to_vec);
-            boxed(move |world| name.map_or_else(|| keys.scratch(&fill), |name| keys.wide_column(world, name, &fill)))
-        })
+            declare(state, |world| name.map_or_else(|| keys.scratch(&fill), |name| keys.wide_column(world, name, &fill)))
+        })?;
+        Ok(())
     })
 }
 
@@ -116,21 +88,23 @@ unsafe fn declare_variable(
     (element, count, initial): (hf_type, usize, *const c_void),
     array: *mut *mut hf_array,
 ) -> hf_status {
-    declare(world, array, || {
+    enter(world, |state| {
+        let handle = out_handle(array, "array")?;
         let name = text(name, "name")?;
-        with_type!(element, V => {
+        *handle = with_type!(element, V => {
             let initial = optional_array(initial.cast::<V>(), count, "initial")?;
             let zeroed: fn(&Budget, usize) -> Result<Replicated<V>> = match kind {
                 Kind::Shared => Replicated::shared,
                 Kind::Sum => Replicated::sum,
                 Kind::Own => Replicated::own,
             };
-            boxed(move |world| {
+            declare(state, |world| {
                 let mut values = zeroed(world.budget(), count)?;
                 initial.into_iter().for_each(|initial| values.copy_from_slice(initial));
                 Declared::new(world, name, values)
             })
-        })
+        })?;
+        Ok(())
     })
 }
 
@@ -182,9 +156,11 @@ pub unsafe extern "C" fn hf_array_declare(
     r#type: hf_type,
     array: *mut *mut hf_array,
 ) -> hf_status {
-    declare(world, array, || {
+    enter(world, |state| {
+        let handle = out_handle(array, "array")?;
         let name = text(name, "name")?;
-        with_type!(r#type, V => boxed(move |world| Declared::new(world, name, Buffer::<V>::new(world.budget()))))
+        *handle = with_type!(r#type, V => declare(state, |world| Declared::new(world, name, Buffer::<V>::new(world.budget()))))?;
+        Ok(())
     })
 }
 

@@ -39,6 +39,15 @@ pub enum Kind<T> {
     Own,
 }
 
+impl<T> Kind<T> {
+    fn shared_digest(&self, value: &T) -> Option<u64> {
+        match self {
+            Self::Shared { digest } | Self::SharedSparsely { digest } => Some(digest(value)),
+            Self::Sum { .. } | Self::Own => None,
+        }
+    }
+}
+
 /// What a [`Variable::sum`] can hold.
 pub trait Summand {
     /// Adds `other` to this.
@@ -217,11 +226,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Part for Serialise
     }
 
     fn shared_digest(&self) -> Option<u64> {
-        if let Kind::Shared { digest } | Kind::SharedSparsely { digest } = self.kind {
-            Some(digest(&self.value))
-        } else {
-            None
-        }
+        self.kind.shared_digest(&self.value)
     }
 
     fn is_compared_sparsely(&self) -> bool {
@@ -296,11 +301,7 @@ impl<T: Plain + Send + Sync> Part for Replicated<T> {
     }
 
     fn shared_digest(&self) -> Option<u64> {
-        if let Kind::Shared { digest } | Kind::SharedSparsely { digest } = self.kind {
-            Some(digest(&self.values))
-        } else {
-            None
-        }
+        self.kind.shared_digest(&self.values)
     }
 }
 
