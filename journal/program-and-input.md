@@ -1,5 +1,7 @@
 # A folder belongs to one program and its input
 
+This design lasted until `30f970d`. [One list of files](a-job-is-a-list.md) has replaced it.
+
 A folder was tied to the program's file name, its arguments and the solver's fingerprint. So after changing 0.98 to 0.90
 in the tutorial's solver and rebuilding, a finished folder gave the old answer, and a stopped one gave an answer of
 neither program. An edited input file or Python script did the same. The fingerprint could have covered all of these, but

@@ -1,5 +1,7 @@
 # A module that one rank generates for several machines is refused
 
+**Ended:** the user [now names](../a-job-is-a-list.md) what a job writes, with `--output`, so nothing guesses who wrote a file. What follows is how it stood before.
+
 **Open.** [Waiting for the clock of files](B-a-module-generated-at-once-passed-for-the-users.md) removed one cause, but 8 jobs in 10 were still refused.
 
 **Found by** a model that wrote none of the code, testing generated modules.

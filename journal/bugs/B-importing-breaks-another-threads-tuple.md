@@ -1,5 +1,7 @@
 # Importing the package can break another thread's unfinished tuple
 
+**Ended:** ranks [now report their code](../a-job-is-a-list.md) from `sys.modules`, with no hook in Python's start and no search of the heap. What follows is how it stood before.
+
 **Open. Found by** a model that was undoing [another scan of the heap](W2-stop-iteration-under-map-ends-the-loop.md), and looked for the same mistake elsewhere.
 
 **How it shows.** The package is only on `PYTHONPATH`, and a rank imports it while another thread runs `tuple(generator)`. That thread gets `SystemError`. It was seen on Python 3.11 and 3.12. No answer is wrong.

@@ -1,5 +1,7 @@
 # A failed look at a job's file stops a sound job
 
+**Partly ended:** a failed look [no longer passes for a change](../a-job-is-a-list.md). One that lasts still ends the job with 75. What follows is how it stood before.
+
 **Fixed** for a failure that passes within half a second. **Open** for one that lasts.
 
 **Found by** a model that wrote none of the code, testing [the fix for failed looks](W-a-failed-stat-unchecked-a-file.md).

@@ -1,5 +1,7 @@
 # An import under a mock hung or failed
 
+**Ended:** ranks [now report their code](../a-job-is-a-list.md) from `sys.modules`, with no hook in Python's start and no search of the heap. What follows is how it stood before.
+
 The hang is **fixed**, and the failure is **open**.
 
 **Found by** a model that wrote none of the code, testing the list of modules. 94b79f1 has no such list, and neither bug.

@@ -1,5 +1,7 @@
 # Old outputs that differed between hosts refused a new job
 
+**Ended:** the user [now names](../a-job-is-a-list.md) what a job writes, with `--output`, so nothing guesses who wrote a file. What follows is how it stood before.
+
 **Fixed** for wrappers. Inside MPI it stays **open** for an output that has been read since it was written.
 
 **Found by** a model that wrote none of the code. [Comparing the hosts' inputs](W9-hosts-with-different-inputs-ran-as-one-job.md) had caused it.

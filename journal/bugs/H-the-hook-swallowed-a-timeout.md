@@ -1,5 +1,7 @@
 # The start-up hook swallowed a signal handler's exception
 
+**Ended:** ranks [now report their code](../a-job-is-a-list.md) from `sys.modules`, with no hook in Python's start and no search of the heap. What follows is how it stood before.
+
 **Fixed**, but for a handler that raises one of the errors below.
 
 **Found by** a model that wrote none of the code, testing the start-up hook.

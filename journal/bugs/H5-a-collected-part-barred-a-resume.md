@@ -1,5 +1,7 @@
 # A part that Python's collector has freed bars every resume
 
+**Ended:** the collector [no longer decides](../python-steps.md#the-collector) when a part is freed. What follows is how it stood before.
+
 This bug is open.
 
 **Found by** a model that wrote none of the code, testing Python solvers through kills. `94b79f1` has it too.

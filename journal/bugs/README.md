@@ -2,7 +2,8 @@
 
 One file for each bug: who found it, how it showed, its cause, the fix and what that cost, and its test. A name starts with
 its kind, and then with the number of its group if it was on the first list of bugs. Some files are about bugs that are still open;
-the [known issues](../../README.md#known-issues) list all of those.
+the [known bugs](../../tests/known_bugs/README.md) list all of those. Others stayed open until a new design ended them, and link to it. They keep their old text,
+so the code and tests that they name may be gone.
 
 ## Lost data
 
@@ -35,7 +36,7 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [`--trace` replaced any file that it named](L9-a-trace-replaces-any-file.md)
 - [A user's file called `count` was replaced](L9-a-users-file-called-count-was-replaced.md)
 - [A machine that was taken over still changed the operator's folder](L9-a-woken-machine-changed-the-operator.md)
-- [A woken rank can write a solver's own file](L9-a-woken-rank-can-write-a-solvers-own-file.md)
+- [A woken rank can write a solver's own file](L9-a-woken-rank-can-write-a-solvers-own-file.md): ended by [`write`](../a-solvers-files.md)
 - [A user's files in a machine's folder were removed](L9-users-files-in-a-machines-folder-were-removed.md)
 - [A signal to a pipeline deleted the default folder](L10-a-signal-to-a-pipeline-deletes-the-default-folder.md)
 - [A stop that was stuck on its reader never named the default folder](L10-a-stuck-stop-never-names-the-folder.md)
@@ -57,30 +58,30 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [Confirming a minimum costs memory, and some verdicts](W1-confirming-a-minimum-costs-memory-and-verdicts.md)
 - [`minimize` converged at saddles and on slopes](W1-minimize-converged-at-saddles-and-on-slopes.md)
 - [A call that failed halfway is committed as done](W2-a-failed-call-is-committed.md)
-- [An exception in a Python step is committed as a finished loop](W2-an-exception-passes-for-a-break.md)
+- [An exception in a Python step is committed as a finished loop](W2-an-exception-passes-for-a-break.md): ended by [Python's new steps](../python-steps.md)
 - [Dropping a loop that had raised passed for a `break`](W2-dropping-a-loop-that-had-raised-passed-for-a-break.md)
 - [Dropping an iterator that `next` had asked passed for a `break`](W2-a-drop-after-next-passed-for-a-break.md)
-- [A step under `map` that raises `StopIteration` is committed as the loop's end](W2-stop-iteration-under-map-ends-the-loop.md)
-- [A generator that caught its closing passed for a `break`](W2-a-closed-generator-passed-for-a-break.md)
-- [A step was committed half done after a setter had raised](W2-a-setter-raised-after-next.md)
+- [A step under `map` that raises `StopIteration` is committed as the loop's end](W2-stop-iteration-under-map-ends-the-loop.md): ended by [Python's new steps](../python-steps.md)
+- [A generator that caught its closing passed for a `break`](W2-a-closed-generator-passed-for-a-break.md): ended by [Python's new steps](../python-steps.md)
+- [A step was committed half done after a setter had raised](W2-a-setter-raised-after-next.md): ended by [Python's new steps](../python-steps.md)
 - [A second loop ran no step](W2-a-second-loop-ran-no-step.md)
-- [A section is refused after a comprehension whose loop `zip` has cut short](W2-a-comprehension-over-zip-is-refused.md)
-- [A section was refused after a block that ends with the `next` of `iter(steps)`](W2-the-next-of-a-loops-iterator-was-refused.md)
-- [A variable that had been freed showed its first value](W3-a-freed-variable-showed-its-first-value.md)
-- [A freed array of 16 KiB showed its first value](W3-a-header-pushed-a-freed-array-over-the-limit.md)
-- [A repeated draw from a stale generator passed for a copy](W3-a-repeated-draw-passed-for-a-copy.md)
+- [A section is refused after a comprehension whose loop `zip` has cut short](W2-a-comprehension-over-zip-is-refused.md): ended by [Python's new steps](../python-steps.md)
+- [A section was refused after a block that ends with the `next` of `iter(steps)`](W2-the-next-of-a-loops-iterator-was-refused.md): ended by [Python's new steps](../python-steps.md)
+- [A variable that had been freed showed its first value](W3-a-freed-variable-showed-its-first-value.md): ended by [the rules for steps](../steps-are-functions.md)
+- [A freed array of 16 KiB showed its first value](W3-a-header-pushed-a-freed-array-over-the-limit.md): ended by [the rules for steps](../steps-are-functions.md)
+- [A repeated draw from a stale generator passed for a copy](W3-a-repeated-draw-passed-for-a-copy.md): ended by [Python's new steps](../python-steps.md)
 - [A `break` from a named loop lost a freed variable](W3-a-named-loop-copied-variables-too-late.md)
-- [A freed variable with many named rows lost a change](W3-a-full-copy-dropped-the-watch-on-its-root.md)
-- [A result that is copied back before a section is refused after a resume](W3-a-copy-back-before-a-section-is-refused.md)
-- [A resumed array did not own its elements](W3-a-resumed-array-does-not-own-its-elements.md)
-- [A build reached a Python variable unseen](W4-a-build-reached-a-variable-indirectly.md)
-- [A value that is read between steps differs after a resume](W3-a-look-between-steps-sees-the-commit.md)
-- [A skipped step neither returns nor moves another iterator](W3-a-skipped-step-moves-nothing-else.md)
+- [A freed variable with many named rows lost a change](W3-a-full-copy-dropped-the-watch-on-its-root.md): ended by [Python's new steps](../python-steps.md)
+- [A result that is copied back before a section is refused after a resume](W3-a-copy-back-before-a-section-is-refused.md): ended by [Python's new steps](../python-steps.md)
+- [A resumed array did not own its elements](W3-a-resumed-array-does-not-own-its-elements.md): partly ended by [Python's new steps](../python-steps.md)
+- [A build reached a Python variable unseen](W4-a-build-reached-a-variable-indirectly.md): ended by [Python's new steps](../python-steps.md)
+- [A value that is read between steps differs after a resume](W3-a-look-between-steps-sees-the-commit.md): ended by [the rules for steps](../steps-are-functions.md)
+- [A skipped step neither returns nor moves another iterator](W3-a-skipped-step-moves-nothing-else.md): ended by [Python's new steps](../python-steps.md)
 - [A growing propagation has other bits after a resume](W3-a-recalled-evaluation-keeps-the-terms.md)
 - [Code between steps drops the commit's layers, and replaces its radix](W3-code-between-steps-acts-on-the-commit.md)
-- [Resuming gives a Python variable a new object, and the program keeps the old one](W3-resuming-swaps-a-variables-object.md)
-- [After a resize, a build ran again on other inputs](W4-a-build-ran-again-on-other-inputs.md)
-- [A resize from one process gives its partial sum to every new rank](W4-a-partial-sum-is-copied.md)
+- [Resuming gives a Python variable a new object, and the program keeps the old one](W3-resuming-swaps-a-variables-object.md): ended by [Python's new steps](../python-steps.md)
+- [After a resize, a build ran again on other inputs](W4-a-build-ran-again-on-other-inputs.md): ended by [the rules for steps](../steps-are-functions.md)
+- [A resize from one process gives its partial sum to every new rank](W4-a-partial-sum-is-copied.md): ended by [the rules for steps](../steps-are-functions.md)
 - [After a resize, a column's values belong to other keys](W4-a-radix-shuffles-the-columns.md)
 - [A resize brings dropped layers back, and gives layers other handles](W4-a-resize-makes-other-layers.md)
 - [`continue_from(0)` skipped the manual's loop](W5-continue-from-0-skipped-the-manuals-loop.md)
@@ -92,30 +93,30 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A gate kept the formula and the angles of its first conversion](W7-a-gate-kept-its-first-definition.md)
 - [Under a transpiled layout, the converter read other qubits than were meant](W7-qubits-under-a-transpiled-layout.md)
 - [After Ctrl-C, the Python driver lost track of its job](W8-after-ctrl-c-the-driver-lost-track-of-its-job.md)
-- [The record of an input stayed with its host](W-the-record-of-an-input-stayed-with-its-host.md)
+- [The record of an input stayed with its host](W-the-record-of-an-input-stayed-with-its-host.md): ended by [the list of files](../a-job-is-a-list.md)
 - [Hosts were not compared on a package](W-hosts-were-not-compared-on-a-package.md)
 - [Large libraries differed from themselves](H-large-libraries-differed-from-themselves.md)
 - [An accepted change missed a host that was away](W-an-accepted-change-missed-an-absent-host.md)
 - [Some of a rank's libraries were not checked](W-some-libraries-were-not-checked.md)
 - [Hosts with different inputs ran as one job](W9-hosts-with-different-inputs-ran-as-one-job.md)
-- [The files of a command were guessed](W9-the-files-of-a-command-were-guessed.md)
-- [An edited module passed for generated](W-an-edited-module-passed-for-generated.md)
-- [A module that was loaded by a relative path was not checked](W-a-relative-loader-missed-an-edit.md)
+- [The files of a command were guessed](W9-the-files-of-a-command-were-guessed.md): ended by [the list of files](../a-job-is-a-list.md)
+- [An edited module passed for generated](W-an-edited-module-passed-for-generated.md): ended by [the list of files](../a-job-is-a-list.md)
+- [A module that was loaded by a relative path was not checked](W-a-relative-loader-missed-an-edit.md): ended by [the list of files](../a-job-is-a-list.md)
 - [Writing the same bytes made a user's module the job's](W-the-same-bytes-made-a-module-the-jobs.md)
-- [A host's old record of a file outweighed the commit's](W-an-old-record-outweighed-the-commit.md)
-- [An old checkout in a cut replaced a newer record](W-an-old-checkout-replaced-a-newer-record.md)
-- [A module whose path had `..` after a link was not checked](W-a-module-behind-a-link-is-not-checked.md)
-- [Of two files with one relative name, the second was not checked](W-one-relative-name-in-two-folders.md)
-- [A module that only a later rank of a machine imports is not checked](W-a-later-ranks-module-was-not-checked.md)
-- [A file that was run took a module's name](W-a-run-file-took-a-modules-name.md)
+- [A host's old record of a file outweighed the commit's](W-an-old-record-outweighed-the-commit.md): ended by [the list of files](../a-job-is-a-list.md)
+- [An old checkout in a cut replaced a newer record](W-an-old-checkout-replaced-a-newer-record.md): ended by [the list of files](../a-job-is-a-list.md)
+- [A module whose path had `..` after a link was not checked](W-a-module-behind-a-link-is-not-checked.md): ended by [the list of files](../a-job-is-a-list.md)
+- [Of two files with one relative name, the second was not checked](W-one-relative-name-in-two-folders.md): ended by [the list of files](../a-job-is-a-list.md)
+- [A module that only a later rank of a machine imports is not checked](W-a-later-ranks-module-was-not-checked.md): ended by [the list of files](../a-job-is-a-list.md)
+- [A file that was run took a module's name](W-a-run-file-took-a-modules-name.md): ended by [the list of files](../a-job-is-a-list.md)
 - [The start-up hook cut a program's open files short](W-the-hook-cut-output-short.md)
 - [One failed `stat` left an input or a program unchecked for good](W-a-failed-stat-unchecked-a-file.md)
-- [A library below a folder that the user cannot search was not checked](W-a-library-below-a-private-folder-was-unchecked.md)
-- [A module whose import a signal handler has interrupted is not checked](W-an-interrupted-import-is-not-checked.md)
-- [A module that is replaced by its like before the join is not noticed](W-a-module-replaced-by-its-like.md)
+- [A library below a folder that the user cannot search was not checked](W-a-library-below-a-private-folder-was-unchecked.md): ended by [the list of files](../a-job-is-a-list.md)
+- [A module whose import a signal handler has interrupted is not checked](W-an-interrupted-import-is-not-checked.md): ended by [the list of files](../a-job-is-a-list.md)
+- [A module that is replaced by its like before the join is not noticed](W-a-module-replaced-by-its-like.md): ended by [the list of files](../a-job-is-a-list.md)
 - [What a refused module had computed was committed](W-a-refused-module-was-committed.md)
-- [A moved rank read its heir's other copy of an input](W-an-heir-read-its-own-copy-later.md)
-- [Inputs that a resize or an upgrade brought were never checked](W-new-inputs-passed-for-outputs.md)
+- [A moved rank read its heir's other copy of an input](W-an-heir-read-its-own-copy-later.md): ended by [the list of files](../a-job-is-a-list.md)
+- [Inputs that a resize or an upgrade brought were never checked](W-new-inputs-passed-for-outputs.md): ended by [the list of files](../a-job-is-a-list.md)
 - [A second thread that reads an array finds it empty](W10-a-second-thread-gets-an-empty-array.md)
 - [Equal rows of a structured dtype go to different owners](W10-gaps-between-fields-are-hashed.md)
 - [Ranks that differ in a type or an operation get a wrong number](W10-ranks-mix-types-and-operations.md)
@@ -162,8 +163,8 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A launch on fewer hosts filled the disk, and so did the way back](H5-fewer-hosts-filled-the-disk.md)
 - [Another build in the folder broke the job's own budget](H5-another-build-broke-the-budget.md)
 - [A job that uses the name of a freed part again can never resume](H5-a-reused-name-cannot-resume.md)
-- [A part that Python's collector has freed bars every resume](H5-a-collected-part-barred-a-resume.md)
-- [A part that is freed within a later step bars a resume](H5-a-part-freed-within-a-step-bars-a-resume.md)
+- [A part that Python's collector has freed bars every resume](H5-a-collected-part-barred-a-resume.md): ended by [Python's new steps](../python-steps.md)
+- [A part that is freed within a later step bars a resume](H5-a-part-freed-within-a-step-bars-a-resume.md): ended by [the rules for steps](../steps-are-functions.md)
 - [Each resume left a file open for good](H5-each-resume-left-a-file-open.md)
 - [A cut between two machines stopped a job that a majority could carry](H6-a-cut-stops-a-job-that-could-go-on.md)
 - [Restarts that progress had forgiven counted again](H6-forgiven-restarts-count-again.md)
@@ -194,16 +195,16 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [A cut beside a new host used up the restarts](H-a-cut-beside-a-new-host-used-up-the-restarts.md)
 - [A longer list waits for a cut between old hosts](H-a-longer-list-waits-for-a-cut-between-old-hosts.md)
 - [A failed listing restarted the job at its first commit](H-a-failed-listing-restarted-the-job.md)
-- [Old outputs that differed between hosts refused a new job](H-old-outputs-refused-a-new-job.md)
+- [Old outputs that differed between hosts refused a new job](H-old-outputs-refused-a-new-job.md): ended by [the list of files](../a-job-is-a-list.md)
 - [A change that was undone barred every new host](H-an-undone-change-barred-new-hosts.md)
 - [A host that got its folder back was never tried again](H-a-host-with-its-folder-back-was-not-tried.md)
 - [A refused launch of an earlier release split the run](H-an-earlier-release-split-the-run.md)
 - [Sound folders passed for copies](H-sound-folders-passed-for-copies.md)
 - [Refused steps kept a file from ending](H-refused-steps-keep-a-file-from-ending.md)
 - [A program's own round was held against its propagator's journal](H-an-own-round-was-held-against-a-propagators-journal.md)
-- [A failed look at a job's file stops a sound job](H-a-failed-look-stops-a-sound-job.md)
-- [The start-up hook swallowed a signal handler's exception](H-the-hook-swallowed-a-timeout.md)
-- [An import under a mock hung or failed](H-an-import-under-a-mock.md)
+- [A failed look at a job's file stops a sound job](H-a-failed-look-stops-a-sound-job.md): partly ended by [the list of files](../a-job-is-a-list.md)
+- [The start-up hook swallowed a signal handler's exception](H-the-hook-swallowed-a-timeout.md): ended by [the list of files](../a-job-is-a-list.md)
+- [An import under a mock hung or failed](H-an-import-under-a-mock.md): ended by [the list of files](../a-job-is-a-list.md)
 - [One failed look picked another program of `PATH`](H-a-failed-look-picked-another-program.md)
 
 ## Broken bounds and promises
@@ -288,12 +289,12 @@ the [known issues](../../README.md#known-issues) list all of those.
 - [`status` lacked the reason for a late refusal](B-status-lacked-a-late-refusal.md)
 - [A file that was run again called a large step an overflow](B-a-rerun-file-called-a-large-step-an-overflow.md)
 - [A kept refusal outlived its cause](B-a-kept-refusal-outlives-its-cause.md)
-- [A module that one rank generates for several machines is refused](B-a-module-generated-for-several-machines-is-refused.md)
+- [A module that one rank generates for several machines is refused](B-a-module-generated-for-several-machines-is-refused.md): ended by [the list of files](../a-job-is-a-list.md)
 - [A module that was generated at once passed for the user's](B-a-module-generated-at-once-passed-for-the-users.md)
 - [A launch after a library had moved was sometimes refused](B-an-accepted-move-is-sometimes-refused.md)
-- [An idle generator bars a result from being copied back](B-an-idle-generator-bars-a-copy-back.md)
+- [An idle generator bars a result from being copied back](B-an-idle-generator-bars-a-copy-back.md): ended by [Python's new steps](../python-steps.md)
 - [Python 3.12 and 3.13 kept a function's variables alive, and miscounted names](B-a-look-at-the-frames-kept-variables-alive.md)
-- [Importing the package can break another thread's unfinished tuple](B-importing-breaks-another-threads-tuple.md)
+- [Importing the package can break another thread's unfinished tuple](B-importing-breaks-another-threads-tuple.md): ended by [the list of files](../a-job-is-a-list.md)
 - [A refusal said that a host differed from itself](B-a-host-differed-from-itself.md)
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)

@@ -1,5 +1,7 @@
 # A module that only a later rank of a machine imports is not checked
 
+**Ended:** [every rank now reports](../a-job-is-a-list.md) the code that it has loaded. What follows is how it stood before.
+
 **Open.** A fix was built, and undone.
 
 **Found by** a model that checked the journal against the known issues. The manual has it as a limit.

@@ -1,5 +1,7 @@
 # A library below a folder that the user cannot search was not checked
 
+**Ended:** such code [is now checked](../a-job-is-a-list.md), and refused if it cannot be read. What follows is how it stood before.
+
 **Fixed** for libraries. **Open** for a zip file, and for a folder that is closed later.
 
 **Found by** a model that wrote none of the code, testing failed calls.

@@ -1,5 +1,7 @@
 # A module whose path had `..` after a link was not checked
 
+**Ended:** a module [now goes by its name](../a-job-is-a-list.md) in `sys.modules`. A file that is only run by its path is checked if `--input` names it. What follows is how it stood before.
+
 **Fixed** for edits.
 
 **Found by** a model that wrote none of the code, trying to break the check of modules.

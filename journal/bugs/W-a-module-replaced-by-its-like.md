@@ -1,5 +1,7 @@
 # A module that is replaced by its like before the join is not noticed
 
+**Ended:** code that is newer than its rank, or whose path no longer leads to it, [is now refused](../a-job-is-a-list.md). What follows is how it stood before.
+
 **Open.** No fix was built.
 
 **Found by** a model that wrote none of the code, testing the check of modules.

@@ -1,5 +1,7 @@
 # A module that was loaded by a relative path was not checked
 
+**Ended:** code that is newer than its rank, or whose path no longer leads to it, [is now refused](../a-job-is-a-list.md). What follows is how it stood before.
+
 **Fixed**, but not with the package only on `PYTHONPATH`.
 
 **Found by** a model that wrote none of the code, testing [the check of modules that are loaded by their paths](W-an-edited-module-passed-for-generated.md).

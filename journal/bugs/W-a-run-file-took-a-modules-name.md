@@ -1,5 +1,7 @@
 # A file that was run took a module's name
 
+**Ended:** a module [now goes by its name](../a-job-is-a-list.md) in `sys.modules`. A file that is only run by its path is checked if `--input` names it. What follows is how it stood before.
+
 **Fixed.** A false refusal of the same cause stays **open**.
 
 **Found by** a model that wrote none of the code, testing the check of modules on several hosts.

@@ -1,5 +1,7 @@
 # An edited module passed for generated
 
+**Ended:** the user [now names](../a-job-is-a-list.md) what a job writes, with `--output`, so nothing guesses who wrote a file. What follows is how it stood before.
+
 **Fixed**, but for the two cases under "What stays".
 
 **Found by** a model that wrote none of the code, testing [the check of a rank's code](W9-the-files-of-a-command-were-guessed.md). The model that fixed it found the last two cases in the code.

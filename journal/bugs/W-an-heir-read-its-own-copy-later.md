@@ -1,5 +1,7 @@
 # A moved rank read its heir's other copy of an input
 
+**Ended:** hosts have no records of their own. Each is held against [the one list](../a-job-is-a-list.md) in the commit. What follows is how it stood before.
+
 **Found by** the model that tried to let [old outputs](W-the-record-of-an-input-stayed-with-its-host.md) pass a take-over.
 
 **How it showed.** A wrapper gave a rank a file, which the rank had not yet read when its host was lost. The heir had another file of that name, the rank read it, and the job ended with 0.

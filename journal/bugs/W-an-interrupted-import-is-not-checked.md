@@ -1,5 +1,7 @@
 # A module whose import a signal handler has interrupted is not checked
 
+**Ended:** ranks [now report their code](../a-job-is-a-list.md) from `sys.modules`, with no hook in Python's start and no search of the heap. What follows is how it stood before.
+
 **Fixed**, but for a `ValueError` or an `OSError` with a number. Those cannot be told from the errors of the listing itself, so they are swallowed, and the import goes on unlisted.
 
 **Found by** a model that was reviewing a fix to the list of modules.

@@ -1,5 +1,7 @@
 # An old checkout in a cut replaced a newer record
 
+**Ended:** hosts have no records of their own. Each is held against [the one list](../a-job-is-a-list.md) in the commit. What follows is how it stood before.
+
 **Found by** a model that wrote none of the code, testing the fix for [a host's old record](W-an-old-record-outweighed-the-commit.md), which had caused it.
 
 **How it showed.** Three machines had imported `v1/late.py`. The job moved to `v2` with `--accept-changes`, where only rank 0 imported it. When the ranks came together on one machine, a launch with `v1`

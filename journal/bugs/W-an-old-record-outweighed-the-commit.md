@@ -1,5 +1,7 @@
 # A host's old record of a file outweighed the commit's
 
+**Ended:** hosts have no records of their own. Each is held against [the one list](../a-job-is-a-list.md) in the commit. What follows is how it stood before.
+
 **Found by** a model that wrote none of the code, testing changed inputs through restores and take-overs.
 
 **How it showed.** A file that only one host's rank used went from A to B with `--accept-changes`, and commits followed. That host was put back from a backup, files and folder. A plain launch caught it up and went on with A,

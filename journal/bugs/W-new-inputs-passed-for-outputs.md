@@ -1,5 +1,7 @@
 # Inputs that a resize or an upgrade brought were never checked
 
+**Ended:** the user [now names](../a-job-is-a-list.md) what a job writes, with `--output`, so nothing guesses who wrote a file. What follows is how it stood before.
+
 **Found by** a model that wrote none of the code, testing changed inputs through resizes and upgrades.
 
 **How it showed.** A wrapper gave each rank a file. After a resize, an edit to a new rank's file passed with status 0 in every later launch. In a folder of `94b79f1`, so did an edit to any such file, or to one whose name

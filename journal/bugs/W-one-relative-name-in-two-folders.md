@@ -1,5 +1,7 @@
 # Of two files with one relative name, the second was not checked
 
+**Ended:** a module [now goes by its name](../a-job-is-a-list.md) in `sys.modules`. A file that is only run by its path is checked if `--input` names it. What follows is how it stood before.
+
 **Fixed.**
 
 **Found by** a model that wrote none of the code, testing the Python package.

@@ -1,5 +1,7 @@
 # The record of an input stayed with its host
 
+**Ended:** hosts have no records of their own. Each is held against [the one list](../a-job-is-a-list.md) in the commit. What follows is how it stood before.
+
 **Found by** a model that wrote none of the code, testing the checks of a changed input through changes of hosts.
 
 **How it showed.** A job resumed on an edited input, and gave a mixed result with status 0:

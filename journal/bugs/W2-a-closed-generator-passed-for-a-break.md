@@ -1,5 +1,7 @@
 # A generator that caught its closing passed for a `break`
 
+**Ended:** a Python step is [now a function](../python-steps.md), so nothing has to tell how a loop was left. What follows is how it stood before.
+
 **Found by** a model that wrote none of the code, testing how loops of steps are left. It was seen once, and another model traced it.
 
 **How it showed.** A generator had `try: yield step` and `except GeneratorExit: return` within its `for` over the steps. Its driver's step raised, a handler made a checkpoint, and the loop was committed as finished.

@@ -1,5 +1,7 @@
 # A section is refused after a comprehension whose loop `zip` has cut short
 
+**Ended:** a Python step is [now a function](../python-steps.md), so nothing has to tell how a loop was left. What follows is how it stood before.
+
 **Open. Found by** a model that wrote none of the code, testing how loops of steps are left.
 
 **How it shows.** After `[step for step, x in zip(world.steps(), "abc")]`, the next checkpoint is refused, though nothing has raised. A `for` statement is accepted.

@@ -1,5 +1,7 @@
 # A step was committed half done after a setter had raised
 
+**Ended:** a Python step is [now a function](../python-steps.md), so nothing has to tell how a loop was left. What follows is how it stood before.
+
 **Found by** a model that wrote none of the code, testing how loops of steps are left. It was seen once, and another model traced it.
 
 **How it showed.** A `try` block ended with `solver.step = next(steps)`, and the setter of `step` raised. A checkpoint after the handler was committed as a part of that step. `for solver.step in steps`, which was

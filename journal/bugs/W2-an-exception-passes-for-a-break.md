@@ -1,5 +1,7 @@
 # An exception in a Python step is committed as a finished loop
 
+**Ended:** a Python step is [now a function](../python-steps.md), so nothing has to tell how a loop was left. What follows is how it stood before.
+
 ## Who found it
 A model that wrote none of the code, testing Python solvers.
 

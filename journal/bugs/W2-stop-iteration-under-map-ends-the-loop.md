@@ -1,5 +1,7 @@
 # A step under `map` that raises `StopIteration` is committed as the loop's end
 
+**Ended:** a Python step is [now a function](../python-steps.md), so nothing has to tell how a loop was left. What follows is how it stood before.
+
 **Open. Found by** a model that wrote none of the code, testing how loops of steps are left.
 
 **How it shows.** In `list(map(work, world.steps(10)))`, step 3 calls `next` of an empty iterator. A checkpoint follows. The same command, with its input mended,

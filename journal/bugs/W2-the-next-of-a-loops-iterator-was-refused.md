@@ -1,5 +1,7 @@
 # A section was refused after a block that ends with the `next` of `iter(steps)`
 
+**Ended:** a Python step is [now a function](../python-steps.md), so nothing has to tell how a loop was left. What follows is how it stood before.
+
 **Found by** a model that tested the [fix for exceptions in steps](W2-an-exception-passes-for-a-break.md), which brought this in.
 
 **How it showed.** A program set `steps = iter(world.steps(n))` and asked for each step with `with timer: step = next(steps)`. Its first section within a step was refused. It ran on `94b79f1`.

@@ -1,5 +1,7 @@
 # A result that is copied back before a section is refused after a resume
 
+**Ended:** Python's variables [now cross steps by copy](../python-steps.md), in the first run too, and nothing searches the heap. What follows is how it stood before.
+
 This bug is open. `94b79f1` resumes such a program rightly.
 
 **Found by** a model that wrote none of the code, testing Python solvers.

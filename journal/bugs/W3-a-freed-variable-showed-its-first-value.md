@@ -1,5 +1,7 @@
 # A variable that had been freed showed its first value
 
+**Ended:** declared state [now opens only within a step](../steps-are-functions.md). What follows is how it stood before.
+
 ## Who found it
 A model that wrote none of the code, testing Python solvers.
 

@@ -1,5 +1,7 @@
 # A freed variable with many named rows lost a change
 
+**Ended:** Python's variables [now cross steps by copy](../python-steps.md), in the first run too, and nothing searches the heap. What follows is how it stood before.
+
 **Found by** a model that wrote none of the code, testing Python solvers.
 
 **How it showed.** A variable held a list of 900 rows that the program had names for. After one kill, an `append` through the list's own name was lost: 900 for 901, with status 0. With 90 rows the resume was refused, as the manual says. `94b79f1` gave 901.

@@ -1,5 +1,7 @@
 # A freed array of 16 KiB showed its first value
 
+**Ended:** declared state [now opens only within a step](../steps-are-functions.md). What follows is how it stood before.
+
 **Found by** a model that wrote none of the code, testing Python solvers.
 
 **How it showed.** A function declared `np.zeros(2048)`, added to it in a loop, and returned its first element. After one kill that was 0 for 3, with status 0. With 2,000 elements it was right. `94b79f1` was wrong too.

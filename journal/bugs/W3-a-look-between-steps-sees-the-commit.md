@@ -1,5 +1,7 @@
 # A value that is read between steps differs after a resume
 
+**Ended:** declared state [now opens only within a step](../steps-are-functions.md). What follows is how it stood before.
+
 This is still open.
 
 ## Who found it

@@ -1,5 +1,7 @@
 # A repeated draw from a stale generator passed for a copy
 
+**Ended:** Python's variables [now cross steps by copy](../python-steps.md), in the first run too, and nothing searches the heap. What follows is how it stood before.
+
 **Found by** a model that wrote none of the code, testing Python solvers.
 
 **How it showed.** A program gave its generator to a `Variable`, drew three numbers from it in a `once`, and three more after the last step, all under its own name. After one kill the second sample was

@@ -1,5 +1,7 @@
 # A resumed array did not own its elements
 
+**Ended,** but for the first step after an upgrade: [every array is now pickled](../python-steps.md) so that it owns its elements. What follows is how it stood before.
+
 **Found by** a model that wrote none of the code, testing Python solvers. `94b79f1` has it too.
 
 **How it showed.** After a resume, `variable.value.resize(...)` raised numpy's `ValueError` if the array had over 1,000 bytes. No answer was wrong.

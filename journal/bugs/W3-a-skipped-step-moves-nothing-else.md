@@ -1,5 +1,7 @@
 # A skipped step neither returns nor moves another iterator
 
+**Ended:** a Python step is [now a function](../python-steps.md), so nothing has to tell how a loop was left. What follows is how it stood before.
+
 This bug is open.
 
 **Found by** a model that wrote none of the code, testing Python solvers through kills. `94b79f1` has it too.

@@ -1,5 +1,7 @@
 # Resuming gives a Python variable a new object, and the program keeps the old one
 
+**Ended:** Python's variables [now cross steps by copy](../python-steps.md), in the first run too, and nothing searches the heap. What follows is how it stood before.
+
 ## Who found it
 A model that wrote none of the code, testing Python solvers.
 

@@ -1,5 +1,7 @@
 # After a resize, a build ran again on other inputs
 
+**Ended:** a build that runs again [can now open only what has not changed](../steps-are-functions.md#builds), and a pointer dies with its step. What follows is how it stood before.
+
 ## Who found it
 Models that wrote none of the code, testing resizes of solvers with declared state.
 

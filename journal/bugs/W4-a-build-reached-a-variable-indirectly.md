@@ -1,5 +1,7 @@
 # A build reached a Python variable unseen
 
+**Ended:** Python's variables [now cross steps by copy](../python-steps.md), in the first run too, and nothing searches the heap. What follows is how it stood before.
+
 **Found by** a model that wrote none of the code, testing Python solvers.
 
 **How it showed.** After a resize, a build read a variable's later value and was not refused. It went through a row of a structured array, a `sliding_window_view`, or a module that it imported itself.

@@ -1,5 +1,7 @@
 # A resize from one process gives its partial sum to every new rank
 
+**Ended:** a variable [now says](../steps-are-functions.md) whether it is shared, a sum or a rank's own. What follows is how it stood before.
+
 ## Who found it
 The journal of steps admitted it, and a model that wrote none of the code wrote a script for it.
 

@@ -1,5 +1,7 @@
 # The files of a command were guessed
 
+**Ended:** a job's files are [now one list](../a-job-is-a-list.md), to which `--input` and `--env` add. What follows is how it stood before.
+
 **Found by** models that wrote none of the code, trying other spellings. The manual had listed imported modules as a limit.
 
 **How it showed.** After an edit, a folder gave the old answer or a mixed one, with status 0, for `python -um solver`, `sh -c 'python -m solver'`, a quoted name with a space, `@run-10:30.txt`, and any imported module.
