@@ -96,6 +96,8 @@ To stay as an onlooker would not do: the user is about to switch that host off.
 - A leader that woke from a pause let a host go whose folder it still needed. The host's agent had been started anew, so it was no member by its life. Seed 1,956 of the drains destroyed that disk and lost
   the majority. Leave now takes a folder that has promised neither the carrying attempt nor any later one.
 - Followers of a drained leader waited out its silence, unless they saw its port close. They now drop it when they hear its own farewell.
+- Draining the only large host at a launch ended the job with 3. We had guessed that some attempt would first have proved a budget. The leader now also counts the room of the hosts that it has left out.
+- One of 20,000 schedules that move copies turned a sound host away. Added hosts had been counted among the half of the old list that had never heard of its attempt.
 - One of 60,000 further schedules failed. That was the simulation, which put a commit down to the wrong attempt when a follower had just dropped its leader.
 
 The cases were written beside the code, not before it. I then switched off racks, sharing by room, shedding and leaving out, and their tests failed. The old pairing stays as a mutation, with a test that it loses data.

@@ -154,3 +154,14 @@ fn run_unequal(seed: u64) -> Checked {
 fn unequal_machines_carry_on_whenever_they_have_the_room_together() {
     assert_all_pass(run_unequal);
 }
+
+#[test]
+fn draining_the_only_large_machine_at_the_launch_does_not_end_the_job() {
+    let mut world = with_rooms(1, &[0, 1, 12, 9], |_| {});
+    world.commit_more(2);
+    world.black_out();
+    world.boot_all();
+    world.agent(2).unwrap().node.ask_to_leave();
+    assert_eq!(world.verdict().unwrap().unwrap().restarts, 0);
+    assert!(matches!(&world.farewells[..], [(2, Err(why))] if why.contains("too little memory")));
+}

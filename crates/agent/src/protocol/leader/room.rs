@@ -56,11 +56,14 @@ impl Leader {
             self.directive.refused_request.take_if(|_| is_request_refused);
             return None;
         }
-        let has_less_than_before = |machine: u16| {
+        // A machine that is left out may have the room, though no attempt has shown that yet.
+        let known = self.membership.entries.iter().map(|(machine, entry)| (*machine, entry.report.means)).collect();
+        let possible_bytes = less_noise(tightest_bytes(&place(&self.config, &known, Sharing::ByRoom), &known));
+        let could_have_more = |machine: u16| {
             let ranks = attempt.layout.ranks_of(machine).len() as u32;
-            means[&machine].budget_bytes(ranks) < self.directive.experience.proven_budget_bytes
+            means[&machine].budget_bytes(ranks) < possible_bytes.max(self.directive.experience.proven_budget_bytes)
         };
-        match works().find(|(report, work)| work.crew.failure.is_some() && has_less_than_before(report.from.machine)) {
+        match works().find(|(report, work)| work.crew.failure.is_some() && could_have_more(report.from.machine)) {
             Some((report, _)) if is_refusal => {
                 let host = self.config.host(report.from.machine);
                 Some(Turn::TooFew(format!("{host} has too little memory, and the others have none to spare")))
