@@ -41,6 +41,8 @@ pub struct Site {
     pub forgiven: u32,
     /// This launch has seen a commit, so an empty folder is a loss and not a new job.
     pub has_committed: bool,
+    /// The launch made a commit of its own before this agent started. If all agents died, only the launcher knows that.
+    pub follows_own_commit: bool,
     /// Machine 0's launcher has requests for rank 0.
     pub takes_requests: bool,
 }
@@ -62,6 +64,7 @@ impl Site {
             setback: None,
             forgiven: 0,
             has_committed: false,
+            follows_own_commit: false,
             takes_requests: false,
         }
     }

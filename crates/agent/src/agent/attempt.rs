@@ -130,6 +130,7 @@ impl Attempt {
         match order {
             CrewOrder::EndFetches => self.inventory = Arc::default(),
             CrewOrder::Welcome { has_committed } => {
+                let has_committed = has_committed || site.follows_own_commit;
                 let disk_bytes = share_of_disk(fixtures) / self.layout.kept_by(site.machine).len().max(1) as u64;
                 let welcome = Welcome { disk_bytes, ..site.welcome(&self.layout, crew.ranks().len(), has_committed) };
                 let (home, room) =

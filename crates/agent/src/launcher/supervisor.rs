@@ -218,6 +218,7 @@ impl<'a> Supervisor<'a> {
         if self.awaited.is_repeat(&event) {
             return;
         }
+        self.site.follows_own_commit |= matches!(event, Event::Committed { .. });
         match event {
             // When the machines split evenly, both halves tell of it.
             Event::Restarting { restarts, .. } if restarts <= self.restarts => return,

@@ -136,8 +136,9 @@ impl World {
 
     /// A journal fits only the program that wrote it. The user may have given the options on one host alone.
     fn must_run_journal_afresh(&mut self) -> Result<bool> {
-        let is_of_earlier_launch = self.round < self.commits.last_cut_round && !self.commits.is_resume_of_this_launch;
-        Ok(is_of_earlier_launch && self.is_so_on_any_rank(self.commits.may_drop_journal)?)
+        let mut on_any_rank = [self.commits.may_drop_journal, self.commits.is_resume_of_this_launch].map(u8::from);
+        Ok(self.round < self.commits.last_cut_round
+            && self.all_reduce(&mut on_any_rank, u8::max).map(|()| on_any_rank == [1, 0])?)
     }
 }
 
