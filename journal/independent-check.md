@@ -423,6 +423,8 @@ Beside the forgeries:
 | `edits-50951-0` | The same after a write through a map that was open at the launch, even if it was not undone. | A page that is already dirty takes no fault, so the file's times stay. After an `fdatasync` they move again. |
 | `writes-42771-0`, `-50951-0`, `-1-0` | A leader that woke after its take-over ended the running job with 75. No file went back. | Its ranks failed at the fence, as they should. It forgave its own sleep, so old reports passed for a majority behind its verdict. |
 
+All three were mended in the product, and `edits` and `writes` were not changed for it.
+
 `bars` found no error that was too small. With 7 qubits it cannot show a miss that needs many, as that of a slope in a large GHZ state did.
 
 ### Changed tests
@@ -440,6 +442,14 @@ When copies moved half the list apart, the tests that failed were renumbered. Th
 | `failures_without_progress_still_end_the_job`, `a_nameless_folder_that_a_spare_had_replaced_must_be_moved_away` | They follow new rules. The first keeps its limit, and the second turns a catching up into a refusal. |
 | four expected failures in `votes.rs` | Two now assert the stated limit, and two were covered by another test. One of those limits undoes a reported commit, as it did. |
 | `a_damaged_parcel_is_refused` | As strict: each bit is now flipped in the chunk that carries the parcel. |
-| `a_rebuilt_program_is_refused_and_the_commit_is_left_alone` | **Looser**, with the product: a refused launch wrote its ledger, adopted the newest commit and freed garbage. |
+| `a_rebuilt_program_is_refused_and_the_commit_is_left_alone` | **Looser**, with the product: a refused launch wrote its ledger, adopted the newest commit and freed garbage. Both were mended: it compares every byte again, under its old name. |
 | `stepper.rs`, the `grow` lines, `resumed_builds.rs`, `memory/parameters.rs` | As strict, with the same arithmetic, kills and limits. |
-| the kill in `test_propagator.py`, which now has no errors | It checks all that it did. A Rust test restarts within a probe, and no Python one does. |
+| the kill in `test_propagator.py`, which had its errors switched off | It checked all that it did before. A later commit kills it with its errors on, and in a probe. |
+
+### The run
+
+At e9d101b1, `--seed 66817 --lanes 8` passed 125 of 126 trials in 1,186 s, with 1,558 faults, and caught 561 of 561 forgeries. The seed was drawn beforehand.
+It had 16 shared cores, no link-time optimisation, and a load average of 75 to 160, which fell to 17 in the last trials.
+
+**`peaks-66817-0` failed**, and was neither changed nor run again. When a job's only agent is killed after the build, the result forgets the first attempt's peak: 12.8 MB for 15.9.
+Ranks restore their peak if the leader knows that this launch has committed, and that knowledge dies with the last agent. `30f970d` does the same, three times of three.
