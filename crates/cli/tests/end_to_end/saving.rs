@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::own_solvers::example;
-use crate::support::{Running, Scratch, committed_round, eventually, result_bits};
+use crate::support::{Process, Running, Scratch, committed_round, eventually, result_bits};
 
 /// A scratch folder whose `job.json` is a named job with some fields replaced.
 fn scratch_with(name: &str, changes: Value) -> Scratch {
@@ -100,12 +100,22 @@ fn a_time_series_that_outgrows_its_budget_goes_on_when_given_more() {
 
 #[test]
 fn the_peak_of_a_launch_covers_the_attempts_before_its_last() {
+    assert_peak_outlives("", |run| run.rank(1));
+}
+
+#[test]
+fn the_peak_of_a_launch_outlives_its_only_agent() {
+    let is_agent = |process: &Process| process.rank.is_none() && process.machine().is_some();
+    assert_peak_outlives("--machines 1", |run| run.family().into_iter().find(is_agent).unwrap());
+}
+
+fn assert_peak_outlives(options: &str, victim: impl Fn(&mut Running) -> Process) {
     let scratch = scratch_with("ising-1m", json!({}));
     let peak_bytes = |is_hit: bool| {
-        let mut run = scratch.start("solve job.json -n 2 --points - --json --dir state");
+        let mut run = scratch.start(&format!("solve job.json -n 2 --points - --json --dir state {options}"));
         let point = run.next_json()["parameters"].to_string();
         if is_hit {
-            run.rank(1).signal(Signal::KILL);
+            victim(&mut run).signal(Signal::KILL);
         }
         run.send_line(&point);
         let stdout = run.finish().expect(0, &[]).stdout;
