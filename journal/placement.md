@@ -75,6 +75,10 @@ and waits if a rank fails with less than that.
 
 The simulation's cases came first here. Of 600 drawn clusters of unequal hosts, which have just the room to do without one, 505 failed before the change.
 
+**Unequal shares move copies too.** We had sized each folder for equal ones. With folders in memory, a small host was given all of its large partner's copies, and the kernel killed its rank after round 480 had been committed.
+The leader could charge each host for its copies, but those depend on the layout that it is still looking for. So a folder in memory now keeps the shares equal, and that job is refused at the start.
+For a disk, each launcher reports how many ranks it can keep, and the leader checks its first layout against that. Files needed nothing, since an agent counts them for its real ranks before it starts any.
+
 ## Hosts that live and are left out
 
 A sick host could simply exit, and be taken over as dead. But `mpirun` would then kill the rest. And if the others proved too few, they would wait for minutes and name the wrong
@@ -97,6 +101,8 @@ To stay as an onlooker would not do: the user is about to switch that host off.
   the majority. Leave now takes a folder that has promised neither the carrying attempt nor any later one.
 - Followers of a drained leader waited out its silence, unless they saw its port close. They now drop it when they hear its own farewell.
 - Draining the only large host at a launch ended the job with 3. We had guessed that some attempt would first have proved a budget. The leader now also counts the room of the hosts that it has left out.
+- On very unequal hosts, 2 of 1,500 schedules still ended a take-over with 3. The large host was away, and the leader had never heard it. Such a host now counts as being of any size, so the others wait for it
+  unless `--memory` or a limit of the process is what binds.
 - One of 20,000 schedules that move copies turned a sound host away. Added hosts had been counted among the half of the old list that had never heard of its attempt.
 - One of 60,000 further schedules failed. That was the simulation, which put a commit down to the wrong attempt when a follower had just dropped its leader.
 
@@ -106,7 +112,7 @@ The cases were written beside the code, not before it. I then switched off racks
 
 - **Slow hosts** are neither named nor relieved. `Membership::excuse` is where that would join, and [rules for it](slow-hosts.md) have been compared on a model.
 - **Own shares do not follow cores.** Sharing by room gives the tightest rank the most memory, which can load a large host more than the job needs.
-- A small host keeps all of its partner's second copies, and a folder in memory is not sized for that.
+- Disks are not checked for unequal shares that begin after a commit, as when a small host runs out during a count.
 - Slurm's topology is not read.
 - A bundled job does not build again when both copies of a rank stay away.
 - Restarts do not back off. A failed disk is not tried again until its launcher is.

@@ -89,13 +89,17 @@ impl Launch {
     }
 }
 
-/// One host's part in the verdict on a job's memory, which takes the room of all hosts.
+/// One host's part in the verdict on a job's memory and disk, which takes the room of all hosts.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reckoning {
     /// What this host's ranks may take together.
     pub room_bytes: u64,
     /// What a rank needs, at least.
     pub need_bytes: u64,
+    /// Whether this host's state folder is held in memory.
+    pub holds_folder: bool,
+    /// How many ranks this host's own disk can hold, with second copies.
+    pub most_ranks_kept: Option<u64>,
 }
 
 /// When to commit.

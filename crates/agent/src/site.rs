@@ -30,6 +30,8 @@ pub struct Site {
     pub dir: Option<PathBuf>,
     /// What this machine's ranks may take together.
     pub memory_bytes: u64,
+    /// Whether the state folder is held in memory.
+    pub holds_folder: bool,
     /// The need at which a trial of this launch has ended.
     pub admitted_bytes: Option<u64>,
     pub host_cores: usize,
@@ -50,8 +52,16 @@ pub struct Site {
 impl Site {
     /// A job on this machine alone, as yet without a folder.
     pub fn alone(launch: Launch) -> Self {
+        let (memory_bytes, holds_folder) = match launch.reckoning {
+            Some(reckoning) => (reckoning.room_bytes, reckoning.holds_folder),
+            None => {
+                let room = crate::Room::of(&launch);
+                (room.ranks_bytes, room.holds_folder)
+            }
+        };
         Self {
-            memory_bytes: launch.reckoning.map_or_else(|| crate::Room::of(&launch).ranks_bytes, |it| it.room_bytes),
+            memory_bytes,
+            holds_folder,
             launch,
             machine: 0,
             hosts: vec![rustix::system::uname().nodename().to_string_lossy().into_owned()],
@@ -92,6 +102,8 @@ impl Site {
                 room_bytes: self.memory_bytes,
                 allowed_bytes: self.launch.memory_bytes.into_iter().chain(crate::mappable_bytes()).min(),
                 need_bytes: self.launch.reckoning.map_or(0, |reckoning| reckoning.need_bytes),
+                holds_folder: self.holds_folder,
+                most_ranks_kept: self.launch.reckoning.and_then(|reckoning| reckoning.most_ranks_kept),
             },
             anchored_ranks: self.anchored_ranks(),
             placed,

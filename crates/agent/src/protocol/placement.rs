@@ -21,6 +21,10 @@ pub struct Means {
     pub allowed_bytes: Option<u64>,
     /// What its launcher knows that a rank needs, at least.
     pub need_bytes: u64,
+    /// Its folder is held in memory, and its room allows for as many second copies as it runs ranks.
+    pub holds_folder: bool,
+    /// How many ranks its disk can hold, with second copies, if its launcher knows.
+    pub most_ranks_kept: Option<u64>,
 }
 
 impl Means {
@@ -62,7 +66,9 @@ pub fn place(config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) 
     let mut machine_of = homes(config);
     let mut loads: BTreeMap<_, _> = members.keys().map(|member| (*member, 0)).collect();
     let mut orphans = BTreeMap::<u16, Vec<usize>>::new();
-    let enough_bytes = if sharing == Sharing::ByRoom { enough_bytes(config.processes, members) } else { 0 };
+    // With unequal shares, a folder in memory could get more copies than its host has room for.
+    let may_leave = sharing == Sharing::ByRoom && !members.values().any(|means| means.holds_folder);
+    let enough_bytes = if may_leave { enough_bytes(config.processes, members) } else { 0 };
     for (rank, home) in machine_of.iter().enumerate() {
         let may_stay = |load: u32| {
             rank < config.anchored_ranks as usize || members[home].room_bytes / u64::from(load + 1) >= enough_bytes

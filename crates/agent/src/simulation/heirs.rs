@@ -112,6 +112,32 @@ fn a_need_that_is_known_costs_no_attempt() {
 }
 
 #[test]
+fn no_rank_leaves_for_room_if_a_folder_is_in_memory() {
+    for need_bytes in [0, 1] {
+        let mut world = with_rooms(1, &[1, 9], |world| {
+            (world.config.means.holds_folder, world.config.means.need_bytes) = (true, need_bytes);
+        });
+        world.fail(ErrorKind::Budget, &["does not fit"]);
+        assert_eq!(world.reported_safe_point(), 0);
+    }
+}
+
+#[test]
+fn unequal_shares_that_a_disk_cannot_hold_are_refused_before_any_attempt() {
+    // Machines 1 and 3 each keep the ten ranks of both, where equal shares would make six.
+    for (most_ranks_kept, fits) in [(10, true), (9, false)] {
+        let mut world = with_rooms(1, &[1, 5, 1, 5], |world| {
+            (world.config.means.most_ranks_kept, world.config.means.need_bytes) = (Some(most_ranks_kept), 1)
+        });
+        match fits {
+            true => assert!(world.verdict().unwrap().is_ok()),
+            false => drop(world.fail(ErrorKind::Limit, &["too little disk", "host1"])),
+        }
+        assert_eq!(world.began.len(), usize::from(fits));
+    }
+}
+
+#[test]
 fn a_rank_that_needs_its_own_machine_does_not_leave_it_for_room() {
     for (anchored_ranks, rooms) in [(1, [0, 9, 9]), (9, [9, 9, 2])] {
         let mut world = with_rooms(1, &rooms, |world| world.config.anchored_ranks = anchored_ranks);
@@ -164,4 +190,24 @@ fn draining_the_only_large_machine_at_the_launch_does_not_end_the_job() {
     world.agent(2).unwrap().node.ask_to_leave();
     assert_eq!(world.verdict().unwrap().unwrap().restarts, 0);
     assert!(matches!(&world.farewells[..], [(2, Err(why))] if why.contains("too little memory")));
+}
+
+#[test]
+fn a_take_over_waits_for_a_large_machine_that_its_leader_has_never_heard() {
+    let mut world = with_rooms(1, &[1, 6, 3, 9], |_| {});
+    world.commit_more(2);
+    world.black_out();
+    (0..3).for_each(|machine| world.boot(machine));
+    world.fail(ErrorKind::Resumable, &["host3", "too little memory"]);
+    assert!(world.succeed(None).resumed_from_round >= 2);
+}
+
+#[test]
+fn a_take_over_does_not_wait_if_no_machine_could_raise_the_budget() {
+    let mut world = with_rooms(1, &[1, 6, 3, 9], |_| {});
+    world.commit_more(2);
+    world.black_out();
+    world.config.means.allowed_bytes = Some(0);
+    (0..3).for_each(|machine| world.boot(machine));
+    world.fail(ErrorKind::Budget, &["does not fit"]);
 }

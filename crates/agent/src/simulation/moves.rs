@@ -7,8 +7,8 @@ use fastrand::Rng;
 use super::disk::Restore;
 use super::schedules::assert_all_pass;
 use super::world::{Checked, World, folder_of, millis};
-use crate::Pace;
 use crate::mutation::{ACTIVE, Mutation};
+use crate::{Error, Pace};
 
 const MOST_MACHINES: u16 = 10;
 
@@ -36,18 +36,33 @@ impl World {
     }
 }
 
-/// A disk is destroyed whenever each rank should have two copies, so long as most folders are left.
 fn run_moves(seed: u64) -> Checked {
+    run_moves_with(seed, |_, _| {})
+}
+
+/// One of the first machines can hold the whole job, and the others anything from nothing to all.
+fn run_unequal_moves(seed: u64) -> Checked {
+    run_moves_with(seed, |world, rng| {
+        let all = u64::from(world.config.processes);
+        world.rooms = (0..MOST_MACHINES).map(|machine| (machine, [0, 1, 2, 3, all, 1000][rng.usize(..6)])).collect();
+        world.rooms.insert(rng.u16(world.all()), all);
+        world.config.means.need_bytes = rng.u64(..2);
+    })
+}
+
+/// A disk is destroyed whenever each rank should have two copies, so long as most folders are left.
+fn run_moves_with(seed: u64, size_machines: fn(&mut World, &mut Rng)) -> Checked {
     let mut rng = Rng::with_seed(seed);
     let first_machines = rng.u16(3..9);
     let mut world = World::new(rng.u64(..), first_machines, rng.u32(2..14), Pace::EveryRounds(1));
+    size_machines(&mut world, &mut rng);
     ACTIVE.set(Some(Mutation::PairNeighbours));
     world.boot_all();
     world.commit_more(3);
     ACTIVE.set(None);
     world.rearrange(&mut rng);
     world.loss_percent = [0, 0, 5][rng.usize(..3)];
-    let (mut destructions, mut last_loss) = (Vec::new(), Duration::ZERO);
+    let (mut destructions, mut last_loss, mut lost_disks) = (Vec::new(), Duration::ZERO, 0);
     for _ in 0..rng.u32(5..30) {
         world.all().filter(|_| rng.u8(..6) > 0).for_each(|machine| world.boot(machine));
         let most_millis = [100, 400, 2500][rng.usize(..3)];
@@ -77,16 +92,21 @@ fn run_moves(seed: u64) -> Checked {
             if 2 * (destructions.len() + 1) < usize::from(first_machines) {
                 world.destroy(machine);
                 destructions.push(world.now);
+                lost_disks += 1;
             }
         }
     }
     world.cuts.clear();
+    let Err(Error { message, .. }) = world.finish(None)? else { return Ok(()) };
     // Folders that were away or added may have no vote. The user's word then suffices, and no commit may go.
-    if world.finish(None)?.is_err_and(|error| error.message.contains("have lost their folders")) {
-        world.black_out();
-        world.endings.clear();
-        world.config.accept_loss = true;
+    // That takes a lost disk besides the new folder, whether that replaced another or was added.
+    let may_lack_votes = lost_disks + u32::from(world.config.machines() > first_machines) >= 2;
+    if !(message.contains("have lost their folders") && may_lack_votes) {
+        return Err(message);
     }
+    world.black_out();
+    world.endings.clear();
+    world.config.accept_loss = true;
     world.finish(None)?.map(drop).map_err(|error| error.message)
 }
 
@@ -95,4 +115,11 @@ fn random_moves_of_copies_lose_no_commit() {
     // Added hosts that had missed an attempt made a sound folder pass for another history.
     assert_eq!(run_moves(4899), Ok(()));
     assert_all_pass(run_moves);
+}
+
+#[test]
+fn random_moves_among_unequal_machines_never_stop_for_memory() {
+    // A take-over ended with 3 while the large machine was away.
+    assert_eq!([1241, 1280].map(run_unequal_moves), [Ok(()), Ok(())]);
+    assert_all_pass(run_unequal_moves);
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use hashferry::Prediction;
-use hashferry_agent::{Room, Status};
+use hashferry_agent::{Reckoning, Room, Status};
 use hashferry_workloads::{Count, Job, Sizer};
 
 use super::launcher::launcher_bytes;
@@ -85,9 +85,19 @@ impl Setting {
         Self { old_bytes: stored.and_then(Result::ok).filter(is_old).map_or(0, |status| status.disk_bytes), ..self }
     }
 
-    /// What this host's ranks may take together, if other hosts can run those that it has no room for.
-    pub(super) fn pooled_room_bytes(&self) -> Option<u64> {
-        (self.hosts > 1).then_some(self.room.ranks_bytes)
+    /// What this host tells the leader of several, for a job that needs at least so much.
+    pub(super) fn reckoning(&self, least: Option<&Prediction>) -> Reckoning {
+        let most_ranks_kept = || {
+            let (_, free_bytes) = self.disk.as_ref().filter(|_| self.disks > 1)?;
+            let all_bytes = least?.disk_bytes.saturating_mul(limits::COMMITS_ON_DISK);
+            (u128::from(*free_bytes) * u128::from(self.processes)).checked_div(all_bytes.into())?.try_into().ok()
+        };
+        Reckoning {
+            room_bytes: self.room.ranks_bytes,
+            need_bytes: least.map_or(0, Prediction::peak_bytes),
+            holds_folder: self.room.holds_folder,
+            most_ranks_kept: most_ranks_kept(),
+        }
     }
 
     /// The same, on a host with room for any job.

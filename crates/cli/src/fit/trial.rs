@@ -3,7 +3,7 @@
 use std::num::NonZero;
 
 use bytesize::ByteSize;
-use hashferry_agent::{Event, Launch, Pace, Placement, Reckoning, State};
+use hashferry_agent::{Event, Launch, Pace, Placement, State};
 use hashferry_workloads::{Count, Job, Mode, Sizer};
 
 use super::{Fit, SavedCount, Setting};
@@ -34,19 +34,19 @@ impl Admission {
         let is_finished =
             matches!(status, Some(Ok(it)) if it.state == State::Finished && it.processes == launch.processes);
         // Whether several hosts have the room is for their leader to say.
-        let room_bytes = setting.pooled_room_bytes();
+        let is_pooled = setting.hosts > 1;
         let fits =
-            room_bytes.map_or(fit.fits(), |_| Fit::new(&sizer, count.as_ref(), &setting.with_endless_room()).fits());
+            if is_pooled { Fit::new(&sizer, count.as_ref(), &setting.with_endless_room()).fits() } else { fit.fits() };
         if !is_finished && fits == Some(false) {
             fit.verdict().inspect_err(|error| hashferry_agent::tell_refusal(launch, mode.serve, error))?;
         }
         let need_bytes = (fits == Some(true)).then(|| fit.prediction.peak_bytes());
         let mode = Mode { need_bytes, ..mode };
-        launch.reckoning = room_bytes.map(|room_bytes| {
-            let least_bytes = need_bytes.unwrap_or_else(|| Fit::new(&sizer, None, &setting).prediction.peak_bytes());
-            Reckoning { room_bytes, need_bytes: if is_finished { 0 } else { least_bytes } }
+        launch.reckoning = is_pooled.then(|| {
+            let least = Fit::new(&sizer, count.as_ref().filter(|_| need_bytes.is_some()), &setting).prediction;
+            setting.reckoning((!is_finished).then_some(&least))
         });
-        launch.memory_bytes = if room_bytes.is_some() { setting.allowed_bytes() } else { Some(setting.budget_bytes()) };
+        launch.memory_bytes = if is_pooled { setting.allowed_bytes() } else { Some(setting.budget_bytes()) };
         launch.payload = hashferry_workloads::payload(&job, mode);
         count.iter().for_each(|count| saved.save_in_named_file(count));
         Ok(Self { sizer, setting, saved, count, is_on_trial: fit.fits().is_none() })

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Leader, Turn};
 use crate::protocol::message::Ident;
-use crate::protocol::placement::{Sharing, less_noise, need_bytes, place, tightest_bytes};
+use crate::protocol::placement::{Sharing, homes, less_noise, need_bytes, place, tightest_bytes};
 use crate::protocol::{Layout, Means};
 use crate::{Error, ErrorKind};
 
@@ -26,12 +26,43 @@ impl Leader {
         let is_first_verdict = members.len() == self.config.hosts.len() && !self.directive.experience.has_committed;
         if is_first_verdict && budget_bytes < need_bytes {
             let (need, budget) = (need_bytes.div_ceil(1 << 10), budget_bytes >> 10);
-            let message = format!(
-                "the job does not fit in memory: a process needs {need} KiB, and the hosts together have {budget} for each"
-            );
+            let has = match means.values().any(|means| means.holds_folder) {
+                true => "with a state folder held in memory the shares are equal, so the smallest host has",
+                false => "the hosts together have",
+            };
+            let message =
+                format!("the job does not fit in memory: a process needs {need} KiB, and {has} {budget} for each");
             return Err(Error::new(ErrorKind::Budget, message));
         }
+        if is_first_verdict && layout.machine_of != homes(&self.config) {
+            self.check_disks(&layout, &means)?;
+        }
         Ok(layout)
+    }
+
+    /// Each launcher has checked its disk for equal shares only.
+    fn check_disks(&self, layout: &Layout, means: &BTreeMap<u16, Means>) -> Result<(), Error> {
+        for (&machine, means) in means {
+            let (host, kept) = (self.config.host(machine), layout.kept_by(machine).len() as u64);
+            if let Some(most) = means.most_ranks_kept.filter(|most| kept > *most) {
+                let message = format!(
+                    "too little disk: with the ranks shared out by free memory, {host} keeps the commits of {kept}, \
+                     and has room for {most}; choose another --dir"
+                );
+                return Err(Error::new(ErrorKind::Limit, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// The most that the tightest rank could have with every machine there. One that was never heard may be of any size.
+    fn possible_budget_bytes(&self) -> u64 {
+        let entries = &self.membership.entries;
+        let allowed_bytes = entries.values().filter_map(|entry| entry.report.means.allowed_bytes).min();
+        let unheard = Means { room_bytes: u64::MAX, allowed_bytes, ..Means::default() };
+        let means_of = |machine| (machine, entries.get(&machine).map_or(unheard, |entry| entry.report.means));
+        let all = (0..self.config.machines()).map(means_of).collect();
+        tightest_bytes(&place(&self.config, &all, Sharing::ByRoom), &all)
     }
 
     /// What to do in place of `turn`, if that comes of memory which another layout or other machines would have.
@@ -56,9 +87,8 @@ impl Leader {
             self.directive.refused_request.take_if(|_| is_request_refused);
             return None;
         }
-        // A machine that is left out may have the room, though no attempt has shown that yet.
-        let known = self.membership.entries.iter().map(|(machine, entry)| (*machine, entry.report.means)).collect();
-        let possible_bytes = less_noise(tightest_bytes(&place(&self.config, &known, Sharing::ByRoom), &known));
+        // A machine that is away or left out may have the room, though no attempt has shown that yet.
+        let possible_bytes = less_noise(self.possible_budget_bytes());
         let could_have_more = |machine: u16| {
             let ranks = attempt.layout.ranks_of(machine).len() as u32;
             means[&machine].budget_bytes(ranks) < possible_bytes.max(self.directive.experience.proven_budget_bytes)

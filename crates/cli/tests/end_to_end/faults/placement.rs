@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use super::machines::Cluster;
 use super::namespace::Namespace;
 use super::{LOAD, Log, TIMEOUT, assert_resumed, signal_all, wait_for_attempt, wait_for_commit};
-use crate::support::{Cgroup, Port, Running, result_bits};
+use crate::support::{Cgroup, Finished, Port, Running, Scratch, folder_in_memory, result_bits};
 
 impl Cluster {
     fn ranks_on(&self, machine: usize) -> Vec<u32> {
@@ -91,29 +91,55 @@ fn host_with(room_bytes: u64) -> Option<Cgroup> {
     Cgroup::new("memory", [("memory.limit_in_bytes", &limit), ("memory.max", &limit)])
 }
 
+/// Solves `job.json` at P = 8 on two hosts with room for so many ranks, after a line of shell on each.
+fn solve_with_rooms(scratch: &Scratch, ranks: [u64; 2], shell: &str, dir: &str) -> Option<[Finished; 2]> {
+    let (port, need_bytes) = (Port::claim(), scratch.json("plan job.json -n 8")["peak_rss_bytes"].as_u64().unwrap());
+    let [small, large] = ranks.map(|ranks| host_with(ranks * need_bytes + need_bytes / 2));
+    let (small, large) = (small?, large?);
+    let hosts = [(0, &small), (1, &large)].map(|(machine, host)| {
+        let enter = format!("{shell}; echo $$ > {} || exit", host.path("cgroup.procs").display());
+        let place = format!("--hosts 127.0.1.[1-2] --port {port} --machine {machine} --dir {dir}-{machine}");
+        let mut solve = scratch.command_after(&enter, &format!("solve job.json -n 8 --json {place}"));
+        Running::start(solve.env("HASHFERRY_SECRET", "a secret of the tests"))
+    });
+    Some(hosts.map(Running::finish))
+}
+
+fn scratch_with_large_job() -> Scratch {
+    let scratch = super::scratch();
+    scratch.vary("shifts.json", "job.json", serde_json::json!({"terms": 2_000_000}));
+    scratch
+}
+
+#[track_caller]
+fn assert_refused_at_the_start(hosts: Option<[Finished; 2]>, words: &[&str]) {
+    for finished in hosts.into_iter().flatten() {
+        assert!(!finished.expect(3, words).stderr.contains("started"));
+    }
+}
+
 #[test]
 fn a_small_host_has_a_job_refused_only_if_all_together_are_too_small() {
-    let (scratch, port) = (super::scratch(), Port::claim());
-    scratch.vary("shifts.json", "job.json", serde_json::json!({"terms": 2_000_000}));
-    let need_bytes = scratch.json("plan job.json -n 8")["peak_rss_bytes"].as_u64().unwrap();
+    let scratch = scratch_with_large_job();
     let right = result_bits(&scratch.json("solve job.json -n 8 --no-commit"));
-    for (ranks, fits) in [([2, 6], true), ([2, 5], false)] {
-        let [Some(small), Some(large)] = ranks.map(|ranks| host_with(ranks * need_bytes + need_bytes / 2)) else {
-            return;
-        };
-        let hosts = [(0, &small), (1, &large)].map(|(machine, host)| {
-            let enter = format!("echo $$ > {} || exit", host.path("cgroup.procs").display());
-            let place = format!("--hosts 127.0.1.[1-2] --port {port} --machine {machine} --dir {fits}-{machine}");
-            let mut solve = scratch.command_after(&enter, &format!("solve job.json -n 8 --json {place}"));
-            Running::start(solve.env("HASHFERRY_SECRET", "a secret of the tests"))
-        });
-        for finished in hosts.map(Running::finish) {
-            match fits {
-                true => assert_eq!(result_bits(&finished.json()), right),
-                false => assert!(!finished.expect(3, &["does not fit in memory"]).stderr.contains("started")),
-            }
-        }
+    for finished in solve_with_rooms(&scratch, [2, 6], ":", "enough").into_iter().flatten() {
+        assert_eq!(result_bits(&finished.json()), right);
     }
+    assert_refused_at_the_start(solve_with_rooms(&scratch, [2, 5], ":", "short"), &["does not fit in memory"]);
+}
+
+#[test]
+fn a_small_host_is_not_given_its_partners_copies_to_hold_in_memory() {
+    let (scratch, Some(folder)) = (scratch_with_large_job(), folder_in_memory()) else { return };
+    let dir = folder.path().join("state").display().to_string();
+    assert_refused_at_the_start(solve_with_rooms(&scratch, [1, 80], ":", &dir), &["does not fit", "held in memory"]);
+}
+
+#[test]
+fn a_large_host_that_lacks_the_files_for_its_extra_ranks_has_the_job_refused() {
+    let (scratch, limit) = (scratch_with_large_job(), hashferry_agent::open_files_needed(5));
+    let hosts = solve_with_rooms(&scratch, [2, 6], &format!("ulimit -n {limit}"), "state");
+    assert_refused_at_the_start(hosts, &["6 ranks need", "open files"]);
 }
 
 #[test]

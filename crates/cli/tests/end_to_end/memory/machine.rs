@@ -1,11 +1,10 @@
 //! A job is held against what its machine has: cgroups, folders in memory, and limits on the address space.
 
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
 use super::jobs::{Random, doubling, synthetic};
 use super::{declaring, peak_bytes};
-use crate::support::{Cgroup, Finished, Running, Scratch};
+use crate::support::{Cgroup, Finished, Running, Scratch, folder_in_memory};
 
 fn memory_cgroup(limit_bytes: u64) -> Option<Cgroup> {
     let limit = limit_bytes.to_string();
@@ -14,14 +13,6 @@ fn memory_cgroup(limit_bytes: u64) -> Option<Cgroup> {
 
 fn run_after(scratch: &Scratch, shell: &str, arguments: &str) -> Finished {
     Running::start(&mut scratch.command_after(shell, arguments)).finish()
-}
-
-fn folder_in_memory() -> Option<TempDir> {
-    let folder = TempDir::new_in("/dev/shm").ok();
-    if folder.is_none() {
-        hashferry_testing::skip("what needs /dev/shm");
-    }
-    folder
 }
 
 #[track_caller]

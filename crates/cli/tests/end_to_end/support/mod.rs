@@ -31,6 +31,14 @@ pub const EXAMPLES: [&str; 5] =
 /// Only a hung test waits this long, however slow the machine.
 const PATIENCE: Duration = Duration::from_secs(180);
 
+pub fn folder_in_memory() -> Option<TempDir> {
+    let folder = TempDir::new_in("/dev/shm").ok();
+    if folder.is_none() {
+        hashferry_testing::skip("what needs /dev/shm");
+    }
+    folder
+}
+
 /// The working directory of one test, and the parent of the folders that its runs make for themselves.
 pub struct Scratch(TempDir);
 
