@@ -106,6 +106,9 @@ To stay as an onlooker would not do: the user is about to switch that host off.
 - One of 20,000 schedules that move copies turned a sound host away. Added hosts had been counted among the half of the old list that had never heard of its attempt.
 - One of 60,000 further schedules failed. That was the simulation, which put a commit down to the wrong attempt when a follower had just dropped its leader.
 
+A launch can refuse for lack of votes though its commit is whole, if a disk is lost while other folders have been away or were just added. We suspected the new pairs. Of 30,000 schedules of `moves.rs` without drains,
+racks or spares, 65 ended so with the new pairs, 73 with the old ones, and 47 on `30f970d`. So the pairs are not the cause. The gap to the release is about two standard errors, and has no known cause.
+
 The cases were written beside the code, not before it. I then switched off racks, sharing by room, shedding and leaving out, and their tests failed. The old pairing stays as a mutation, with a test that it loses data.
 
 ## What remains
