@@ -148,6 +148,15 @@ impl<T: Plain> Buffer<T> {
         self.trim();
     }
 
+    /// Empties the buffer and returns its pages, but keeps their charge, so that there is room to take them again.
+    pub(crate) fn rest(&mut self) {
+        self.clear();
+        if self.paid_len > 0 {
+            // Pages that stay do no harm.
+            let _ = self.pages.discard_from(0);
+        }
+    }
+
     /// Returns the pages that it has not reached since the last call. Scratch that is aged now and then keeps what it
     /// uses again and again, which spares the faults of taking that anew.
     pub(crate) fn age(&mut self) {

@@ -167,6 +167,9 @@ impl<A: Algebra> Propagator<A> {
         let seconds = std::mem::take(&mut self.state.progress.seconds) + self.clock.elapsed().as_secs_f64();
         let (circuit, _, replay) = self.ready_mut();
         replay.finish(circuit, kept, seconds / kept as f64)?;
+        if super::limits::is_lean(world.size()) {
+            replay.rest(points.len());
+        }
         self.count_evaluations(kept);
         self.pace.note(world, seconds / kept as f64)?;
         self.add_errors(world, &points[..kept])

@@ -24,6 +24,10 @@ const MOST_BLOCK_TERMS: usize = 1 << 20;
 /// The visits that a replay takes through a stage together, unless one piece has more. They take 100 to 250 KiB.
 pub const BLOCK_VISITS: usize = 2048;
 
+/// On many ranks, flows of more bytes a point are much of a rank's peak. They are given up between evaluations, when errors
+/// and results need memory.
+pub const SWOLLEN_FLOW_BYTES: u64 = 256 << 10;
+
 /// A circuit with no more distinct angles than this gets a plan with counts. Each angle takes a pass over the flows.
 pub const MOST_DISTINCT_ANGLES: usize = 8;
 

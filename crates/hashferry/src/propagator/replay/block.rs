@@ -11,6 +11,7 @@ use multiversion::multiversion;
 use super::slopes::Slopes;
 use crate::propagator::data::tables::{Lanes, zip};
 use crate::propagator::limits::NEGLIGIBLE_IN_REPLAY;
+use crate::propagator::limits::SWOLLEN_FLOW_BYTES;
 use crate::propagator::plan::block::Block;
 use crate::propagator::plan::turns::Turns;
 use crate::propagator::plan::{Contents, starts};
@@ -73,6 +74,13 @@ impl Scratch {
     pub fn make_room(&mut self, lanes: usize) -> Result<()> {
         self.numbers.set_len(self.block.visits() * lanes)?;
         self.flows.set_len((self.block.ends.len() + self.block.visits()) * lanes)
+    }
+
+    /// Returns the pages of a block far larger than usual, which only a large class makes.
+    pub fn rest_if_swollen(&mut self, lanes: usize) {
+        if self.flows.charged_bytes() > lanes as u64 * SWOLLEN_FLOW_BYTES {
+            self.flows.rest();
+        }
     }
 
     /// What one point takes, while no pass has had more.

@@ -158,6 +158,11 @@ impl Replay {
         lanes.saturating_sub(self.widest) as u64 * self.lane_bytes + lanes as u64 * self.row_bytes
     }
 
+    /// Between evaluations of so many points.
+    pub fn rest(&mut self, lanes: usize) {
+        self.scratch.rest_if_swollen(lanes);
+    }
+
     /// Whether it holds the room of several points.
     pub fn has_widened(&self) -> bool {
         self.widest > 1
