@@ -117,3 +117,18 @@ debugger's breakpoint would be rude, and dropping Open MPI's patches of the C li
 
 Before Linux 6.7 the bundled solvers are about 1 MiB worse off than with the script. Those figures come from denying
 `userfaultfd` on a new kernel, not from an old one.
+
+## The code for errors came on top of a large block
+
+The test of a deep circuit at P = 65 allows the worst rank 1,850 KiB over that of a tiny job. It failed twice in the whole suite, with 2,120 and 1,856, and never alone. We first blamed the kernel's counters, wrongly.
+The tiny job's peak is usually that of its start, up to 2,440 KiB, depending on how the program lies in the page cache. That hid a real growth, which showed only when the tiny job was at its true 1,852.
+
+| test build, twelve runs | worst rank, KiB |
+| --- | --- |
+| `30f970d` | 3,576 to 3,656 |
+| with errors | 3,732 to 3,856 |
+| shedding code before each array of 256 KiB | 3,740 to 3,824 |
+| **giving up a large block's flows when an evaluation ends** | 3,628 to 3,664 |
+| both | 3,564 to 3,672 |
+
+The peak came at the job's end, when the code for errors and results was read in beside 656 KiB of idle flows. The test now has only 40 to 70 KiB to spare against the true floor, and its floor is still too high in most runs.
