@@ -453,3 +453,12 @@ It had 16 shared cores, no link-time optimisation, and a load average of 75 to 1
 
 **`peaks-66817-0` failed**, and was neither changed nor run again. When a job's only agent is killed after the build, the result forgets the first attempt's peak: 12.8 MB for 15.9.
 Ranks restore their peak if the leader knows that this launch has committed, and that knowledge dies with the last agent. `30f970d` does the same, three times of three.
+
+## Seed 23480, on `4eb5ceb`
+
+127 of 130 trials passed, beside builds and the Python tests.
+
+- `backups` was wrong since the pairs changed. Of hosts 1, 2 and 4, it put back 1 and 4, which now keep each other's copies. The job rightly exited with 1. The trial now puts back two neighbours, which both
+  copy to the witness. It still has two old hosts, two backups and one witness, and asks for the same.
+- In `prepared`, the judge crashed on a forged record that had no undisturbed run at its P. That now counts as a broken statement.
+- In `tenth`, the ranks waited 5.1 s of a build of 15.8 s, where statement 43 allows 4.6. That is not traced. Compilers were writing to the same disk.

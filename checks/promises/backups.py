@@ -46,9 +46,9 @@ def advance(case: Case, *machines: int, hosts: list[str] = HOSTS) -> None:
 
 def backups(case: Case) -> None:
     """Two hosts of five miss some commits. With two others' backups, they would be enough to take over."""
-    # Hosts 0 and 2 keep each other's copies, and so do 1 and 3. Of the three that are left, the first holds every rank.
-    (witness, first_away), (restored, second_away) = case.random.sample([0, 2], 2), case.random.sample([1, 3], 2)
-    wait_for_witness(case, FIVE_HOSTS, witness, [restored, 4], [first_away, second_away])
+    # The two that are put back are neighbours, so both copy to the witness, which then holds every rank.
+    witness, restored, away = case.random.choice([(0, [3, 4], [1, 2]), (4, [0, 1], [2, 3]), (4, [1, 2], [0, 3])])
+    wait_for_witness(case, FIVE_HOSTS, witness, restored, away)
 
 
 def backup_of_three(case: Case) -> None:

@@ -342,7 +342,7 @@ def relaunches(record: Record) -> Violations:
                     yield 7, f"{where}: {given} is not within tolerance of {right}"
             # After a resize, the bits may be those of neither P.
             if not of_kind(events, "resize") and repr(result["evaluations"]) != repr(
-                calm[result["processes"]]["evaluations"]
+                calm.get(result["processes"], {}).get("evaluations")
             ):
                 yield 8, f"{where}: the bits differ from those of the undisturbed run"
             if problem := excess_routing(result):
