@@ -22,5 +22,5 @@ Errors were on. The first value of each bundled job had the same bits. Times are
 
 All ranges of times overlap. By the medians, the worst example is `heat`, at 7% more. A Rust step took 180 to 327 ns.
 
-On four cores with less else to do than before, one run of `benchmarks/errors.py costs` at seed 48113 gave errors 7 to 21 ms an evaluation, on lattices, chemistry and scrambling of 31 thousand to 232 million terms.
-The worst rank grew by 8% at most. We stopped it before the wide shapes, which had been the slowest under load.
+On four cores with less else to do than before, we ran `benchmarks/errors.py costs` once at seed 48113, for its first seven shapes, of 31 thousand to 232 million terms. Errors took 7 to 21 ms an evaluation, but for 51 ms beside one of 1.8 s.
+The worst rank grew by 8% at most. On `wide-small`, the slowest shape under load, the worst of three runs took 30.4 ms beside an evaluation of 41.3, and 5.5 MiB for 5.3.
