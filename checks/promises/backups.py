@@ -47,7 +47,8 @@ def advance(case: Case, *machines: int, hosts: list[str] = HOSTS) -> None:
 def backups(case: Case) -> None:
     """Two hosts of five miss some commits. With two others' backups, they would be enough to take over."""
     # The two that are put back are neighbours, so both copy to the witness, which then holds every rank.
-    witness, restored, away = case.random.choice([(0, [3, 4], [1, 2]), (4, [0, 1], [2, 3]), (4, [1, 2], [0, 3])])
+    roles = [(0, [3, 4], [1, 2]), (2, [3, 4], [0, 1]), (4, [0, 1], [2, 3]), (4, [1, 2], [0, 3])]
+    witness, restored, away = case.random.choice(roles)
     wait_for_witness(case, FIVE_HOSTS, witness, restored, away)
 
 
