@@ -10,11 +10,11 @@ use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::Path;
 
 use hashferry_control::wire;
+use hashferry_protocol::Farewell;
+use hashferry_store::{Folder, RealDisk};
 use rustix::net::sockopt::socket_peercred;
 
-use crate::protocol::Farewell;
 use crate::site::Site;
-use crate::store::{Folder, RealDisk};
 use crate::{DiskWatch, Error, ErrorKind};
 
 /// Has the job in `dir` go on without this host. Returns once the others hold two copies of its ranks, and carry them.

@@ -4,13 +4,28 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
+use hashferry_store::{Chain, Folder, LEDGER, Ledger, RealDisk, Record, SIBLINGS_READ, is_limit};
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::SIBLINGS_READ;
-use crate::store::{Chain, Folder, LEDGER, Ledger, RealDisk, Record};
 use crate::{Error, ErrorKind, Progress, State, Status, lock};
 
 pub const STATUS: &str = "status.json";
+
+/// How a launch ends on an error in taking or reading its folder: at a limit, as a mistake in the command, or else to
+/// be resumed.
+pub fn folder_error(error: &io::Error) -> Error {
+    use io::ErrorKind::{
+        AlreadyExists, InvalidFilename, InvalidInput, IsADirectory, NotADirectory, NotFound, PermissionDenied,
+        ReadOnlyFilesystem,
+    };
+    let kind = match error.kind() {
+        _ if is_limit(error) => ErrorKind::Limit,
+        AlreadyExists | InvalidFilename | InvalidInput | IsADirectory | NotADirectory | NotFound => ErrorKind::Usage,
+        PermissionDenied | ReadOnlyFilesystem => ErrorKind::Usage,
+        _ => ErrorKind::Resumable,
+    };
+    Error::new(kind, error.to_string())
+}
 
 /// The machines' folders within a job's.
 fn machine_folders(dir: &Path, identity: [u8; 32]) -> io::Result<Vec<Folder>> {
@@ -124,26 +139,6 @@ fn show_record(status: &mut Status, record: Record) {
     }
     progress.round = progress.round.max(progress.committed_round);
     status.epoch = status.epoch.max(record.epoch.counter);
-}
-
-impl Status {
-    pub(crate) fn stopped(processes: u32, machines: u16) -> Self {
-        let (epoch, restarts, progress, is_count, waits, culprit, stopped_because, disk_bytes) = Default::default();
-        let state = State::Stopped;
-        Self {
-            state,
-            processes,
-            machines,
-            epoch,
-            restarts,
-            progress,
-            is_count,
-            waits,
-            culprit,
-            stopped_because,
-            disk_bytes,
-        }
-    }
 }
 
 #[cfg(test)]

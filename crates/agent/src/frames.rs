@@ -40,9 +40,9 @@ impl Frames {
 #[cfg(test)]
 mod tests {
     use hashferry_control::wire;
+    use hashferry_protocol::Gossip;
 
     use super::*;
-    use crate::protocol::Gossip;
 
     #[test]
     fn messages_survive_any_splitting() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hashferry_control::Secret;
 use serde::{Deserialize, Serialize};
 
-use crate::Inputs;
+use crate::{Arrangement, Inputs, Pace};
 
 /// One launch of a job. With [`Placement::Hosts`], every host must give the same, but for `machine` and paths.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,17 +102,6 @@ pub struct Reckoning {
     pub most_ranks_kept: Option<u64>,
 }
 
-/// When to commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Pace {
-    /// So that a crash loses at most 10 s of work, unless that would cost over a tenth of the run.
-    Timed,
-    /// At the first safe point after every so many rounds.
-    EveryRounds(u64),
-    /// Store nothing.
-    Never,
-}
-
 /// Which machines run the ranks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Placement {
@@ -127,21 +116,6 @@ pub enum Placement {
     },
     /// This is one of several hosts, which all get the same launch. The agent runs inside the caller's process.
     Hosts(Hosts),
-}
-
-/// What the user has said of the machines, besides their names.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Arrangement {
-    /// A number for each machine's rack. Empty if no two are known to differ.
-    pub racks: Vec<u16>,
-    /// So many machines, from the end of the list, run no ranks until others are lost.
-    pub spares: u16,
-}
-
-impl Arrangement {
-    pub(crate) fn rack(&self, machine: u16) -> Option<u16> {
-        self.racks.get(usize::from(machine)).copied()
-    }
 }
 
 /// A cluster, as one of its hosts sees it.

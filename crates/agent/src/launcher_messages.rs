@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use hashferry_protocol::Ending;
 use serde::{Deserialize, Serialize};
 
 use crate::Event;
-use crate::protocol::Ending;
 
 /// From an agent to its launcher.
 #[derive(Serialize, Deserialize)]

@@ -1,7 +1,14 @@
 //! Starts, watches and restarts the ranks of a job, and keeps their commits.
 //!
 //! [`run`] is the launcher. It starts one *agent* for each machine that it stands for. An agent's loop (`agent`)
-//! joins the `protocol`, which has no I/O of its own, to the machine's `ranks`, its `store` and the `net`.
+//! joins `hashferry-protocol`, which has no I/O of its own, to the machine's `ranks`, the `net` and `hashferry-store`.
+//!
+//! | exports | what they are |
+//! | --- | --- |
+//! | [`Launch`], [`Inputs`], [`run`], [`serve_child`] | what to run and where, and the calls that run it |
+//! | [`Event`], [`Outcome`], [`Error`] | what a launch tells its caller |
+//! | [`status`], [`glance`], [`drain`] | calls about a job, from outside it |
+//! | [`Room`], [`DiskWatch`], [`blame`] | what a host has room for, and which of its limits has been reached |
 
 mod agent;
 mod any_path;
@@ -16,19 +23,13 @@ mod launcher;
 mod launcher_messages;
 mod lock;
 mod mailbox;
-mod mutation;
 mod net;
 mod outbox;
-mod protocol;
 mod ranks;
 mod renumber;
-mod report;
 mod room;
-#[cfg(test)]
-mod simulation;
 mod site;
 mod stderr;
-mod store;
 mod system;
 mod trace;
 
@@ -37,12 +38,15 @@ pub use disk_watch::DiskWatch;
 pub use drain::drain;
 pub use folder::{glance, status};
 pub use hashferry_control::{Blocking, make_durable, write_whole};
+pub use hashferry_protocol::{
+    Arrangement, Culprit, Error, ErrorKind, Event, Fault, Outcome, Pace, Progress, State, Status,
+};
 pub use identity::Inputs;
-pub use launch::{Arrangement, Hosts, Launch, Pace, Placement, Reckoning};
+pub use launch::{Hosts, Launch, Placement, Reckoning};
 pub use launcher::{DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, tell_refusal};
 pub use net::{is_own, resolve_all};
-pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
 pub use room::Room;
-pub use system::{OWN_PROGRAM, blame, prepare_for_limits, stop_signals};
-pub use system::{default_parent_dir, free_memory_bytes, mappable_bytes};
+pub use system::{
+    OWN_PROGRAM, blame, default_parent_dir, free_memory_bytes, mappable_bytes, prepare_for_limits, stop_signals,
+};
 pub use trace::check_trace_file;

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use hashferry_store::{Commit, Disk, Epoch, Folder, Job, Ledger, RealDisk, at, is_store_file};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::lock::{self, LockedFile};
 use crate::site::Site;
-use crate::store::{Commit, Disk, Epoch, Folder, Job, Ledger, RealDisk, at, is_store_file};
 use crate::{Error, ErrorKind};
 
 /// Holds the name under which the folder's host was last listed.
@@ -267,7 +267,7 @@ fn a_name_without_a_commit_makes_no_folder_a_stranger() {
     let ledger = |run, committed| {
         let mut ledger = Ledger::default();
         let commit = Some(Commit { epoch: epoch(committed, 0), safe_point: 1, round: 1, processes: 1 });
-        ledger.record = Some(crate::store::Record { epoch: run, commit, machines: 2, fingerprint: [0; 32] });
+        ledger.record = Some(hashferry_store::Record { epoch: run, commit, machines: 2, fingerprint: [0; 32] });
         ledger.tenure.run = Some(run);
         ledger
     };

@@ -6,12 +6,13 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
+use hashferry_protocol::{Config, Ident, Layout, Means, Setback, homes};
 use hashferry_router::Setting;
+use hashferry_store::MAX_IO_THREADS;
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{MAX_IO_THREADS, MAX_JOURNAL_IO_THREADS};
+use crate::bounds::MAX_JOURNAL_IO_THREADS;
 use crate::net::{Directory, Endpoint};
-use crate::protocol::{Config, Ident, Layout, Means, Setback, homes};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.

@@ -7,20 +7,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_control::{Secret, ToRank, Welcome};
+use hashferry_protocol::{Config, CrewOrder, CrewStage, CrewView, Layout, ListCopy};
 use hashferry_router::Routers;
+use hashferry_store::{Epoch, Folder, Inventory, Job, Store};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use super::fixtures::Fixtures;
 use super::input::Input;
 use crate::bounds::{LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES, open_files_needed};
-use crate::identity::{Check, ListCopy};
+use crate::identity::Check;
 use crate::launcher_messages::ToLauncher;
 use crate::net::{Copier, Endpoint, Routes};
-use crate::protocol::{Config, CrewOrder, CrewStage, CrewView, Layout};
 use crate::ranks::{Crew, DiskWaits, News, RankListener, Tally, Teardown, Terms};
 use crate::site::Site;
-use crate::store::{Epoch, Folder, Inventory, Job, Store};
 use crate::trace::Trace;
 use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
 

@@ -9,16 +9,18 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
+use hashferry_protocol::stop_patience;
+use hashferry_store::{Disk, Done, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, sweep};
+
 use super::fixtures::Fixtures;
 use super::input::Input;
-use crate::bounds::{FLUSH_INTERVAL, FREE_SPACE_INTERVAL, stop_patience};
+use crate::bounds::{FLUSH_INTERVAL, FREE_SPACE_INTERVAL};
 use crate::identity::Check;
 use crate::launcher_messages::ToLauncher;
 use crate::lock::{self, Lock};
 use crate::mailbox::Mailbox;
 use crate::renumber::NewerFolders;
 use crate::site::Site;
-use crate::store::{Disk, Done, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, sweep};
 use crate::{DiskWatch, Error, Event, renumber};
 
 /// A job, with its attempt and that attempt's check of the solver's files.
@@ -184,7 +186,7 @@ impl Worker {
             let check =
                 |machine: &u16| self.folder.counted(|| lock::check_owner(&self.folder.sibling(*machine).path)).err();
             let refusal = absent.iter().filter_map(check).find(|error| error.kind() == io::ErrorKind::InvalidInput);
-            if self.pass_on(refusal.map(|error| crate::store::folder_error(&error))) {
+            if self.pass_on(refusal.map(|error| crate::folder::folder_error(&error))) {
                 return Ok(());
             }
             self.next_look = Instant::now();

@@ -7,20 +7,22 @@ use std::time::{Duration, Instant};
 
 use hashferry_control::random_bytes;
 use hashferry_control::seal::Damaged;
+use hashferry_protocol::{
+    Action, Config, CrewOrder, CrewView, Ending, Ident, JOINING_ADVICE, Layout, Node, Setback, stop_patience,
+};
+use hashferry_store::{Done, Epoch, is_disk_error};
 
 use super::attempt::{Attempt, RANK_LISTENER_TOKEN};
 use super::disk_thread::DiskThread;
 use super::fixtures::Fixtures;
 use super::input::Input;
 use super::status_writer::StatusWriter;
-use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, disk_patience, stop_patience};
+use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, disk_patience};
 use crate::drain::DrainListener;
 use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::mailbox::EventQueue;
 use crate::net::{Arrival, Endpoint, Mesh, Purpose};
-use crate::protocol::{Action, Config, CrewOrder, CrewView, Ending, Ident, JOINING_ADVICE, Layout, Node, Setback};
 use crate::ranks::{News, Teardown};
-use crate::store::{Done, Epoch, is_disk_error};
 use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
 
 pub enum Exit {

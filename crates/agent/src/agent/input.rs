@@ -1,15 +1,16 @@
 //! What wakes the agent's loop, besides its sockets and its clock.
 
 use std::io;
-
-use crate::Error;
 use std::sync::Arc;
 
-use crate::identity::{Check, Entry};
+use hashferry_protocol::Entry;
+use hashferry_store::{Done, Epoch, Job, Standing};
+
+use crate::Error;
+use crate::identity::Check;
 use crate::launcher_messages::FromLauncher;
 use crate::net::CopyNews;
 use crate::ranks::News;
-use crate::store::{Done, Epoch, Job, Standing};
 
 /// What the agent's other threads tell its loop.
 pub enum Input {

@@ -17,16 +17,17 @@ use event_loop::{Agent, Exit};
 use fixtures::Fixtures;
 pub use fixtures::Listeners;
 use hashferry_control::memory_file;
+use hashferry_protocol::Ending;
+use hashferry_store::is_disk_error;
 use input::Input;
 
+use crate::folder::folder_error;
 use crate::launcher_messages::{FromLauncher, Sink, ToLauncher};
 use crate::mailbox::{self, Mailbox};
 use crate::outbox::Outbox;
-use crate::protocol::Ending;
 use crate::ranks::RankListener;
 use crate::site::Site;
-use crate::store::{folder_error, is_disk_error};
-use crate::{Error, ErrorKind, identity, system};
+use crate::{Error, ErrorKind, identity};
 
 /// Runs an agent to the end of its launch.
 pub fn serve(site: Site, listeners: Listeners, orders: Receiver<FromLauncher>, sink: &Sink) {
@@ -38,7 +39,7 @@ pub fn serve(site: Site, listeners: Listeners, orders: Receiver<FromLauncher>, s
 fn cannot_start(host: &str, error: &io::Error) -> Ending {
     let is_about_folder = is_disk_error(error) || error.kind() == io::ErrorKind::InvalidInput;
     let kind = if is_about_folder { folder_error(error).kind } else { ErrorKind::Failed };
-    let error = match system::limit_behind(error) {
+    let error = match hashferry_control::limit_behind(error) {
         Some(limit) => Error::new(ErrorKind::Limit, format!("on {host}, the agent cannot start: {error}; {limit}")),
         None => Error::new(kind, format!("on {host}, {error}")),
     };

@@ -1,10 +1,10 @@
 //! What rank 0 says of the job's size, as the protocol and the user get it.
 
 use hashferry_control::Sizing;
+use hashferry_protocol::CrewView;
 
 use super::Site;
 use crate::Event;
-use crate::protocol::CrewView;
 
 const UNDECLARED: &str = "the solver has not declared its sizes, so it may run out of memory after it has committed; \
                           call `declare` before the first round to have a job that cannot fit refused at its start";

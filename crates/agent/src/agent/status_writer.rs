@@ -4,11 +4,12 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 use std::{fs, io};
 
+use hashferry_protocol::{Ending, Node};
+use hashferry_store::{Folder, Standing};
+
 use crate::bounds::STATUS_INTERVAL;
 use crate::folder::{STATUS, StatusFile};
-use crate::protocol::{Ending, Node};
 use crate::site::Site;
-use crate::store::{Folder, Standing};
 use crate::{ErrorKind, State, Status};
 
 /// Keeps the status file up to date, on a thread of its own. Nothing depends on that file, so errors are dropped.

@@ -7,10 +7,10 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use hashferry_control::Stamp;
+use hashferry_store::{BLOCK_BYTES, Folder, retry_unless};
 
 use super::Digest;
-use crate::bounds::{BLOCK_BYTES, FILE_CLOCK_LEAD};
-use crate::store::{Folder, retry_unless};
+use crate::bounds::FILE_CLOCK_LEAD;
 
 pub fn shorten(hash: blake3::Hash) -> Digest {
     std::array::from_fn(|place| hash.as_bytes()[place])

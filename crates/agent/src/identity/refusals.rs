@@ -4,10 +4,11 @@ use std::fmt::Display;
 use std::io;
 use std::path::Path;
 
+use hashferry_protocol::Config;
+
 use super::Name;
 use super::inputs::failed_look;
 use super::stdin::BadStdin;
-use crate::protocol::Config;
 use crate::{Error, ErrorKind};
 
 /// Those of one host.
@@ -29,25 +30,13 @@ impl Refusals<'_> {
             "{} has changed while the job ran, so nothing since then counts. If the job writes that file, name it with \
              {}. Otherwise undo that and launch again, or carry on anyway with {}",
             path.display(),
-            self.list("output"),
+            self.0.name_list("output"),
             self.accept()
         ))
     }
 
-    pub fn hosts_differ(&self, name: &Name, mut machines: [u16; 2]) -> Error {
-        machines.sort_unstable();
-        let [one, other] = machines.map(|machine| self.0.host(machine));
-        let message = format!(
-            "{name} differs between {one} and {other}. Give every host the same. Name a file that is meant to differ \
-             with {}, and one that the job writes with {}",
-            self.list("host-input"),
-            self.list("output")
-        );
-        Error::new(ErrorKind::Usage, message)
-    }
-
     pub fn ranks_differ(&self, name: &Name) -> Error {
-        let input = self.list("input");
+        let input = self.0.name_list("input");
         self.here(format_args!("ranks have loaded different files as {name}. If that is meant, name each with {input}"))
     }
 
@@ -56,7 +45,7 @@ impl Refusals<'_> {
             "a rank has loaded {}, which has changed or gone since that rank started. Launch again, and if the job \
              generates that file, name it or its folder with {}",
             path.display(),
-            self.list("output")
+            self.0.name_list("output")
         ))
     }
 
@@ -73,15 +62,17 @@ impl Refusals<'_> {
              for this program and input, carry on with {}, and name the files that the job writes with {}",
             self.0.folder,
             self.accept(),
-            self.list("output")
+            self.0.name_list("output")
         ))
     }
 
     pub fn unreadable(&self, path: &Path, error: &io::Error) -> Error {
         match error.kind() {
-            io::ErrorKind::PermissionDenied => {
-                self.here(format_args!("{}. Leave it unchecked with {}", failed_look(path, error), self.list("output")))
-            }
+            io::ErrorKind::PermissionDenied => self.here(format_args!(
+                "{}. Leave it unchecked with {}",
+                failed_look(path, error),
+                self.0.name_list("output")
+            )),
             _ => Error::new(ErrorKind::Resumable, failed_look(path, error)),
         }
     }
@@ -115,13 +106,5 @@ impl Refusals<'_> {
     /// Ranks that another launcher has started have settings in place of a command line.
     fn accept(&self) -> &str {
         if self.0.placed.is_some() { "the setting accept_changes" } else { "--accept-changes" }
-    }
-
-    fn list(&self, option: &str) -> String {
-        if self.0.placed.is_some() {
-            format!("the setting {}s", option.replace('-', "_"))
-        } else {
-            format!("--{option}")
-        }
     }
 }

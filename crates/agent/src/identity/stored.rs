@@ -2,12 +2,12 @@
 
 use std::io;
 
+use hashferry_store::{Chain, Commit, Folder};
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
 use super::place::Place;
 use super::stdin::Taken;
-use crate::store::{Chain, Commit, Folder};
 
 /// Begins each annex. Those of earlier releases hold other things.
 pub const HEADING: &[u8] = b"hashferry list 1";

@@ -7,12 +7,12 @@ use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex};
 
 use hashferry_control::wire;
+use hashferry_protocol::Ending;
 
 use super::inbox::watch_signals;
 use crate::agent::{self, Listeners};
 use crate::bounds::open_files_needed;
 use crate::launcher_messages::{Sink, ToLauncher};
-use crate::protocol::Ending;
 use crate::site::Site;
 use crate::stderr::say;
 use crate::{ErrorKind, identity, mailbox, system, write_whole};
@@ -21,7 +21,7 @@ use crate::{ErrorKind, identity, mailbox, system, write_whole};
 pub fn serve_child() -> u8 {
     system::prepare_for_limits();
     serve().unwrap_or_else(|error| {
-        if system::limit_behind(&error).is_none() {
+        if hashferry_control::limit_behind(&error).is_none() {
             say(format_args!("an agent is started by a launcher, not by hand: {error}"));
             return 2;
         }

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender};
 
 use hashferry_control::wire;
+use hashferry_protocol::Ending;
 
 use super::inbox::Message;
 use crate::launcher_messages::{FromLauncher, ToLauncher};
-use crate::protocol::Ending;
 use crate::site::Site;
 use crate::system::{self, Lifeline};
 use crate::{ErrorKind, identity, mailbox};

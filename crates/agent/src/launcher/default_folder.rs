@@ -6,9 +6,10 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use hashferry_store::{Folder, at};
+
 use super::last_resort;
 use crate::site::Site;
-use crate::store::{Folder, at};
 use crate::{DiskWatch, Hosts, Placement, default_parent_dir};
 
 const PREFIX: &str = "hashferry-";

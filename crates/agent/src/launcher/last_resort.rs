@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use hashferry_protocol::stop_patience;
 use signal_hook::iterator::Signals;
 
-use crate::bounds::{FAREWELL, stop_patience};
+use crate::bounds::FAREWELL;
 use crate::{Error, ErrorKind, mailbox, system, write_whole};
 
 struct State {

@@ -25,9 +25,9 @@ use run_site::{run_site, usage};
 
 use crate::agent::Listeners;
 use crate::bounds::open_files_needed;
+use crate::folder::folder_error;
 use crate::net::listen;
 use crate::site::Site;
-use crate::store::folder_error;
 use crate::{DiskWatch, Error, ErrorKind, Event, Launch, Outcome, Pace, Placement, folder, identity, system};
 
 /// Runs a job to its end, restarts included, and calls `events` on this thread meanwhile. Beside the outcome comes

@@ -6,11 +6,11 @@ use std::sync::mpsc::{Sender, channel};
 
 use hashferry_control::seal::Chain;
 use hashferry_control::{random_bytes, wire};
+use hashferry_protocol::{Gossip, Ident, neighbours};
 
 use super::hosts;
 use crate::bounds::REFUSAL_PATIENCE;
 use crate::net::Purpose;
-use crate::protocol::{Gossip, Ident, neighbours};
 use crate::site::Site;
 use crate::{Error, Hosts, Launch, Placement, mailbox};
 

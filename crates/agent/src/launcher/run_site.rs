@@ -6,8 +6,8 @@ use std::sync::mpsc::Receiver;
 use super::supervisor::Supervisor;
 use super::{DefaultFolder, last_resort};
 use crate::agent::Listeners;
+use crate::folder::folder_error;
 use crate::site::Site;
-use crate::store::folder_error;
 use crate::system::is_in_memory;
 use crate::{DiskWatch, Error, ErrorKind, Event, Outcome, Pace};
 

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::time::Instant;
 
+use hashferry_protocol::{Ending, Layout, Setback, Verdict};
+
 use super::inbox::{Message, watch_signals};
 use super::requests::Queue;
 use super::{child, last_resort};
 use crate::agent::{self, Listeners};
 use crate::bounds::{FAREWELL, MAX_QUEUED_LINES};
 use crate::launcher_messages::{FromLauncher, Sink, ToLauncher};
-use crate::protocol::{Ending, Layout, Setback, Verdict};
 use crate::site::Site;
 use crate::system::{self, Lifeline};
 use crate::{Error, ErrorKind, Event, Fault, Placement, mailbox};
@@ -272,12 +273,12 @@ impl<'a> Supervisor<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Pace;
-    use crate::simulation::config;
+    use crate::Launch;
 
     #[test]
     fn a_late_leader_is_announced_once_whatever_the_ranks_say_meanwhile() {
-        let late = Event::Waiting(config(4, 4, Pace::Timed).culprit(0, 0, 7, Fault::CutOff, ""));
+        let config = Site::alone(Launch::new(Vec::new(), 4, [0; 32])).config();
+        let late = Event::Waiting(config.culprit(0, 0, 7, Fault::CutOff, ""));
         let output = Event::Output { rank: 1, is_stderr: false, line: Vec::new() };
         let (published, committed) = (Event::Published(Vec::new()), Event::Committed { round: 8, is_count: false });
         let mut awaited = Awaited::default();

@@ -9,11 +9,11 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
+use hashferry_store::{Disk, RealDisk, at};
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
 
 use super::file::in_use;
 use crate::bounds::{LEASE, LEASE_BEAT, LOCK_PATIENCE};
-use crate::store::{Disk, RealDisk, at};
 use crate::{DiskWatch, system};
 
 const PREFIX: &str = "held-by+";

@@ -12,16 +12,15 @@
 //! | removing a file of an inherited folder | It is first moved into a bin, which is made and removed like a draft. |
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::{fs, io};
 
+use hashferry_store::{Disk, DiskFile, LEDGER, RealDisk};
 use rustix::fs::{AtFlags, unlinkat};
 
 use super::lease::Tenure;
-use crate::store::{Disk, DiskFile, LEDGER, RealDisk};
 
 pub struct FencedDisk {
     tenure: Arc<Tenure>,

@@ -6,9 +6,10 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::Instant;
 
+use hashferry_store::at;
+
 use crate::DiskWatch;
 use crate::bounds::LOCK_PATIENCE;
-use crate::store::at;
 
 pub const LOCK: &str = "lock";
 

@@ -14,13 +14,13 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::Instant;
 
 use hashferry_control::random_bytes;
+use hashferry_store::{DiskFile, at, is_full};
 
 use super::claim::{self, is_gone};
 use super::file::LOCK;
 use crate::bounds::LEASE_BEAT;
 use crate::disk_watch::exit_to_resume;
 use crate::mailbox;
-use crate::store::{DiskFile, at, is_full};
 
 pub struct Lease {
     pub tenure: Arc<Tenure>,

@@ -19,12 +19,12 @@ use std::sync::mpsc::channel;
 use fence::FencedDisk;
 use file::LOCK;
 pub use file::{LockedFile, is_in_use};
+use hashferry_store::{Disk, Folder, RealDisk, at};
 use lease::Lease;
 pub use owner::check as check_owner;
 
 use crate::bounds::LEASE;
 use crate::mailbox;
-use crate::store::{Disk, Folder, RealDisk, at};
 
 /// Held until it is dropped.
 pub struct Lock {

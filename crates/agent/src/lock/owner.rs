@@ -7,9 +7,8 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
+use hashferry_store::{at, is_store_file};
 use rustix::process::{getegid, geteuid};
-
-use crate::store::{at, is_store_file};
 
 const GROUP_WRITES: u32 = 0o020;
 const OTHERS_WRITE: u32 = 0o002;

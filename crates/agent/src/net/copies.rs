@@ -3,19 +3,20 @@
 use std::io::{self, BufReader, BufWriter, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use hashferry_control::seal::Chain;
 use hashferry_control::wire;
+use hashferry_store::{Epoch, Inventory, Parcel, Store, misuse};
 
 use super::flow::{Heartbeat, Inflow, Outflow, Timed};
 use super::handshake::{Endpoint, Purpose};
 use super::waits::locked;
 use crate::mailbox;
-use crate::store::{Epoch, Inventory, Parcel, Store, misuse};
 
 /// What the copying threads tell the agent.
 pub enum CopyNews {

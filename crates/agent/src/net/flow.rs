@@ -9,10 +9,10 @@ use std::net::TcpStream;
 use std::sync::{Arc, Mutex, Weak};
 
 use hashferry_control::seal::{Chain, Seal};
+use hashferry_store::BLOCK_BYTES;
 use socket2::SockRef;
 
 use super::waits::{Wait, locked};
-use crate::bounds::BLOCK_BYTES;
 
 struct Sending {
     stream: TcpStream,

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use hashferry_control::seal::{Chain, Damaged, SEAL_BYTES};
 use hashferry_control::{Secret, random_bytes};
+use hashferry_protocol::Ident;
+use hashferry_store::Epoch;
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
@@ -21,8 +23,6 @@ use super::failed_calls::FailedCalls;
 use super::own_addresses::source_for;
 use super::waits::Waits;
 use crate::bounds::CONNECT_PATIENCE;
-use crate::protocol::Ident;
-use crate::store::Epoch;
 
 const NONCE_BYTES: usize = 16;
 const GREETING_BYTES: usize = 112;

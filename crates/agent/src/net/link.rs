@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use hashferry_control::seal::{Chain, ChunkReader};
 use hashferry_control::wire;
+use hashferry_protocol::{Gossip, Ident};
+use hashferry_store::BLOCK_BYTES;
 use mio::net::TcpStream;
 use socket2::SockRef;
 
 use super::handshake::Handshake;
-use crate::bounds::{BLOCK_BYTES, LONG_MESSAGE_BYTES, MAX_PADDING_BYTES};
+use crate::bounds::{LONG_MESSAGE_BYTES, MAX_PADDING_BYTES};
 use crate::frames::Frames;
-use crate::protocol::{Gossip, Ident};
 
 /// A message replaces one on the same topic that still waits, which bounds the queue of a link that is stuck.
 #[derive(Clone, Copy, PartialEq)]

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use hashferry_control::seal::Damaged;
 use hashferry_control::wire;
+use hashferry_protocol::{Config, Gossip, Ident, neighbours};
 use mio::{Interest, Registry, Token};
 
 use super::failed_calls::FailedCalls;
@@ -15,7 +16,6 @@ use super::handshake::{Endpoint, Greeting, Handshake, Purpose};
 use super::link::{Link, Standing, Topic};
 use super::own_addresses::{address_facing, is_own};
 use crate::bounds::{DIAL_COURTESY, MAX_STRANGERS};
-use crate::protocol::{Config, Gossip, Ident, neighbours};
 
 /// What the mesh has for its agent.
 pub enum Arrival {
@@ -398,10 +398,10 @@ mod tests {
     use hashferry_control::seal::Chain;
 
     use super::*;
-    use crate::Pace;
+    use crate::Launch;
     use crate::net::Directory;
     use crate::net::flow::Inflow;
-    use crate::simulation::config;
+    use crate::site::Site;
 
     const PEER: Ident = Ident { machine: 1, life: 1 };
     const AFTER_A_STALL: Duration = Duration::from_secs(60);
@@ -430,7 +430,9 @@ mod tests {
             damage: Default::default(),
         });
         let registry = mio::Poll::new().unwrap().registry().try_clone().unwrap();
-        let mut mesh = Mesh::new(Arc::new(config(2, 2, Pace::Timed)), endpoint, &[listener], registry, 0).unwrap();
+        let alone = Site::alone(Launch::new(Vec::new(), 2, [0; 32])).config();
+        let config = Config { hosts: vec!["host0".into(), "host1".into()], timeout: Duration::from_secs(1), ..alone };
+        let mut mesh = Mesh::new(Arc::new(config), endpoint, &[listener], registry, 0).unwrap();
         let handshake = Handshake::dial(PEER.machine, Purpose::Gossip);
         mesh.add(Link::new(mio::net::TcpStream::from_std(near), handshake, None, Duration::ZERO)).unwrap();
         mesh.admit(mesh.last_token, Greeting { from: PEER, address, terms, purpose: Purpose::Gossip }, Duration::ZERO)

@@ -7,12 +7,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use hashferry_router::{Call, Routers};
+use hashferry_store::Epoch;
 
 use super::waits::Wait;
 use super::{Endpoint, Purpose};
 use crate::bounds::MAX_ROUTE_CALLERS;
 use crate::mailbox;
-use crate::store::Epoch;
 
 pub struct Routes {
     endpoint: Arc<Endpoint>,

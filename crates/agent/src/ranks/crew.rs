@@ -8,13 +8,13 @@ use std::sync::mpsc::{Receiver, channel};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use super::rank_listener::RankListener;
 use hashferry_control::seal::Damaged;
 use hashferry_control::{Board, Failure, Order, ToRank, wire};
 use hashferry_router::{Call as RouterCall, Loss, Placement, Routers};
 
 use super::output::Output;
 use super::rank_io::{self, Task};
+use super::rank_listener::RankListener;
 use super::session::{Call, Session, Terms};
 use super::shared::{News, Shared};
 use super::spawner::{Children, Spawner, StdioSlots};

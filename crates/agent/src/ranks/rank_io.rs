@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::io;
 use std::time::Duration;
 
+use hashferry_store::BLOCK_BYTES;
 use mio::{Interest, Token};
 
 use super::session::{Call, Session};
-use crate::bounds::{BLOCK_BYTES, BUSY_TURNS};
+use crate::bounds::BUSY_TURNS;
 use crate::mailbox::{self, EventQueue, Mailbox};
 
 pub enum Task {

@@ -9,14 +9,14 @@ use std::sync::mpsc::Sender;
 use std::time::Instant;
 
 use hashferry_control::{Cut, PROTOCOL_VERSION, ToAgent, ToRank, Welcome, wire};
+use hashferry_store::{BLOCK_BYTES, CutWriter, Extent, Parcel, Store, extend_annex, misuse};
 use mio::net::UnixStream;
 
 use super::rank_listener;
 use super::shared::{News, Shared};
-use crate::bounds::{BLOCK_BYTES, MAX_HELLO_BYTES, MAX_PENDING_CUTS, PENDING_DISK_PARTS};
+use crate::bounds::{MAX_HELLO_BYTES, MAX_PENDING_CUTS, PENDING_DISK_PARTS};
 use crate::frames::Frames;
 use crate::identity::{Check, RankCode};
-use crate::store::{CutWriter, Extent, Parcel, Store, extend_annex, misuse};
 use crate::{Error, ErrorKind};
 
 /// Between cuts, no more than this is read at once, or a socket full of tiny ones would overrun their bound.
@@ -175,7 +175,7 @@ impl Session {
             Err(error) => error,
         };
         use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
-        self.is_broken = crate::store::is_disk_error(&error)
+        self.is_broken = hashferry_store::is_disk_error(&error)
             || !matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof);
         self.shared.tell(self.post?, if self.is_broken { News::Broke(error) } else { News::HungUp });
         self.is_broken.then_some(false)

@@ -8,10 +8,10 @@ use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use hashferry_control::{Board, Failure, Sizing, Stats};
+use hashferry_protocol::Entry;
 use hashferry_router::Routers;
 
 use crate::Error;
-use crate::identity::Entry;
 use crate::trace::Trace;
 
 /// What the crew's threads tell the agent about a rank.

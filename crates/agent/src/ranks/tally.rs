@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use hashferry_control::seal::Damaged;
 use hashferry_control::{Failure, Stats};
+use hashferry_protocol::{Config, CrewStage, CrewView, Layout, SYMPTOM_GRACE};
 
 use super::crew::Crew;
 use super::shared::News;
 use super::watch::Watch;
-use crate::bounds::{MAX_DAMAGED_MESSAGES, SYMPTOM_GRACE};
-use crate::protocol::{Config, CrewStage, CrewView, Layout};
+use crate::bounds::MAX_DAMAGED_MESSAGES;
 use crate::{Culprit, Error, ErrorKind, Fault, system};
 
 pub struct Tally {

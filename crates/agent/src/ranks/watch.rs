@@ -4,12 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_control::{Forecast, Reading, Wait};
+use hashferry_protocol::{HeldBack, Stuck};
 
 use super::crew::Crew;
 use super::shared::Shared;
 use crate::Progress;
 use crate::bounds::{LOOKS_PER_FREEZER_CHECK, MAX_PROCESS_CHECKS, RSS_SAMPLES};
-use crate::protocol::{HeldBack, Stuck};
 use crate::system::{self, Activity};
 
 #[derive(Clone, Default)]

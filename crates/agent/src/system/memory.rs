@@ -1,7 +1,8 @@
 //! How much memory this machine has free, and whether its kernel has killed for lack of it.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hashferry_control::address_space_bytes;
 use rustix::fs::StatFs;

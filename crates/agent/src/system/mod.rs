@@ -2,7 +2,6 @@
 
 mod cgroup;
 mod file_call;
-mod file_handle;
 mod file_times;
 mod heap;
 mod limits;
@@ -19,10 +18,9 @@ use std::process::ExitStatus;
 
 pub use cgroup::is_frozen;
 pub use file_call::{FileCall, file_call};
-pub use file_handle::file_handle;
 pub use file_times::{clean_pages, is_layered};
 pub use heap::keep_freed_memory;
-pub use limits::{blame, limit_behind};
+pub use limits::blame;
 pub use lookup::addresses_of;
 pub use memory::{KernelKills, default_parent_dir, free_memory_bytes, is_in_memory, mappable_bytes};
 use proc_file::field;

@@ -4,13 +4,14 @@ use std::collections::HashSet;
 use std::io;
 use std::sync::{Mutex, OnceLock};
 
+use hashferry_store::{Annex, Commit};
+
 use super::{Check, State};
 use crate::Error;
 use crate::identity::inputs::Role;
 use crate::identity::place::Place;
 use crate::identity::stored::{self, Item};
 use crate::identity::{ABSENT, Entry, Name};
-use crate::store::{Annex, Commit};
 
 impl Check {
     /// Holds the inputs against the list in this host's folder, so that a refused launch writes nothing. If that is the

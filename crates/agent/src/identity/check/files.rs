@@ -5,13 +5,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use hashferry_control::{Stamp, wire};
+use hashferry_protocol::Config;
 
 use super::{Check, State};
 use crate::identity::hashing::{Digests, is_newer, shorten};
 use crate::identity::inputs::{HASH_SEED, Input, Role, hash_seed};
 use crate::identity::way::{has_moved, way_to};
 use crate::identity::{ABSENT, Digest, Entry, Name, lock};
-use crate::protocol::Config;
 use crate::{Error, system};
 
 impl Check {

@@ -12,6 +12,8 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use hashferry_control::{CodeKind, Stamp};
+use hashferry_protocol::{Config, Layout};
+use hashferry_store::{Commit, Folder};
 
 pub use self::code::RankCode;
 use super::hashing::{Digests, patiently, stamp_of, unix_time};
@@ -22,9 +24,7 @@ use super::stdin::{Feed, Taken};
 use super::stored::{self, Item};
 use super::way::Renames;
 use super::{Digest, Entry, Name, lock};
-use crate::protocol::{Config, Layout};
 use crate::site::Site;
-use crate::store::{Commit, Folder};
 use crate::{DiskWatch, Error, system};
 
 /// What an agent keeps from one attempt to the next.

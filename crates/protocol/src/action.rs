@@ -1,0 +1,55 @@
+//! What the protocol asks of its agent.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_control::Order;
+use hashferry_store::{Epoch, Job};
+
+use crate::{Ending, Event, Farewell, Gossip, Layout};
+
+/// What a [`Node`](crate::Node) wants done.
+pub enum Action {
+    /// To a linked machine. It may be lost.
+    Send(u16, Gossip),
+    /// Answer with [`Node::disk_done`](crate::Node::disk_done).
+    Disk(Epoch, Job),
+    /// Copy these ranks from a machine's inventory into the open store. Answer with [`Node::fetched`](crate::Node::fetched).
+    Fetch { epoch: Epoch, from: u16, ranks: Vec<u32> },
+    /// Show the effect in [`Node::crew`](crate::Node::crew).
+    Crew(CrewOrder),
+    /// For the user.
+    Tell(Event),
+    /// The answer to [`Node::ask_to_leave`](crate::Node::ask_to_leave).
+    Farewell(Farewell),
+    /// The launch is over, and with it any attempt.
+    End(Ending),
+}
+
+/// What to do with this machine's ranks.
+pub enum CrewOrder {
+    Spawn(Epoch, Arc<Layout>),
+    /// No member will fetch any more, so the files that were surveyed need not stay open.
+    EndFetches,
+    /// The store is ready.
+    Welcome {
+        has_committed: bool,
+    },
+    /// Every rank is ready, and has its router at this place on its machine.
+    Start(Arc<Vec<u16>>),
+    /// Hold the board, for this numbered turn.
+    Hold(u64),
+    Release(Order),
+    /// The cuts up to this safe point are committed, and can be read.
+    Committed(u64),
+    /// Whether the ranks are free not to wait for late commits.
+    Waive(bool),
+    /// Whether a commit would cost over a tenth of the run.
+    ShowDear(bool),
+    /// The attempt has waited for requests for so long.
+    Idled(Duration),
+    /// Every rank of the job is done.
+    Finish,
+    /// End the ranks and all copying, for this reason.
+    Dismiss(String),
+}

@@ -1,0 +1,123 @@
+//! Every bound of the protocol, with its reason.
+
+use std::time::Duration;
+
+/// Up to this many machines all link to each other. More use about 2 log2(M) links each.
+pub const FULL_MESH_MACHINES: u16 = 16;
+
+/// How many machines share the ranks of a lost one, if they have the room. All of them fetch from its one second copy.
+pub const TAKEOVER_SPREAD: usize = 8;
+
+/// A machine is left out once its ranks or its links have ended so many attempts, with no progress between. Two may be chance.
+pub const FAILURES_OF_A_SICK_MACHINE: usize = 3;
+
+/// It stays out for so many timeouts at first. To try it again may cost three more restarts, so the wait doubles each time.
+pub const PROBATION_TIMEOUTS: u32 = 10;
+
+/// How many machines an agent probes at once for its waiting ranks, to stay far inside the ARP table.
+pub const MAX_PROBES: usize = 16;
+
+/// How long a broken link or a closed socket may go unexplained. The real cause, a death, shows well within this.
+pub const SYMPTOM_GRACE: Duration = Duration::from_secs(1);
+
+/// The default pace aims to have each commit done this long after the cut before. Ranks wait for one that is over half
+/// a second late.
+pub const LOSS_TARGET: Duration = Duration::from_secs(9);
+
+/// Ranks run for this many times as long as their cuts hold them up, which caps the cost of saving.
+pub const RUN_PER_STALL: u32 = 10;
+
+/// What waits may cost an attempt beyond that share, since nothing says how long its first commit will take. It is
+/// also the most of that share that can be saved up for later cuts.
+pub const FIRST_WAIT: Duration = Duration::from_secs(3);
+
+/// A cut that is priced at up to twice its share of an interval may well cost less, so the price alone brings no waiver.
+pub const DOUBTFUL_COST: Duration = Duration::from_millis(1800);
+
+/// A cut that the bound does not call for waits until it costs half of that share.
+pub const RUN_PER_EARLY_STALL: u32 = 2 * RUN_PER_STALL;
+
+/// Nobody knows how long the next step will take, so any safe point will do once a cut costs this small a share.
+pub const RUN_PER_TRIFLING_STALL: u32 = 100;
+
+/// Cuts that the bound does not call for come no more often than this.
+pub const LEAST_EARLY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A smaller cut's price is that of the syncs and the messages, and says nothing of what a byte takes.
+pub const LARGE_CUT_BYTES: u64 = 1 << 20;
+
+/// A cut of this size is well past that, and takes even a slow disk a fraction of a second.
+pub const SAMPLE_CUT_BYTES: u64 = 8 * LARGE_CUT_BYTES;
+
+/// A cut with under one part in so many of the largest one's bytes does not change that one's price.
+pub const LEAST_SHARE_PARTS: u64 = 16;
+
+/// A measured price is scaled up to so many times the bytes. A build's state grows by less between two cuts.
+pub const MOST_EXTRAPOLATION: u64 = 16;
+
+/// The next step may take so many times as long as the longest of the last ones, as stages of a growing build do.
+pub const STEP_GROWTH: u32 = 3;
+
+/// A job that says that it will end soon is believed up to the target, unless a step could outlast the rest of 10 s.
+pub const LONG_STEP: Duration = Duration::from_secs(1);
+
+/// A job's word of its progress is given so long to settle, before it is taken not to end soon.
+pub const PROGRESS_SETTLING: Duration = Duration::from_secs(4);
+
+/// A waiver is given this long after the last cut, so that it reaches the ranks before they wait.
+pub const WAIVER_DUE: Duration = Duration::from_millis(8500);
+
+/// So many prompt commits in a row bind the ranks again. One may only have been at a cheap safe point.
+pub const PROMPT_COMMITS: u32 = 2;
+
+/// A shorter wait for a commit is not worth a line in the log.
+pub const NOTABLE_HOLD: Duration = Duration::from_millis(100);
+
+/// How fast a fast disk stores what the ranks' memory has gained. A commit that is slower by that guess starts earlier.
+pub const ASSUMED_BYTES_PER_SECOND: f64 = 2e9;
+
+/// How many waits `status` shows.
+pub const MAX_SHOWN_WAITS: usize = 32;
+
+/// The heartbeat for a timeout: several must fit in it, and a death must be named within 2 s.
+pub fn beat(timeout: Duration) -> Duration {
+    (timeout / 8).clamp(Duration::from_millis(10), Duration::from_millis(400))
+}
+
+/// How long a job that is asked to stop may go without storing anything. A safe point may be a whole interval away.
+pub fn stop_patience(timeout: Duration) -> Duration {
+    timeout.max(LOSS_TARGET)
+}
+
+/// An agent that queues for a core can be silent for seconds. So a silence is mentioned only after this long, or after
+/// a third of the timeout or half of the time to a take-over, if that is less.
+pub const NOTABLE_SILENCE: Duration = Duration::from_secs(5);
+
+/// The least silence after which others take over a machine's ranks. It outlasts three losses of one packet in a row,
+/// and leaves a restart 6 of the 10 s that a lost machine may cost.
+pub const LEAST_PATIENCE: Duration = Duration::from_secs(4);
+
+/// After a silence that has ended by itself, one must be this many times as long to end an attempt.
+pub const LAPSE_MARGIN: u32 = 2;
+
+/// How soon such a silence is half forgotten.
+pub const LAPSE_HALF_LIFE: Duration = Duration::from_secs(120);
+
+/// A restart checks a machine's state, copies it and reads it back.
+pub const RESTART_PASSES: f64 = 3.0;
+
+/// The first cut after a failure comes this soon, and twice as soon after each further one without progress.
+pub const FIRST_CUT_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+/// Attempts that end sooner than this are too short for cuts that go by the leader's clock.
+pub const SHORT_LIFE: Duration = FIRST_CUT_AFTER_FAILURE.saturating_mul(CUTS_PER_FAILURE);
+
+/// Dear cuts come later, but so many still fit in the time for which the last attempt ran.
+pub const CUTS_PER_FAILURE: u32 = 3;
+
+/// A resumed solver may pass so many safe points again, as one does that commits its result and then crashes.
+pub const REPEATED_SAFE_POINTS: u64 = 4;
+
+/// How many entries of their lists all hosts together offer the leader at once, which is under 1 MB. Each offers a few.
+pub const OFFERED_ENTRIES: usize = 16_384;
+pub const LEAST_OFFERED_ENTRIES: usize = 16;

@@ -1,0 +1,160 @@
+//! Which folders have a vote.
+
+use std::collections::BTreeMap;
+
+use hashferry_store::{Commit, Epoch, Record, Seat};
+
+use super::Config;
+use super::message::Report;
+use crate::mutation::Mutation;
+
+/// A folder, and the machine that answers for it: its own, or its heir.
+#[derive(Clone, Copy)]
+pub struct Folder<'a> {
+    pub reader: u16,
+    pub seat: &'a Seat,
+}
+
+impl Folder<'_> {
+    pub fn name(&self, config: &Config) -> String {
+        format!("{} on {}", self.seat.path, config.host(self.reader))
+    }
+}
+
+pub fn folders<'a>(reports: &[&'a Report]) -> impl Iterator<Item = Folder<'a>> {
+    reports
+        .iter()
+        .flat_map(|&report| report.standing.seats.iter().map(|seat| Folder { reader: report.from.machine, seat }))
+}
+
+/// The folder with the newest record. One without a commit is passed over if another run has one, or is more likely
+/// to be meant.
+pub fn newest<'a>(reports: &[&'a Report]) -> Option<Folder<'a>> {
+    let newest_where = |wanted: &dyn Fn(&Seat) -> bool| {
+        folders(reports).filter(|folder| wanted(folder.seat)).max_by_key(|folder| folder.seat.record)
+    };
+    let run = newest_where(&|seat| seat.commit().is_some()).map(|folder| folder.seat.tenure.run);
+    let run = run.or_else(|| likeliest_run(reports));
+    newest_where(&|seat| {
+        seat.commit().is_some() || (seat.record.is_some() && run.is_none_or(|run| run == seat.tenure.run))
+    })
+}
+
+/// Of runs that have no commit: the one that is under way, or else the one with most folders.
+fn likeliest_run(reports: &[&Report]) -> Option<Option<Epoch>> {
+    let mut runs = BTreeMap::<_, (bool, usize)>::new();
+    for Folder { seat, .. } in folders(reports).filter(|folder| folder.seat.record.is_some()) {
+        let (is_warm, count) = runs.entry(seat.tenure.run).or_default();
+        (*is_warm, *count) = (*is_warm || seat.is_warm, *count + 1);
+    }
+    runs.into_iter().max_by_key(|(_, weight)| *weight).map(|(run, _)| run)
+}
+
+/// What a folder's word is worth.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Worth {
+    Sound,
+    /// It may have forgotten promises and records.
+    Copy,
+    /// It has missed a change of the voters, so another folder may have voted in its place.
+    Outdated,
+    /// It has no part in this run yet.
+    Blank,
+}
+
+fn has_missed(seat: &Seat, fence: u64) -> bool {
+    seat.record.map_or(0, |record| record.epoch.counter) < fence && !Mutation::SkipFence.is_active()
+}
+
+fn are_quorum(voters: &[Folder<'_>], machines: u16) -> bool {
+    let warm = voters.iter().filter(|folder| folder.seat.is_warm || Mutation::TrustCold.is_active());
+    2 * warm.count() > usize::from(machines) || 2 * voters.len() >= usize::from(machines) + 2
+}
+
+/// The folders of some machines, held against the newest of them.
+pub struct Census<'a> {
+    pub newest: &'a Seat,
+    pub record: Record,
+    pub fence: u64,
+    pub folders: Vec<(Folder<'a>, Worth)>,
+}
+
+impl<'a> Census<'a> {
+    /// `None` if no folder has a record.
+    pub fn take(config: &Config, reports: &[&'a Report]) -> Option<Self> {
+        let newest = newest(reports)?.seat;
+        let record @ Record { machines, .. } = newest.record?;
+        let is_of_this_run = |seat: &Seat| match seat.record {
+            Some(record) => record.commit.is_some() || seat.tenure.run == newest.tenure.run,
+            // It has promised at the founding.
+            None => newest.commit().is_none(),
+        };
+        let of_this_run = folders(reports).filter(|folder| is_of_this_run(folder.seat));
+        let fence = of_this_run.map(|folder| folder.seat.tenure.fence).max().unwrap_or(0);
+        let worth = |seat: &Seat| {
+            let is_enrolled = is_of_this_run(seat) && seat.has_caught_up && seat.tenure.added_to <= machines;
+            if !is_enrolled && !Mutation::TrustBlank.is_active() {
+                Worth::Blank
+            } else if seat.is_copy && !Mutation::TrustCopy.is_active() {
+                Worth::Copy
+            } else if has_missed(seat, fence) {
+                Worth::Outdated
+            } else {
+                Worth::Sound
+            }
+        };
+        // Any other folder was left by a launch on more machines, and the job has done without it since. A launch on
+        // more that made no commit may have renamed one.
+        let is_listed = |Folder { seat, .. }: &Folder<'_>| {
+            let was_renamed = seat.record.is_some_and(|own| own.machines == machines && seat.machine >= machines);
+            seat.machine < machines.max(config.machines()) || was_renamed
+        };
+        let listed = folders(reports).filter(is_listed);
+        Some(Self { newest, record, fence, folders: listed.map(|folder| (folder, worth(folder.seat))).collect() })
+    }
+
+    /// Whether these folders are sure to include one that took part in each reported commit.
+    ///
+    /// Any majority meets that of a commit. But a folder that no running agent has watched may have gone back without
+    /// a trace, so unless the watched ones suffice, two folders must have taken part.
+    pub fn is_quorum(&self) -> bool {
+        are_quorum(&self.voters(), self.record.machines)
+    }
+
+    /// Added folders may be the only ones to have recorded the first commit on their list, until that is reported.
+    fn voters(&self) -> Vec<Folder<'a>> {
+        let mut sound = self.those(Worth::Sound);
+        let is_of_this_list = |reported: Commit| reported.epoch.counter >= self.fence;
+        if !sound.iter().any(|folder| folder.seat.reported.is_some_and(is_of_this_list)) {
+            sound.retain(|folder| folder.seat.tenure.added_to == 0);
+        }
+        sound
+    }
+
+    /// The same for the commits that a longer list may have made, whose added folders have caught up.
+    pub fn is_quorum_of_longer_list(&self, machines: u16) -> bool {
+        let mut added = self.those(Worth::Blank);
+        added.retain(|Folder { seat, .. }| {
+            let is_enrolled = seat.has_caught_up && seat.tenure.added_to == machines;
+            is_enrolled && seat.tenure.run == self.newest.tenure.run && !seat.is_copy && !has_missed(seat, self.fence)
+        });
+        !added.is_empty() && are_quorum(&[added, self.those(Worth::Sound)].concat(), machines)
+    }
+
+    /// Whether they would be, on the user's word that none has gone back.
+    pub fn is_quorum_on_trust(&self) -> bool {
+        let copies = self.those(Worth::Copy).into_iter().filter(|folder| !has_missed(folder.seat, self.fence));
+        2 * (self.voters().len() + copies.count()) > usize::from(self.record.machines)
+    }
+
+    /// The machines whose own folders have no vote.
+    pub fn newcomers(&self) -> Vec<u16> {
+        let is_new =
+            |(folder, worth): &&(Folder<'_>, Worth)| folder.reader == folder.seat.machine && *worth != Worth::Sound;
+        self.folders.iter().filter(is_new).map(|(folder, _)| folder.reader).collect()
+    }
+
+    pub fn those(&self, wanted: Worth) -> Vec<Folder<'a>> {
+        self.folders.iter().filter(|(_, worth)| *worth == wanted).map(|(folder, _)| *folder).collect()
+    }
+}

@@ -1,0 +1,129 @@
+//! What the protocol knows of a launch.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::Report;
+use crate::{Culprit, Fault, Means, bounds};
+
+pub(crate) const NO_MAJORITY: &str = "the others are no majority that is sure to know the last commit";
+
+/// What the protocol needs to know of a launch.
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub machine: u16,
+    pub hosts: Vec<String>,
+    /// The state folder, as messages call it.
+    pub folder: String,
+    pub processes: u32,
+    pub timeout: Duration,
+    pub max_restarts: u32,
+    pub pace: Pace,
+    pub shared_storage: bool,
+    pub accept_loss: bool,
+    /// The user vouches that no folder has gone back.
+    pub take_over: bool,
+    pub resize: bool,
+    pub arrangement: Arrangement,
+    /// This machine's.
+    pub means: Means,
+    /// Each rank's machine, if another launcher has placed them.
+    pub placed: Option<Vec<u16>>,
+    /// So many ranks, from 0 on, may need what only their own machine has. They leave it only if it is away.
+    pub anchored_ranks: u32,
+    /// The machine that alone can pass requests on to rank 0.
+    pub reader: Option<u16>,
+}
+
+impl Config {
+    pub fn machines(&self) -> u16 {
+        self.hosts.len() as u16
+    }
+
+    pub fn beat(&self) -> Duration {
+        bounds::beat(self.timeout)
+    }
+
+    /// A silence that makes a machine a suspect.
+    pub(crate) fn lull(&self) -> Duration {
+        3 * self.beat()
+    }
+
+    /// One that is worth mentioning, if one of `patience` may end the attempt.
+    pub(crate) fn notable_silence(&self, patience: Duration) -> Duration {
+        (self.timeout / 3).min(patience / 2).min(bounds::NOTABLE_SILENCE).max(self.lull())
+    }
+
+    pub(crate) fn is_majority(&self, count: usize) -> bool {
+        2 * count > self.hosts.len()
+    }
+
+    /// Why the job could never go on without a machine.
+    pub(crate) fn why_needed(&self, machine: u16) -> Option<&'static str> {
+        let reasons = [
+            (self.placed.is_some(), "another launcher has placed the ranks"),
+            (self.pace == Pace::Never, "nothing is committed"),
+            (Some(machine) == self.reader, "it reads the points"),
+            (self.machines() <= 2, NO_MAJORITY),
+        ];
+        reasons.into_iter().find_map(|(holds, why)| holds.then_some(why))
+    }
+
+    pub fn host(&self, machine: u16) -> &str {
+        &self.hosts[usize::from(machine)]
+    }
+
+    /// A few of these machines by name.
+    pub(crate) fn name_hosts(&self, machines: &[u16]) -> String {
+        name_a_few(machines, |machine| self.host(machine).into())
+    }
+
+    /// An option that lists files. Ranks that another launcher has started have settings in place of a command line.
+    pub fn name_list(&self, option: &str) -> String {
+        if self.placed.is_some() { format!("the setting {}s", option.replace('-', "_")) } else { format!("--{option}") }
+    }
+
+    /// Where a machine keeps its state.
+    pub(crate) fn name_folder(&self, report: &Report) -> String {
+        format!("{} on {}", report.folder(), self.host(report.from.machine))
+    }
+
+    pub fn culprit(&self, rank: u32, machine: u16, round: u64, fault: Fault, detail: impl Into<String>) -> Culprit {
+        Culprit { rank, machine, host: self.host(machine).into(), round, fault, detail: detail.into() }
+    }
+}
+
+pub(crate) fn name_a_few<T: Copy>(things: &[T], name: impl Fn(T) -> String) -> String {
+    let names: Vec<_> = things.iter().copied().take(8).map(name).collect();
+    match things.len() - names.len() {
+        0 => names.join(", "),
+        more => format!("{} and {more} more", names.join(", ")),
+    }
+}
+
+/// When to commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pace {
+    /// So that a crash loses at most 10 s of work, unless that would cost over a tenth of the run.
+    Timed,
+    /// At the first safe point after every so many rounds.
+    EveryRounds(u64),
+    /// Store nothing.
+    Never,
+}
+
+/// What the user has said of the machines, besides their names.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Arrangement {
+    /// A number for each machine's rack. Empty if no two are known to differ.
+    pub racks: Vec<u16>,
+    /// So many machines, from the end of the list, run no ranks until others are lost.
+    pub spares: u16,
+}
+
+impl Arrangement {
+    pub(crate) fn rack(&self, machine: u16) -> Option<u16> {
+        self.racks.get(usize::from(machine)).copied()
+    }
+}

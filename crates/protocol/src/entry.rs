@@ -1,0 +1,56 @@
+//! An entry of the list that says which job this is.
+
+use std::ffi::OsString;
+use std::fmt;
+
+use hashferry_control::CodeKind;
+use serde::{Deserialize, Serialize};
+
+/// The start of a BLAKE3 hash.
+pub type Digest = [u8; 16];
+
+/// What an entry is called on every host.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Name {
+    /// The first word of the command.
+    Command,
+    /// By its path as the user gave it.
+    Input(OsString),
+    Variable(OsString),
+    Code(CodeKind, String),
+    /// That of one machine in a list of so many.
+    HostInput {
+        path: OsString,
+        machine: u16,
+        machines: u16,
+    },
+    /// Which ranks read a machine's own inputs, at this P.
+    Ranks {
+        machine: u16,
+        processes: u32,
+    },
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Command => write!(out, "the program"),
+            Self::Input(path) => write!(out, "{}", path.display()),
+            Self::Variable(name) => write!(out, "the variable {}", name.display()),
+            Self::Code(CodeKind::Program, name) => write!(out, "the program {name}"),
+            Self::Code(CodeKind::Library, name) => write!(out, "the library {name}"),
+            Self::Code(_, name) => write!(out, "the module {name}"),
+            Self::HostInput { path, machine, machines } => {
+                write!(out, "{} (of machine {machine} of {machines})", path.display())
+            }
+            Self::Ranks { machine, .. } => write!(out, "the set of ranks that read the inputs of machine {machine}"),
+        }
+    }
+}
+
+/// A file or a variable on which the job depends, with the hash of what it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub name: Name,
+    pub digest: Digest,
+}

@@ -1,0 +1,568 @@
+//! Leads one attempt through its phases.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_store::{Commit, Epoch, Point, Record, uneven_safe_points};
+
+use super::stop::Stop;
+use super::summary;
+use super::survey::{self, Beside, Judgement};
+use crate::agreement::Agreement;
+use crate::blame::{self, Diagnosis, Finding, Scene};
+use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES, beat, stop_patience};
+use crate::layout::Layout;
+use crate::membership::Membership;
+use crate::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
+use crate::pace::{Pacer, fullest_bytes};
+use crate::recovery::{self, Ruling};
+use crate::{Config, Error, ErrorKind, Fault, Pace, strangers};
+
+/// What comes next.
+pub enum Turn {
+    Stay,
+    Begin(Box<Attempt>),
+    Fail(Setback),
+    /// Its members cannot carry the job by themselves, for this reason.
+    TooFew(String),
+    /// The same, unless it helps to share out the ranks by room.
+    Crowded(String),
+    /// Start another attempt, through nobody's fault.
+    Regroup,
+    /// As a signal has asked.
+    Stop,
+    End(Verdict),
+}
+
+type Works<'a> = [(&'a Report, &'a Work)];
+
+fn reports<'a>(works: &Works<'a>) -> Vec<&'a Report> {
+    works.iter().map(|(report, _)| *report).collect()
+}
+
+/// Whether all that the members have listed of the job's files has been compared.
+fn do_lists_agree(works: &Works<'_>) -> bool {
+    works.iter().all(|(_, work)| work.crew.offer.is_settled())
+}
+
+pub struct Attempt {
+    config: Arc<Config>,
+    pub epoch: Epoch,
+    pub members: Vec<Ident>,
+    pub layout: Arc<Layout>,
+    began: Duration,
+    fingerprint: [u8; 32],
+    /// Where each rank of the adopted commit can be had.
+    sources: Arc<Vec<u16>>,
+    /// The commit beside it from which the ranks go on, after a resize.
+    provisional: Option<Commit>,
+    /// Why the newest commit is given up, if it is.
+    loss: Option<String>,
+    resumed_from_round: u64,
+    resumed_from_safe_point: u64,
+    /// An earlier attempt or launch has been cut short, or at least has run.
+    is_restart: bool,
+    /// The attempts since the one that made the newest commit, in any launch.
+    fruitless: u32,
+    /// How long it took to get the ranks running, and what its state would add to that.
+    start_time: Option<Duration>,
+    restore_time: Duration,
+    /// Some of its members' folders have yet to get a vote.
+    has_newcomers: bool,
+    agreement: Agreement,
+    diagnosis: Diagnosis,
+    pacer: Pacer,
+    /// The most that a notice has said that a crash may lose.
+    announced_loss: Option<Duration>,
+    /// Since when a machine that is not a member has been back.
+    returned: Option<Duration>,
+    stop: Stop,
+    /// It has committed or has waited for a request, so its members have the room.
+    pub carries_the_job: bool,
+}
+
+impl Attempt {
+    pub fn new(config: Arc<Config>, epoch: Epoch, members: Vec<Ident>, layout: Layout, now: Duration) -> Self {
+        Self {
+            layout: Arc::new(layout),
+            pacer: Pacer::new(config.pace, now),
+            announced_loss: None,
+            agreement: Agreement::default(),
+            diagnosis: Diagnosis::new(now),
+            began: now,
+            fingerprint: [0; 32],
+            sources: Arc::default(),
+            provisional: None,
+            loss: None,
+            resumed_from_round: 0,
+            resumed_from_safe_point: 0,
+            is_restart: false,
+            fruitless: 0,
+            start_time: None,
+            restore_time: Duration::ZERO,
+            has_newcomers: false,
+            returned: None,
+            stop: Stop::default(),
+            carries_the_job: false,
+            config,
+            epoch,
+            members,
+        }
+    }
+
+    pub fn away(&self) -> Vec<u16> {
+        self.layout.away(self.config.machines())
+    }
+
+    /// What it would take to start another attempt, once this one runs.
+    pub fn restart_cost(&self) -> Option<Duration> {
+        self.start_time.map(|time| time.max(self.restore_time))
+    }
+
+    /// Whether a cut lies beyond all that a solver may do over again each time that it resumes.
+    pub fn is_surely_new(&self, point: Point) -> bool {
+        point.safe_point > self.resumed_from_safe_point + REPEATED_SAFE_POINTS
+    }
+
+    fn is_takeover(&self) -> bool {
+        self.members.len() < self.config.hosts.len()
+    }
+
+    pub fn step(
+        &mut self,
+        membership: &Membership,
+        directive: &mut Directive,
+        wants_stop: bool,
+        now: Duration,
+        is_beat: bool,
+    ) -> Turn {
+        let members = self.members.clone();
+        let works: Vec<_> = membership.works(&members, self.epoch).collect();
+        if is_beat {
+            summary::update_progress(directive, &works);
+        }
+        if self.is_saving_last_cut(&works, directive, now) {
+            return Turn::Stay;
+        }
+        if let Some(turn) = self.look_for_trouble(membership, &works, directive, now, is_beat) {
+            return turn;
+        }
+        let is_running = matches!(directive.phase, Phase::Start(_) | Phase::Run | Phase::Finish);
+        if wants_stop
+            && (!is_running || self.config.pace == Pace::Never || self.is_stop_overdue(&works, directive, now))
+        {
+            return Turn::Stop;
+        }
+        if works.len() < members.len() {
+            return Turn::Stay;
+        }
+        let offers = works.iter().map(|(report, work)| (report.from.machine, &work.crew.offer));
+        if let Err(error) = self.agreement.merge(&self.config, offers, &mut directive.list) {
+            return Turn::End(Err(error));
+        }
+        let next = match directive.phase {
+            Phase::Run => self.run(membership, &works, directive, wants_stop, now, is_beat),
+            _ => self.advance(&works, directive, now),
+        };
+        next.map_or_else(
+            |turn| turn,
+            |phase| {
+                directive.phase = phase;
+                Turn::Stay
+            },
+        )
+    }
+
+    /// A rank may never reach a safe point or its exit, and a disk may hang. A commit that moves is waited for.
+    fn is_stop_overdue(&mut self, works: &Works<'_>, directive: &Directive, now: Duration) -> bool {
+        let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
+        let proposed = directive.commits.proposed.map_or(0, |point| point.safe_point);
+        self.stop.standstill(&crews, proposed, now) >= stop_patience(self.config.timeout)
+    }
+
+    /// When a rank has run out of memory, a cut that all ranks made before that is still worth its commit.
+    fn is_saving_last_cut(&mut self, works: &Works<'_>, directive: &mut Directive, now: Duration) -> bool {
+        let failures = || works.iter().filter_map(|(_, work)| work.crew.failure.as_ref());
+        let is_refused = failures().next().is_some() && failures().all(|error| error.kind == ErrorKind::Budget);
+        let is_whole = works.len() == self.members.len();
+        if !is_refused || !is_whole || directive.phase != Phase::Run || self.count_votes(works, directive).is_err() {
+            return false;
+        }
+        let last_cut = works.iter().map(|(_, work)| work.crew.last_cut).max().unwrap_or(0);
+        let is_made_by_all = works.iter().all(|(_, work)| work.crew.failed_after.is_none_or(|safe| safe >= last_cut));
+        let is_open = last_cut > directive.commits.committed.map_or(0, |point| point.safe_point);
+        is_open && is_made_by_all && !self.is_stop_overdue(works, directive, now)
+    }
+
+    fn look_for_trouble(
+        &mut self,
+        membership: &Membership,
+        works: &Works<'_>,
+        directive: &mut Directive,
+        now: Duration,
+        is_beat: bool,
+    ) -> Option<Turn> {
+        let config = &*self.config;
+        if let Some(error) = works.iter().find_map(|(_, work)| work.crew.failure.clone()) {
+            let refused_request = works.iter().find_map(|(_, work)| work.crew.refused_request.clone());
+            // A failure that no rank has reported is the kernel's doing.
+            let is_for_crowding =
+                |crew: &CrewView| crew.failure.is_some() && (crew.is_crowded || crew.failed_after.is_none());
+            return Some(match error.kind {
+                ErrorKind::Budget
+                    if self.is_takeover() && works.iter().any(|(_, work)| is_for_crowding(&work.crew)) =>
+                {
+                    Turn::Crowded("the others have too little memory to take over".into())
+                }
+                ErrorKind::Limit if self.is_takeover() => {
+                    Turn::Crowded(format!("the others cannot take over: {error}"))
+                }
+                ErrorKind::Budget if refused_request.is_some() => {
+                    directive.refused_request = refused_request;
+                    Turn::Regroup
+                }
+                _ => Turn::End(Err(error)),
+            });
+        }
+        if works.iter().any(|(_, work)| work.crew.lacks_requests) {
+            return Some(Turn::TooFew(format!("only {} reads the points", config.host(0))));
+        }
+        let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;
+        let round = directive.progress.round;
+        let patience = directive.patience(config);
+        let scene =
+            Scene { config, membership, members: &self.members, works, layout: &self.layout, round, patience, now };
+        directive.waiting = match self.diagnosis.look(&scene, is_beat) {
+            Some(Finding::Guilty(culprit, is_crash)) => return Some(Turn::Fail(Setback { count, culprit, is_crash })),
+            // The same suspect keeps its first description, or every beat would bring news.
+            Some(Finding::Suspect(new)) => {
+                directive.waiting.take().filter(|old| (old.rank, old.fault) == (new.rank, new.fault)).or(Some(new))
+            }
+            None => None,
+        };
+        let mut reports =
+            self.members.iter().filter_map(|member| membership.entries.get(&member.machine)).map(|entry| &entry.report);
+        let leaver = reports.find(|report| {
+            report.heard.1 >= directive.first_serial && report.work.as_ref().is_none_or(|work| work.epoch != self.epoch)
+        })?;
+        let Some(mut setback) = leaver.setback.clone().filter(|setback| setback.count >= count) else {
+            return Some(Turn::Regroup);
+        };
+        // If one machine alone missed this leader, it was that machine that was cut off. News of a death spreads to all.
+        if setback.culprit.machine == config.machine
+            && setback.culprit.fault != Fault::Dead
+            && directive.waiting.is_none()
+            && membership.woke < Some(self.began)
+        {
+            setback.culprit = config.lost_machine(&self.layout, leaver.from.machine, round, Fault::CutOff);
+        }
+        Some(Turn::Fail(setback))
+    }
+
+    /// The phase that follows, if every member has finished this one.
+    fn advance(&mut self, works: &Works<'_>, directive: &mut Directive, now: Duration) -> Result<Phase, Turn> {
+        let have = |stage| works.iter().all(|(_, work)| work.stage >= stage);
+        let crews_are = |stage| works.iter().all(|(_, work)| work.crew.stage >= stage);
+        let restarts = directive.setback.as_ref().map_or(0, |setback| setback.count);
+        // Hosts compare their files with the whole of the commit's list, and no rank starts before they agree.
+        if !do_lists_agree(works) || works.iter().any(|(_, work)| !work.crew.offer.has_heard(&directive.list)) {
+            return Err(Turn::Stay);
+        }
+        Ok(match directive.phase {
+            Phase::Muster(..)
+                if works.iter().map(|(_, work)| work.crew.bystanders).sum::<u32>() == self.config.processes =>
+            {
+                return Err(Turn::End(Err(blame::nobody_joined())));
+            }
+            Phase::Muster(..) if crews_are(CrewStage::Joined) => {
+                self.fingerprint = summary::fingerprint(&self.config, works).map_err(|error| Turn::End(Err(error)))?;
+                let record = self.newest_record(works)?;
+                let (founding, newest) = (record.is_none(), record.and_then(|record| record.commit));
+                let newest =
+                    newest.filter(|commit| survey::named_beside(&self.config, *commit, works).next().is_none());
+                self.is_restart = !founding || restarts > 0;
+                Phase::Promise { founding, newest }
+            }
+            Phase::Promise { .. } if have(Stage::Promised) => {
+                let commit = self.newest_record(works)?.and_then(|record| record.commit);
+                directive.authority = self.epoch.counter;
+                directive
+                    .notices
+                    .extend(recovery::doubt(&self.config, &reports(works)).map(|doubt| format!("warning: {doubt}")));
+                if self.is_takeover() {
+                    let away = self.config.name_hosts(&self.away());
+                    directive.notices.push(format!("the other machines take over the ranks of {away}"));
+                }
+                self.resume_from(commit, works)
+            }
+            Phase::Survey { commit, provisional, .. }
+                if works
+                    .iter()
+                    .all(|(_, work)| work.found.as_ref().is_some_and(|found| found.0 == (commit, provisional))) =>
+            {
+                self.judge_survey(commit, provisional, works, directive)?
+            }
+            Phase::Adopt(ref adoption) if have(Stage::Adopted) => {
+                self.has_newcomers = !adoption.newcomers.is_empty();
+                self.start_from(self.provisional.or(adoption.record.commit), directive);
+                Phase::Prepare(self.sources.clone())
+            }
+            Phase::Prepare(_) if have(Stage::Prepared) && self.has_newcomers => Phase::Enrol,
+            Phase::Prepare(_) | Phase::Enrol
+                if have(if self.has_newcomers { Stage::Enrolled } else { Stage::Prepared }) =>
+            {
+                Phase::Welcome { has_committed: directive.experience.has_committed }
+            }
+            Phase::Welcome { .. } if have(Stage::Welcomed) && crews_are(CrewStage::Ready) => {
+                Phase::Start(summary::router_places(&self.layout, works))
+            }
+            Phase::Start(_) if have(Stage::Started) => {
+                (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
+                (self.pacer.prices, directive.refused_request) = (directive.experience.prices, None);
+                if self.is_restart {
+                    let fruitless = directive.failures_in_a_row().max(self.fruitless);
+                    self.pacer.hurry(fruitless, directive.experience.respite);
+                    self.pacer.brace(&directive.experience, [restarts, fruitless], self.resumed_from_safe_point);
+                }
+                if self.config.pace == Pace::Timed {
+                    // The attempt may end before the first beat.
+                    directive.experience.respite = self.pacer.respite(now);
+                }
+                Phase::Run
+            }
+            Phase::Finish if crews_are(CrewStage::Exited) => {
+                return Err(Turn::End(Ok(summary::outcome(works, restarts, self.resumed_from_round))));
+            }
+            _ => return Err(Turn::Stay),
+        })
+    }
+
+    fn start_from(&mut self, commit: Option<Commit>, directive: &mut Directive) {
+        let continued = commit.filter(|commit| commit.processes == self.config.processes);
+        self.resumed_from_safe_point = continued.map_or(0, |commit| commit.safe_point);
+        self.resumed_from_round = commit.map_or(0, |commit| commit.round);
+        let fruitful = commit.map_or(0, |commit| commit.epoch.counter);
+        self.fruitless = self.epoch.counter.saturating_sub(fruitful + 1).try_into().unwrap_or(u32::MAX);
+        let mut round = self.resumed_from_round;
+        // Rounds count from 0 at a new P, and only the solver knows how much of its work it keeps.
+        if let Some(old) = commit.filter(|commit| commit.processes != self.config.processes) {
+            directive.notices.push(format!("resizing from round {round} of {} processes", old.processes));
+            round = 0;
+        }
+        (directive.progress.round, directive.progress.committed_round) = (round, round);
+    }
+
+    /// Only what the members say once they have promised is final, so this is asked again then.
+    fn newest_record(&self, works: &Works<'_>) -> Result<Option<Record>, Turn> {
+        let reports = reports(works);
+        strangers::check(&self.config, &reports).map_err(|_| Turn::Regroup)?;
+        match recovery::rule(&self.config, &reports) {
+            Ruling::Found => Ok(None),
+            Ruling::Resume(record) => match recovery::check_same_job(&self.config, record, Some(self.fingerprint)) {
+                Ok(()) => Ok(Some(record)),
+                Err(error) => Err(Turn::End(Err(error))),
+            },
+            Ruling::Wait | Ruling::Lost(_) => Err(Turn::Regroup),
+        }
+    }
+
+    fn resume_from(&self, commit: Option<Commit>, works: &Works<'_>) -> Phase {
+        match commit {
+            Some(commit) => self.survey(commit, survey::named_beside(&self.config, commit, works).max()),
+            None => self.adopt(None, works),
+        }
+    }
+
+    fn survey(&self, commit: Commit, provisional: Option<Commit>) -> Phase {
+        Phase::Survey { commit, provisional, absent: if self.config.shared_storage { self.away() } else { Vec::new() } }
+    }
+
+    fn adopt(&self, commit: Option<Commit>, works: &Works<'_>) -> Phase {
+        Phase::Adopt(Arc::new(recovery::adoption(&self.config, &reports(works), self.epoch, commit, self.fingerprint)))
+    }
+
+    fn judge_survey(
+        &mut self,
+        commit: Commit,
+        provisional: Option<Commit>,
+        works: &Works<'_>,
+        directive: &mut Directive,
+    ) -> Result<Phase, Turn> {
+        match survey::judge(&self.config, &self.layout, commit, works) {
+            Judgement::Whole { mut sources, notices } => {
+                let beside =
+                    || provisional.map(|new| survey::judge_beside(&self.config, &self.layout, commit, new, works));
+                match survey::judge_names(&self.config, &self.layout, commit, works).or_else(beside) {
+                    Some(Beside::Whole(more)) => {
+                        sources.extend(more);
+                        self.provisional = provisional;
+                    }
+                    Some(Beside::Wait(why)) => return Err(Turn::TooFew(why)),
+                    Some(Beside::End(error)) => return Err(Turn::End(Err(error))),
+                    Some(Beside::Gone { next: Some(next) }) => return Ok(self.survey(commit, Some(next))),
+                    Some(Beside::Gone { next: None }) | None => {}
+                }
+                directive.notices.extend(notices);
+                self.sources = Arc::new(sources);
+                self.tell_loss(Some(commit), directive);
+                Ok(self.adopt(Some(commit), works))
+            }
+            Judgement::Wait(why) => Err(Turn::TooFew(why)),
+            Judgement::End(error) => Err(Turn::End(Err(error))),
+            Judgement::GoBack { what, older } => {
+                self.loss.get_or_insert(what);
+                if older.is_none() {
+                    self.tell_loss(None, directive);
+                }
+                Ok(self.resume_from(older, works))
+            }
+        }
+    }
+
+    fn tell_loss(&self, kept: Option<Commit>, directive: &mut Directive) {
+        let round = kept.map_or(0, |commit| commit.round);
+        directive.notices.extend(self.loss.iter().map(|what| format!("warning: {what}; going back to round {round}")));
+    }
+
+    fn run(
+        &mut self,
+        membership: &Membership,
+        works: &Works<'_>,
+        directive: &mut Directive,
+        wants_stop: bool,
+        now: Duration,
+        is_beat: bool,
+    ) -> Result<Phase, Turn> {
+        let committed_before = directive.commits.committed;
+        self.count_votes(works, directive).map_err(|error| Turn::End(Err(error)))?;
+        let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
+        let change = self.why_regroup(membership, works, directive, now).filter(|_| !wants_stop);
+        let is_urgent = wants_stop || change.is_some();
+        if let Some(notice) = change.filter(|notice| !directive.notices.contains(notice)) {
+            directive.notices.push(notice);
+        }
+        self.carries_the_job |= directive.commits.committed.is_some() || crews.iter().any(|crew| crew.is_idle);
+        self.pacer.note_fault(directive.waiting.is_some(), now);
+        self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
+        directive.experience.gain = self.pacer.gain();
+        if is_beat {
+            directive.commits.idle_time = self.pacer.idle_time();
+            (directive.experience.respite, directive.experience.prices) = (self.pacer.respite(now), self.pacer.prices);
+            let bytes = RESTART_PASSES * fullest_bytes(&crews) as f64;
+            self.restore_time = Duration::from_secs_f64(bytes / ASSUMED_BYTES_PER_SECOND);
+        }
+        if directive.commits.is_waived {
+            self.explain_waiver(works, &mut directive.notices, now);
+        }
+        if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && do_lists_agree(works) {
+            return Ok(Phase::Finish);
+        }
+        let is_quiet = !self.pacer.is_cutting();
+        let is_safe = self.pacer.has_caught_up() || (is_quiet && crews.iter().any(|crew| crew.is_idle));
+        Err(match is_urgent && is_safe {
+            true if wants_stop => Turn::Stop,
+            // A new attempt forgets this one's commits, so the last of them is announced first.
+            true if directive.commits.committed == committed_before => Turn::Regroup,
+            _ => Turn::Stay,
+        })
+    }
+
+    /// Says each reason once, and gives a new figure before the work at risk passes the last.
+    fn explain_waiver(&mut self, works: &Works<'_>, notices: &mut Vec<String>, now: Duration) {
+        const SLOW: &str = "commits are slow, and keeping up with them would cost over a tenth of the run";
+        const FULL: &str = "there is too little disk to save the build as it goes";
+        if let Some((report, _)) = works.iter().find(|(_, work)| work.crew.lacks_disk) {
+            if !notices.iter().any(|notice| notice.starts_with(FULL)) {
+                let folder = self.config.name_folder(report);
+                notices.push(format!("{FULL} in {folder}; a crash loses what was built since the last commit"));
+            }
+            return;
+        }
+        let (loss, soon_at_risk) = (self.pacer.unbounded_loss(now), self.pacer.at_risk(now) + 2 * beat(Duration::MAX));
+        let (loss, why) = match self.announced_loss {
+            None => (loss.max(soon_at_risk), format!("{SLOW}; while that lasts,")),
+            Some(announced) if soon_at_risk > announced => {
+                (loss.max(2 * announced), "the next commit is later still, so".into())
+            }
+            Some(_) => return,
+        };
+        let seconds = loss.as_secs_f64().ceil();
+        self.announced_loss = Some(Duration::from_secs_f64(seconds));
+        notices.push(format!("{why} a crash may lose {seconds} s of work or more"));
+    }
+
+    /// A cut is proposed once it is durable on every member, and committed once its record is.
+    fn count_votes(&self, works: &Works<'_>, directive: &mut Directive) -> Result<(), Error> {
+        let commits = &mut directive.commits;
+        let proposed = commits.proposed.map_or(0, |point| point.safe_point);
+        if works.iter().any(|(_, work)| work.recorded < proposed) {
+            return Ok(());
+        }
+        commits.committed = commits.proposed;
+        if let Some(point) = commits.committed {
+            commits.is_count = works
+                .iter()
+                .any(|(_, work)| point.safe_point <= work.crew.trial_until.max(work.crew.provisional_until));
+            directive.experience.has_committed = true;
+            // A solver with safe points of its own may commit the state that it has resumed from.
+            let has_steps = works.iter().any(|(_, work)| work.crew.has_steps);
+            if has_steps || point.round > self.resumed_from_round || self.is_surely_new(point) {
+                directive.experience.forgiven = directive.setback.as_ref().map_or(0, |setback| setback.count);
+            }
+            let progress = &mut directive.progress;
+            (progress.committed_round, progress.round) = (point.round, progress.round.max(point.round));
+        }
+        let votes = || works.iter().filter_map(|(_, work)| work.vote.as_ref());
+        let common = votes().map(|vote| vote.last()).min_by_key(|point| point.map(|point| point.safe_point)).flatten();
+        if let Some(&point) = common.filter(|point| point.safe_point > proposed && do_lists_agree(works)) {
+            if !votes().all(|vote| vote.iter().any(|own| own.safe_point == point.safe_point)) {
+                let message = format!("some ranks cut at safe point {}, and others did not", point.safe_point);
+                return Err(Error::new(ErrorKind::Failed, message));
+            }
+            let is_uneven = |own: &&Point| own.safe_point == point.safe_point && own.round != point.round;
+            if let Some(other) = votes().flatten().find(is_uneven) {
+                let message = format!("one rank {}", uneven_safe_points(point.safe_point, point.round, other.round));
+                return Err(Error::new(ErrorKind::Failed, message));
+            }
+            commits.provisional_until = works.iter().map(|(_, work)| work.crew.provisional_until).max().unwrap_or(0);
+            commits.proposed = Some(point);
+        }
+        Ok(())
+    }
+
+    /// Why other machines should carry the job from its next commit on.
+    fn why_regroup(
+        &mut self,
+        membership: &Membership,
+        works: &Works<'_>,
+        directive: &Directive,
+        now: Duration,
+    ) -> Option<String> {
+        let is_asking = |report: &Report| report.wants_to_leave && !directive.farewells.contains_key(&report.from);
+        if let Some((report, _)) = works.iter().find(|(report, _)| is_asking(report)) {
+            return Some(format!(
+                "{} asks to leave; committing, to go on without it",
+                self.config.host(report.from.machine)
+            ));
+        }
+        self.has_help_returned(membership, now)
+            .then(|| "a machine has returned; committing, to give it its ranks again".into())
+    }
+
+    /// Whether a machine whose ranks were taken over has been back for long enough to be worth a new attempt.
+    fn has_help_returned(&mut self, membership: &Membership, now: Duration) -> bool {
+        if !self.is_takeover() || self.config.pace == Pace::Never {
+            return false;
+        }
+        let mut here: Vec<_> = membership.fresh(now, self.config.lull()).collect();
+        here.retain(|report| {
+            self.members.binary_search(&report.from).is_ok() || membership.excuse(report, now).is_none()
+        });
+        let cut: BTreeSet<_> = blame::cuts(&here).into_iter().flat_map(|(one, other, _)| [one, other]).collect();
+        let can_help = |machine: u16| self.layout.members.binary_search(&machine).is_err() && !cut.contains(&machine);
+        let is_back = here.len() > self.members.len() && here.iter().any(|report| can_help(report.from.machine));
+        self.returned = is_back.then(|| self.returned.unwrap_or(now));
+        self.returned.is_some_and(|since| now - since >= self.config.timeout)
+    }
+}

@@ -1,0 +1,93 @@
+//! How a leader does without machines that are there: those that are sick, and those that ask to leave.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Attempt, Leader};
+use crate::health::DamagedLink;
+use crate::message::{Ident, Report};
+use crate::recovery::{self, Ruling};
+use crate::{Culprit, Error, Fault, NO_MAJORITY};
+
+impl Leader {
+    /// Whether the attempt has a member that has been turned away, or whose disk has failed.
+    pub(super) fn has_unfit_member(&self) -> bool {
+        let failed = self.membership.entries.values().filter(|entry| entry.report.disk_failure.is_some());
+        let turned_away = self.directive.turned_away.iter().map(|(agent, _)| agent);
+        let mut unfit = turned_away.chain(failed.map(|entry| &entry.report.from));
+        self.attempt.as_ref().is_some_and(|attempt| unfit.any(|agent| attempt.members.contains(agent)))
+    }
+
+    pub(super) fn disk_failure(&self, now: Duration) -> Option<Error> {
+        self.membership.fresh(now, self.config.lull()).find_map(|report| report.disk_failure.clone())
+    }
+
+    pub(super) fn note_failure(&mut self, culprit: &Culprit, now: Duration) {
+        if self.directive.failures_in_a_row() == 0 {
+            self.membership.health.note_progress();
+        }
+        let Some(Attempt { members, epoch, .. }) = &self.attempt else { return };
+        let agent_of = |machine: u16| members.iter().copied().find(|agent| agent.machine == machine);
+        let links = self.membership.works(members, *epoch).flat_map(|(report, work)| {
+            let senders = work.crew.damaged_from.iter().copied().filter_map(agent_of);
+            senders.map(|sender| DamagedLink { sender, receiver: report.from })
+        });
+        let (links, health) = (Vec::from_iter(links), &mut self.membership.health);
+        health.note_damage(&links, &self.config, now);
+        if let Some(agent) = agent_of(culprit.machine)
+            && culprit.fault == Fault::Dead
+            && self.config.why_needed(culprit.machine).is_none()
+        {
+            health.note_death(culprit.rank, agent, self.config.timeout, now);
+        }
+    }
+
+    /// Leaves out the machines that have an excuse, and returns them with those that are left out for cuts. If the rest
+    /// are too few, only a failed disk is one.
+    pub(super) fn choose_sound_members(
+        &self,
+        here: &mut Vec<&Report>,
+        suspect: Option<u16>,
+        now: Duration,
+    ) -> (BTreeMap<u16, String>, Vec<u16>) {
+        let excuse = |report: &&Report| Some((report.from.machine, self.membership.excuse(report, now)?));
+        let mut excused: BTreeMap<_, _> = here.iter().filter_map(excuse).collect();
+        if !excused.is_empty() {
+            let mut rest = here.iter().copied().filter(|report| !excused.contains_key(&report.from.machine)).collect();
+            let cut_off = self.choose_members(&mut rest, suspect);
+            if matches!(recovery::rule(&self.config, &rest), Ruling::Resume(_)) && self.why_too_few(&rest).is_none() {
+                *here = rest;
+                return (excused, cut_off);
+            }
+        }
+        here.retain(|report| report.disk_failure.is_none());
+        here.iter().for_each(|report| _ = excused.remove(&report.from.machine));
+        (excused, self.choose_members(here, suspect))
+    }
+
+    /// A machine may go once an attempt without it has shown that it carries the job.
+    pub(super) fn answer_leavers(&mut self) {
+        let askers = self.membership.entries.values().filter(|entry| entry.report.wants_to_leave);
+        let askers: BTreeMap<_, _> = askers.map(|entry| (entry.report.from, entry.report.standing.promised)).collect();
+        self.directive.farewells.retain(|agent, farewell| farewell.is_ok() || askers.contains_key(agent));
+        let carriers = self.attempt.as_ref().filter(|attempt| attempt.carries_the_job);
+        for (agent, promised) in askers {
+            // A leader that wakes from a pause may not know that the folder has since been in a later attempt.
+            let is_needless = |attempt: &Attempt| {
+                promised < attempt.epoch.counter && !attempt.layout.members.contains(&agent.machine)
+            };
+            let leave = carriers.is_some_and(is_needless).then_some(Ok(()));
+            let farewell = self.config.why_needed(agent.machine).map(|why| Err(why.into())).or(leave);
+            self.directive.farewells.extend(farewell.map(|farewell| (agent, farewell)));
+        }
+    }
+
+    /// A new attempt takes in those that ask only if it cannot do without them.
+    pub(super) fn refuse_leavers_among(&mut self, members: &[Ident]) {
+        let why = self.too_few.last().map_or(NO_MAJORITY, |(_, why)| why);
+        let askers = members.iter().filter(|agent| self.membership.entries[&agent.machine].report.wants_to_leave);
+        for agent in askers {
+            self.directive.farewells.entry(*agent).or_insert_with(|| Err(why.into()));
+        }
+    }
+}

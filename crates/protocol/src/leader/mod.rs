@@ -1,0 +1,486 @@
+//! What the one leading machine does: gathers enough machines for an attempt, and gives up when it must.
+
+mod attempt;
+mod leaving;
+mod room;
+mod stop;
+mod summary;
+mod survey;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use attempt::{Attempt, Turn};
+use hashferry_store::Epoch;
+
+use super::layout::Layout;
+use super::membership::{Entry, Membership};
+use super::message::{Audience, Commits, Directive, Ident, Phase, Report, Setback, Verdict};
+use super::patience::Patience;
+use super::placement::{Sharing, homes};
+use super::recovery::{self, Ruling};
+use super::{Config, blame, strangers};
+use crate::{Culprit, Error, ErrorKind, Fault};
+
+pub struct Leader {
+    config: Arc<Config>,
+    pub membership: Membership,
+    /// What it wants. The node sends it out whenever it differs from the last.
+    pub directive: Directive,
+    attempt: Option<Attempt>,
+    /// When this gathering or attempt began.
+    since: Duration,
+    last_counter: u64,
+    /// The groups of agents that have proved too few, one after the other, and why. No attempt starts without others.
+    too_few: Vec<(Vec<Ident>, String)>,
+    /// The machines that the last attempt did without, or lost.
+    missed: Vec<u16>,
+    sharing: Sharing,
+    patience: Patience,
+    /// The failures that had been forgiven when this attempt began.
+    forgiven_before: u32,
+    /// Since when it has lacked only machines that have refused the job.
+    refused_since: Option<Duration>,
+    /// When it last woke from a pause, and the serial of its first directive after that.
+    waking: Option<(Duration, u64)>,
+}
+
+impl Leader {
+    pub fn new(config: Arc<Config>, me: Ident, now: Duration) -> Self {
+        let (membership, directive) = (Membership::new(now), Directive { leader: me, ..Directive::default() });
+        Self {
+            config,
+            membership,
+            directive,
+            attempt: None,
+            since: now,
+            last_counter: 0,
+            too_few: Vec::new(),
+            missed: Vec::new(),
+            sharing: Sharing::ByCores,
+            patience: Patience::default(),
+            forgiven_before: 0,
+            refused_since: None,
+            waking: None,
+        }
+    }
+
+    /// Takes the place of the leader of `last`, who was last heard at `heard`, and did without the machines `away`.
+    pub fn succeed(&mut self, last: &Directive, heard: Duration, away: Vec<u16>) {
+        self.directive.progress = last.progress;
+        self.membership.predecessor = Some((last.leader, heard));
+        self.missed = away;
+    }
+
+    /// `serial` is the one that the directive will carry if it changes.
+    pub fn step(&mut self, now: Duration, is_beat: bool, serial: u64) {
+        // A step reads every report, so one for each report would cost the square of the number of machines.
+        if matches!(self.directive.phase, Phase::End(_)) || (self.membership.is_quiet && !is_beat) {
+            return;
+        }
+        self.membership.is_quiet = false;
+        if self.directive.first_serial == 0 {
+            self.directive.first_serial = serial;
+        }
+        if self.may_have_been_fenced(now, serial) || !self.screen(now) {
+            return;
+        }
+        self.directive.has_quorum =
+            2 * self.membership.fresh(now, self.config.lull()).count() >= self.config.hosts.len();
+        self.learn(now, is_beat);
+        self.answer_leavers();
+        let reports = || self.membership.entries.values().map(|entry| &*entry.report);
+        if let Some(error) = reports().find_map(|report| report.fatal.clone()) {
+            return self.end(Err(error));
+        }
+        let wants_stop = reports().any(|report| report.wants_stop);
+        let has_unfit_member = self.has_unfit_member();
+        let carried_the_job = self.carries_the_job();
+        let turn = match &mut self.attempt {
+            Some(_) if has_unfit_member => Turn::Regroup,
+            Some(attempt) => attempt.step(&self.membership, &mut self.directive, wants_stop, now, is_beat),
+            None if wants_stop => Turn::End(Err(self.disk_failure(now).unwrap_or_else(|| self.stopped()))),
+            None => self.gather(now, is_beat),
+        };
+        if self.carries_the_job() && !carried_the_job {
+            self.note_proven_budget();
+        }
+        match self.look_for_room(turn) {
+            Some(Turn::Stay) => return self.membership.is_quiet = is_beat && self.is_idle_and_well(now),
+            Some(Turn::End(verdict)) => return self.end(verdict),
+            Some(Turn::Stop) => return self.end(Err(self.stopped())),
+            Some(Turn::Begin(attempt)) => return self.begin(*attempt, serial, now),
+            Some(Turn::Fail(setback)) => {
+                self.too_few.clear();
+                if self.suffer(setback, now) {
+                    return;
+                }
+            }
+            Some(Turn::TooFew(why) | Turn::Crowded(why)) => {
+                self.too_few.extend(self.attempt.as_ref().map(|attempt| (attempt.members.clone(), why)));
+            }
+            Some(Turn::Regroup) => self.too_few.clear(),
+            None => {}
+        }
+        if let Some(attempt) = self.attempt.take() {
+            self.missed = attempt.away();
+        }
+        (self.directive.first_serial, self.since) = (serial, now);
+        let directive = &mut self.directive;
+        (directive.epoch, directive.phase, directive.commits) = (None, Phase::Gather, Commits::default());
+        (directive.waiting, directive.notices, directive.waits) = (None, Vec::new(), Vec::new());
+        directive.list = Default::default();
+    }
+
+    /// A leader that wakes may have been taken over, and what fails behind the fence must not end the job. So a failure
+    /// waits until a majority has answered a new directive, or the reports that had queued up count for no quorum.
+    fn may_have_been_fenced(&mut self, now: Duration, serial: u64) -> bool {
+        let Some(woke) = self.membership.woke.filter(|woke| now - *woke <= 2 * self.config.lull()) else {
+            return false;
+        };
+        self.waking.take_if(|(earlier, _)| *earlier != woke);
+        let (_, first_serial) = *self.waking.get_or_insert((woke, serial));
+        let reports = || self.membership.entries.values().map(|entry| &*entry.report);
+        let has_failed =
+            |report: &Report| report.fatal.is_some() || report.work.iter().any(|work| work.crew.failure.is_some());
+        let answers = reports().filter(|report| report.heard.1 >= first_serial).count();
+        !self.config.is_majority(answers) && reports().any(has_failed)
+    }
+
+    /// Looks at the machines outside the attempt, and turns away those with another history, before anything that they
+    /// say is heeded. Returns whether this machine itself may stay.
+    fn screen(&mut self, now: Duration) -> bool {
+        let (directive, entries) = (&mut self.directive, &self.membership.entries);
+        directive.run = entries.get(&self.config.machine).and_then(|own| own.report.standing.running());
+        let is_outside = |report: &&Report| report.work.as_ref().is_none_or(|work| Some(work.epoch) != directive.epoch);
+        let mustering = directive.epoch.filter(|_| matches!(directive.phase, Phase::Muster(..)));
+        if mustering.is_some() || entries.values().any(|entry| is_outside(&&*entry.report)) {
+            let reports: Vec<_> = self.membership.fresh(now, self.config.lull()).collect();
+            for (machine, why) in strangers::intruders(&self.config, &reports, mustering) {
+                let agent = entries[&machine].report.from;
+                directive.turned_away.retain(|(other, _)| other.machine != machine || *other == agent);
+                if directive.turned_away.iter().all(|(other, _)| *other != agent) {
+                    directive.turned_away.push((agent, why));
+                }
+            }
+        }
+        // They are heard until they have ended.
+        for (agent, _) in &directive.turned_away {
+            let entries = &mut self.membership.entries;
+            if entries.get(&agent.machine).is_some_and(|entry| entry.report.from == *agent) {
+                entries.remove(&agent.machine);
+            }
+        }
+        let members = self.attempt.as_ref().map(|attempt| &attempt.members);
+        let heard = self.membership.fresh(now, self.config.timeout).map(|report| report.from);
+        let onlookers = heard.filter(|agent| members.is_some_and(|members| members.binary_search(agent).is_err()));
+        directive.audience = Audience { lives: onlookers.map(|agent| agent.life).collect(), is_open: false };
+        directive.turned_away.iter().all(|(agent, _)| *agent != directive.leader)
+    }
+
+    /// If so, no deadline can pass before the next beat.
+    fn is_idle_and_well(&self, now: Duration) -> bool {
+        let Some(attempt) = &self.attempt else { return false };
+
+        let is_well = |member: &Ident| {
+            self.membership.entries.get(&member.machine).is_some_and(|Entry { report, heard, .. }| {
+                now - *heard + self.config.beat() <= self.config.lull()
+                    && report.unreachable.is_empty()
+                    && report.work.iter().all(|work| {
+                        work.crew.symptom.is_none() && work.crew.stopped.is_none() && work.crew.failure.is_none()
+                    })
+            })
+        };
+        self.directive.phase == Phase::Run
+            && self.directive.waiting.is_none()
+            && self.membership.works(&attempt.members, attempt.epoch).any(|(_, work)| work.crew.is_idle)
+            && !self.membership.entries.values().any(|entry| entry.report.wants_stop || entry.report.wants_to_leave)
+            && attempt.members.iter().all(is_well)
+    }
+
+    fn carries_the_job(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.carries_the_job)
+    }
+
+    fn restarts(&self) -> u32 {
+        self.directive.setback.as_ref().map_or(0, |setback| setback.count)
+    }
+
+    fn restarts_left(&self) -> u32 {
+        self.config.max_restarts.saturating_sub(self.directive.failures_in_a_row())
+    }
+
+    fn learn(&mut self, now: Duration, is_beat: bool) {
+        self.directive.probations = self.membership.health.sentences(now);
+        let experience = &mut self.directive.experience;
+        if self.last_counter == 0 {
+            for earlier in self.membership.entries.values().map(|entry| entry.report.experience) {
+                experience.forgiven = experience.forgiven.max(earlier.forgiven);
+                experience.respite = experience.respite.max(earlier.respite);
+                experience.proven_budget_bytes = experience.proven_budget_bytes.max(earlier.proven_budget_bytes);
+                if earlier.has_committed {
+                    (experience.has_committed, experience.prices) = (true, earlier.prices);
+                }
+                earlier.patience.inspect(|limit| self.patience.inherit(*limit, now));
+            }
+        }
+        if let Some(cost) = self.attempt.as_ref().and_then(Attempt::restart_cost) {
+            self.patience.note_restart_cost(cost, self.directive.commits.is_waived);
+        }
+        self.patience.note_lapse(std::mem::take(&mut self.membership.lapse), now);
+        // With no restart left, ending an attempt ends the job.
+        let may_act = self.attempt.is_none() || self.restarts_left() > 0;
+        let limit = self.patience.limit(now).filter(|limit| may_act && *limit < self.config.timeout);
+        // Each change floods every link, and is echoed by every machine.
+        if is_beat || self.directive.experience.patience.is_none() {
+            let rounded = |limit: Duration| Duration::from_millis(limit.as_millis().next_multiple_of(100) as u64);
+            self.directive.experience.patience = limit.map(|limit| rounded(limit).min(self.config.timeout));
+        }
+    }
+
+    /// Counts a failed attempt, and returns whether it was the last.
+    fn suffer(&mut self, setback: Setback, now: Duration) -> bool {
+        let last_commit = self.attempt.as_ref().zip(self.directive.commits.committed);
+        if setback.is_crash && last_commit.is_some_and(|(attempt, point)| !attempt.is_surely_new(point)) {
+            self.directive.experience.forgiven = self.forgiven_before;
+        }
+        self.note_failure(&setback.culprit, now);
+        let is_last = setback.count.saturating_sub(self.directive.experience.forgiven) > self.config.max_restarts;
+        if is_last {
+            let kind = if setback.is_crash { ErrorKind::Failed } else { ErrorKind::Resumable };
+            let message = match self.config.max_restarts {
+                0 => setback.culprit.to_string(),
+                1 => format!("giving up after 1 restart: {}", setback.culprit),
+                restarts => format!("giving up after {restarts} restarts: {}", setback.culprit),
+            };
+            self.end(Err(Error::new(kind, message)));
+        }
+        self.directive.setback = Some(setback);
+        is_last
+    }
+
+    fn end(&mut self, verdict: Verdict) {
+        let reports = || self.membership.entries.values().map(|entry| &entry.report);
+        self.directive.audience = Audience {
+            lives: reports().map(|report| report.from.life).collect(),
+            is_open: reports().all(|report| report.last_epoch == 0),
+        };
+        (self.directive.phase, self.directive.waiting) = (Phase::End(Arc::new(verdict)), None);
+    }
+
+    fn stopped(&self) -> Error {
+        let mut message = match self.directive.progress.committed_round {
+            0 => "stopped on a signal".to_owned(),
+            round if self.directive.commits.is_count => {
+                format!("stopped on a signal, with the count saved at round {round}")
+            }
+            round => format!("stopped on a signal, with round {round} committed"),
+        };
+        message.extend(self.directive.waiting.iter().map(|culprit| format!("; {culprit}")));
+        Error::new(ErrorKind::Resumable, message)
+    }
+
+    fn begin(&mut self, attempt: Attempt, serial: u64, now: Duration) {
+        self.refuse_leavers_among(&attempt.members);
+        let directive = &mut self.directive;
+        if attempt.away().is_empty() && attempt.layout.machine_of != homes(&self.config) {
+            directive.notices.push("a host is too small for an equal share, so the ranks go by free memory".into());
+        }
+        (directive.epoch, directive.waiting) = (Some(attempt.epoch), None);
+        directive.phase = Phase::Muster(attempt.members.clone(), attempt.layout.clone());
+        (self.last_counter, self.forgiven_before) = (attempt.epoch.counter, directive.experience.forgiven);
+        (self.attempt, self.directive.first_serial, self.since) = (Some(attempt), serial, now);
+    }
+
+    fn gather(&mut self, now: Duration, is_beat: bool) -> Turn {
+        let config = &*self.config;
+        let mut here: Vec<_> = self
+            .membership
+            .fresh(now, config.lull())
+            .filter(|report| report.heard.1 >= self.directive.first_serial)
+            .collect();
+        // When a leader is lost, the others notice within a beat of each other. Only then is it clear who is left.
+        let has_settled = now - self.since > config.lull();
+        if !has_settled && !config.is_majority(here.len()) {
+            return Turn::Stay;
+        }
+        if let Some(setback) = self.unannounced_setback(&here) {
+            return if self.directive.has_quorum || self.is_surely_in_a_minority(now) {
+                Turn::Fail(setback)
+            } else {
+                Turn::Stay
+            };
+        }
+        let suspect = self.directive.setback.as_ref().map(|setback| setback.culprit.machine);
+        let (excused, cut_off) = self.choose_sound_members(&mut here, suspect, now);
+        let machines: Vec<_> = here.iter().map(|report| report.from.machine).collect();
+        let away: Vec<_> = (0..config.machines()).filter(|machine| machines.binary_search(machine).is_err()).collect();
+        let limit = self.directive.patience(config);
+        let is_given_up = |machine: &u16| match cut_off.contains(machine) {
+            true => now - self.since >= config.timeout,
+            false if excused.contains_key(machine) => true,
+            false if self.missed.contains(machine) && !self.membership.entries.contains_key(machine) => true,
+            false => {
+                let was_missed = Some(*machine) == suspect || self.missed.contains(machine);
+                (has_settled || was_missed) && self.membership.silence(*machine, now) >= limit
+            }
+        };
+        let too_few = self.why_too_few(&here);
+        let has_waited = away.iter().all(is_given_up);
+        if has_waited && let Err(error) = strangers::check(config, &here) {
+            return Turn::End(Err(error));
+        }
+        if let Some(Err(error)) = recovery::newest_record(&here)
+            .filter(|_| away.is_empty())
+            .map(|record| recovery::check_same_job(config, record, None))
+        {
+            return Turn::End(Err(error));
+        }
+        let ruling = recovery::rule(config, &here);
+        match &ruling {
+            Ruling::Lost(error) => return Turn::End(Err(error.clone())),
+            Ruling::Found | Ruling::Resume(_) if too_few.is_none() && has_waited => {
+                let notice = |(machine, why)| format!("warning: {} is left out: {why}", config.host(machine));
+                self.directive.notices.extend(excused.into_iter().map(notice));
+                return self.plan(&here, now);
+            }
+            _ => {}
+        }
+        // Waiting mends no disk.
+        if let Some(error) = self.disk_failure(now).filter(|_| has_waited && self.directive.has_quorum) {
+            return Turn::End(Err(error));
+        }
+        // Each change floods every link, so who is away is said at a beat, and not at each arrival.
+        if !has_settled || !is_beat {
+            return Turn::Stay;
+        }
+        let why = too_few.cloned().or_else(|| recovery::why_wait(config, &here));
+        let mut culprit = self.first_away(&away, why.as_ref());
+        // Each timeout spent waiting stands for a restart that is not made.
+        let patience = config.timeout.saturating_mul(self.restarts_left().saturating_add(1));
+        let is_overdue = now - self.since.max(self.membership.woke.unwrap_or_default()) >= patience;
+        let refusal_of = |machine: &u16| Some((*machine, here.iter().find_map(|report| report.refusals.get(machine))?));
+        let is_new_launch = here.iter().all(|report| report.last_epoch == 0);
+        let is_refused = matches!(ruling, Ruling::Wait) && away.iter().all(|away| refusal_of(away).is_some());
+        self.refused_since = (is_new_launch && is_refused).then(|| self.refused_since.unwrap_or(now));
+        if let Some((machine, refusal)) = away.iter().find_map(refusal_of) {
+            // A script may try again there with more memory. A job that has committed never stops for memory.
+            let (host, is_final) =
+                (config.host(machine), self.refused_since.is_some_and(|since| now - since >= config.timeout));
+            if is_final || (is_overdue && !self.directive.experience.has_committed) {
+                return Turn::End(Err(Error::new(refusal.kind, format!("on {host}, {refusal}"))));
+            }
+            culprit.detail += &format!("; on {host}, {}", refusal.message.lines().next().unwrap_or_default());
+        }
+        if is_overdue {
+            return Turn::End(Err(Error::new(ErrorKind::Resumable, format!("giving up waiting: {culprit}"))));
+        }
+        self.directive.waiting = Some(culprit);
+        Turn::Stay
+    }
+
+    fn why_too_few(&self, here: &[&Report]) -> Option<&String> {
+        let group = self.too_few.iter().rfind(|(tried, _)| here.iter().all(|report| tried.contains(&report.from)));
+        group.map(|(_, why)| why)
+    }
+
+    /// Leaves out machines for cuts, and returns them. If the rest lack the votes to resume, it looks for a better choice.
+    fn choose_members(&self, here: &mut Vec<&Report>, suspect: Option<u16>) -> Vec<u16> {
+        let (config, all_heard) = (&*self.config, here.clone());
+        let cut_off = self.leave_out_for_cuts(here, suspect);
+        let can_resume = |reports: &[&Report]| matches!(recovery::rule(config, reports), Ruling::Resume(_));
+        if cut_off.is_empty() || !config.is_majority(here.len()) || can_resume(here) {
+            return cut_off;
+        }
+        let cuts = blame::cuts(&all_heard);
+        let mut ends: BTreeSet<_> = cuts.iter().flat_map(|&(one, other, _)| [one, other]).collect();
+        let is_one_pair = ends.len() == 2;
+        ends.retain(|end| !cut_off.contains(end) && Some(*end) != config.reader);
+        if let Some(other_end) = ends.pop_first().filter(|_| is_one_pair) {
+            let rest: Vec<_> = all_heard.iter().copied().filter(|report| report.from.machine != other_end).collect();
+            if can_resume(&rest) && self.why_too_few(&rest).is_none() {
+                *here = rest;
+                return vec![other_end];
+            }
+        }
+        // A majority may lack only the warmth that an attempt of all would give it, before that meets the cut. But a cut
+        // that has lasted a timeout ends it just then, so to try again would only use up the restarts.
+        let is_warm = |report: &&Report| report.standing.seats.iter().any(|seat| seat.is_warm);
+        let is_futile = all_heard.iter().all(is_warm) && cuts.iter().any(|&(.., silence)| silence >= config.timeout);
+        if is_futile || !can_resume(&all_heard) {
+            return cut_off;
+        }
+        *here = all_heard;
+        Vec::new()
+    }
+
+    /// Removes machines until the rest all reach each other, and returns them. If the job could not do without one end
+    /// of a cut, it tries without the other.
+    fn leave_out_for_cuts(&self, here: &mut Vec<&Report>, suspect: Option<u16>) -> Vec<u16> {
+        let mut left_out = Vec::new();
+        let blame = |machine: u16, partners: usize| {
+            let was_missed =
+                self.too_few.last().is_some_and(|(tried, _)| tried.iter().all(|agent| agent.machine != machine));
+            let is_warm = self.membership.entries[&machine].report.standing.seats.iter().any(|seat| seat.is_warm);
+            (!was_missed, partners, Some(machine) != self.config.reader, !is_warm, Some(machine) == suspect)
+        };
+        while let Some(machine) = blame::most_cut(&blame::cuts(here), blame) {
+            here.retain(|report| report.from.machine != machine);
+            left_out.push(machine);
+        }
+        left_out
+    }
+
+    /// On a large cluster it can take seconds for all to hear of a new leader.
+    fn is_surely_in_a_minority(&self, now: Duration) -> bool {
+        let has_waited = self.membership.predecessor.is_none_or(|(_, heard)| now - heard >= self.config.timeout);
+        has_waited && now - self.membership.last_arrival > self.config.lull()
+    }
+
+    /// A failure that some machine counted while it had no leader, or another one.
+    fn unannounced_setback(&self, here: &[&Report]) -> Option<Setback> {
+        let setbacks = here.iter().filter_map(|report| report.setback.as_ref());
+        // A death is surer knowledge than a silence.
+        let newest = setbacks.max_by_key(|setback| (setback.count, setback.culprit.fault == Fault::Dead));
+        let mut setback = newest.filter(|setback| setback.count > self.restarts())?.clone();
+        if setback.culprit.fault == Fault::CutOff && !self.directive.has_quorum {
+            setback.culprit = self.config.isolated(&Layout::home(&self.config), here.len(), setback.culprit.round);
+        }
+        Some(setback)
+    }
+
+    fn first_away(&self, away: &[u16], why: Option<&String>) -> Culprit {
+        let config = &*self.config;
+        // A machine that has found itself cut off has no reason to call the others absent.
+        let is_isolated = |culprit: &Culprit| {
+            (culprit.machine, culprit.fault) == (config.machine, Fault::CutOff) && !self.directive.has_quorum
+        };
+        let last = self.directive.setback.as_ref().map(|setback| &setback.culprit);
+        let known = last.filter(|culprit| away.contains(&culprit.machine) || is_isolated(culprit));
+        let round = self.directive.progress.round;
+        // If all are here and still too few, the job waits for a larger machine in place of its smallest.
+        let smallest = self.membership.entries.iter().min_by_key(|(_, entry)| entry.report.means.room_bytes);
+        let smallest = smallest.map(|(machine, _)| machine).filter(|_| !self.too_few.is_empty());
+        let machine = away.first().or(smallest).copied().unwrap_or(config.machine);
+        let mut culprit =
+            known.cloned().unwrap_or_else(|| config.lost_machine(&Layout::home(config), machine, round, Fault::Absent));
+        if away.len() > 1 {
+            culprit.detail += &format!("; the machines away are {}", config.name_hosts(away));
+        }
+        culprit.detail.extend(why.map(|why| format!("; {why}")));
+        culprit
+    }
+
+    fn plan(&self, here: &[&Report], now: Duration) -> Turn {
+        let counters = here.iter().map(|report| report.standing.promised.max(report.last_epoch));
+        let counter = counters.fold(self.last_counter, u64::max) + 1;
+        // This agent's life is random, and it never uses a counter twice.
+        let epoch = Epoch { counter, id: self.directive.leader.life.wrapping_add(self.directive.serial) };
+        let members: Vec<_> = here.iter().map(|report| report.from).collect();
+        match self.lay_out(&members) {
+            Ok(layout) => Turn::Begin(Box::new(Attempt::new(self.config.clone(), epoch, members, layout, now))),
+            Err(refusal) => Turn::End(Err(refusal)),
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Combines what the members say of their ranks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hashferry_control::Stats;
+
+use crate::bounds::MAX_SHOWN_WAITS;
+use crate::message::{Directive, Report, Work};
+use crate::{Config, Error, ErrorKind, Layout, Outcome, Progress};
+
+pub fn update_progress(directive: &mut Directive, works: &[(&Report, &Work)]) {
+    let crews = || works.iter().map(|(_, work)| &work.crew);
+    if let Some(progress) = crews().filter_map(|crew| crew.progress).reduce(Progress::merge) {
+        let committed_round = directive.progress.committed_round;
+        directive.progress = Progress { committed_round, round: progress.round.max(committed_round), ..progress };
+    }
+    directive.waits =
+        crews().flat_map(|crew| crew.stuck.iter()).map(|stuck| (stuck.rank, stuck.on)).take(MAX_SHOWN_WAITS).collect();
+}
+
+/// The fingerprint that all ranks gave.
+pub fn fingerprint(config: &Config, works: &[(&Report, &Work)]) -> Result<[u8; 32], Error> {
+    let mut given =
+        works.iter().filter_map(|(report, work)| Some((config.host(report.from.machine), work.crew.fingerprint?)));
+    let (host, fingerprint) = given.next().unwrap_or_default();
+    match given.find(|(_, other)| *other != fingerprint) {
+        Some((other, _)) => {
+            Err(Error::new(ErrorKind::Usage, format!("the ranks on {host} and on {other} run different jobs")))
+        }
+        None => Ok(fingerprint),
+    }
+}
+
+/// The place of every rank's router on its machine, or none if all machines have one router.
+pub fn router_places(layout: &Layout, works: &[(&Report, &Work)]) -> Arc<Vec<u16>> {
+    let mut lists: BTreeMap<_, _> =
+        works.iter().map(|(report, work)| (report.from.machine, work.crew.router_places.iter())).collect();
+    let router_places: Vec<_> = layout
+        .machine_of
+        .iter()
+        .map(|machine| lists.get_mut(machine).and_then(Iterator::next).map_or(0, |place| *place))
+        .collect();
+    Arc::new(if router_places.iter().all(|place| *place == 0) { Vec::new() } else { router_places })
+}
+
+pub fn outcome(works: &[(&Report, &Work)], restarts: u32, resumed_from_round: u64) -> Box<Outcome> {
+    let crews = || works.iter().map(|(_, work)| &work.crew);
+    let all: Vec<_> = crews().flat_map(|crew| crew.stats.iter()).collect();
+    let combine = |pick: fn(&[u64]) -> u64| {
+        let field = |get: fn(&Stats) -> u64| {
+            let mut values: Vec<_> = all.iter().copied().map(get).collect();
+            values.sort_unstable();
+            if values.is_empty() { 0 } else { pick(&values) }
+        };
+        Stats {
+            peak_rss_bytes: field(|stats| stats.peak_rss_bytes),
+            exact_peak_rss_bytes: field(|stats| stats.exact_peak_rss_bytes),
+            private_bytes: field(|stats| stats.private_bytes),
+            shared_bytes: field(|stats| stats.shared_bytes),
+            routing_bytes: field(|stats| stats.routing_bytes),
+            local_bytes: field(|stats| stats.local_bytes),
+            traffic_bytes: field(|stats| stats.traffic_bytes),
+            messages: field(|stats| stats.messages),
+            links: field(|stats| stats.links),
+            socket_bytes: field(|stats| stats.socket_bytes),
+            rounds: field(|stats| stats.rounds),
+        }
+    };
+    Box::new(Outcome {
+        result: crews().find_map(|crew| crew.result.as_deref().cloned()),
+        first_machine: works.iter().map(|(report, _)| report.from.machine).min().unwrap_or(0),
+        max: combine(|sorted| sorted[sorted.len() - 1]),
+        median: combine(|sorted| sorted[sorted.len() / 2]),
+        sum: combine(|sorted| sorted.iter().sum()),
+        restarts,
+        resumed_from_round,
+        disk_bytes: crews().map(|crew| crew.disk_bytes).sum(),
+        agent_peak_rss_bytes: crews().map(|crew| crew.agent_peak_rss_bytes).max().unwrap_or(0),
+    })
+}

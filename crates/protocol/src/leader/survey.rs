@@ -1,0 +1,169 @@
+//! What follows from the members' surveys of a commit.
+
+use hashferry_store::{Commit, Unread, number_beside};
+
+use crate::layout::Layout;
+use crate::message::{Report, Work};
+use crate::{Config, Error, ErrorKind, recovery};
+
+/// How many damaged files a message names.
+const MOST_NAMED: usize = 8;
+
+/// A data file that cannot be read may hold ranks of the old commit too, so it must stay.
+const GIVE_UP: &str = "give that work up by removing the file `provisional` from each machine's folder";
+
+pub enum Judgement {
+    /// Each rank is whole on the machine given for it. The notices tell of copies that were passed over.
+    Whole {
+        sources: Vec<u16>,
+        notices: Vec<String>,
+    },
+    /// A machine that is away may hold what is missing.
+    Wait(String),
+    /// The commit is proven lost, and the user has allowed an older one, or else the start.
+    GoBack {
+        what: String,
+        older: Option<Commit>,
+    },
+    End(Error),
+}
+
+/// The same for a provisional commit, once the recorded one has proved whole.
+pub enum Beside {
+    /// Each rank is whole on the machine given for it.
+    Whole(Vec<u16>),
+    Wait(String),
+    /// It has been dropped, or is proven lost. `next` is the newest before it that a member names.
+    Gone {
+        next: Option<Commit>,
+    },
+    End(Error),
+}
+
+/// A call that has failed, with its host.
+fn first_unread(
+    config: &Config,
+    works: &[(&Report, &Work)],
+    pick: for<'a> fn(&'a Report, &'a Work) -> Option<&'a Unread>,
+) -> Option<Unread> {
+    works.iter().find_map(|(report, work)| {
+        let Unread { what, is_limit } = pick(report, work)?;
+        Some(Unread { what: format!("on {}, {what}", config.host(report.from.machine)), is_limit: *is_limit })
+    })
+}
+
+fn why_wait(ranks: &str, unread: Option<Unread>) -> String {
+    let doubt = unread.map_or(String::new(), |unread| format!(", as far as can be read: {}", unread.what));
+    format!("no other machine holds {ranks}{doubt}")
+}
+
+fn unreadable(ranks: &str, Unread { what, is_limit }: Unread, way_out: &str) -> Error {
+    let (kind, remedy) = match is_limit {
+        true => (ErrorKind::Limit, "Raise that limit, and launch again".into()),
+        false => (ErrorKind::Resumable, format!("Launch again once it can be read, or {way_out}")),
+    };
+    Error::new(kind, format!("{ranks} could not be read, and may well be whole: {what}. {remedy}"))
+}
+
+pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report, &Work)]) -> Judgement {
+    let findings = || works.iter().map(|(report, work)| (config.host(report.from.machine), &work.findings));
+    let damage = findings().flat_map(|(host, found)| found.damage.iter().map(move |what| format!("on {host}, {what}")));
+    let damage = damage.take(MOST_NAMED);
+    let unread = first_unread(config, works, |_, work| work.findings.unread.as_ref());
+    let missing = match recovery::sources(commit, works) {
+        Ok(sources) => {
+            let troubles = damage.chain(unread.map(|unread| unread.what));
+            let notices = troubles.map(|what| format!("{what}; every rank has a whole copy elsewhere")).collect();
+            return Judgement::Whole { sources, notices };
+        }
+        Err(missing) => missing,
+    };
+    let ranks = format!("{} at round {}", recovery::name_ranks(&missing), commit.round);
+    // Unreachable is not gone.
+    if layout.members.len() < config.hosts.len() {
+        return Judgement::Wait(why_wait(&ranks, unread));
+    }
+    // Nor is unreadable.
+    if let Some(unread) = unread {
+        return Judgement::End(unreadable(&ranks, unread, "remove it if it is beyond repair"));
+    }
+    let home = layout.machine_of[(missing[0] % config.processes) as usize];
+    let usual: Vec<_> = [home].into_iter().chain(layout.buddy(home)).collect();
+    // A commit of a take-over lay elsewhere, and no record says where.
+    let blank =
+        works.iter().filter(|(report, _)| report.standing.record.is_none()).map(|(report, _)| report.from.machine);
+    let places = usual.iter().copied().chain(blank.filter(|machine| !usual.contains(machine))).take(MOST_NAMED);
+    let report_of = |place| works.iter().map(|(report, _)| *report).find(|report| report.from.machine == place);
+    let places: Vec<_> = places.filter_map(report_of).map(|report| config.name_folder(report)).collect();
+    let what = [format!("no machine has a whole copy of {ranks} (look in {})", places.join(" and "))];
+    let what = what.into_iter().chain(damage).collect::<Vec<_>>().join("; ");
+    if !config.accept_loss {
+        return Judgement::End(recovery::loss(&what));
+    }
+    Judgement::GoBack { what, older: next_to_try(commit, &missing, works) }
+}
+
+/// The provisional commits at this launch's P that members know to stand beside `old`.
+pub fn named_beside(config: &Config, old: Commit, works: &[(&Report, &Work)]) -> impl Iterator<Item = Commit> {
+    let known = works.iter().filter_map(|(report, _)| report.standing.provisional);
+    known.filter(move |one| one.old == old && one.new.processes == config.processes).map(|one| one.new)
+}
+
+/// What to do if a resize may have saved work whose name is unknown. Every member notes a save before it is reported, so
+/// those that have noted one of the newest attempt can speak for as many others. Any other may have been away.
+pub fn judge_names(config: &Config, layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> Option<Beside> {
+    let unread = first_unread(config, works, |report, _| report.standing.unread_name.as_deref())?;
+    let standings = || works.iter().map(|(report, _)| &report.standing);
+    let newest = standings().filter_map(|standing| standing.record).max()?.epoch;
+    let witnesses = standings().filter(|standing| {
+        // An attempt writes its record before the name, so the record serves only if none has followed the old commit's.
+        let has_nothing_to_miss = standing.record.is_some_and(|record| record.epoch == newest) && newest == old.epoch;
+        let has_newest_name = standing.provisional.is_some_and(|provisional| provisional.new.epoch == newest);
+        standing.unread_name.is_none() && (has_newest_name || has_nothing_to_miss)
+    });
+    let in_doubt = standings().filter(|standing| standing.record.is_some() && standing.unread_name.is_some());
+    if old.processes == config.processes || witnesses.count() >= in_doubt.count() {
+        return None;
+    }
+    const WHAT: &str = "the name of the resize's work";
+    Some(match layout.members.len() < config.hosts.len() {
+        true => Beside::Wait(why_wait(WHAT, Some(unread))),
+        false => Beside::End(unreadable(WHAT, unread, GIVE_UP)),
+    })
+}
+
+/// Judges a provisional commit. To go on from any other drops its ranks, so that takes proof that it is gone.
+pub fn judge_beside(
+    config: &Config,
+    layout: &Layout,
+    old: Commit,
+    provisional: Commit,
+    works: &[(&Report, &Work)],
+) -> Beside {
+    let both = Commit { processes: number_beside(old, provisional.processes), ..old };
+    let missing: Vec<_> = match recovery::sources(both, works) {
+        Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize)),
+        Err(missing) => missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect(),
+    };
+    let gone = Beside::Gone { next: named_beside(config, old, works).filter(|other| *other < provisional).max() };
+    if works.iter().any(|(_, work)| work.findings.has_dropped_provisional) {
+        return gone;
+    }
+    let ranks = format!("{} at round {}", recovery::name_ranks(&missing), provisional.round);
+    let unread = first_unread(config, works, |_, work| work.findings.unread_provisional.as_ref());
+    let is_some_away = layout.members.len() < config.hosts.len();
+    // If the members hold none of its ranks, only its name is left.
+    if is_some_away && (unread.is_some() || missing.len() < provisional.processes as usize) {
+        return Beside::Wait(why_wait(&ranks, unread));
+    }
+    unread.map_or(gone, |unread| Beside::End(unreadable(&format!("the resize's work of {ranks}"), unread, GIVE_UP)))
+}
+
+/// The newest earlier commit that could be whole: one at which some machine has a missing rank, or one of another P,
+/// or a machine's last.
+fn next_to_try(commit: Commit, missing: &[u32], works: &[(&Report, &Work)]) -> Option<Commit> {
+    let found = works.iter().flat_map(|(_, work)| &work.findings.older);
+    let helpful = found.filter(|(rank, at)| missing.binary_search(rank).is_ok() || at.processes != commit.processes);
+    let recorded = works.iter().filter_map(|(report, _)| report.standing.record?.commit);
+    helpful.map(|(_, at)| *at).chain(recorded).filter(|older| *older < commit).max()
+}

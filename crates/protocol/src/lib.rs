@@ -1,0 +1,71 @@
+//! How agents agree on attempts and commits. There are no sockets, files, threads or clocks here: a [`Node`] is
+//! told what happened, and answers with [`Action`]s.
+//!
+//! The protocol exchanges states, not steps. One leader floods its whole *directive*, and every machine sends its
+//! whole *report* back up the tree that the flood traced. Both go out at every change and at every heartbeat, so
+//! a message that is lost, repeated or overtaken needs no handling.
+//!
+//! | exports | what they are |
+//! | --- | --- |
+//! | [`Node`], [`Config`], [`Means`] | one agent's part, and what it starts from |
+//! | [`Gossip`], [`CrewView`] | what it hears from other agents, and sees of its own ranks |
+//! | [`Action`], [`CrewOrder`] | what it wants done |
+//! | [`Layout`], [`homes`], [`neighbours`] | where ranks and their copies go, and which agents are linked |
+//! | [`Entry`], [`ListCopy`], [`Offer`] | the list of a job's files, on which hosts must agree |
+//! | [`Event`], [`Outcome`], [`Error`], [`Status`] | what the user is told |
+//!
+//! This crate serves `hashferry-agent`, and its interface may change in any release. Its tests run the real protocol and
+//! the real store in a seeded simulation, which must catch the bugs that `mutation.rs` plants.
+#![allow(missing_docs, reason = "only the agent uses this crate, so a member whose name says all has no comment")]
+
+mod action;
+mod agreement;
+mod blame;
+#[cfg(test)]
+mod blame_tests;
+mod bounds;
+mod census;
+mod config;
+mod copies;
+mod credit;
+mod entry;
+mod health;
+mod layout;
+mod leader;
+mod member;
+mod membership;
+mod message;
+mod mutation;
+mod news;
+mod node;
+mod pace;
+#[cfg(test)]
+mod pace_tests;
+mod patience;
+mod placement;
+#[cfg(test)]
+mod placement_tests;
+mod price;
+mod recovery;
+mod report;
+#[cfg(test)]
+mod simulation;
+mod steps;
+mod strangers;
+mod strides;
+#[cfg(test)]
+mod tests;
+mod waiver;
+
+pub use action::{Action, CrewOrder};
+pub use agreement::{ListCopy, ListTail, Offer};
+pub use blame::JOINING_ADVICE;
+pub use bounds::{SYMPTOM_GRACE, stop_patience};
+pub use config::{Arrangement, Config, Pace};
+use config::{NO_MAJORITY, name_a_few};
+pub use entry::{Digest, Entry, Name};
+pub use layout::{Layout, neighbours};
+pub use message::{CrewStage, CrewView, Ending, Farewell, Gossip, HeldBack, Ident, Setback, Stuck, Verdict};
+pub use node::Node;
+pub use placement::{Means, homes};
+pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};

@@ -1,0 +1,415 @@
+//! What every machine does: carries out the leader's directive, one step at a time, and reports how far it is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_store::{Commit, Done, Epoch, Job, Point, Provisional, Record, Standing};
+
+use super::layout::Layout;
+use super::message::{Commits, CrewStage, CrewView, Directive, Ending, Ident, Phase, Report, Setback, Stage, Work};
+use super::{Action, Config, CrewOrder};
+use crate::bounds::MAX_PROBES;
+use crate::{Error, ErrorKind, Fault};
+
+pub struct Member {
+    config: Arc<Config>,
+    pub report: Report,
+    /// Present exactly when `report.work` is.
+    attempt: Option<Attempt>,
+    /// An attempt is never entered twice.
+    entered: Option<Epoch>,
+    /// The members of that attempt.
+    fellows: Vec<Ident>,
+    /// The machines that this one depends on, each with when it was last heard or first needed.
+    needed: BTreeMap<u16, Duration>,
+    /// For how long its connections for copies have waited for each.
+    pub stalls: BTreeMap<u16, Duration>,
+    has_ended: bool,
+}
+
+/// What a member keeps to itself about an attempt.
+struct Attempt {
+    layout: Arc<Layout>,
+    /// The ranks that it runs or copies.
+    kept: Vec<u32>,
+    /// A step of recovery is under way.
+    is_busy: bool,
+    surveying: Option<Commit>,
+    /// The provisional commit that was surveyed with it.
+    provisional: Option<Commit>,
+    /// The ranks of the commit that are whole in its own folder.
+    owned: BTreeSet<u32>,
+    adopted: Option<Record>,
+    /// The ranks still to be fetched, by source.
+    fetches: BTreeMap<u16, Vec<u32>>,
+    /// Its folder has ranks that it no longer keeps, which are to go before its own start.
+    must_shed: bool,
+    has_unsynced_cuts: bool,
+    is_syncing: bool,
+    turn: u64,
+    proposed: Option<Point>,
+    committed: Option<Point>,
+    is_waived: bool,
+    is_dear: bool,
+    idle_time: Duration,
+}
+
+impl Member {
+    pub fn new(config: Arc<Config>, from: Ident, standing: Standing, setback: Option<Setback>) -> Self {
+        let report = Report { from, standing, setback, means: config.means, ..Report::default() };
+        Self {
+            config,
+            report,
+            attempt: None,
+            entered: None,
+            fellows: Vec::new(),
+            needed: BTreeMap::new(),
+            stalls: BTreeMap::new(),
+            has_ended: false,
+        }
+    }
+
+    fn current(&mut self, epoch: Epoch) -> Option<(&mut Attempt, &mut Work)> {
+        self.attempt.as_mut().zip(self.report.work.as_mut().filter(|work| work.epoch == epoch))
+    }
+
+    pub fn crew(&mut self, epoch: Epoch) -> Option<&mut CrewView> {
+        self.current(epoch).map(|(_, work)| &mut work.crew)
+    }
+
+    /// That of the attempt that it is in.
+    pub fn layout(&self) -> Option<&Layout> {
+        self.attempt.as_ref().map(|attempt| &*attempt.layout)
+    }
+
+    /// Whether a directive is known to be of this agent's own launch.
+    pub fn is_addressed(&self, directive: &Directive) -> bool {
+        directive.leader == self.report.from
+            || (directive.epoch.is_some() && directive.epoch == self.entered)
+            || self.fellows.binary_search(&directive.leader).is_ok()
+            || directive.audience.lives.contains(&self.report.from.life)
+            || (directive.audience.is_open && self.entered.is_none())
+            || matches!(&directive.phase, Phase::Muster(members, _) if members.contains(&self.report.from))
+    }
+
+    fn end(&mut self, ending: Ending, actions: &mut Vec<Action>) {
+        if !std::mem::replace(&mut self.has_ended, true) {
+            actions.push(Action::End(ending));
+        }
+    }
+
+    pub fn obey(&mut self, directive: &Directive, actions: &mut Vec<Action>) {
+        if let Some((_, why)) = directive.turned_away.iter().find(|(agent, _)| *agent == self.report.from) {
+            return self.end(Ending { verdict: Err(Error::new(ErrorKind::Usage, why)), has_quorum: false }, actions);
+        }
+        if let Some(farewell) = directive.farewells.get(&self.report.from)
+            && std::mem::take(&mut self.report.wants_to_leave)
+        {
+            actions.push(Action::Farewell(farewell.clone()));
+            if farewell.is_ok() {
+                let error = Error::new(ErrorKind::Drained, "this host has been drained, and the others carry on");
+                return self.end(Ending { verdict: Err(error), has_quorum: false }, actions);
+            }
+        }
+        let count = |setback: &Option<Setback>| setback.as_ref().map(|setback| setback.count);
+        let goes_on_without_us = directive.epoch.is_some() && directive.epoch != self.entered;
+        if count(&directive.setback) >= count(&self.report.setback) || goes_on_without_us {
+            self.report.setback.clone_from(&directive.setback);
+        }
+        if let Phase::End(verdict) = &directive.phase {
+            // The commit that ends a launch is reported like any other.
+            let processes = self.config.processes;
+            if let Some((attempt, work)) = directive.epoch.and_then(|epoch| self.current(epoch)) {
+                attempt.settle(work.epoch, processes, &directive.commits, actions);
+            }
+            return self.end(Ending { verdict: (**verdict).clone(), has_quorum: directive.has_quorum }, actions);
+        }
+        if self.report.work.as_ref().is_some_and(|work| Some(work.epoch) != directive.epoch) {
+            self.leave("the attempt is over".into(), actions);
+        }
+        let Some(epoch) = directive.epoch else { return };
+        if let Phase::Muster(members, layout) = &directive.phase
+            && self.entered != Some(epoch)
+            && members.contains(&self.report.from)
+        {
+            self.enter(epoch, members, layout.clone(), actions);
+        }
+        // Only a leader that has heard this agent knows of its earlier probations.
+        if self.attempt.is_some() || directive.audience.lives.contains(&self.report.from.life) {
+            let own = directive.probations.iter().filter(|((agent, _), _)| *agent == self.report.from);
+            self.report.probations = own.map(|((_, sickness), sentence)| (*sickness, *sentence)).collect();
+        }
+        if self.attempt.is_some() {
+            self.report.experience = directive.experience;
+        } else {
+            // It has taken the count of failures, which means nothing without this.
+            self.report.experience.forgiven = directive.experience.forgiven;
+        }
+        let config = self.config.clone();
+        if let Some((attempt, work)) = self.current(epoch) {
+            attempt.recover(&config, work, &directive.phase, actions);
+            attempt.commit(&config, work, directive, actions);
+        }
+    }
+
+    fn enter(&mut self, epoch: Epoch, members: &[Ident], layout: Arc<Layout>, actions: &mut Vec<Action>) {
+        let kept = layout.kept_by(self.config.machine);
+        self.fellows = members.to_vec();
+        (self.entered, self.report.last_epoch) = (Some(epoch), epoch.counter);
+        self.report.work = Some(Work { epoch, vote: (!kept.is_empty()).then(Vec::new), ..Work::default() });
+        actions.push(Action::Crew(CrewOrder::Spawn(epoch, layout.clone())));
+        self.attempt = Some(Attempt {
+            layout,
+            kept,
+            is_busy: false,
+            surveying: None,
+            provisional: None,
+            owned: BTreeSet::new(),
+            adopted: None,
+            fetches: BTreeMap::new(),
+            must_shed: false,
+            has_unsynced_cuts: false,
+            is_syncing: false,
+            turn: 0,
+            proposed: None,
+            committed: None,
+            is_waived: false,
+            is_dear: false,
+            idle_time: Duration::ZERO,
+        });
+    }
+
+    fn leave(&mut self, reason: String, actions: &mut Vec<Action>) {
+        if self.attempt.take().zip(self.report.work.take()).is_some() {
+            actions.push(Action::Crew(CrewOrder::Dismiss(reason)));
+        }
+    }
+
+    /// Gives up the attempt of a leader that is no longer heard, and keeps the cause for the next one to announce.
+    pub fn blame_leader(&mut self, directive: &Directive, fault: Fault, actions: &mut Vec<Action>) {
+        let Some(attempt) = &self.attempt else { return };
+        if directive.has_leader_left() {
+            return self.leave("the leader has been drained".into(), actions);
+        }
+        let (machine, round) = (directive.leader.machine, directive.progress.round);
+        let culprit = self.config.lost_machine(&attempt.layout, machine, round, fault);
+        let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;
+        self.leave(culprit.to_string(), actions);
+        self.report.setback = Some(Setback { count, culprit, is_crash: false });
+    }
+
+    pub fn disk_done(&mut self, epoch: Epoch, done: &Done, standing: Standing, actions: &mut Vec<Action>) {
+        self.report.standing = standing;
+        let Some((attempt, work)) = self.current(epoch) else { return };
+        let mut reach = |stage| (work.stage, attempt.is_busy) = (stage, false);
+        match done {
+            Done::Refused => self.leave("a newer attempt has begun".into(), actions),
+            Done::Promised => reach(Stage::Promised),
+            Done::Adopted => reach(Stage::Adopted),
+            Done::Sealed => reach(Stage::Prepared),
+            Done::Enrolled => reach(Stage::Enrolled),
+            Done::Shed => (attempt.must_shed, attempt.is_busy) = (false, false),
+            Done::Surveyed(inventory) => {
+                attempt.is_busy = false;
+                attempt.owned = inventory
+                    .parts
+                    .keys()
+                    .copied()
+                    .filter(|rank| inventory.borrowed.binary_search(rank).is_err())
+                    .collect();
+                let ranks = Arc::new(inventory.parts.keys().copied().collect());
+                work.found = attempt.surveying.map(|commit| ((commit, attempt.provisional), ranks));
+                work.findings.clone_from(&inventory.findings);
+            }
+            Done::Opened(_) => {
+                actions.extend(attempt.fetches.iter().map(|(&from, ranks)| Action::Fetch {
+                    epoch,
+                    from,
+                    ranks: ranks.clone(),
+                }));
+                attempt.seal_if_whole(epoch, actions);
+            }
+            Done::Synced(points) => (work.vote, attempt.is_syncing) = (Some(points.clone()), false),
+            Done::Recorded(safe_point) => work.recorded = *safe_point,
+            Done::Settled(safe_point) => actions.push(Action::Crew(CrewOrder::Committed(*safe_point))),
+        }
+    }
+
+    pub fn fetched(&mut self, epoch: Epoch, from: u16, actions: &mut Vec<Action>) {
+        if let Some((attempt, _)) = self.current(epoch)
+            && attempt.fetches.remove(&from).is_some()
+        {
+            attempt.seal_if_whole(epoch, actions);
+        }
+    }
+
+    pub fn cuts_are_ready(&mut self, epoch: Epoch) {
+        if let Some((attempt, _)) = self.current(epoch) {
+            attempt.has_unsynced_cuts = true;
+        }
+    }
+
+    pub fn needed(&self) -> impl Iterator<Item = u16> {
+        self.needed.keys().copied()
+    }
+
+    pub fn heard_from(&mut self, machine: u16, now: Duration) {
+        self.needed.entry(machine).and_modify(|heard| *heard = now);
+    }
+
+    pub fn forgive_pause(&mut self, pause: Duration, now: Duration) {
+        self.needed.values_mut().for_each(|heard| *heard = now.min(*heard + pause));
+    }
+
+    /// Two machines can be cut apart while both reach the leader, so each watches those that it depends on.
+    pub fn look_for_silence(&mut self, now: Duration) {
+        let mut wanted = BTreeSet::new();
+        // Until then only the leader is needed, and a job may need every machine to get that far.
+        let adopted = self.report.work.as_ref().filter(|work| work.stage >= Stage::Adopted);
+        if let Some((attempt, work)) = self.attempt.as_ref().zip(adopted) {
+            let awaited = work.crew.stuck.iter().filter_map(|stuck| attempt.layout.machine_of.get(stuck.on as usize));
+            wanted = awaited.copied().collect::<BTreeSet<_>>().into_iter().take(MAX_PROBES).collect();
+            wanted.extend(attempt.fetches.keys().copied().chain(attempt.layout.buddy(self.config.machine)));
+            wanted.remove(&self.config.machine);
+        }
+        // One that has fallen silent stays on the list, so that the next attempt does not run into the same cut.
+        let lull = self.config.lull();
+        self.needed.retain(|machine, heard| wanted.contains(machine) || now - *heard > lull);
+        wanted.into_iter().for_each(|machine| _ = self.needed.entry(machine).or_insert(now));
+        let silences = self.needed.iter().map(|(machine, heard)| (*machine, now - *heard));
+        let silences = silences.chain(self.stalls.clone());
+        self.report.unreachable = silences.filter(|(_, silence)| *silence > lull).collect();
+    }
+}
+
+fn commit_at(Point { safe_point, round, .. }: Point, epoch: Epoch, processes: u32) -> Commit {
+    Commit { epoch, safe_point, round, processes }
+}
+
+impl Attempt {
+    /// Takes the next step toward running, if the leader has asked for it.
+    fn recover(&mut self, config: &Config, work: &mut Work, phase: &Phase, actions: &mut Vec<Action>) {
+        if self.is_busy {
+            return;
+        }
+        if matches!((phase, work.stage), (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled)) {
+            actions.push(Action::Crew(CrewOrder::EndFetches));
+        }
+        let job = match (phase, work.stage) {
+            (Phase::Promise { founding, newest }, Stage::Entered) if work.crew.stage >= CrewStage::Joined => {
+                Job::Promise { founding: *founding, newest: *newest }
+            }
+            (Phase::Survey { commit, provisional, absent }, Stage::Promised)
+                if (self.surveying, self.provisional) != (Some(*commit), *provisional) =>
+            {
+                (self.surveying, self.provisional) = (Some(*commit), *provisional);
+                let members = &self.layout.members;
+                let is_ours = |machine: &u16| members[usize::from(*machine) % members.len()] == config.machine;
+                let absent = absent.iter().copied().filter(is_ours).collect();
+                Job::Survey { commit: *commit, provisional: *provisional, absent, looks_back: config.accept_loss }
+            }
+            (Phase::Adopt(adoption), Stage::Promised) => {
+                self.adopted = Some(adoption.record);
+                Job::Adopt(adoption.clone())
+            }
+            (Phase::Enrol, Stage::Prepared) => Job::Enrol { machines: config.machines() },
+            (Phase::Prepare(sources), Stage::Adopted) => {
+                let recorded = self.surveying.map_or(0, |commit| commit.processes);
+                for (rank, &source) in (0u32..).zip(sources.iter()) {
+                    // After a change of P, an old rank goes to the new one of the same remainder.
+                    let heir = rank.checked_sub(recorded).unwrap_or(rank % config.processes);
+                    if !self.owned.contains(&rank) && self.kept.binary_search(&heir).is_ok() {
+                        self.fetches.entry(source).or_default().push(rank);
+                    }
+                }
+                self.must_shed = self.has_surplus(config);
+                (work.found, work.findings) = Default::default();
+                let provisional = self.provisional.filter(|_| sources.len() > recorded as usize);
+                Job::Open { processes: config.processes, provisional }
+            }
+            (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled) if self.must_shed => Job::Shed,
+            _ => {
+                let (stage, order) = match (phase, work.stage) {
+                    (&Phase::Welcome { has_committed }, Stage::Prepared | Stage::Enrolled) => {
+                        (Stage::Welcomed, CrewOrder::Welcome { has_committed })
+                    }
+                    (Phase::Start(router_places), Stage::Welcomed) => {
+                        (Stage::Started, CrewOrder::Start(router_places.clone()))
+                    }
+                    (Phase::Finish, Stage::Started) => (Stage::Finishing, CrewOrder::Finish),
+                    _ => return,
+                };
+                work.stage = stage;
+                // Only the start needs them, and every later report would carry them.
+                work.crew.router_places = Arc::default();
+                return actions.push(Action::Crew(order));
+            }
+        };
+        self.is_busy = true;
+        actions.push(Action::Disk(work.epoch, job));
+    }
+
+    fn has_surplus(&self, config: &Config) -> bool {
+        // Until a commit with a new P or a longer list, the user may go back to the old one.
+        let is_unchanged = |record: Record| {
+            record.machines == config.machines() && record.commit.is_some_and(|at| at.processes == config.processes)
+        };
+        // A take-over is not held up by a folder that has not grown.
+        let has_time = self.layout.members.len() == config.hosts.len() || !self.fetches.is_empty();
+        let has_moved = |rank: &u32| self.kept.binary_search(rank).is_err();
+        has_time && self.adopted.is_some_and(is_unchanged) && self.owned.iter().any(has_moved)
+    }
+
+    fn seal_if_whole(&self, epoch: Epoch, actions: &mut Vec<Action>) {
+        if self.fetches.is_empty() {
+            actions.push(Action::Disk(epoch, Job::Seal { ranks: self.kept.clone() }));
+        }
+    }
+
+    fn settle(&mut self, epoch: Epoch, processes: u32, commits: &Commits, actions: &mut Vec<Action>) {
+        if std::mem::replace(&mut self.committed, commits.committed) != commits.committed
+            && let Some(point) = commits.committed
+        {
+            let job = if point.safe_point <= commits.provisional_until { Job::SettleProvisional } else { Job::Settle };
+            actions.push(Action::Disk(epoch, job(commit_at(point, epoch, processes))));
+        }
+    }
+
+    /// Takes part in the cycle of commits. One sync covers every cut that arrived during the last.
+    fn commit(&mut self, config: &Config, work: &Work, directive: &Directive, actions: &mut Vec<Action>) {
+        let Some(adopted) = self.adopted.filter(|_| work.stage >= Stage::Prepared) else { return };
+        let (epoch, commits) = (work.epoch, directive.commits);
+        let commit = |point| commit_at(point, epoch, config.processes);
+        if std::mem::replace(&mut self.turn, commits.turn) != commits.turn {
+            // A hold can overtake the release before it, whose order the ranks must not miss.
+            actions.push(Action::Crew(CrewOrder::Release(commits.order)));
+            if commits.turn % 2 == 1 {
+                actions.push(Action::Crew(CrewOrder::Hold(commits.turn)));
+            }
+        }
+        if std::mem::replace(&mut self.is_waived, commits.is_waived) != commits.is_waived {
+            actions.push(Action::Crew(CrewOrder::Waive(commits.is_waived)));
+        }
+        if std::mem::replace(&mut self.is_dear, commits.is_dear) != commits.is_dear {
+            actions.push(Action::Crew(CrewOrder::ShowDear(commits.is_dear)));
+        }
+        if std::mem::replace(&mut self.idle_time, commits.idle_time) != commits.idle_time {
+            actions.push(Action::Crew(CrewOrder::Idled(commits.idle_time)));
+        }
+        self.settle(epoch, config.processes, &commits, actions);
+        if std::mem::replace(&mut self.proposed, commits.proposed) != commits.proposed {
+            let job = match (adopted.commit, commits.proposed.map(commit)) {
+                (Some(old), Some(new)) if new.safe_point <= commits.provisional_until => {
+                    Job::RecordProvisional(Provisional { old, new })
+                }
+                (_, commit) => Job::Record(Record { commit, machines: config.machines(), ..adopted }),
+            };
+            actions.push(Action::Disk(epoch, job));
+        }
+        if self.has_unsynced_cuts && !self.is_syncing {
+            (self.has_unsynced_cuts, self.is_syncing) = (false, true);
+            actions.push(Action::Disk(epoch, Job::Sync));
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The machines as the leader knows them: the last that it has heard from each, and when.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_store::Epoch;
+
+use super::health::Health;
+use super::message::{Ident, Report, Work};
+
+pub struct Entry {
+    pub report: Arc<Report>,
+    pub heard: Duration,
+    /// Its agent's process has ended.
+    pub is_gone: bool,
+}
+
+pub struct Membership {
+    pub entries: BTreeMap<u16, Entry>,
+    /// A machine that has never been heard has been silent since then.
+    since: Duration,
+    /// When this leader itself last woke from a pause.
+    pub woke: Option<Duration>,
+    /// The leader before this one, and when it was last heard.
+    pub predecessor: Option<(Ident, Duration)>,
+    /// When a machine was last heard for the first time.
+    pub last_arrival: Duration,
+    /// The longest silence that has ended since this was last cleared.
+    pub lapse: Duration,
+    pub health: Health,
+    /// The leader has found the job idle and well, and nothing has changed since.
+    pub is_quiet: bool,
+}
+
+impl Membership {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            since: now,
+            woke: None,
+            predecessor: None,
+            last_arrival: now,
+            lapse: Duration::ZERO,
+            health: Health::default(),
+            is_quiet: false,
+        }
+    }
+
+    pub fn hear(&mut self, report: Arc<Report>, now: Duration) {
+        let agent = report.from;
+        self.is_quiet =
+            self.is_quiet && self.entries.get(&agent.machine).is_some_and(|last| gist(&last.report) == gist(&report));
+        if self.entries.get(&agent.machine).is_none_or(|entry| entry.report.from != agent) {
+            for (sickness, sentence) in &report.probations {
+                self.health.inherit((agent, *sickness), *sentence, now);
+            }
+        }
+        let before = self.entries.insert(agent.machine, Entry { report, heard: now, is_gone: false });
+        if before.is_none() {
+            self.last_arrival = now;
+        }
+        let before = before.map(|entry| (entry.report.from, entry.heard)).or(self.predecessor);
+        if let Some((_, heard)) = before.filter(|(earlier, _)| *earlier == agent) {
+            self.lapse = self.lapse.max(now - heard);
+        }
+    }
+
+    pub fn mourn(&mut self, agent: Ident) {
+        self.is_quiet = false;
+        if let Some(entry) = self.entries.get_mut(&agent.machine) {
+            entry.is_gone |= entry.report.from == agent;
+        }
+    }
+
+    /// The silence before the pause still counts.
+    pub fn forgive_pause(&mut self, pause: Duration, now: Duration) {
+        (self.since, self.woke, self.is_quiet) = (now.min(self.since + pause), Some(now), false);
+        self.entries.values_mut().for_each(|entry| entry.heard = now.min(entry.heard + pause));
+    }
+
+    pub fn silence(&self, machine: u16, now: Duration) -> Duration {
+        let unheard =
+            self.predecessor.filter(|(agent, _)| agent.machine == machine).map_or(self.since, |(_, heard)| heard);
+        now - self.entries.get(&machine).map_or(unheard, |entry| entry.heard)
+    }
+
+    /// The reports that are no older than `lull`, from agents that live.
+    pub fn fresh(&self, now: Duration, lull: Duration) -> impl Iterator<Item = &Report> {
+        self.entries
+            .values()
+            .filter(move |entry| !entry.is_gone && now - entry.heard <= lull)
+            .map(|entry| &*entry.report)
+    }
+
+    /// Why the job should do without a machine that is there.
+    pub fn excuse(&self, report: &Report, now: Duration) -> Option<String> {
+        let sickness = report.disk_failure.as_ref().map(ToString::to_string);
+        let sickness = sickness.or_else(|| self.health.excuse(report.from, now));
+        sickness.or_else(|| report.wants_to_leave.then(|| "it is being drained".into()))
+    }
+
+    /// What those of an attempt's members say that have entered it.
+    pub fn works<'a>(&'a self, members: &'a [Ident], epoch: Epoch) -> impl Iterator<Item = (&'a Report, &'a Work)> {
+        members.iter().filter_map(move |member| {
+            let report = &*self.entries.get(&member.machine)?.report;
+            Some((report, report.work.as_ref().filter(|work| work.epoch == epoch && report.from == *member)?))
+        })
+    }
+}
+
+/// A report without the figures that drift in an idle job. No verdict comes of those between beats.
+fn gist(report: &Report) -> Report {
+    let mut gist = report.clone();
+    (gist.serial, gist.heard.1, gist.experience) = Default::default();
+    if let Some(work) = &mut gist.work {
+        (work.crew.stuck, work.crew.private_bytes) = Default::default();
+    }
+    gist
+}

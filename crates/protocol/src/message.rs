@@ -1,0 +1,367 @@
+//! What agents tell each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_control::{Forecast, Order, Stats};
+use hashferry_store::{Adoption, Commit, Epoch, Findings, Point, Standing};
+use serde::{Deserialize, Serialize};
+
+use super::health::{Sentence, Sickness};
+use super::price::Prices;
+use super::{Config, Layout, Means};
+use crate::agreement::{ListTail, Offer};
+use crate::{Culprit, Error, Outcome, Progress};
+
+/// One life of one machine's agent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ident {
+    pub machine: u16,
+    /// Random. An agent that starts again may have lost its disk, so nothing that it said before holds for it.
+    pub life: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Gossip {
+    /// Only shows that the link works.
+    Beat,
+    /// Flooded.
+    Directive(Arc<Directive>),
+    /// Passed toward the leader.
+    Report(Arc<Report>),
+    /// Flooded: this agent's process has ended.
+    Gone(Ident),
+    /// A long message is on its way, from the sender or to it. It passes down the leader's tree.
+    Coming,
+    /// The sender's host will not join, since the job does not fit there.
+    Refusal(Error),
+}
+
+/// How a launch ends.
+pub type Verdict = Result<Box<Outcome>, Error>;
+
+/// A verdict, and whether it is that of at least half of the machines.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ending {
+    pub verdict: Verdict,
+    pub has_quorum: bool,
+}
+
+/// Lets a machine go that has asked to leave, or says why it must stay.
+pub type Farewell = Result<(), String>;
+
+/// The last attempt that failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Setback {
+    /// How many have, in this launch.
+    pub count: u32,
+    pub culprit: Culprit,
+    /// The solver ended itself, so giving up is an error and not a pause.
+    pub is_crash: bool,
+}
+
+/// What a launch has learnt. Reports echo it, so that it outlives a leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Experience {
+    /// How many attempts had failed when the job last made progress.
+    pub forgiven: u32,
+    /// How long a machine may be silent if the others can do without it. `None` stands for the timeout.
+    pub patience: Option<Duration>,
+    /// How soon after a failure the first cut should come. Zero if nothing is known.
+    pub respite: Duration,
+    /// The safe points that recent attempts have committed in their first seconds.
+    pub gain: u64,
+    pub prices: Prices,
+    /// The job has run with this much memory for each rank. If it fails with less, it waits for better machines.
+    pub proven_budget_bytes: u64,
+    pub has_committed: bool,
+}
+
+/// The agents that a directive speaks to, besides those that have been in an attempt with its leader. A machine that
+/// wakes passes on what it was sent long ago, and the agents of a later launch must not take that for their own news.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Audience {
+    /// The lives that the leader has heard from.
+    pub lives: Vec<u64>,
+    /// The launch ends before any attempt, which also holds for agents that come too late to be heard.
+    pub is_open: bool,
+}
+
+/// Everything that the leader wants and knows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Directive {
+    pub leader: Ident,
+    pub serial: u64,
+    /// The serial with which this gathering or attempt began. Only reports that have heard it say anything of it.
+    pub first_serial: u64,
+    /// The counter of the last epoch that this leader established. The highest leads, then the lowest machine.
+    pub authority: u64,
+    /// It hears from at least half of the machines.
+    pub has_quorum: bool,
+    /// The run that the leader has taken part in. The agents of another do not follow it.
+    pub run: Option<Epoch>,
+    pub audience: Audience,
+    /// Agents whose folders hold another history, each with the reason.
+    pub turned_away: Vec<(Ident, String)>,
+    /// A refusal stands until its agent has stopped asking.
+    pub farewells: BTreeMap<Ident, Farewell>,
+    pub probations: BTreeMap<(Ident, Sickness), Sentence>,
+    /// The attempt under way.
+    pub epoch: Option<Epoch>,
+    pub phase: Phase,
+    pub commits: Commits,
+    /// The end of the job's list of files, until every member has it.
+    pub list: ListTail,
+    pub setback: Option<Setback>,
+    /// The request that has ended the last attempt by outgrowing the budget, and how.
+    pub refused_request: Option<(u64, String)>,
+    pub experience: Experience,
+    pub waiting: Option<Culprit>,
+    /// Of this attempt.
+    pub notices: Vec<String>,
+    pub progress: Progress,
+    pub waits: Vec<(u32, u32)>,
+}
+
+impl Directive {
+    pub fn patience(&self, config: &Config) -> Duration {
+        self.experience.patience.unwrap_or(config.timeout)
+    }
+
+    pub fn has_leader_left(&self) -> bool {
+        self.farewells.get(&self.leader).is_some_and(Result::is_ok)
+    }
+
+    /// How many attempts have failed since the job last made progress.
+    pub fn failures_in_a_row(&self) -> u32 {
+        self.setback.as_ref().map_or(0, |setback| setback.count.saturating_sub(self.experience.forgiven))
+    }
+}
+
+/// The steps of an attempt, in order. The leader moves on only when every member has finished a step.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Waiting for enough machines.
+    #[default]
+    Gather,
+    /// These members start their ranks. It comes before any write, so a wrong job leaves the folder untouched.
+    Muster(Vec<Ident>, Arc<Layout>),
+    Promise {
+        founding: bool,
+        /// The commit that the attempt means to go on from, unless a provisional one may take its place.
+        newest: Option<Commit>,
+    },
+    Survey {
+        commit: Commit,
+        /// One that stands beside it, at this launch's P. Each that a member names has its turn, until one is whole.
+        provisional: Option<Commit>,
+        /// Machines whose folders the members read for them, on shared storage.
+        absent: Vec<u16>,
+    },
+    Adopt(Arc<Adoption>),
+    /// Fetch what is missing. This gives a machine that has it for each rank of the commit, and then for each of the
+    /// provisional one, if that is whole.
+    Prepare(Arc<Vec<u16>>),
+    /// Every member has stored the fence, so the folders that had no vote get one. It is left out if there are none.
+    Enrol,
+    Welcome {
+        /// This launch has made a commit, so the ranks resume from one of its own.
+        has_committed: bool,
+    },
+    /// Every rank's port.
+    Start(Arc<Vec<u16>>),
+    Run,
+    Finish,
+    End(Arc<Verdict>),
+}
+
+/// The cycle of commits within an attempt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Commits {
+    /// Counts the holds and releases of the boards: odd during a hold.
+    pub turn: u64,
+    pub order: Order,
+    /// Every member has voted for it, and is to write its record.
+    pub proposed: Option<Point>,
+    /// Every member has written its record.
+    pub committed: Option<Point>,
+    /// That commit was cut in a trial.
+    pub is_count: bool,
+    /// The cuts up to this safe point get no record, and leave the commit of the old P in place.
+    pub provisional_until: u64,
+    /// How long ranks have been held back in this attempt, as of that commit.
+    pub held_time: Duration,
+    /// Holding them back has become too dear.
+    pub is_waived: bool,
+    /// Even a cut at a cheap safe point would cost over a tenth of the attempt so far.
+    pub is_dear: bool,
+    /// How long the attempt has waited for requests, as of the last beat.
+    pub idle_time: Duration,
+}
+
+/// Everything that one machine has done and seen.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub from: Ident,
+    pub serial: u64,
+    /// The leader that it follows, and the serial of the newest directive that it has acted on.
+    pub heard: (Ident, u64),
+    pub standing: Standing,
+    pub means: Means,
+    pub setback: Option<Setback>,
+    /// As of its last attempt.
+    pub experience: Experience,
+    /// The counter of the last epoch that it entered.
+    pub last_epoch: u64,
+    /// A signal has asked for a commit and a stop.
+    pub wants_stop: bool,
+    /// The user has asked that the job go on without this machine.
+    pub wants_to_leave: bool,
+    /// Its own, so that they outlive a leader.
+    pub probations: BTreeMap<Sickness, Sentence>,
+    /// The job cannot go on.
+    pub fatal: Option<Error>,
+    /// Its disk has failed or is full, so the job must do without it or stop.
+    pub disk_failure: Option<Error>,
+    /// Machines that it needs and cannot hear directly, with how long that has lasted.
+    pub unreachable: Vec<(u16, Duration)>,
+    /// Machines whose last word to it was a refusal.
+    pub refusals: BTreeMap<u16, Error>,
+    /// Its disk has left a call unanswered for a timeout.
+    pub is_disk_hung: bool,
+    pub work: Option<Work>,
+}
+
+impl Report {
+    /// Where its machine keeps its state. Each host may have its own `--dir`.
+    pub fn folder(&self) -> &str {
+        self.standing.seats.first().map_or("its folder", |seat| &seat.path)
+    }
+}
+
+/// A commit, and the provisional one that a survey looks for beside it.
+pub type Surveyed = (Commit, Option<Commit>);
+
+/// A member's part in an attempt.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Work {
+    pub epoch: Epoch,
+    pub stage: Stage,
+    /// What it last surveyed, and the ranks that it found whole.
+    pub found: Option<(Surveyed, Arc<Vec<u32>>)>,
+    pub findings: Findings,
+    /// The uncommitted cuts that are durable for every rank that it runs or copies. `None` if it has no such ranks.
+    pub vote: Option<Vec<Point>>,
+    /// The safe point of the last record that it wrote in this attempt.
+    pub recorded: u64,
+    pub crew: CrewView,
+}
+
+/// The last [`Phase`] that a member has finished.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    #[default]
+    Entered,
+    Promised,
+    Adopted,
+    Prepared,
+    Enrolled,
+    Welcomed,
+    Started,
+    Finishing,
+}
+
+/// How far all of a machine's ranks have come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CrewStage {
+    #[default]
+    Spawned,
+    Joined,
+    Ready,
+    Done,
+    Exited,
+}
+
+/// A rank that waits for another, and has made no step for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stuck {
+    pub rank: u32,
+    pub on: u32,
+    pub age: Duration,
+}
+
+/// A rank that waits for a commit, because it has as much work at risk as a crash may lose.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldBack {
+    pub rank: u32,
+    pub safe_point: u64,
+    /// How long it has been there.
+    pub age: Duration,
+}
+
+/// What an agent sees of its ranks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CrewView {
+    pub stage: CrewStage,
+    pub joined: u32,
+    /// Ranks that exited with success and never joined.
+    pub bystanders: u32,
+    /// A rank that has not joined.
+    pub missing: Option<u32>,
+    pub fingerprint: Option<[u8; 32]>,
+    /// What it has for the job's list of files.
+    pub offer: Offer,
+    /// In rank order, once all are ready.
+    pub router_places: Arc<Vec<u16>>,
+    /// The turn of the last hold, and the furthest safe point that it found.
+    pub held: (u64, u64),
+    /// The furthest safe point at which a rank has begun to cut, as of the last sample.
+    pub last_cut: u64,
+    /// How long the mean rank has spent handing over cuts, or without a core because they were being copied.
+    pub stall: Duration,
+    /// What those cuts came to. Here and in the forecast, bytes are for each thread that drains the ranks.
+    pub cut_bytes: u64,
+    pub forecast: Forecast,
+    /// A cut of the build would take the room on the disk that later commits need.
+    pub lacks_disk: bool,
+    /// The memory of all its ranks, going by the last sample.
+    pub private_bytes: u64,
+    /// Rank 0 waits for a request, and there is none.
+    pub is_idle: bool,
+    /// None can come, since rank 0 runs away from the host that reads them.
+    pub lacks_requests: bool,
+    /// Up to this safe point, the ranks are finding out whether the job fits.
+    pub trial_until: u64,
+    /// Up to this one, their cuts are to leave the commit of the old P in place.
+    pub provisional_until: u64,
+    /// The solver passes no safe point twice, so each commit is progress.
+    pub has_steps: bool,
+    pub progress: Option<Progress>,
+    pub stuck: Arc<Vec<Stuck>>,
+    pub held_back: Arc<Vec<HeldBack>>,
+    /// The earliest safe point that is a rank's last, and that rank.
+    pub rearmost: Option<(u64, u32)>,
+    /// Ranks that are done while others are not.
+    pub early: Arc<Vec<u32>>,
+    /// A rank that has ended, and whether by its own doing.
+    pub dead: Option<(Culprit, bool)>,
+    /// A rank that is suspended, or else one that a disk holds up, and for how long.
+    pub stopped: Option<(Culprit, Duration)>,
+    /// A broken link or copy, which is the culprit only if nothing else explains it.
+    pub symptom: Option<Culprit>,
+    /// The machines whose bytes have arrived damaged.
+    pub damaged_from: BTreeSet<u16>,
+    pub failure: Option<Error>,
+    /// The last safe point of a rank that has run out of memory.
+    pub failed_after: Option<u64>,
+    /// The ranks that this machine has taken over leave each of its ranks less memory than it would have.
+    pub is_crowded: bool,
+    /// The request that it was working on, and what ran out.
+    pub refused_request: Option<(u64, String)>,
+    /// Once all are done.
+    pub stats: Arc<Vec<Stats>>,
+    pub result: Option<Arc<Vec<u8>>>,
+    pub disk_bytes: u64,
+    pub agent_peak_rss_bytes: u64,
+}

@@ -1,0 +1,61 @@
+//! Deliberate bugs, which show that the simulation can fail. Only test builds can switch one on.
+
+#[cfg(test)]
+pub use hashferry_store::simulation::Mutation as StoreMutation;
+
+/// A safeguard to leave out.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mutation {
+    /// Have the disk ignore the syncs of the files of this name. With none, those of folders.
+    #[cfg(test)]
+    IgnoreSyncs(Option<&'static str>),
+    /// Count a machine with an empty disk toward a majority.
+    TrustBlank,
+    /// Count a folder that was put back from a backup toward a majority.
+    TrustCopy,
+    /// Take it that no folder has gone back between launches.
+    TrustCold,
+    /// Count a folder that another has replaced.
+    SkipFence,
+    /// Compare the records of different runs.
+    TrustStranger,
+    /// Keep second copies on the next machine, as releases up to `30f970d` did.
+    PairNeighbours,
+    /// Make no cut only because it costs next to nothing.
+    SkipTrifles,
+    /// One of the store's.
+    #[cfg(test)]
+    Store(StoreMutation),
+}
+
+#[cfg(test)]
+thread_local! {
+    static ACTIVE: std::cell::Cell<Option<Mutation>> = const { std::cell::Cell::new(None) };
+}
+
+/// Switches this thread's one bug on, or off.
+#[cfg(test)]
+pub fn plant(mutation: Option<Mutation>) {
+    ACTIVE.set(mutation);
+    hashferry_store::simulation::ACTIVE.set(match mutation {
+        Some(Mutation::Store(mutation)) => Some(mutation),
+        _ => None,
+    });
+}
+
+#[cfg(test)]
+pub fn planted() -> Option<Mutation> {
+    ACTIVE.get()
+}
+
+impl Mutation {
+    #[cfg(test)]
+    pub fn is_active(self) -> bool {
+        ACTIVE.get() == Some(self)
+    }
+
+    #[cfg(not(test))]
+    pub const fn is_active(self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,91 @@
+//! Turns the changes between directives into events for the user.
+
+use std::time::Duration;
+
+use hashferry_store::Epoch;
+
+use super::message::{Directive, Ident, Phase};
+use super::{Action, Config};
+use crate::bounds::NOTABLE_HOLD;
+use crate::{Culprit, Event, Fault, Progress};
+
+/// What the user has been told.
+#[derive(Default)]
+pub struct News {
+    /// When this agent started.
+    born: Duration,
+    restarts: u32,
+    refused_request: Option<(u64, String)>,
+    waiting: Option<(u32, Fault)>,
+    progress: Progress,
+    pub epoch: Option<Epoch>,
+    has_started: bool,
+    committed: u64,
+    held_time: Duration,
+    notices: usize,
+    turned_away: Vec<Ident>,
+}
+
+impl News {
+    pub fn new(born: Duration) -> Self {
+        Self { born, ..Self::default() }
+    }
+
+    pub fn read(&mut self, directive: &Directive, config: &Config, now: Duration, actions: &mut Vec<Action>) {
+        let mut tell = |event| actions.push(Action::Tell(event));
+        if directive.epoch != self.epoch {
+            (self.epoch, self.has_started, self.committed, self.notices) = (directive.epoch, false, 0, 0);
+            self.held_time = Duration::ZERO;
+        }
+        if let Some(setback) = &directive.setback
+            && setback.count > self.restarts
+            && !matches!(directive.phase, Phase::End(_))
+        {
+            self.restarts = setback.count;
+            tell(Event::Restarting { culprit: setback.culprit.clone(), restarts: setback.count });
+        }
+        if std::mem::replace(&mut self.refused_request, directive.refused_request.clone()) != self.refused_request
+            && let Some((id, cause)) = self.refused_request.clone()
+        {
+            tell(Event::TooLarge { id, cause });
+        }
+        for notice in directive.notices.iter().skip(self.notices) {
+            self.notices += 1;
+            tell(Event::Notice(notice.clone()));
+        }
+        for (agent, why) in &directive.turned_away {
+            if agent.machine != config.machine && !self.turned_away.contains(agent) {
+                self.turned_away.push(*agent);
+                tell(Event::Notice(why.clone()));
+            }
+        }
+        // A host that comes late first hears whom the leader missed before it came: itself, or others as late as it.
+        let is_stale = |culprit: &Culprit| {
+            let is_own_absence = (culprit.machine, culprit.fault) == (config.machine, Fault::Absent);
+            directive.phase == Phase::Gather && (is_own_absence || now - self.born < config.lull())
+        };
+        let awaited = directive.waiting.as_ref().filter(|culprit| !is_stale(culprit));
+        let waiting = awaited.map(|culprit| (culprit.rank, culprit.fault));
+        if std::mem::replace(&mut self.waiting, waiting) != waiting {
+            awaited.cloned().map(Event::Waiting).map(&mut tell);
+        }
+        if matches!(directive.phase, Phase::Start(_)) && !std::mem::replace(&mut self.has_started, true) {
+            tell(Event::Started { round: directive.progress.committed_round });
+        }
+        if let Some(point) = directive.commits.committed
+            && point.safe_point > self.committed
+        {
+            self.committed = point.safe_point;
+            let held_time = directive.commits.held_time;
+            let hold = held_time.saturating_sub(std::mem::replace(&mut self.held_time, held_time));
+            if hold >= NOTABLE_HOLD {
+                tell(Event::HeldBack(hold));
+            }
+            tell(Event::Committed { round: point.round, is_count: directive.commits.is_count });
+        }
+        if directive.phase == Phase::Run && directive.progress != self.progress {
+            self.progress = directive.progress;
+            tell(Event::Progress(directive.progress));
+        }
+    }
+}

@@ -1,0 +1,431 @@
+//! One agent's place among the others: whom it follows, and what it passes on.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_store::{Done, Epoch, Standing};
+
+use super::layout::{Layout, neighbours};
+use super::leader::Leader;
+use super::member::Member;
+use super::message::{CrewView, Directive, Gossip, Ident, Phase, Report, Setback};
+use super::news::News;
+use super::{Action, Config};
+use crate::{Culprit, Error, Event, Fault};
+
+/// The whole protocol of one agent. Tell it what has happened, then call [`Node::step`]. Times count from any start.
+pub struct Node {
+    config: Arc<Config>,
+    me: Ident,
+    member: Member,
+    news: News,
+    /// While no better leader is heard.
+    leader: Option<Leader>,
+    /// Until then it leads in silence, since a lower machine should speak up.
+    defers_until: Duration,
+    directive: Arc<Directive>,
+    /// The neighbour that brought the directive first, and when. Reports go that way, so the tree mends itself.
+    parent: (u16, Duration),
+    report: Arc<Report>,
+    serial: u64,
+    newest_directives: BTreeMap<Ident, u64>,
+    newest_reports: BTreeMap<Ident, u64>,
+    /// The agents said to have ended, and when that was heard.
+    gone: BTreeMap<Ident, Duration>,
+    links: BTreeSet<u16>,
+    /// Those that have lasted since before this agent last slept, if it has. The others may lead to a later launch.
+    links_from_before_sleep: Option<BTreeSet<u16>>,
+    /// When each linked machine was last heard.
+    heard: BTreeMap<u16, Duration>,
+    is_leader_late: bool,
+    /// The leader, for as long as it is late, if this machine has named it for that.
+    awaited_leader: Option<Culprit>,
+    /// When it last missed the leader, and half of its other neighbours too.
+    last_isolated: Duration,
+    last_step: Duration,
+    next_beat: Duration,
+    actions: Vec<Action>,
+}
+
+impl Node {
+    /// `setback` is a failure that only whoever started this agent knows of.
+    pub fn new(config: Arc<Config>, life: u64, standing: Standing, setback: Option<Setback>, now: Duration) -> Self {
+        let me = Ident { machine: config.machine, life };
+        Self {
+            member: Member::new(config.clone(), me, standing, setback),
+            news: News::new(now),
+            leader: Some(Leader::new(config.clone(), me, now)),
+            defers_until: now,
+            directive: Arc::default(),
+            parent: (me.machine, now),
+            report: Arc::default(),
+            serial: 0,
+            newest_directives: BTreeMap::new(),
+            newest_reports: BTreeMap::new(),
+            gone: BTreeMap::new(),
+            links: BTreeSet::new(),
+            links_from_before_sleep: None,
+            heard: BTreeMap::new(),
+            is_leader_late: false,
+            awaited_leader: None,
+            last_isolated: now,
+            last_step: now,
+            next_beat: now,
+            actions: Vec::new(),
+            config,
+            me,
+        }
+    }
+
+    pub fn directive(&self) -> &Arc<Directive> {
+        &self.directive
+    }
+
+    /// The attempt that the user was last told of.
+    #[cfg(test)]
+    pub fn told_epoch(&self) -> Option<Epoch> {
+        self.news.epoch
+    }
+
+    /// Whether it leads, and lets reports with no news wait for its next beat.
+    #[cfg(test)]
+    pub fn is_resting(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.membership.is_quiet)
+    }
+
+    /// Whether this agent speaks for the job.
+    pub fn is_in_charge(&self) -> bool {
+        self.leader.is_some() && self.directive.has_quorum
+    }
+
+    /// Whether the leader has fallen silent, which it cannot tell the user itself.
+    pub fn is_leader_late(&self) -> bool {
+        self.is_leader_late
+    }
+
+    pub fn awaited_leader(&self) -> Option<&Culprit> {
+        self.awaited_leader.as_ref()
+    }
+
+    /// When `step` is due, if nothing happens before.
+    pub fn next_beat(&self) -> Duration {
+        self.next_beat
+    }
+
+    /// The machines that this one depends on, to which it wants links besides those to its neighbours.
+    pub fn needed(&self) -> impl Iterator<Item = u16> {
+        self.member.needed()
+    }
+
+    /// The view of this machine's ranks, to be kept up to date while `epoch` lasts.
+    pub fn crew(&mut self, epoch: Epoch) -> Option<&mut CrewView> {
+        self.member.crew(epoch)
+    }
+
+    pub fn disk_done(&mut self, epoch: Epoch, done: &Done, standing: Standing) {
+        self.member.disk_done(epoch, done, standing, &mut self.actions);
+    }
+
+    /// For how long no call on the disk has returned, though one is under way.
+    pub fn note_disk_silence(&mut self, silence: Duration) {
+        self.member.report.is_disk_hung = silence >= self.config.timeout;
+    }
+
+    /// For how long other connections have waited for machines whose heartbeats pass.
+    pub fn note_stalls(&mut self, stalls: BTreeMap<u16, Duration>) {
+        self.member.stalls = stalls;
+    }
+
+    /// An [`Action::Fetch`] is complete.
+    pub fn fetched(&mut self, epoch: Epoch, from: u16) {
+        self.member.fetched(epoch, from, &mut self.actions);
+    }
+
+    /// The store has more to vote for.
+    pub fn cuts_are_ready(&mut self, epoch: Epoch) {
+        self.member.cuts_are_ready(epoch);
+    }
+
+    /// So many of the launch's failures came before its last progress, as whoever started this agent knows.
+    pub fn forgive(&mut self, failures: u32) {
+        self.member.report.experience.forgiven = failures;
+    }
+
+    /// Asks the whole job to commit and stop.
+    pub fn stop(&mut self) {
+        self.member.report.wants_stop = true;
+    }
+
+    /// Asks the job to commit and go on without this machine. An [`Action::Farewell`] follows.
+    pub fn ask_to_leave(&mut self) {
+        self.member.report.wants_to_leave = true;
+    }
+
+    /// Ends the whole job.
+    pub fn fail(&mut self, error: Error) {
+        self.member.report.fatal.get_or_insert(error);
+    }
+
+    /// The same, unless the others can do without this machine.
+    pub fn lose_disk(&mut self, error: Error) {
+        if self.config.shared_storage || self.config.why_needed(self.me.machine).is_some() {
+            return self.fail(error);
+        }
+        self.member.report.disk_failure.get_or_insert(error);
+    }
+
+    pub fn link_up(&mut self, machine: u16, now: Duration) {
+        self.notice_pause(now);
+        self.link_down(machine);
+        self.links.insert(machine);
+        if self.directive.serial > 0 {
+            self.send_directive(machine, self.directive.clone());
+        }
+        if self.leader.is_none() && machine == self.parent.0 {
+            self.actions.push(Action::Send(machine, Gossip::Report(self.report.clone())));
+        }
+    }
+
+    pub fn link_down(&mut self, machine: u16) {
+        self.links.remove(&machine);
+        self.links_from_before_sleep.iter_mut().for_each(|links| _ = links.remove(&machine));
+    }
+
+    /// An agent's process is known to have ended.
+    pub fn mourn(&mut self, agent: Ident, now: Duration) {
+        if agent == self.me || self.gone.contains_key(&agent) {
+            return;
+        }
+        self.gone.insert(agent, now);
+        self.flood(&Gossip::Gone(agent), None);
+        match &mut self.leader {
+            Some(leader) => leader.membership.mourn(agent),
+            None if self.directive.leader == agent => self.lose_leader(Fault::Dead, now),
+            None => {}
+        }
+    }
+
+    pub fn hear(&mut self, from: u16, gossip: Gossip, now: Duration) {
+        self.notice_pause(now);
+        if let Gossip::Refusal(error) = gossip {
+            return drop(self.member.report.refusals.insert(from, error));
+        }
+        self.member.report.refusals.remove(&from);
+        self.member.heard_from(from, now);
+        self.heard.insert(from, now);
+        let is_new = |newest: &mut BTreeMap<Ident, u64>, sender: Ident, serial: u64| {
+            let newest = newest.entry(sender).or_default();
+            serial > std::mem::replace(newest, serial.max(*newest))
+        };
+        // Last words can come after the news of a death. Words long after it show that the news was wrong.
+        let is_mourned = |agent: Ident| self.gone.get(&agent).is_some_and(|since| now - *since <= self.config.lull());
+        match gossip {
+            Gossip::Beat | Gossip::Refusal(_) => {}
+            Gossip::Coming => self.await_long_message(from, now),
+            Gossip::Directive(directive)
+                if is_mourned(directive.leader) && !matches!(directive.phase, Phase::End(_)) => {}
+            Gossip::Directive(directive) if self.is_foreign(&directive) => {}
+            Gossip::Report(report) if is_mourned(report.from) => {}
+            Gossip::Gone(agent) => self.mourn(agent, now),
+            Gossip::Directive(directive) => {
+                let (new, old) = (directive.leader, self.directive.leader);
+                if new.machine == self.me.machine || !is_new(&mut self.newest_directives, new, directive.serial) {
+                    return;
+                }
+                if self.leader.is_none() && new.machine == old.machine && new != old {
+                    self.lose_leader(Fault::Dead, now);
+                }
+                // Others notice the leader's loss up to a beat sooner, and their news of it should not be turned away.
+                if new != old && directive.authority == 0 && self.has_missed_leader(2 * self.config.beat(), now) {
+                    self.lose_leader(Fault::CutOff, now);
+                }
+                let claim = |authority: u64, leader: Ident| (authority, Reverse(leader.machine));
+                let ours = self
+                    .leader
+                    .as_ref()
+                    .map_or(claim(self.directive.authority, old), |leader| claim(leader.directive.authority, self.me));
+                if (new == old && self.leader.is_none()) || claim(directive.authority, new) > ours {
+                    (self.leader, self.parent) = (None, (from, now));
+                    self.follow(directive, Some(from));
+                    if self.directive.has_leader_left() {
+                        self.lose_leader(Fault::Dead, now);
+                    }
+                } else if self.directive.serial > 0 {
+                    // It need not wait for a beat to learn of a better leader.
+                    self.send_directive(from, self.directive.clone());
+                }
+            }
+            Gossip::Report(report) => {
+                if report.heard.0 == self.directive.leader
+                    && is_new(&mut self.newest_reports, report.from, report.serial)
+                {
+                    self.pass_up(report, now);
+                }
+            }
+        }
+    }
+
+    /// A large result holds up the directives or the reports behind it, which is no silence.
+    fn await_long_message(&mut self, from: u16, now: Duration) {
+        if let Some(leader) = &mut self.leader {
+            leader.membership.entries.entry(from).and_modify(|entry| entry.heard = now);
+        } else if from == self.parent.0 && now - self.parent.1 >= self.config.beat() / 2 {
+            self.parent.1 = now;
+            self.flood(&Gossip::Coming, None);
+        }
+    }
+
+    /// Whether a directive is of another run, or is the verdict of a launch that may not be this one.
+    fn is_foreign(&self, directive: &Directive) -> bool {
+        let runs = directive.run.zip(self.member.report.standing.running());
+        runs.is_some_and(|(theirs, ours)| theirs != ours)
+            || (matches!(directive.phase, Phase::End(_)) && !self.member.is_addressed(directive))
+    }
+
+    /// Acts on all that has happened since the last step.
+    pub fn step(&mut self, now: Duration) -> Vec<Action> {
+        self.notice_pause(now);
+        if self.leader.is_none()
+            && now - self.parent.1 > self.config.lull()
+            && 2 * self.audible(now).count() < neighbours(self.config.machine, self.config.machines()).len()
+        {
+            self.last_isolated = now;
+        }
+        if self.has_missed_leader(Duration::ZERO, now) {
+            self.lose_leader(Fault::CutOff, now);
+        }
+        self.watch_leader(now);
+        let mut is_beat = now >= self.next_beat;
+        if is_beat {
+            self.next_beat = now + self.config.beat();
+            self.member.look_for_silence(now);
+            // Directives and reports show the same, if they are flowing.
+            if (self.leader.is_none() || now < self.defers_until) && now - self.parent.1 > self.config.beat() {
+                self.flood(&Gossip::Beat, None);
+            }
+        }
+        // A leader's own member answers at once, which may let the leader move on again.
+        loop {
+            self.member.obey(&self.directive, &mut self.actions);
+            self.send_report(is_beat, now);
+            let Some(leader) = self.leader.as_mut().filter(|_| now >= self.defers_until) else { break };
+            leader.step(now, is_beat, self.serial + 1);
+            if !std::mem::take(&mut is_beat) && leader.directive == *self.directive {
+                break;
+            }
+            self.serial += 1;
+            leader.directive.serial = self.serial;
+            let directive = Arc::new(leader.directive.clone());
+            self.follow(directive, None);
+        }
+        std::mem::take(&mut self.actions)
+    }
+
+    fn follow(&mut self, directive: Arc<Directive>, from: Option<u16>) {
+        for machine in self.links.clone().into_iter().filter(|machine| Some(*machine) != from) {
+            self.send_directive(machine, directive.clone());
+        }
+        if directive.epoch.is_none() || self.member.is_addressed(&directive) {
+            self.news.read(&directive, &self.config, self.last_step, &mut self.actions);
+        }
+        self.member.obey(&directive, &mut self.actions);
+        self.directive = directive;
+    }
+
+    fn send_directive(&mut self, machine: u16, mut directive: Arc<Directive>) {
+        let may_be_later_launch = self.links_from_before_sleep.as_ref().is_some_and(|links| !links.contains(&machine));
+        if directive.audience.is_open && may_be_later_launch {
+            Arc::make_mut(&mut directive).audience.is_open = false;
+        }
+        self.actions.push(Action::Send(machine, Gossip::Directive(directive)));
+    }
+
+    fn send_report(&mut self, is_beat: bool, now: Duration) {
+        let report = &mut self.member.report;
+        // A new directive alone calls for an answer only if it begins a gathering or an attempt.
+        let is_awaited =
+            self.report.heard.0 != self.directive.leader || self.report.heard.1 < self.directive.first_serial;
+        let heard = (self.directive.leader, self.directive.serial);
+        (report.serial, report.heard) = (self.report.serial, if is_awaited { heard } else { self.report.heard });
+        if is_beat || *report != *self.report {
+            (report.serial, report.heard) = (report.serial + 1, heard);
+            self.report = Arc::new(report.clone());
+            self.pass_up(self.report.clone(), now);
+        }
+    }
+
+    fn pass_up(&mut self, report: Arc<Report>, now: Duration) {
+        match &mut self.leader {
+            Some(leader) if report.heard.0 == self.me => leader.membership.hear(report, now),
+            Some(_) => {}
+            None => self.actions.push(Action::Send(self.parent.0, Gossip::Report(report))),
+        }
+    }
+
+    fn flood(&mut self, gossip: &Gossip, but: Option<u16>) {
+        let others = self.links.iter().filter(|machine| Some(**machine) != but);
+        self.actions.extend(others.map(|&machine| Action::Send(machine, gossip.clone())));
+    }
+
+    fn watch_leader(&mut self, now: Duration) {
+        let config = &*self.config;
+        // A machine that is cut off misses its leader too. By a beat past the lull, it has missed the others as well.
+        let is_notable = now - self.parent.1 > config.notable_silence(self.directive.patience(config)) + config.beat();
+        let is_late = self.leader.is_none() && self.directive.has_quorum && is_notable;
+        let hears_half = || 2 * (self.audible(now).count() + 1) > neighbours(config.machine, config.machines()).len();
+        // Only the first look counts: as a cut heals, the others may be heard a moment before the leader.
+        if is_late && !self.is_leader_late && hears_half() {
+            let (machine, round) = (self.directive.leader.machine, self.directive.progress.round);
+            let culprit = config.lost_machine(&Layout::home(config), machine, round, Fault::CutOff);
+            self.actions.push(Action::Tell(Event::Waiting(self.awaited_leader.insert(culprit).clone())));
+        }
+        self.awaited_leader.take_if(|_| !is_late);
+        self.is_leader_late = is_late;
+    }
+
+    /// The linked machines that have been heard lately.
+    fn audible(&self, now: Duration) -> impl Iterator<Item = u16> {
+        self.heard.iter().filter(move |(_, heard)| now - **heard <= self.config.lull()).map(|(machine, _)| *machine)
+    }
+
+    /// Whether the leader's silence is, or within `margin` will be, too long. It may be the whole timeout if this machine
+    /// is the one that is cut off, or if the others could not go on.
+    fn has_missed_leader(&self, margin: Duration, now: Duration) -> bool {
+        let (config, silence) = (&*self.config, now - self.parent.1 + margin);
+        let can_act = || {
+            let lost = [self.directive.leader.machine];
+            // As a cut heals, the others may be heard a moment before the leader.
+            now - self.last_isolated > config.lull()
+                && self.member.layout().is_none_or(|layout| config.can_do_without(layout, &lost))
+        };
+        let is_past_patience = self.directive.experience.patience.is_some_and(|limit| silence >= limit && can_act());
+        self.leader.is_none() && (silence >= config.timeout || is_past_patience)
+    }
+
+    fn lose_leader(&mut self, fault: Fault, now: Duration) {
+        let away = self.member.layout().map_or_else(Vec::new, |layout| layout.away(self.config.machines()));
+        self.member.blame_leader(&self.directive, fault, &mut self.actions);
+        // If all claimed the lead at once, each claim would flood until it met a better one.
+        let is_better = |machine: u16| machine < self.me.machine && machine != self.directive.leader.machine;
+        self.defers_until = if self.audible(now).any(is_better) { now + self.config.lull() } else { now };
+        let leader = self.leader.insert(Leader::new(self.config.clone(), self.me, now));
+        leader.succeed(&self.directive, self.parent.1, away);
+        self.directive = Arc::default();
+    }
+
+    /// Time that this agent slept through says nothing about the others.
+    fn notice_pause(&mut self, now: Duration) {
+        let pause = now - std::mem::replace(&mut self.last_step, now);
+        self.leader.iter_mut().for_each(|leader| leader.membership.lapse = leader.membership.lapse.max(pause));
+        if pause > self.config.lull() {
+            self.links_from_before_sleep = Some(self.links.clone());
+        }
+        if pause > self.directive.patience(&self.config) / 2 {
+            self.parent.1 = now.min(self.parent.1 + pause);
+            self.member.forgive_pause(pause, now);
+            self.leader.iter_mut().for_each(|leader| leader.membership.forgive_pause(pause, now));
+        }
+    }
+}

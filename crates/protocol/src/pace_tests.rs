@@ -1,0 +1,344 @@
+//! The pacer against a model of one rank whose cuts take time by their size. Times are in tenths of a second.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_control::{Exposure, Forecast, MAX_EXPOSURE};
+use hashferry_store::Point;
+
+use super::message::{Commits, CrewView, Experience, HeldBack};
+use super::pace::Pacer;
+use crate::Pace;
+use crate::mutation::{Mutation, plant};
+
+const MB: u64 = 1_000_000;
+
+#[derive(Clone, Copy)]
+struct Step {
+    tenths: u64,
+    /// What a cut at its end writes.
+    bytes: u64,
+    /// What its forecast adds for checksums.
+    checked_bytes: u64,
+    /// For how long the whole job is suspended in the middle of that cut.
+    suspended_tenths: u64,
+    /// What a slow sync adds to its commit.
+    late_tenths: u64,
+    /// What a busy machine adds to its handing over.
+    slow_tenths: u64,
+    is_cheap: bool,
+}
+
+fn step(tenths: u64, bytes: u64) -> Step {
+    Step { tenths, bytes, checked_bytes: 0, suspended_tenths: 0, late_tenths: 0, slow_tenths: 0, is_cheap: false }
+}
+
+/// A tenth of a second hands over so many bytes, and commits half as many.
+const BYTES_PER_TENTH: u64 = 20 * MB;
+
+#[derive(Debug, Default)]
+struct Run {
+    /// Handing over cuts and waiting for commits.
+    lost_tenths: u64,
+    /// The most work that no commit covered while the bound was not waived.
+    most_at_risk: u64,
+    was_waived: bool,
+    /// The steps at whose ends it cut.
+    cuts: Vec<usize>,
+}
+
+fn time(tenths: u64) -> Duration {
+    Duration::from_millis(100 * tenths)
+}
+
+fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
+    let forecast = Forecast { is_near_budget, ..Forecast::default() };
+    let (mut commits, mut crew) = (Commits::default(), CrewView { forecast, ..CrewView::default() });
+    let (mut run, mut exposure, mut obeyed) = (Run::default(), Exposure::default(), 0);
+    let (mut passed, mut step_tenths, mut work, mut safe_work, mut busy_until) = (0, 0, 0, 0, 0);
+    let mut cut: Option<(u64, Point, u64)> = None;
+    let (mut now, mut suspended_tenths) = (0, 0);
+    loop {
+        now += 1 + std::mem::take(&mut suspended_tenths);
+        let Some(step) = steps.get(passed) else { break };
+        if let Some((_, point, covered)) = cut.take_if(|(due, ..)| *due <= now) {
+            (commits.committed, safe_work) = (Some(point), covered);
+        }
+        if now < busy_until || step_tenths == step.tenths {
+            run.lost_tenths += 1;
+        } else {
+            (step_tenths, work) = (step_tenths + 1, work + 1);
+        }
+        exposure.run_until(time(work));
+        let (safe_point, order) = (passed as u64 + 1, commits.order);
+        let committed = commits.committed.map_or(0, |point| point.safe_point);
+        let has_arrived = step_tenths == step.tenths;
+        let waits = has_arrived && exposure.must_wait(committed, order, obeyed) && !commits.is_waived;
+        crew.held_back = Arc::new(Vec::from_iter(waits.then_some(HeldBack { rank: 0, safe_point, age: time(0) })));
+        if has_arrived && !waits {
+            let Forecast { any_cut_bytes, cheap_cut_bytes, .. } = &mut crew.forecast;
+            *(if step.is_cheap { cheap_cut_bytes } else { any_cut_bytes }) = Some(step.bytes + step.checked_bytes);
+            if order.number > obeyed && safe_point >= if step.is_cheap { order.cheap_from } else { order.any_from } {
+                let tenths = step.bytes / BYTES_PER_TENTH + step.slow_tenths;
+                (obeyed, crew.last_cut, busy_until) = (order.number, safe_point, now + 1 + tenths);
+                suspended_tenths = step.suspended_tenths;
+                (crew.stall, crew.cut_bytes) =
+                    (crew.stall + time(tenths + suspended_tenths), crew.cut_bytes + step.bytes);
+                cut = Some((now + 1 + 2 * tenths + step.late_tenths, Point { safe_point, round: 0, obeyed }, work));
+                exposure.note_cut(safe_point);
+                run.cuts.push(passed);
+            }
+            (passed, step_tenths, crew.rearmost) = (passed + 1, 0, Some((safe_point, 0)));
+        }
+        // An order takes next to no time.
+        for _ in 0..2 {
+            crew.held = (commits.turn, passed as u64);
+            pacer.note_fault(false, time(now));
+            pacer.step(&mut commits, &[&crew], false, time(now));
+        }
+        run.was_waived |= commits.is_waived;
+        run.most_at_risk = run.most_at_risk.max(if commits.is_waived { 0 } else { work - safe_work });
+    }
+    run
+}
+
+fn undisturbed(steps: &[Step]) -> Run {
+    run(Pacer::new(Pace::Timed, Duration::ZERO), steps, false)
+}
+
+/// As [`undisturbed`], but with no cut that is made only because it costs next to nothing.
+fn without_trifles(steps: &[Step]) -> Run {
+    plant(Some(Mutation::SkipTrifles));
+    let run = undisturbed(steps);
+    plant(None);
+    run
+}
+
+fn work_tenths(steps: &[Step]) -> u64 {
+    steps.iter().map(|step| step.tenths).sum()
+}
+
+#[test]
+fn saving_a_growing_state_takes_a_tenth_at_most_and_is_waived_only_if_dear() {
+    for (last_bytes, is_dear) in [(100 * MB, false), (2000 * MB, true)] {
+        let steps: Vec<_> = (1..=500).map(|number| step(2, last_bytes * number / 500)).collect();
+        let run = undisturbed(&steps);
+        assert!(10 * run.lost_tenths <= work_tenths(&steps) && run.most_at_risk <= 100, "{run:?}");
+        assert_eq!(run.was_waived, is_dear, "{run:?}");
+    }
+}
+
+#[test]
+fn evaluations_whose_cuts_are_dear_are_committed_only_between_them() {
+    let mut steps: Vec<_> = (1..=400).map(|number| step(2, 4 * MB * number)).collect();
+    // The pruning writes only the plan.
+    steps.extend((1..=100).map(|number| step(2, 4 * MB * number)));
+    let built = steps.len();
+    for _ in 0..4 {
+        steps.extend([step(2, 1600 * MB); 125]);
+        steps.push(Step { is_cheap: true, ..step(1, 1000) });
+    }
+    steps.insert(built, Step { is_cheap: true, ..step(1, 400 * MB) });
+    let run = undisturbed(&steps);
+    let later: Vec<_> = run.cuts.iter().filter(|cut| **cut > built).collect();
+    assert!(later.len() == 4 && later.iter().all(|cut| steps[**cut].is_cheap) && run.most_at_risk <= 100, "{run:?}");
+}
+
+#[test]
+fn a_state_that_grows_fast_is_priced_before_it_is_dear() {
+    let steps: Vec<_> = (1..=100).map(|number| step(2, 20 * MB * number)).collect();
+    let run = undisturbed(&steps);
+    assert!(10 * run.lost_tenths <= work_tenths(&steps) && run.most_at_risk <= 100, "{run:?}");
+}
+
+#[test]
+fn cuts_that_cost_just_under_a_tenth_bring_no_waiver() {
+    let steps = [&[step(2, MB); 20][..], &[step(2, 140 * MB); 180]].concat();
+    let (run, plain) = (undisturbed(&steps), without_trifles(&steps));
+    assert!(!plain.was_waived && plain.most_at_risk <= 100 && plain.cuts.len() <= 6, "{plain:?}");
+    assert!(!run.was_waived && run.most_at_risk <= 100 && run.lost_tenths <= plain.lost_tenths, "{run:?}");
+    // Only the small state of the first four seconds is cut more often, and for nothing.
+    assert!(run.cuts[..3] == [5, 11, 17] && run.cuts[3] >= 20 && run.cuts.len() - 3 <= 6, "{run:?}");
+}
+
+/// The same start, with a long step after each of its three early cuts.
+#[test]
+fn the_early_cuts_of_that_small_state_are_needed() {
+    for short_steps in [10, 16, 20] {
+        let steps = [vec![step(2, MB); short_steps], vec![step(90, MB); 2]].concat();
+        let (run, plain) = (undisturbed(&steps), without_trifles(&steps));
+        assert!(run.most_at_risk <= 102 && plain.most_at_risk >= 110, "{short_steps}: {run:?}, {plain:?}");
+    }
+}
+
+/// A cut of 100 MB costs 0.5 s, and any one of them up to five times that. The first has none to be compared with.
+#[test]
+fn one_slow_cut_brings_no_waiver() {
+    for (slow_tenths, first) in (1..=20).flat_map(|tenths| (0..200).step_by(10).map(move |first| (tenths, first))) {
+        let mut steps = [step(2, 100 * MB); 300];
+        let slow = *undisturbed(&steps).cuts.iter().find(|cut| **cut >= first).unwrap();
+        steps[slow].slow_tenths = if first == 0 { slow_tenths.min(12) } else { slow_tenths };
+        let run = undisturbed(&steps);
+        assert!(!run.was_waived && run.most_at_risk <= 100, "{slow_tenths} at {slow}: {run:?}");
+    }
+}
+
+#[test]
+fn cuts_that_allow_for_longer_steps_do_not_use_up_what_the_bound_needs() {
+    for (tenths, megabytes) in (8..=20).flat_map(|tenths| [60, 80, 100, 120].map(|megabytes| (tenths, megabytes))) {
+        let run = undisturbed(&[step(tenths, megabytes * MB); 100]);
+        assert!(!run.was_waived && run.most_at_risk <= 100, "{tenths}, {megabytes} MB: {run:?}");
+    }
+}
+
+#[test]
+fn a_spell_of_slow_syncs_brings_no_waiver() {
+    for late_tenths in 20..=50 {
+        let mut steps = [step(2, 60 * MB); 300];
+        steps[..100].iter_mut().for_each(|step| step.late_tenths = late_tenths);
+        let run = undisturbed(&steps);
+        assert!(!run.was_waived && run.most_at_risk <= 100, "{late_tenths}: {run:?}");
+    }
+}
+
+/// Whatever the cuts cost, from one to the next too.
+#[test]
+fn saving_takes_a_tenth_and_three_seconds_at_most_beyond_what_was_not_foreseen() {
+    for seed in 0..300 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (tenths, bytes, most_slow_tenths) = (rng.u64(1..20), rng.u64(10..500) * MB, rng.u64(..15));
+        let noisy = |_| Step { slow_tenths: rng.u64(..=most_slow_tenths), ..step(tenths, bytes) };
+        let steps: Vec<_> = (0..2000 / tenths).map(noisy).collect();
+        let run = undisturbed(&steps);
+        assert!(
+            run.lost_tenths <= (work_tenths(&steps) + run.lost_tenths) / 10 + 30 + most_slow_tenths,
+            "{seed}: {run:?}"
+        );
+    }
+}
+
+#[test]
+fn steps_that_triple_do_not_carry_a_cut_past_the_bound() {
+    for short_steps in 20..100 {
+        let mut steps = vec![step(2, MB); short_steps];
+        steps.extend([6, 18, 54, 20, 60, 25, 70, 5].map(|tenths| step(tenths, MB)));
+        let run = undisturbed(&steps);
+        assert!(run.most_at_risk <= 100 && !run.was_waived, "{short_steps}: {run:?}");
+    }
+}
+
+#[test]
+fn steps_that_suddenly_take_nine_seconds_lose_about_ten() {
+    for short_steps in 20..100 {
+        let run = undisturbed(&[vec![step(1, MB); short_steps], vec![step(90, MB); 3]].concat());
+        assert!(run.most_at_risk <= 102 && !run.was_waived && run.lost_tenths <= 2, "{short_steps}: {run:?}");
+    }
+}
+
+#[test]
+#[should_panic = "at risk"]
+fn known_issue_a_large_state_loses_about_ten_seconds_when_steps_suddenly_grow() {
+    for short_steps in 20..100 {
+        let run = undisturbed(&[vec![step(1, 40 * MB); short_steps], vec![step(90, 40 * MB); 3]].concat());
+        assert!(run.most_at_risk <= 110, "{} tenths were at risk", run.most_at_risk);
+    }
+}
+
+#[test]
+fn a_job_that_is_hit_often_cuts_where_the_last_attempt_got_and_then_doubles_that() {
+    let cuts = |gain, fruitless, steps: &[Step]| {
+        let (mut pacer, experience) =
+            (Pacer::new(Pace::Timed, Duration::ZERO), Experience { gain, ..Experience::default() });
+        pacer.hurry(fruitless, experience.respite);
+        pacer.brace(&experience, [5, fruitless], 0);
+        run(pacer, steps, false).cuts
+    };
+    assert_eq!([1, 2].map(|fruitless| cuts(8, fruitless, &[step(1, MB); 30])[..2].to_vec()), [[7, 15], [1, 3]]);
+    assert!(cuts(1000, 3, &[step(1, MB); 30])[0] <= 1);
+    // Steps that have grown do not put the cut off.
+    assert_eq!(cuts(1000, 1, &[step(4, MB); 20])[0], 2);
+}
+
+#[test]
+fn waiting_for_the_first_commits_of_a_job_that_is_hit_often_brings_no_waiver() {
+    let mut pacer = Pacer::new(Pace::Timed, Duration::ZERO);
+    pacer.hurry(3, Duration::ZERO);
+    pacer.brace(&Experience::default(), [3, 3], 0);
+    let run = run(pacer, &[Step { late_tenths: 35, ..step(1, MB) }; 10], false);
+    assert!(run.lost_tenths >= 60 && !run.was_waived, "{run:?}");
+}
+
+#[test]
+fn finished_work_is_committed_about_once_a_second() {
+    let run = undisturbed(&[Step { is_cheap: true, ..step(3, 1000) }; 200]);
+    assert!(run.most_at_risk <= 15 && run.cuts.len() <= 60, "{run:?}");
+}
+
+#[test]
+fn a_job_near_its_budget_saves_as_often_as_a_twentieth_allows() {
+    let steps = [step(5, 20 * MB); 100];
+    let run = run(Pacer::new(Pace::Timed, Duration::ZERO), &steps, true);
+    assert!(run.most_at_risk <= 35 && 19 * run.lost_tenths <= work_tenths(&steps), "{run:?}");
+}
+
+#[test]
+fn after_failures_with_no_progress_a_cut_comes_sooner_whatever_it_costs() {
+    let first_cut = |fruitless| {
+        let mut pacer = Pacer::new(Pace::Timed, Duration::ZERO);
+        pacer.hurry(fruitless, Duration::from_secs(4));
+        run(pacer, &[step(1, 20_000 * MB); 100], false).cuts[0]
+    };
+    assert_eq!([1, 2, 3, 4, 6].map(first_cut), [40, 20, 10, 5, 1]);
+}
+
+#[test]
+fn cuts_after_a_failure_are_spaced_by_the_running_time_and_not_by_the_restoring() {
+    let mut pacer = Pacer::new(Pace::Timed, Duration::ZERO);
+    pacer.hurry(9, Duration::ZERO);
+    let steps = [&[step(30, MB)][..], &[step(1, MB); 20]].concat();
+    assert!(run(pacer, &steps, false).cuts.iter().any(|cut| (5..20).contains(cut)));
+}
+
+#[test]
+fn a_large_state_that_hardly_changes_is_sampled_once() {
+    let steps = |megabytes| [Step { checked_bytes: megabytes * MB, ..step(1, 1000) }; 80];
+    for run in [without_trifles(&steps(10)), undisturbed(&steps(200))] {
+        assert_eq!(run.cuts.len(), 1, "{run:?}");
+    }
+}
+
+/// One cut in these 8 s would be too few: nothing shows that a long step is to come.
+#[test]
+fn a_state_that_is_checked_in_no_time_is_cut_once_a_second() {
+    let short = [Step { checked_bytes: 10 * MB, ..step(1, 1000) }; 80];
+    let run = undisturbed(&short);
+    assert!(run.cuts == [2, 13, 24, 35, 46, 57, 68, 79] && run.lost_tenths == 0, "{run:?}");
+    let steps = [&short[..], &[Step { tenths: 90, ..short[0] }; 2]].concat();
+    assert!(undisturbed(&steps).most_at_risk <= 102 && without_trifles(&steps).most_at_risk > 160);
+}
+
+/// The leader would bring the cut forward, but may be frozen.
+#[test]
+fn a_cut_that_is_ordered_far_ahead_does_not_lift_the_wait() {
+    let (mut pacer, experience) =
+        (Pacer::new(Pace::Timed, Duration::ZERO), Experience { gain: 1000, ..Experience::default() });
+    pacer.hurry(1, experience.respite);
+    pacer.brace(&experience, [5, 1], 0);
+    let (mut commits, mut exposure) = (Commits::default(), Exposure::default());
+    exposure.run_until(MAX_EXPOSURE);
+    for (tenths, any_from, must_wait) in [(1, 1000, true), (95, 8, false)] {
+        for _ in 0..2 {
+            let crew = CrewView { held: (commits.turn, 7), ..CrewView::default() };
+            pacer.step(&mut commits, &[&crew], false, time(tenths));
+        }
+        assert_eq!((commits.order.any_from, exposure.must_wait(0, commits.order, 0)), (any_from, must_wait));
+    }
+}
+
+#[test]
+fn a_job_that_is_suspended_during_a_cut_goes_on_committing() {
+    let mut steps = [step(1, 2 * MB); 600];
+    steps[..200].iter_mut().for_each(|step| step.suspended_tenths = 6000);
+    let run = undisturbed(&steps);
+    assert!(run.cuts.iter().filter(|cut| **cut >= 200).count() >= 4, "{run:?}");
+}

@@ -1,0 +1,253 @@
+//! The rules that decide whether some machines may carry on a job, and from which record.
+
+use hashferry_store::{Adoption, Commit, Epoch, Lineage, Record};
+
+use super::census::{self, Census, Folder, Worth};
+use super::message::{Report, Work};
+use super::{Config, name_a_few, placement};
+use crate::{Error, ErrorKind, Pace};
+
+/// What the disks of some machines allow.
+pub enum Ruling {
+    /// All machines are there, and the job is new.
+    Found,
+    /// No commit after this record's has been reported.
+    Resume(Record),
+    /// The absent machines may know better.
+    Wait,
+    /// Too many disks are gone, or cannot be read, to know the newest commit.
+    Lost(Error),
+}
+
+pub fn newest_record(reports: &[&Report]) -> Option<Record> {
+    census::newest(reports)?.seat.record
+}
+
+pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
+    let are_all_here = reports.len() == config.hosts.len();
+    let Some(census) = Census::take(config, reports) else {
+        return match lost_history(config, reports) {
+            _ if !are_all_here => Ruling::Wait,
+            Some(what) if !config.accept_loss => Ruling::Lost(loss(&what)),
+            _ => Ruling::Found,
+        };
+    };
+    let (record, machines) = (census.record, usize::from(census.record.machines));
+    if !are_all_here {
+        let is_enough = census.is_quorum() || (config.take_over && census.is_quorum_on_trust());
+        return if is_enough && can_take_over(config, &census) { Ruling::Resume(record) } else { Ruling::Wait };
+    }
+    let [sound, copies] = [Worth::Sound, Worth::Copy].map(|worth| census.those(worth).len());
+    // Every reported commit is on a majority, so half of the disks are enough to find it.
+    if 2 * sound >= machines || config.pace == Pace::Never {
+        return Ruling::Resume(record);
+    }
+    // A call that has failed proves nothing, and the first write would destroy what it did not read.
+    if let Some(what) = name_unread(config, reports) {
+        let remedy = "Launch again once it can be read. If it is beyond repair, replace it with a copy by \
+                      `dd bs=4096 conv=noerror,sync`, which may undo the last commit";
+        return Ruling::Lost(Error::new(ErrorKind::Resumable, format!("{what}. {remedy}")));
+    }
+    if config.accept_loss {
+        return Ruling::Resume(record);
+    }
+    // Nobody is left to ask, and folders may have been moved in good faith. The user is told of the doubt.
+    if sound + copies >= machines || (sound == 0 && 2 * copies >= machines) {
+        return Ruling::Resume(record);
+    }
+    // An attempt had settled that, and was cut short as it gave them their votes.
+    let has_adopted = |folder: &&(Folder<'_>, Worth)| folder.0.seat.record == Some(record);
+    if census.folders.iter().filter(has_adopted).count() >= machines {
+        return Ruling::Resume(record);
+    }
+    let reasons = [name_lost_folders(config, &census), name_outdated(config, &census), name_copies(config, &census)];
+    let what = reasons.into_iter().flatten().collect::<Vec<_>>().join(", and ");
+    Ruling::Lost(tried_backup(config, &census, &what).unwrap_or_else(|| loss(&what)))
+}
+
+/// A launch of a backup moves its fence. Beside it, the job's own folders pass for outdated, though they lack nothing.
+fn tried_backup(config: &Config, census: &Census<'_>, what: &str) -> Option<Error> {
+    let commit = census.record.commit?;
+    let whole = census.those(Worth::Outdated).into_iter().filter(|folder| folder.seat.commit() == Some(commit));
+    if 2 * whole.count() < usize::from(census.record.machines) {
+        return None;
+    }
+    let folders = census.folders.iter().map(|(folder, _)| *folder);
+    let fenced: Vec<_> = folders.filter(|folder| folder.seat.tenure.fence == census.fence).collect();
+    let suspects = say(config, &fenced, ["is", "are"], "from a backup that has been launched")?;
+    let (them, round) = (if fenced.len() == 1 { "it" } else { "them" }, commit.round);
+    let message = format!(
+        "the last commit is in doubt: {what}. If {suspects}, move {them} away: the others have round {round} too. \
+         If not, restore the missing folders, or give up any later commit with --accept-loss"
+    );
+    Some(Error::new(ErrorKind::Failed, message))
+}
+
+/// The sign that the job has run before, for machines that have no record of it.
+fn lost_history(config: &Config, reports: &[&Report]) -> Option<String> {
+    reports.iter().find_map(|report| {
+        let (host, sign) = (config.host(report.from.machine), report.standing.lost_history.as_ref()?);
+        Some(format!("no machine has a commit record, yet on {host}, {sign}"))
+    })
+}
+
+fn can_take_over(config: &Config, census: &Census<'_>) -> bool {
+    let is_same_list = census.record.machines == config.machines();
+    (is_same_list || census.is_quorum_of_longer_list(config.machines())) && config.placed.is_none()
+}
+
+/// Says of the folders of some worth that one `is`, or that they `are`.
+fn say(config: &Config, folders: &[Folder<'_>], [is, are]: [&str; 2], what: &str) -> Option<String> {
+    let (names, verb) = (name_a_few(folders, |folder| folder.name(config)), if folders.len() == 1 { is } else { are });
+    (!folders.is_empty()).then(|| format!("{names} {verb} {what}"))
+}
+
+fn name_copies(config: &Config, census: &Census<'_>) -> Option<String> {
+    say(config, &census.those(Worth::Copy), ["was", "were"], "copied or put back from a backup")
+}
+
+fn name_unread(config: &Config, reports: &[&Report]) -> Option<String> {
+    census::folders(reports).find_map(|Folder { reader, seat }| {
+        let (host, error) = (config.host(reader), seat.unread.as_ref()?);
+        Some(format!("on {host}, a part of a ledger that may hold the last commit could not be read ({error})"))
+    })
+}
+
+fn name_outdated(config: &Config, census: &Census<'_>) -> Option<String> {
+    say(config, &census.those(Worth::Outdated), ["was", "were"], "away or replaced when another folder joined the job")
+}
+
+/// Why machines that would be a majority are none, and how to go on.
+pub fn why_wait(config: &Config, reports: &[&Report]) -> Option<String> {
+    let census = Census::take(config, reports).filter(|census| !census.is_quorum())?;
+    let is_trust_enough = census.is_quorum_on_trust() && can_take_over(config, &census);
+    let doubts = [name_outdated(config, &census), name_copies(config, &census), name_unread(config, reports)];
+    let mut why = doubts.into_iter().flatten().collect::<Vec<_>>().join(", and ");
+    if why.is_empty() {
+        let mut cold = census.those(Worth::Sound);
+        cold.retain(|folder| !folder.seat.is_warm && is_trust_enough);
+        why = say(config, &cold, ["has", "have"], "just been opened, and a folder can go back to a snapshot unseen")?;
+    }
+    let flag = if is_trust_enough { ", or give --take-over if no folder here is older than it was" } else { "" };
+    Some(format!(
+        "{why}, so the machines away may hold a newer commit. Start them, or spares with empty folders in their place{flag}"
+    ))
+}
+
+/// What to tell the user if the newest record rests on the word of copies, or on the user's own.
+pub fn doubt(config: &Config, reports: &[&Report]) -> Option<String> {
+    let Some(census) = Census::take(config, reports) else {
+        return lost_history(config, reports).map(|what| format!("{what}; going back to round 0"));
+    };
+    let census = Some(census).filter(|census| !census.is_quorum())?;
+    let round = census.record.commit.map_or(0, |commit| commit.round);
+    let are_few = 2 * census.those(Worth::Sound).len() < usize::from(census.record.machines);
+    if let Some(copies) = name_copies(config, &census).filter(|_| are_few) {
+        return Some(format!("{copies}; if the job had committed beyond round {round}, that is undone"));
+    }
+    (reports.len() < config.hosts.len()).then(|| {
+        format!("as --take-over allows, the job takes it that no machine away has a commit beyond round {round}")
+    })
+}
+
+/// What the attempt of these members starts from, if it resumes from `commit`.
+pub fn adoption(
+    config: &Config,
+    reports: &[&Report],
+    epoch: Epoch,
+    commit: Option<Commit>,
+    fingerprint: [u8; 32],
+) -> Adoption {
+    let record = Record { epoch, commit, machines: config.machines(), fingerprint };
+    let Some(census) = Census::take(config, reports) else {
+        let lineage = Lineage::default().then(commit);
+        return Adoption {
+            record,
+            lineage,
+            run: epoch,
+            branch: None,
+            parent_branch: None,
+            fence: 0,
+            moves_fence: false,
+            newcomers: Vec::new(),
+        };
+    };
+    let (newest, newcomers) = (census.newest, census.newcomers());
+    let [sound, copies] = [Worth::Sound, Worth::Copy].map(|worth| census.those(worth).len());
+    // With a sound folder among them, machines that take over are the job itself, and those away may return.
+    let leaves_originals =
+        copies > 0 && 2 * sound < census.record.machines.into() && (sound == 0 || reports.len() == config.hosts.len());
+    Adoption {
+        // Machines that were just added hold nothing yet, and would pass for lost. They count from the next commit.
+        record: Record { machines: record.machines.min(census.record.machines), ..record },
+        lineage: newest.lineage.then(commit),
+        run: newest.tenure.run.unwrap_or(epoch),
+        branch: if leaves_originals { Some(epoch) } else { newest.tenure.branch },
+        parent_branch: if leaves_originals { newest.settled_branch() } else { newest.tenure.parent_branch },
+        fence: census.fence,
+        moves_fence: !newcomers.is_empty() || record.machines != census.record.machines || commit != newest.commit(),
+        newcomers,
+    }
+}
+
+fn name_lost_folders(config: &Config, census: &Census<'_>) -> Option<String> {
+    let record = census.record;
+    let kept = census.folders.iter().filter(|(_, worth)| *worth != Worth::Blank).count();
+    let lost = usize::from(record.machines).checked_sub(kept).filter(|lost| *lost > 0)?;
+    let what = format!("{lost} of the job's {} machines have lost their folders", record.machines);
+    let mut here = census.those(Worth::Blank);
+    here.retain(|folder| folder.seat.machine < record.machines.min(config.machines()));
+    let blank: Vec<_> = here.iter().map(|folder| folder.seat.machine).collect();
+    if blank.is_empty() {
+        return Some(what);
+    }
+    // The ranks lay as they did when the record was made, which may have been with another P or on fewer hosts.
+    let processes = record.commit.map_or(config.processes, |commit| commit.processes);
+    let placed = config.placed.clone().filter(|_| processes == config.processes);
+    let then = Config { processes, placed, hosts: vec![String::new(); record.machines.into()], ..config.clone() };
+    let homes = (0..).zip(placement::homes(&then));
+    let ranks: Vec<_> = homes.filter(|(_, home)| blank.binary_search(home).is_ok()).map(|(rank, _)| rank).collect();
+    let (hosts, places) = (config.name_hosts(&blank), name_a_few(&here, |folder| folder.name(config)));
+    Some(format!("{what} ({hosts}), which held {} (look in {places})", name_ranks(&ranks)))
+}
+
+/// The error for a commit that is gone for good.
+pub fn loss(what: &str) -> Error {
+    let advice = "Restore the folders, or allow the job to go further back with --accept-loss";
+    Error::new(ErrorKind::Failed, format!("the last commit cannot be recovered: {what}. {advice}"))
+}
+
+/// Refuses a launch that does not continue the record's job. The fingerprint is known once ranks have joined.
+pub fn check_same_job(config: &Config, record: Record, fingerprint: Option<[u8; 32]>) -> Result<(), Error> {
+    let refuse = |message: String| Err(Error::new(ErrorKind::Usage, format!("{} {message}", config.folder)));
+    let Some(Commit { processes, .. }) = record.commit else { return Ok(()) };
+    if processes != config.processes && !config.resize {
+        let asked = config.processes;
+        return refuse(format!("holds a job of {processes} processes, not {asked}; give another --dir, or --resize"));
+    }
+    if fingerprint.is_some_and(|fingerprint| fingerprint != record.fingerprint) {
+        return refuse("holds a different job: the solver's fingerprint has changed; give another --dir".into());
+    }
+    Ok(())
+}
+
+/// A machine that holds it for each rank of a commit, or else the ranks that none does.
+pub fn sources(commit: Commit, works: &[(&Report, &Work)]) -> Result<Vec<u16>, Vec<u32>> {
+    let mut sources = vec![None; commit.processes as usize];
+    for (report, work) in works {
+        for &rank in work.found.iter().flat_map(|(_, ranks)| ranks.iter()) {
+            sources.get_mut(rank as usize).map(|source| source.get_or_insert(report.from.machine));
+        }
+    }
+    let missing = || (0..).zip(&sources).filter(|(_, source)| source.is_none()).map(|(rank, _)| rank).collect();
+    sources.iter().copied().collect::<Option<_>>().ok_or_else(missing)
+}
+
+/// Says which ranks are missing, as in "rank 4 and 3 more".
+pub fn name_ranks(ranks: &[u32]) -> String {
+    match ranks {
+        [] => "no rank".into(),
+        [only] => format!("rank {only}"),
+        [first, rest @ ..] => format!("rank {first} and {} more", rest.len()),
+    }
+}

@@ -1,0 +1,282 @@
+//! Stands in for an agent's loop and threads, and for nothing else.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_store::simulation::restore;
+use hashferry_store::{Done, Epoch, Parcel};
+
+use super::ranks::{Crew, LAST_OF_A_TRIAL, LAST_SAFE_POINT, Rank};
+use super::world::{Checked, Due, World, millis};
+use crate::{Action, CrewOrder, CrewStage, CrewView, Error, ErrorKind, Event, HeldBack, Layout, Pace, neighbours};
+
+impl World {
+    fn crew(&mut self, machine: u16, epoch: Epoch) -> Option<(&mut Crew, &mut CrewView)> {
+        let agent = self.agent(machine)?;
+        agent.crew.as_mut().filter(|crew| crew.epoch == epoch).zip(agent.node.crew(epoch))
+    }
+
+    fn are_joined(&self, one: u16, other: u16) -> bool {
+        !self.cuts.contains(&(one, other)) && !self.cuts.contains(&(other, one))
+    }
+
+    pub fn handle(&mut self, machine: u16, due: Due) -> io::Result<()> {
+        let now = self.now;
+        let agent = self.agent(machine).expect("it was looked up just now");
+        match due {
+            Due::Beat => {
+                let is_silent = agent.disk_hang.contains(&now) && !agent.jobs.is_empty();
+                agent.node.note_disk_silence(if is_silent { now - agent.disk_hang.start } else { Duration::ZERO });
+                self.link_to_the_needed(machine);
+                self.after(self.config.beat(), machine, Due::Beat);
+            }
+            Due::Gossip(from, gossip) => agent.node.hear(from, gossip, now),
+            Due::Gone(other) => agent.node.mourn(other, now),
+            Due::Disk if agent.disk_hang.contains(&now) => {
+                let rest = agent.disk_hang.end - now;
+                self.after(rest, machine, Due::Disk);
+            }
+            Due::Disk => self.work_disk(machine)?,
+            Due::Crew(epoch, stage) => {
+                if let Some((_, view)) = self.crew(machine, epoch) {
+                    (view.stage, view.fingerprint) = (view.stage.max(stage), Some([1; 32]));
+                }
+            }
+            Due::Rank(epoch, post) => self.step_rank(machine, epoch, post)?,
+            Due::Fetch(epoch, from, ranks) => self.fetch(machine, epoch, from, ranks)?,
+            Due::Shipment(from, epoch) => self.take_shipment(machine, from, epoch)?,
+        }
+        Ok(())
+    }
+
+    /// Beyond a full mesh, a buddy need not be a neighbour.
+    fn link_to_the_needed(&mut self, machine: u16) {
+        let needed: Vec<_> = self.agent(machine).expect("it lives").node.needed().collect();
+        let (near, now) = (neighbours(machine, self.config.machines()), self.now);
+        for other in needed.into_iter().filter(|other| !near.contains(other)) {
+            for (one, far) in [(machine, other), (other, machine)] {
+                self.agent(one).into_iter().for_each(|agent| agent.node.link_up(far, now));
+            }
+        }
+    }
+
+    fn work_disk(&mut self, machine: u16) -> io::Result<()> {
+        let is_tidy = self.rng.u8(..8) == 0;
+        let agent = self.agent(machine).expect("it lives");
+        let Some((epoch, job)) = agent.jobs.pop_front().filter(|_| !agent.has_failed) else { return Ok(()) };
+        let done = agent.runner.execute(epoch, job)?;
+        agent.node.disk_done(epoch, &done, agent.runner.standing());
+        match (done, agent.crew.as_mut().filter(|crew| crew.epoch == epoch)) {
+            (Done::Surveyed(inventory), Some(crew)) => crew.inventory = inventory,
+            (Done::Opened(store), Some(crew)) => crew.store = Some(store),
+            _ => {}
+        }
+        if is_tidy { agent.runner.tidy() } else { Ok(()) }
+    }
+
+    fn step_rank(&mut self, machine: u16, epoch: Epoch, post: usize) -> io::Result<()> {
+        let (every, most_millis) =
+            if let Pace::EveryRounds(every) = self.config.pace { (Some(every), 200) } else { (None, 1500) };
+        let now = self.now;
+        let Some((crew, view)) = self.crew(machine, epoch) else { return Ok(()) };
+        let (store, buddy, rank) =
+            (crew.store.clone().expect("it is open"), crew.layout.buddy(machine), &mut crew.ranks[post]);
+        if rank.passed == LAST_SAFE_POINT {
+            return Ok(());
+        }
+        let order = (!crew.is_held).then_some(crew.order);
+        let order = if every.is_some() { order } else { rank.look(order, crew.committed, crew.is_waived, now) };
+        let held = HeldBack { rank: rank.rank, safe_point: rank.passed + 1, age: Duration::ZERO };
+        let others = view.held_back.iter().copied().filter(|other| other.rank != held.rank);
+        view.held_back = Arc::new(others.chain(rank.is_held_back.then_some(held)).collect());
+        if let Some(parcel) = rank.step(&store, order, every)? {
+            view.last_cut = view.last_cut.max(rank.passed);
+            if rank.rank == 0 && store.old_processes().is_some() && rank.passed <= LAST_OF_A_TRIAL {
+                view.provisional_until = rank.passed;
+            }
+            let (place, content, mut copy) = (Some((epoch, rank.passed)), rank.content.clone(), Vec::new());
+            self.oracle.rank_cuts(place, parcel.rank, content);
+            if let Some(buddy) = buddy {
+                parcel.send(&mut copy, &mut Vec::new())?;
+                self.shipments.entry((machine, epoch)).or_default().push_back(copy);
+                self.soon(buddy, Due::Shipment(machine, epoch));
+            }
+            if store.add_cut(epoch, parcel)? {
+                self.agent(machine).expect("it lives").node.cuts_are_ready(epoch);
+            }
+        }
+        let delay = self.work_time + millis(self.rng.u64(..most_millis));
+        self.after(delay, machine, Due::Rank(epoch, post));
+        Ok(())
+    }
+
+    /// Parcels arrive in order, but perhaps long after their attempt has ended.
+    fn take_shipment(&mut self, machine: u16, from: u16, epoch: Epoch) -> io::Result<()> {
+        if !self.are_joined(machine, from) {
+            self.after(millis(400), machine, Due::Shipment(from, epoch));
+            return Ok(());
+        }
+        let bytes = self.shipments.entry((from, epoch)).or_default().pop_front().expect("each parcel is due once");
+        let agent = self.agent(machine).expect("it lives");
+        // A connection ends with the first parcel that cannot be stored.
+        if let Some(store) = agent.crew.as_ref().and_then(|crew| crew.store.as_ref()).filter(|_| !agent.has_failed)
+            && store.add_cut(epoch, Parcel::receive(&mut &bytes[..], store, &mut Vec::new())?)?
+        {
+            agent.node.cuts_are_ready(store.epoch);
+        }
+        Ok(())
+    }
+
+    fn fetch(&mut self, machine: u16, epoch: Epoch, from: u16, ranks: Vec<u32>) -> io::Result<()> {
+        let Some(store) = self.crew(machine, epoch).and_then(|(crew, _)| crew.store.clone()) else { return Ok(()) };
+        let can_reach = self.are_joined(machine, from);
+        let Some(inventory) = self.crew(from, epoch).filter(|_| can_reach).map(|(crew, _)| crew.inventory.clone())
+        else {
+            self.after(millis(100), machine, Due::Fetch(epoch, from, ranks));
+            return Ok(());
+        };
+        for rank in ranks {
+            let mut bytes = Vec::new();
+            if let Err(error) =
+                inventory.parcel(rank).expect("the source has said that it has it").send(&mut bytes, &mut Vec::new())
+            {
+                return self.suffer(from, &error).map_err(io::Error::other);
+            }
+            store.add_origin(Parcel::receive(&mut &bytes[..], &store, &mut Vec::new())?);
+        }
+        self.agent(machine).expect("it lives").node.fetched(epoch, from);
+        Ok(())
+    }
+
+    pub fn act(&mut self, machine: u16, action: Action) -> Checked {
+        let agent = self.agent(machine).expect("it lives");
+        match action {
+            Action::Send(to, gossip) => {
+                let luck = self.rng.u8(..100);
+                let copies = if luck < self.loss_percent { 0 } else { 1 + u8::from(luck < 2 * self.loss_percent) };
+                if !self.cuts.contains(&(machine, to)) {
+                    (0..copies).for_each(|_| self.deliver(to, Due::Gossip(machine, gossip.clone())));
+                }
+            }
+            Action::Disk(epoch, job) => {
+                agent.jobs.push_back((epoch, job));
+                self.soon(machine, Due::Disk);
+            }
+            Action::Fetch { epoch, from, ranks } => self.soon(machine, Due::Fetch(epoch, from, ranks)),
+            Action::Crew(order) => self.order(machine, order)?,
+            Action::Tell(event) => {
+                let epoch = agent.node.told_epoch().or(agent.crew.as_ref().map(|crew| crew.epoch));
+                // Only the trial of a resize may be given up, whatever else is called a count.
+                let is_resizing = epoch.is_some_and(|epoch| self.oracle.is_resizing(epoch));
+                match (&event, epoch) {
+                    (Event::Committed { round: ..=LAST_OF_A_TRIAL, is_count: true }, _) if is_resizing => {}
+                    (Event::Committed { round, .. }, Some(epoch)) => self.oracle.report(Some((epoch, *round)))?,
+                    (Event::Notice(notice), _) if notice.contains("is undone") => self.oracle.warn(notice, epoch)?,
+                    _ => {}
+                }
+                self.events.push((self.now, machine, event));
+            }
+            Action::Farewell(farewell) => self.farewells.push((machine, farewell)),
+            Action::End(ending) => {
+                // A real agent waits for the jobs in hand too.
+                for (epoch, job) in std::mem::take(&mut agent.jobs) {
+                    agent.has_failed = agent.has_failed || agent.runner.execute(epoch, job).is_err();
+                }
+                self.last_directive = Some(agent.node.directive().clone());
+                if let Err(error) = &ending.verdict {
+                    self.oracle.hear_of_loss(&error.message);
+                }
+                self.endings.push((machine, ending));
+                self.agents[usize::from(machine)] = None;
+            }
+        }
+        Ok(())
+    }
+
+    fn order(&mut self, machine: u16, order: CrewOrder) -> Checked {
+        let agent = self.agent(machine).expect("it lives");
+        let epoch = match order {
+            CrewOrder::Spawn(epoch, layout) => {
+                let ranks = layout.ranks_of(machine).into_iter().map(|rank| Rank { rank, ..Rank::default() }).collect();
+                agent.crew = Some(Crew {
+                    epoch,
+                    layout,
+                    ranks,
+                    inventory: Arc::default(),
+                    store: None,
+                    order: Default::default(),
+                    is_held: false,
+                    committed: 0,
+                    is_waived: false,
+                });
+                self.oracle.attempt_begins(epoch, self.config.processes);
+                self.began.entry(epoch).or_insert(self.now);
+                match self.joining_time {
+                    Duration::ZERO => self.soon(machine, Due::Crew(epoch, CrewStage::Joined)),
+                    time => self.after(time, machine, Due::Crew(epoch, CrewStage::Joined)),
+                }
+                return Ok(());
+            }
+            CrewOrder::Dismiss(_) => agent.crew.take().map(|_| Epoch::default()),
+            _ => agent.crew.as_ref().map(|crew| crew.epoch),
+        };
+        let (now, room_bytes) = (self.now, self.config_of(machine).means.room_bytes);
+        let Some((crew, view)) = epoch.and_then(|epoch| self.crew(machine, epoch)) else { return Ok(()) };
+        let (epoch, posts) = (crew.epoch, crew.ranks.len());
+        match order {
+            CrewOrder::EndFetches => crew.inventory = Arc::default(),
+            CrewOrder::Welcome { .. } => self.welcome(machine, epoch)?,
+            // A rank needs one byte.
+            CrewOrder::Start(_) if posts as u64 > room_bytes => {
+                view.failure = Some(Error::new(ErrorKind::Budget, "it does not fit"));
+                view.failed_after = Some(0);
+                let is_crowded = posts > Layout::home(&self.config).ranks_of(machine).len();
+                self.crew(machine, epoch).expect("it was looked up just now").1.is_crowded = is_crowded;
+            }
+            CrewOrder::Start(_) => {
+                crew.ranks.iter_mut().for_each(|rank| rank.exposure.rest_until(now));
+                (0..posts).for_each(|post| self.soon(machine, Due::Rank(epoch, post)));
+            }
+            CrewOrder::Hold(turn) => {
+                (crew.is_held, view.held) = (true, (turn, crew.ranks.iter().map(|rank| rank.shown).max().unwrap_or(0)))
+            }
+            CrewOrder::Release(order) => (crew.is_held, crew.order) = (false, order),
+            CrewOrder::Committed(LAST_SAFE_POINT) => view.stage = CrewStage::Done,
+            CrewOrder::Committed(safe_point) => (crew.committed, view.held_back) = (safe_point, Arc::default()),
+            CrewOrder::Waive(is_given) => crew.is_waived = is_given,
+            CrewOrder::Finish => self.soon(machine, Due::Crew(epoch, CrewStage::Exited)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn welcome(&mut self, machine: u16, epoch: Epoch) -> Checked {
+        let (processes, machines) = (self.config.processes, self.config.hosts.len());
+        let (crew, _) = self.crew(machine, epoch).expect("it was looked up just now");
+        let (store, is_whole) = (crew.store.clone().expect("it is open"), crew.layout.members.len() == machines);
+        let (from, own) = (store.started_from, crew.ranks.iter().map(|rank| rank.rank).collect::<Vec<_>>());
+        let place = from.map(|commit| (commit.epoch, commit.safe_point));
+        self.oracle.machine_resumes(epoch, place)?;
+        let from = store.provisional.or(from);
+        let place = from.map(|commit| (commit.epoch, commit.safe_point));
+        self.whole_since = self.whole_since.max(is_whole.then(|| self.began[&epoch]));
+        for (post, rank) in own.into_iter().enumerate() {
+            for old in (rank..from.map_or(0, |commit| commit.processes)).step_by(processes as usize) {
+                let content = match restore(&store, old) {
+                    Ok(content) => content,
+                    Err(error) => return self.suffer(machine, &error),
+                };
+                self.oracle.rank_reads(place, old, &content)?;
+                let rank = &mut self.crew(machine, epoch).expect("it still lives").0.ranks[post];
+                if store.inherited_processes().is_none() {
+                    (rank.content, rank.passed) = (content, place.map_or(0, |(_, safe_point)| safe_point));
+                }
+            }
+        }
+        let is_finished =
+            store.inherited_processes().is_none() && place.is_some_and(|(_, safe_point)| safe_point == LAST_SAFE_POINT);
+        self.soon(machine, Due::Crew(epoch, if is_finished { CrewStage::Done } else { CrewStage::Ready }));
+        Ok(())
+    }
+}

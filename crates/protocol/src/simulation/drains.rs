@@ -1,0 +1,89 @@
+//! A machine that asks to leave.
+
+use fastrand::Rng;
+
+use super::rules::running;
+use super::schedules::assert_all_pass;
+use super::world::{Checked, TIMEOUT, World, millis};
+use crate::{Farewell, Pace};
+
+impl World {
+    fn drain(&mut self, machine: u16) -> Farewell {
+        self.agent(machine).unwrap().node.ask_to_leave();
+        assert!(self.run_until(millis(1500), |world| !world.farewells.is_empty()).unwrap());
+        self.farewells.pop().unwrap().1
+    }
+}
+
+#[test]
+fn a_drained_machine_costs_no_restart_and_may_be_destroyed_with_its_buddy() {
+    for (machines, drained) in [(5, 0), (5, 1), (20, 0), (20, 7)] {
+        let mut world = running(machines, |world| world.config.timeout = 30 * TIMEOUT);
+        assert_eq!(world.drain(drained), Ok(()));
+        assert!(matches!(std::mem::take(&mut world.endings)[..], [(machine, _)] if machine == drained));
+        let goal = world.reported_safe_point() + 3;
+        assert!(world.run_until(millis(1500), |world| world.reported_safe_point() >= goal).unwrap());
+        assert!(world.restarts_told(4).is_empty());
+        [drained, drained + machines / 2].into_iter().for_each(|machine| world.destroy(machine));
+        assert_eq!(world.verdict().unwrap().unwrap().restarts, 1);
+    }
+}
+
+#[test]
+fn one_that_the_job_needs_hears_why_and_keeps_its_ranks() {
+    type Adjust = fn(&mut World);
+    let cases: [(u16, Adjust, &str); 3] = [
+        (2, |_| {}, "no majority"),
+        (4, |world| world.config.reader = Some(0), "reads the points"),
+        (4, |world| world.config.means.room_bytes = 2, "too little memory"),
+    ];
+    for (machines, adjust, why) in cases {
+        let mut world = running(machines, adjust);
+        for _ in 0..2 {
+            assert!(world.drain(0).unwrap_err().contains(why));
+            world.commit_more(2);
+            assert_eq!(world.layout(0).unwrap().ranks_of(0), [0, 1]);
+        }
+        assert_eq!(world.verdict().unwrap().unwrap().restarts, 0);
+    }
+}
+
+#[test]
+fn machines_leave_only_while_the_rest_are_a_majority() {
+    let mut world = running(5, |_| {});
+    assert_eq!([1, 3].map(|machine| world.drain(machine)), [Ok(()), Ok(())]);
+    assert!(world.drain(2).unwrap_err().contains("no majority"));
+    assert!(world.verdict().unwrap().is_ok());
+}
+
+/// Machines ask to leave amid faults. Each that may is destroyed at once, and a blank one takes its place later.
+fn run_drains(seed: u64) -> Checked {
+    let mut rng = Rng::with_seed(seed);
+    let machines = rng.u16(3..7);
+    let mut world = World::new(rng.u64(..), machines, rng.u32(1..10), Pace::EveryRounds(rng.u64(1..4)));
+    (world.config.arrangement.spares, world.loss_percent) = (rng.u16(..2), [0, 0, 5][rng.usize(..3)]);
+    world.config.arrangement.racks = (0..machines * rng.u16(..2)).map(|_| rng.u16(..3)).collect();
+    world.boot_all();
+    for _ in 0..rng.u32(3..15) {
+        world.run_until(millis(rng.u64(..600)), |world| !world.farewells.is_empty())?;
+        let left = std::mem::take(&mut world.farewells).into_iter().filter(|(_, farewell)| farewell.is_ok());
+        left.for_each(|(machine, _)| world.destroy(machine));
+        let machine = rng.u16(..machines);
+        match rng.u8(..8) {
+            0 => world.lose_power(machine),
+            1 => world.kill_rank(machine),
+            2 => world.light_fuse(machine, rng.u64(..20), false),
+            3 => world.pause(machine, millis(rng.u64(..2000))),
+            _ => world.agent(machine).into_iter().for_each(|agent| agent.node.ask_to_leave()),
+        }
+        world.all().filter(|_| rng.bool()).for_each(|machine| world.boot(machine));
+    }
+    world.finish(None)?.map(drop).map_err(|error| error.message)
+}
+
+#[test]
+fn random_drains_lose_no_commit() {
+    // A leader that woke let a member go, whose agent had been started anew.
+    assert_eq!(run_drains(1956), Ok(()));
+    assert_all_pass(run_drains);
+}

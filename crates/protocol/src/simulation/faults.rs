@@ -1,0 +1,160 @@
+//! What can befall a world, and what can be asked of it afterwards.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::disk::{Backup, Restore};
+use super::ranks::LAST_SAFE_POINT;
+use super::world::{Checked, Due, World, folder_of, millis};
+use crate::{Culprit, ErrorKind, Event, Fault, Verdict};
+
+impl World {
+    pub fn all(&self) -> std::ops::Range<u16> {
+        0..self.config.machines()
+    }
+
+    pub fn boot_all(&mut self) {
+        self.all().for_each(|machine| self.boot(machine));
+    }
+
+    /// The page cache survives, and the others find the port closed.
+    pub fn kill(&mut self, machine: u16) {
+        let Some(agent) = self.agents[usize::from(machine)].take() else { return };
+        for other in self.all() {
+            if !self.cuts.contains(&(machine, other)) {
+                self.after(millis(2), other, Due::Gone(agent.ident));
+            }
+        }
+    }
+
+    pub fn lose_power(&mut self, machine: u16) {
+        self.agents[usize::from(machine)] = None;
+        self.files.lock().unwrap().lose_power(&folder_of(machine), &mut self.rng);
+    }
+
+    pub fn black_out(&mut self) {
+        self.all().for_each(|machine| self.lose_power(machine));
+    }
+
+    pub fn destroy(&mut self, machine: u16) {
+        self.lose_power(machine);
+        self.files.lock().unwrap().wipe(&folder_of(machine));
+    }
+
+    pub fn back_up(&self, machine: u16) -> Backup {
+        self.files.lock().unwrap().back_up(&folder_of(machine))
+    }
+
+    pub fn put_back(&mut self, machine: u16, backup: &Backup, how: Restore) {
+        self.kill(machine);
+        self.files.lock().unwrap().put_back(&folder_of(machine), backup, how);
+        self.oracle.folder_is_put_back(how == Restore::Snapshot);
+    }
+
+    /// After so many more changes to its disk, the machine loses power, or else the disk is full.
+    pub fn light_fuse(&mut self, machine: u16, changes: u64, cuts_power: bool) {
+        if let Some(agent) = self.agent(machine) {
+            (*agent.fuse.lock().unwrap(), agent.fuse_cuts_power) = (changes, cuts_power);
+        }
+    }
+
+    pub fn pause(&mut self, machine: u16, time: Duration) {
+        let until = self.now + time;
+        self.agent(machine).into_iter().for_each(|agent| agent.paused_until = until);
+    }
+
+    pub fn hang_disk(&mut self, machine: u16, time: Duration) {
+        let hang = self.now..self.now + time;
+        self.agent(machine).into_iter().for_each(|agent| agent.disk_hang = hang.clone());
+    }
+
+    /// Cuts these machines off from the rest, both ways.
+    pub fn partition(&mut self, side: &[u16]) {
+        for other in self.all().filter(|other| !side.contains(other)) {
+            self.cuts.extend(side.iter().flat_map(|&one| [(one, other), (other, one)]));
+        }
+    }
+
+    pub fn kill_rank(&mut self, machine: u16) {
+        self.end_rank(machine, false);
+    }
+
+    pub fn end_rank(&mut self, machine: u16, is_crash: bool) {
+        let culprit = self.config.culprit(0, machine, 0, Fault::Dead, "it was killed");
+        let Some(agent) = self.agent(machine) else { return };
+        if let Some(view) = agent.crew.as_ref().and_then(|crew| agent.node.crew(crew.epoch)) {
+            view.dead = Some((culprit, is_crash));
+        }
+    }
+
+    pub fn wait(&mut self, time: Duration) -> Checked {
+        self.run_until(time, |_| false).map(drop)
+    }
+
+    pub fn reported_safe_point(&self) -> u64 {
+        self.oracle.reported.map_or(0, |(_, safe_point)| safe_point)
+    }
+
+    /// The verdict of the launch, once every agent has ended.
+    pub fn verdict(&mut self) -> Checked<Verdict> {
+        self.run_until(Duration::from_secs(200), |world| world.agents.iter().all(Option::is_none))?;
+        let ending = std::mem::take(&mut self.endings)
+            .into_iter()
+            .map(|(_, ending)| ending)
+            .max_by_key(|ending| ending.has_quorum);
+        ending.map(|ending| ending.verdict).ok_or_else(|| "the job hangs".into())
+    }
+
+    /// Runs the job to its end, as a user would who starts it again wherever it has stopped, but on `lost`.
+    pub fn finish(&mut self, lost: Option<u16>) -> Checked<Verdict> {
+        self.finish_with(lost, |_| Ok(()))
+    }
+
+    /// The same in the same time, with a user who may also `step_in` at each look.
+    pub fn finish_with(&mut self, lost: Option<u16>, step_in: impl Fn(&mut Self) -> Checked) -> Checked<Verdict> {
+        for _ in 0..100 {
+            let is_final = |verdict: &Verdict| {
+                verdict
+                    .as_ref()
+                    .err()
+                    .is_none_or(|error| !matches!(error.kind, ErrorKind::Resumable | ErrorKind::Drained))
+            };
+            if let Some(verdict) =
+                self.endings.iter().map(|(_, ending)| &ending.verdict).find(|verdict| is_final(verdict))
+            {
+                return match (verdict, self.reported_safe_point()) {
+                    (Ok(_), early @ ..LAST_SAFE_POINT) => Err(format!("the job succeeded at safe point {early}")),
+                    _ => Ok(verdict.clone()),
+                };
+            }
+            step_in(self)?;
+            self.all().filter(|machine| Some(*machine) != lost).for_each(|machine| self.boot(machine));
+            let endings = self.endings.len();
+            self.run_until(Duration::from_secs(2), |world| world.endings.len() > endings)?;
+            self.wait(millis(20))?;
+        }
+        Err("the job hangs".into())
+    }
+
+    /// The failures that one machine's user has been told of, with their times.
+    pub fn restarts_told(&self, listener: u16) -> Vec<(Duration, &Culprit)> {
+        let told = self.events.iter().filter(|(_, machine, _)| *machine == listener);
+        told.filter_map(
+            |(time, _, event)| {
+                if let Event::Restarting { culprit, .. } = event { Some((*time, culprit)) } else { None }
+            },
+        )
+        .collect()
+    }
+
+    /// The machines that one machine's user has been told that the job waits for.
+    pub fn awaited_machines(&self, listener: u16) -> BTreeSet<u16> {
+        let told = self.events.iter().filter(|(_, machine, _)| *machine == listener);
+        told.filter_map(|(.., event)| if let Event::Waiting(culprit) = event { Some(culprit.machine) } else { None })
+            .collect()
+    }
+
+    pub fn was_told(&self, words: &str) -> bool {
+        self.events.iter().any(|(_, _, event)| matches!(event, Event::Notice(notice) if notice.contains(words)))
+    }
+}

@@ -1,0 +1,26 @@
+//! The real protocol and the real store, on a faulty network and on disks that lose what was not synced.
+//!
+//! A seed fixes everything. `HASHFERRY_SEEDS=0..10000` picks the seeds of the random schedules.
+
+mod agent;
+mod backups;
+mod cuts;
+mod disk;
+mod disk_faults;
+mod drains;
+mod faults;
+mod heirs;
+mod moves;
+mod neighbours;
+mod oracle;
+mod outages;
+mod ranks;
+mod refusals;
+mod resizes;
+mod rules;
+mod schedules;
+mod sickness;
+mod votes;
+mod world;
+
+pub use world::config;

@@ -1,0 +1,123 @@
+//! Knows all that the ranks ever cut and the user was ever told, and holds each attempt against that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use hashferry_store::Epoch;
+use hashferry_store::simulation::Content;
+
+/// An epoch and a safe point, or `None` for the job's start.
+pub type Place = Option<(Epoch, u64)>;
+
+#[derive(Default)]
+pub struct Oracle {
+    cuts: BTreeMap<(Place, u32), Content>,
+    started_from: BTreeMap<Epoch, Place>,
+    /// The P with which each attempt was launched.
+    processes: BTreeMap<Epoch, u32>,
+    /// What had been reported when each attempt began.
+    owed: BTreeMap<Epoch, Place>,
+    /// The attempts that have said that they may go back.
+    warned: BTreeSet<Epoch>,
+    /// The furthest commit that has been reported, or resumed from.
+    pub reported: Place,
+    has_put_back: bool,
+    /// A disk has gone back without a trace, so the machines may learn of a loss only after it.
+    has_snapshot: bool,
+    /// The rounds of reported commits that have been undone so, of which the user has yet to be told.
+    pub untold_loss: Option<RangeInclusive<u64>>,
+}
+
+impl Oracle {
+    pub fn attempt_begins(&mut self, epoch: Epoch, processes: u32) {
+        self.owed.entry(epoch).or_insert(self.reported);
+        self.processes.insert(epoch, processes);
+    }
+
+    /// Whether an attempt has resumed from a commit of another P.
+    pub fn is_resizing(&self, epoch: Epoch) -> bool {
+        let from = self.started_from.get(&epoch).copied().flatten();
+        from.is_some_and(|(earlier, _)| self.processes[&earlier] != self.processes[&epoch])
+    }
+
+    pub fn has_resumed(&self, epoch: Epoch) -> bool {
+        self.started_from.contains_key(&epoch)
+    }
+
+    pub fn rank_cuts(&mut self, place: Place, rank: u32, content: Content) {
+        self.cuts.insert((place, rank), content);
+    }
+
+    fn descends(&self, later: Place, earlier: Place) -> bool {
+        match (later, earlier) {
+            (_, None) => true,
+            (None, _) => false,
+            (Some(later), Some(earlier)) if later.0 == earlier.0 => later.1 >= earlier.1,
+            (Some((epoch, _)), _) => self.started_from.get(&epoch).is_some_and(|from| self.descends(*from, earlier)),
+        }
+    }
+
+    /// The user allows the job to go back.
+    pub fn forget(&mut self) {
+        self.reported = None;
+    }
+
+    pub fn folder_is_put_back(&mut self, is_snapshot: bool) {
+        (self.has_put_back, self.has_snapshot) = (true, self.has_snapshot || is_snapshot);
+    }
+
+    /// The user is told that a reported commit is undone, or may be.
+    pub fn warn(&mut self, notice: &str, epoch: Option<Epoch>) -> Result<(), String> {
+        if !self.has_put_back {
+            return Err(format!("a false alarm: {notice}"));
+        }
+        self.hear_of_loss(notice);
+        self.warned.extend(epoch);
+        Ok(())
+    }
+
+    /// A loss is told by words that name one of its rounds. A power cut can make a witness forget the very last.
+    pub fn hear_of_loss(&mut self, words: &str) {
+        let names = |round: u64| words.contains(&format!("commit of round {round} is undone"));
+        self.untold_loss.take_if(|rounds| rounds.clone().any(names));
+    }
+
+    pub fn machine_resumes(&mut self, epoch: Epoch, from: Place) -> Result<(), String> {
+        if *self.started_from.entry(epoch).or_insert(from) != from {
+            return Err(format!("the machines of {epoch:?} resume from different commits"));
+        }
+        let owed = self.owed[&epoch];
+        if !self.descends(from, owed) {
+            let loss = format!("{epoch:?} resumes from {from:?}, though {owed:?} was reported");
+            let round = |place: Place| place.map_or(0, |(_, safe_point)| safe_point);
+            match (self.warned.contains(&epoch), self.has_snapshot) {
+                (true, _) => {}
+                (false, true) => self.untold_loss = Some(round(from) + 1..=round(owed)),
+                (false, false) => return Err(loss),
+            }
+            self.owed.insert(epoch, from);
+            self.forget();
+        }
+        self.report(from)
+    }
+
+    pub fn rank_reads(&self, from: Place, rank: u32, content: &Content) -> Result<(), String> {
+        match self.cuts.get(&(from, rank)) {
+            Some(cut) if cut == content => Ok(()),
+            _ => Err(format!("rank {rank} reads bytes that it did not cut at {from:?}")),
+        }
+    }
+
+    /// All reported commits lie on one line of history.
+    pub fn report(&mut self, commit: Place) -> Result<(), String> {
+        if self.descends(commit, self.reported) {
+            self.reported = commit;
+        } else if !self.descends(self.reported, commit) {
+            return Err(format!(
+                "both {commit:?} and {:?} were reported, and neither follows the other",
+                self.reported
+            ));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! Ranks that keep the contract, each at its own speed. What they cut depends on the epoch, so no mix-up goes unseen.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use hashferry_control::{Cut, Exposure, Order};
+use hashferry_store::simulation::{Content, edit};
+use hashferry_store::{CutWriter, Epoch, Inventory, Parcel, Store};
+
+use crate::Layout;
+
+/// The safe point at which the job ends, with a commit that the ranks await.
+pub const LAST_SAFE_POINT: u64 = 24;
+
+/// After a resize, the cuts up to this one are provisional.
+pub const LAST_OF_A_TRIAL: u64 = 12;
+
+#[derive(Default)]
+pub struct Rank {
+    pub rank: u32,
+    pub content: Content,
+    /// The last safe point that it has passed, and the last that it has shown on the board.
+    pub passed: u64,
+    pub shown: u64,
+    pub obeyed: u64,
+    pub exposure: Exposure,
+    pub is_held_back: bool,
+}
+
+/// One machine's part of an attempt.
+pub struct Crew {
+    pub epoch: Epoch,
+    pub layout: Arc<Layout>,
+    pub ranks: Vec<Rank>,
+    pub inventory: Arc<Inventory>,
+    pub store: Option<Arc<Store>>,
+    pub order: Order,
+    pub is_held: bool,
+    pub committed: u64,
+    pub is_waived: bool,
+}
+
+impl Rank {
+    /// Returns the order in force at its next safe point, or `None` if it has to wait there.
+    pub fn look(&mut self, order: Option<Order>, committed: u64, is_waived: bool, now: Duration) -> Option<Order> {
+        if self.shown > self.passed {
+            self.exposure.rest_until(now)
+        } else {
+            self.exposure.run_until(now)
+        }
+        let is_bounded = !is_waived && self.passed + 1 < LAST_SAFE_POINT;
+        self.is_held_back =
+            order.is_some_and(|order| is_bounded && self.exposure.must_wait(committed, order, self.obeyed));
+        order.filter(|_| !self.is_held_back)
+    }
+
+    /// Reaches the next safe point, and cuts there if it should.
+    pub fn step(&mut self, store: &Arc<Store>, order: Option<Order>, every: Option<u64>) -> io::Result<Option<Parcel>> {
+        self.shown = self.passed + 1;
+        let Some(order) = order else { return Ok(None) };
+        self.passed += 1;
+        let from = if self.passed.is_multiple_of(7) { order.cheap_from } else { order.any_from };
+        let is_ordered = order.number > self.obeyed && self.passed >= from;
+        self.obeyed = if is_ordered { order.number } else { self.obeyed };
+        let is_due = self.passed == LAST_SAFE_POINT || every.is_some_and(|every| self.passed.is_multiple_of(every));
+        (is_ordered || is_due).then(|| self.cut(store)).transpose()
+    }
+
+    fn cut(&mut self, store: &Arc<Store>) -> io::Result<Parcel> {
+        self.exposure.note_cut(self.passed);
+        let mut rng = Rng::with_seed(store.epoch.id ^ self.passed << 32 ^ u64::from(self.rank));
+        let (edits, bytes) = edit(&mut self.content, &mut rng, 60);
+        let cut = Cut { safe_point: self.passed, round: self.passed, edits, awaited: false, obeyed: self.obeyed };
+        let mut writer = CutWriter::new(store.clone(), self.rank, cut);
+        bytes.chunks(rng.usize(30..200)).try_for_each(|piece| writer.write(piece))?;
+        Ok(writer.finish())
+    }
+}

@@ -1,0 +1,48 @@
+//! Every bound of the store, with its reason.
+
+use std::time::Duration;
+
+/// The unit of checksums and of copying. Each costs 32 bytes of index, and each busy thread holds one in memory.
+pub const BLOCK_BYTES: usize = 128 << 10;
+
+/// Unsynced data past this is flushed before its cut is whole, so that the disk works while ranks still send.
+pub const EARLY_FLUSH_BYTES: u64 = 16 << 20;
+
+/// Freeing a gigabyte takes a core a tenth of a second, and the rank on that core holds up the rest. So from this
+/// size on, files are removed all at once.
+pub const SLOW_REMOVAL_BYTES: u64 = 64 << 20;
+
+/// Less garbage or index growth than this is not worth the syncs of a tidy-up.
+pub const TIDY_SLACK_BYTES: u64 = 256 << 10;
+
+/// Extents under this size are merged, so that the index follows the bytes stored and not the number of cuts.
+pub const SMALL_EXTENT_BYTES: u32 = 16 << 10;
+
+/// The same for extents written since the last tidy-up, most of which are a journal's and die before the next.
+pub const TINY_EXTENT_BYTES: u32 = 512;
+
+/// Shorter runs of small extents are left alone, or a stream's tail would be copied at every tidy-up.
+pub const MIN_MERGE_EXTENTS: usize = 8;
+
+/// Threads that drain ranks. A rank that hands over a cut leaves its core idle, so each core gets one. The memory bus
+/// has no room for more than these.
+pub const MAX_IO_THREADS: usize = 16;
+
+/// Threads that verify a commit. They outrun any disk.
+pub const MAX_VERIFIERS: usize = 4;
+
+/// How many attempts back a returning machine's last commit can be placed. They must fit in a copy of the ledger.
+pub const MAX_LINEAGE: usize = 32;
+
+/// The ranks' edits go to one more file for each so many bytes that they have. Less is not worth another sync.
+pub const STRIPE_BYTES: u64 = 256 << 10;
+
+/// Edits from this size on lie at multiples of a block, which the page cache takes at twice the speed. The holes
+/// before smaller ones would be too large a share of the file.
+pub const ALIGNED_EDIT_BYTES: u64 = 4 << 20;
+
+/// How many other machines' folders a machine looks into as it starts. On shared storage, all would be quadratic.
+pub const SIBLINGS_READ: usize = 4;
+
+/// A read that fails is tried again after each of these. A file server's hiccup is over by then.
+pub const READ_RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(450)];

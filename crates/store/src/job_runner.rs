@@ -1,0 +1,418 @@
+//! Carries out, in order, the disk work that the protocol asks for.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde::{Deserialize, Serialize};
+
+use super::annex::Annex;
+use super::disk::{Folder, LEDGER};
+use super::garbage;
+use super::index::IndexWriter;
+use super::inventory::{Inventory, Unread};
+use super::ledger::Ledger;
+use super::live::{Point, Store};
+use super::origin::Origin;
+use super::provisional::{PROVISIONAL, Provisional};
+use super::record::{Commit, Epoch, Record};
+use super::tenure::{Adoption, Seat, Tenure};
+use crate::bounds::{EARLY_FLUSH_BYTES, SIBLINGS_READ};
+use crate::mutation::Mutation;
+
+/// A step of an attempt that needs the disk. They come in this order, the last five many times.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Job {
+    /// Refuse older epochs from now on. `founding` means that all machines are there and none knows of a record.
+    /// A solver's files are first held against the `newest` commit.
+    Promise { founding: bool, newest: Option<Commit> },
+    /// Find which ranks are whole at a commit, here and in the folders of some absent machines. With
+    /// `looks_back`, also find where the other ranks were last whole. The same for the ranks of a provisional commit.
+    Survey { commit: Commit, provisional: Option<Commit>, absent: Vec<u16>, looks_back: bool },
+    /// Write the record with which the attempt starts.
+    Adopt(Arc<Adoption>),
+    /// Open a store, into which the missing ranks can be fetched. The ranks go on from a provisional commit, if one is given.
+    Open { processes: u32, provisional: Option<Commit> },
+    /// Make the store durable, and take the cuts of these ranks.
+    Seal { ranks: Vec<u32> },
+    /// Give the folder a vote in a list of so many machines, if it has none.
+    Enrol { machines: u16 },
+    /// Every member has sealed its store, so the ranks that have moved away may go.
+    Shed,
+    /// Make durable the cuts that all those ranks have reached.
+    Sync,
+    /// Write the record of a cut that all machines have voted for.
+    Record(Record),
+    /// A commit has been reported, so what it replaces may go.
+    Settle(Commit),
+    /// Like `Record`, but the ledger stays at the commit of the old P.
+    RecordProvisional(Provisional),
+    /// Like `Settle`, but that commit stays too.
+    SettleProvisional(Commit),
+}
+
+/// The result of the [`Job`] of the same name.
+#[derive(Clone)]
+pub enum Done {
+    /// The ledger has promised a newer epoch.
+    Refused,
+    Promised,
+    Surveyed(Arc<Inventory>),
+    Adopted,
+    Opened(Arc<Store>),
+    Sealed,
+    Enrolled,
+    Shed,
+    Synced(Vec<Point>),
+    Recorded(u64),
+    Settled(u64),
+}
+
+/// What a machine's disk knows of the job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The highest epoch counter promised.
+    pub promised: u64,
+    pub record: Option<Record>,
+    pub provisional: Option<Provisional>,
+    /// Why the file that would name it could not be read.
+    pub unread_name: Option<Box<Unread>>,
+    /// Its own folder, and those that it has inherited.
+    pub seats: Vec<Seat>,
+    /// A sign that the job has run before, though this machine has no record of it.
+    pub lost_history: Option<String>,
+}
+
+impl Standing {
+    /// The run that this agent has taken part in.
+    pub fn running(&self) -> Option<Epoch> {
+        self.seats.iter().find(|seat| seat.is_warm)?.settled_run()
+    }
+}
+
+pub struct JobRunner {
+    folder: Folder,
+    machine: u16,
+    ledger: Ledger,
+    provisional: Result<Option<Provisional>, Unread>,
+    /// The ledgers of the folders left by a launch on more machines, which this machine answers for.
+    orphans: BTreeMap<u16, Ledger>,
+    /// All such folders. One that has lost its ledger may still hold ranks.
+    inherited: Vec<u16>,
+    lost_history: Option<String>,
+    /// The last that this runner has made.
+    adoption: Option<Arc<Adoption>>,
+    /// What the survey found in this machine's own folder.
+    surveyed: Inventory,
+    store: Option<(Arc<Store>, Option<IndexWriter>)>,
+    written_bytes: Arc<AtomicU64>,
+    flushed_bytes: u64,
+}
+
+impl JobRunner {
+    /// Reads the folder, and writes nothing. Returns any damage too.
+    ///
+    /// # Errors
+    /// `InvalidInput` if it is of another job or format.
+    pub fn open(
+        folder: Folder,
+        machine: u16,
+        machines: u16,
+        written_bytes: Arc<AtomicU64>,
+    ) -> io::Result<(Self, Vec<String>)> {
+        let mut damage = Vec::new();
+        let ledger = Ledger::read(&folder, &mut damage)?;
+        let mut lost_history = None;
+        if ledger.is_none() && folder.has_history()? {
+            lost_history = Some(format!("{} is missing or damaged", folder.path.join(LEDGER).display()));
+        }
+        let (mut orphans, mut inherited) = (BTreeMap::new(), Vec::new());
+        for (place, other) in folder.visible_machines()?.into_iter().enumerate() {
+            let sibling = folder.sibling(other);
+            if Folder::inherits(machine, machines, other) {
+                inherited.push(other);
+                orphans.extend(Ledger::read(&sibling, &mut damage)?.map(|ledger| (other, ledger)));
+            } else if ledger.is_none()
+                && place < SIBLINGS_READ
+                && lost_history.is_none()
+                && Ledger::read(&sibling, &mut Vec::new())?.is_some_and(|ledger| ledger.record.is_some())
+            {
+                lost_history = Some(format!("{} holds this job, but as another machine", sibling.path.display()));
+            }
+        }
+        let (ledger, flushed_bytes) = (ledger.unwrap_or_default(), written_bytes.load(Relaxed));
+        let surveyed = Inventory::default();
+        Ok((
+            Self {
+                provisional: Provisional::read(&folder).map_err(|error| Unread::from(&error)),
+                folder,
+                machine,
+                ledger,
+                orphans,
+                inherited,
+                lost_history,
+                adoption: None,
+                surveyed,
+                store: None,
+                written_bytes,
+                flushed_bytes,
+            },
+            damage,
+        ))
+    }
+
+    /// The job is known to have committed, so an empty folder does not mean that it is new.
+    pub fn expect_history(&mut self) {
+        if self.ledger.record.is_none() {
+            self.lost_history
+                .get_or_insert(format!("{} has lost the commits of this launch", self.folder.path.display()));
+        }
+    }
+
+    pub fn standing(&self) -> Standing {
+        let seat = |(&machine, ledger): (&u16, &Ledger)| Seat {
+            machine,
+            path: self.folder.sibling(machine).path.display().to_string(),
+            promised: ledger.promised.counter,
+            record: ledger.record,
+            lineage: ledger.lineage.clone(),
+            reported: ledger.reported,
+            tenure: ledger.tenure,
+            has_caught_up: ledger.caught_up,
+            is_copy: ledger.origin == Origin::Copied,
+            unread: ledger.unread.clone(),
+            is_warm: machine == self.machine && self.adoption.is_some(),
+        };
+        let seats: Vec<_> = [(&self.machine, &self.ledger)].into_iter().chain(&self.orphans).map(seat).collect();
+        Standing {
+            promised: seats.iter().map(|seat| seat.promised).max().unwrap_or(0),
+            record: seats.iter().filter_map(|seat| seat.record).max(),
+            provisional: self.provisional.as_ref().ok().copied().flatten(),
+            unread_name: self.provisional.clone().err().map(Box::new),
+            seats,
+            lost_history: self.lost_history.clone(),
+        }
+    }
+
+    /// After an error the runner must be dropped: a second sync can report success with the data gone.
+    pub fn execute(&mut self, epoch: Epoch, job: Job) -> io::Result<Done> {
+        Ok(match job {
+            Job::Promise { founding, .. } => {
+                if !self.ledger.promise(epoch) {
+                    return Ok(Done::Refused);
+                }
+                // The survey that follows finds out whatever could not be put back.
+                let _ = self.check_files();
+                self.store.take().inspect(|(store, _)| store.close());
+                self.surveyed = Inventory::default();
+                self.ledger.caught_up |= founding;
+                // A new job has nothing that a copy could lack, and a crash in a ledger's first write leaves a copy's times.
+                if founding && self.ledger.origin == Origin::Copied {
+                    self.ledger.origin = Origin::Unmarked;
+                }
+                self.ledger.write(&self.folder)?;
+                self.change_orphans(|orphan| orphan.promise(epoch))?;
+                Done::Promised
+            }
+            Job::Survey { commit, provisional, absent, looks_back } => {
+                Done::Surveyed(Arc::new(self.survey(commit, provisional, &absent, looks_back)))
+            }
+            Job::Adopt(adoption) if !self.ledger.accept(adoption.record) => Done::Refused,
+            Job::Record(record) if !self.ledger.accept(record) => Done::Refused,
+            Job::Adopt(adoption) => {
+                self.adopt(adoption);
+                self.ledger.write(&self.folder)?;
+                // The commit has proved whole without whatever the index does not name.
+                garbage::sweep(&self.folder).map(|()| Done::Adopted)?
+            }
+            Job::Record(record) => {
+                self.check_files()?;
+                // They know nothing of this commit, so they must never again pass for a majority.
+                self.change_orphans(|orphan| std::mem::take(&mut orphan.caught_up))?;
+                self.ledger.write(&self.folder)?;
+                Done::Recorded(record.commit.map_or(0, |commit| commit.safe_point))
+            }
+            Job::RecordProvisional(provisional) => {
+                self.check_files()?;
+                provisional.write(&self.folder)?;
+                self.provisional = Ok(Some(provisional));
+                Done::Recorded(provisional.new.safe_point)
+            }
+            Job::Open { processes, provisional } => Done::Opened(self.open_store(epoch, processes, provisional)?),
+            Job::Seal { ranks } => self.seal(&ranks).map(|()| Done::Sealed)?,
+            Job::Enrol { machines } => self.enrol(machines).map(|()| Done::Enrolled)?,
+            Job::Shed => {
+                if let Some((store, Some(index))) = &mut self.store {
+                    store.shed(index)?;
+                }
+                Done::Shed
+            }
+            Job::Sync => Done::Synced(self.sync()?),
+            Job::Settle(commit) => {
+                self.store.as_ref().inspect(|(store, _)| store.settle(commit));
+                self.ledger.tenure.added_to = 0;
+                self.ledger.note_reported(commit, &self.folder)?;
+                self.remove_orphans()?;
+                // After a failed listing, the file may never have been there.
+                if std::mem::replace(&mut self.provisional, Ok(None)) != Ok(None)
+                    && let Err(error) = self.folder.remove(PROVISIONAL)
+                    && error.kind() != io::ErrorKind::NotFound
+                {
+                    return Err(error);
+                }
+                Done::Settled(commit.safe_point)
+            }
+            Job::SettleProvisional(commit) => {
+                self.store.as_ref().inspect(|(store, _)| store.settle_beside_origin(commit));
+                Done::Settled(commit.safe_point)
+            }
+        })
+    }
+
+    /// The commit that the attempt goes on from, and its annexes, while its store is open and not yet sealed.
+    pub fn annexes(&self) -> (Option<Commit>, Vec<Annex>) {
+        let Some((store, None)) = &self.store else { return (None, Vec::new()) };
+        store.annexes()
+    }
+
+    #[cfg(feature = "simulation")]
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.store, Some((_, Some(_))))
+    }
+
+    /// Work for when no job waits: flushes the cuts that are still arriving, and tidies up.
+    pub fn look_after(&mut self) -> io::Result<()> {
+        let Some((store, Some(index))) = &mut self.store else { return Ok(()) };
+        if store.is_untidy(index) {
+            return self.tidy();
+        }
+        let written_bytes = self.written_bytes.load(Relaxed);
+        if written_bytes - self.flushed_bytes > EARLY_FLUSH_BYTES {
+            self.flushed_bytes = written_bytes;
+            store.sync_data()?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a file of the store has lost its name, as to a purger, after putting it back.
+    pub fn check_files(&self) -> io::Result<()> {
+        let Some((store, Some(index))) = &self.store else { return Ok(()) };
+        store.check_files(index)
+    }
+
+    pub fn tidy(&mut self) -> io::Result<()> {
+        let Some((store, Some(index))) = &mut self.store else { return Ok(()) };
+        store.compact()?;
+        *index = store.checkpoint()?;
+        self.written_bytes.fetch_add(index.bytes(), Relaxed);
+        Ok(())
+    }
+
+    fn survey(&mut self, commit: Commit, provisional: Option<Commit>, absent: &[u16], looks_back: bool) -> Inventory {
+        let survey = |folder: &Folder| {
+            let mut inventory = Inventory::survey(folder, commit);
+            if looks_back {
+                inventory.look_back(folder, commit);
+            }
+            provisional.inspect(|provisional| inventory.look_beside(folder, commit, *provisional));
+            inventory
+        };
+        self.surveyed = survey(&self.folder);
+        let mut all = self.surveyed.clone();
+        self.inherited.iter().chain(absent).for_each(|machine| all.borrow(survey(&self.folder.sibling(*machine))));
+        all
+    }
+
+    fn open_store(&mut self, epoch: Epoch, processes: u32, provisional: Option<Commit>) -> io::Result<Arc<Store>> {
+        let commit = self.ledger.record.and_then(|record| record.commit);
+        self.ledger.reported = commit;
+        if self.adoption.as_ref().is_some_and(|adoption| adoption.moves_fence) {
+            self.ledger.tenure.fence = epoch.counter;
+            self.ledger.write(&self.folder)?;
+        }
+        // Perhaps only one machine has noted it, and the seal drops any other that the file here names.
+        if let Some(provisional) = commit.zip(provisional).map(|(old, new)| Provisional { old, new })
+            && self.provisional != Ok(Some(provisional))
+        {
+            provisional.write(&self.folder)?;
+            self.provisional = Ok(Some(provisional));
+        }
+        let origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
+        let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
+        let store = Store::new(folder, epoch, processes, (commit, provisional), origin, written_bytes);
+        Ok(self.store.insert((Arc::new(store), None)).0.clone())
+    }
+
+    fn seal(&mut self, ranks: &[u32]) -> io::Result<()> {
+        let (store, index) = self.store.as_mut().expect("a store is opened before it is sealed");
+        store.admit(ranks);
+        self.written_bytes.fetch_add(index.insert(store.checkpoint()?).bytes(), Relaxed);
+        self.lost_history = None;
+        Ok(())
+    }
+
+    fn adopt(&mut self, adoption: Arc<Adoption>) {
+        let ledger = &mut self.ledger;
+        // If the attempt undoes a reported commit, the user has allowed that.
+        ledger.reported = ledger.reported.filter(|reported| !adoption.lineage.bypasses(*reported));
+        ledger.lineage = adoption.lineage.clone();
+        // Other folders have stood in for the slot that could not be read.
+        ledger.unread = None;
+        // With this record, a folder that has missed the fence would pass for one that has not.
+        let is_newcomer = adoption.newcomers.binary_search(&self.machine).is_ok();
+        let is_unlisted = ledger.tenure.added_to > adoption.record.machines;
+        ledger.caught_up &= !is_newcomer || (ledger.origin == Origin::Copied && !is_unlisted);
+        let Adoption { run, fence, branch, parent_branch, .. } = *adoption;
+        ledger.tenure = Tenure { run: Some(run), fence, added_to: 0, branch, parent_branch };
+        self.adoption = Some(adoption);
+    }
+
+    fn enrol(&mut self, machines: u16) -> io::Result<()> {
+        let ledger = &mut self.ledger;
+        let (was_blank, was_copy) = (!std::mem::replace(&mut ledger.caught_up, true), ledger.origin == Origin::Copied);
+        if was_blank && ledger.record.is_some_and(|record| record.machines < machines) {
+            ledger.tenure.added_to = machines;
+        }
+        if was_copy {
+            ledger.origin = Origin::Unmarked;
+        }
+        if was_blank || was_copy { ledger.write(&self.folder) } else { Ok(()) }
+    }
+
+    /// Writes those of the inherited ledgers that `change` says it has changed.
+    fn change_orphans(&mut self, change: impl Fn(&mut Ledger) -> bool) -> io::Result<()> {
+        for (machine, orphan) in self.orphans.iter_mut().filter(|_| !Mutation::SpareOrphans.is_active()) {
+            if change(orphan) {
+                orphan.write(&self.folder.sibling(*machine))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<Vec<Point>> {
+        let Some((store, Some(index))) = &mut self.store else { return Ok(Vec::new()) };
+        let points = store.ready_points();
+        let fresh = store.state().logged..points.len();
+        if !fresh.is_empty() {
+            self.flushed_bytes = self.written_bytes.load(Relaxed);
+            if !Mutation::SkipSync.is_active() {
+                store.sync_data()?;
+            }
+            let old_bytes = index.bytes();
+            index.append(store.ranks().into_iter().flat_map(|rank| store.cut_entries(rank, fresh.clone())))?;
+            self.written_bytes.fetch_add(index.bytes() - old_bytes, Relaxed);
+            store.state().logged = fresh.end;
+        }
+        Ok(points)
+    }
+
+    /// Once this launch has a commit of its own, the folders of machines that it does not have are garbage.
+    fn remove_orphans(&mut self) -> io::Result<()> {
+        self.orphans.clear();
+        std::mem::take(&mut self.inherited)
+            .into_iter()
+            .try_for_each(|machine| garbage::empty(&self.folder.sibling(machine)))
+    }
+}

@@ -1,0 +1,74 @@
+//! One machine's durable state: its ledger, and the streams of the ranks that it runs or keeps a copy of.
+//!
+//! Each machine lays out and tidies its own files. What machines share is the content of each rank's streams.
+//!
+//! | exports | what they are |
+//! | --- | --- |
+//! | [`JobRunner`], [`Job`], [`Done`] | the work that the protocol asks of a disk, in order |
+//! | [`Store`], [`CutWriter`], [`Parcel`], [`Extent`] | one attempt's streams: cuts go in, and copies and reads come out |
+//! | [`Inventory`], [`Findings`] | what a machine has of a commit, and whether it is whole |
+//! | [`Ledger`], [`Record`], [`Commit`], [`Epoch`] | a machine's promises, and the last commit that it knows |
+//! | [`Folder`], [`Disk`], [`RealDisk`] | the files, behind a trait so that a simulation can lose writes |
+//! | [`at`], [`is_disk_error`], [`is_full`], [`is_limit`] | errors that name their file |
+//!
+//! This crate serves `hashferry-agent`, and its interface may change in any release.
+#![allow(missing_docs, reason = "only the agent uses this crate, so a member whose name says all has no comment")]
+
+mod annex;
+mod bounds;
+mod disk;
+mod error;
+mod file_handle;
+mod format;
+mod garbage;
+mod history;
+mod index;
+mod inventory;
+mod job_runner;
+mod lanes;
+mod ledger;
+mod lineage;
+mod live;
+mod mutation;
+mod origin;
+mod parcel;
+mod provisional;
+#[cfg(any(test, feature = "simulation"))]
+mod random_streams;
+mod real_disk;
+mod record;
+mod segment;
+mod shares;
+mod stall_detector;
+mod tenure;
+#[cfg(test)]
+mod tests;
+mod tidy;
+mod transfer;
+mod write_count;
+
+pub use annex::{Annex, extend_annex};
+pub use bounds::{BLOCK_BYTES, MAX_IO_THREADS, SIBLINGS_READ};
+pub use disk::{Disk, DiskFile, FileTimes, Folder, LEDGER, retry_unless};
+pub use error::{at, is_disk_error, is_full, is_limit};
+pub use format::Chain;
+pub use garbage::{is_store_file, sweep};
+pub use inventory::{Findings, Inventory, Unread};
+pub use job_runner::{Done, Job, JobRunner, Standing};
+pub use ledger::Ledger;
+pub use lineage::Lineage;
+pub use live::{CutWriter, Point, Store, misuse, uneven_safe_points};
+pub use parcel::Parcel;
+pub use provisional::{Provisional, number_beside};
+pub use real_disk::{NoDisk, RealDisk};
+pub use record::{Commit, Epoch, Record};
+pub use segment::Extent;
+pub use stall_detector::StallDetector;
+pub use tenure::{Adoption, Seat};
+
+/// What the protocol's simulation needs besides: bugs to plant, and streams to store.
+#[cfg(any(test, feature = "simulation"))]
+pub mod simulation {
+    pub use crate::mutation::{ACTIVE, Mutation};
+    pub use crate::random_streams::{Content, edit, restore};
+}

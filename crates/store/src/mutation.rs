@@ -1,0 +1,35 @@
+//! Deliberate bugs, which show that the tests can fail. Only tests and the feature `simulation` can switch one on.
+
+/// A safeguard to leave out.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mutation {
+    /// Vote for a cut without syncing its data.
+    SkipSync,
+    /// Vote for a cut before its second copies have arrived.
+    VoteEarly,
+    /// Take promises, records and cuts from any epoch.
+    SkipEpochCheck,
+    /// Leave their votes to the folders that a launch on fewer machines inherits.
+    SpareOrphans,
+    /// Take it that the file system keeps no times of birth.
+    HideBirths,
+    /// Take it that it has no lasting handles either.
+    HideHandles,
+}
+
+#[cfg(any(test, feature = "simulation"))]
+thread_local! {
+    pub static ACTIVE: std::cell::Cell<Option<Mutation>> = const { std::cell::Cell::new(None) };
+}
+
+impl Mutation {
+    #[cfg(any(test, feature = "simulation"))]
+    pub fn is_active(self) -> bool {
+        ACTIVE.get() == Some(self)
+    }
+
+    #[cfg(not(any(test, feature = "simulation")))]
+    pub const fn is_active(self) -> bool {
+        false
+    }
+}
