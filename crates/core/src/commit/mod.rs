@@ -1,0 +1,185 @@
+//! This rank's side of a commit: safe points, what is stored at one, and reading it back.
+//!
+//! An *image* is the solver's regions, the layers, and the world's own counters. A *journal* is the frames that
+//! arrived since the last image; recovery runs the solver again from the image, and feeds it those. All ranks make
+//! the same choice at every cut, so they all go back to the same image.
+
+mod blocks;
+mod by_stream;
+mod contents;
+mod cut;
+pub(crate) mod drafts;
+mod forecast;
+mod image;
+mod inherit;
+mod kept;
+mod peak;
+mod rehearsal;
+mod restore;
+mod result;
+mod save;
+mod saved;
+mod spare;
+
+use std::time::Instant;
+
+use hashferry_control::{Exposure, Resume, Welcome};
+
+use self::by_stream::ByStream;
+pub use self::contents::Untyped;
+pub(crate) use self::cut::Occasion;
+use self::forecast::Forecasts;
+use self::image::Stored;
+use self::peak::Peak;
+use self::rehearsal::Rehearsal;
+use self::result::Publication;
+pub use self::save::Save;
+pub use self::saved::Saved;
+pub use self::spare::Spare;
+
+const WORLD_STREAM: &str = "world";
+const LAYERS_STREAM: &str = "layers";
+const RESULT_STREAM: &str = "result";
+const PEAK_STREAM: &str = "peak";
+const REGION_PREFIX: &str = "region ";
+
+/// The region in which an engine that owns the job's safe points says what its work started from.
+///
+/// A program with such an engine resumes from its top. So if a commit has this region, its journal waits until the engine
+/// [takes it up](Commits::take_up_journal), and a round before that discards it. The name is part of the commit format.
+pub const ORIGIN_REGION: &str = "propagator's circuit";
+
+/// Where this rank stands with its commits.
+pub struct Commits {
+    enabled: bool,
+    folder_is_kept: bool,
+    pub(crate) every_rounds: Option<u64>,
+    /// The round of the commit that this attempt started from.
+    resumed_round: Option<u64>,
+    is_resume_of_this_launch: bool,
+    may_drop_journal: bool,
+    /// The handle after those of that commit's layers.
+    end_of_restored_layers: u64,
+    /// The journal goes on from within an engine's work, which the program has yet to take up.
+    pub(crate) journal_awaits_engine: bool,
+    /// That commit's spare work, and whether there is room to read it back.
+    pub(crate) spare: Option<(Spare, bool)>,
+    earlier_peak: Peak,
+    /// The old P and this rank's share of the old ranks, until the first cut after a resize.
+    inherited: Option<(u32, Vec<(u32, Resume)>)>,
+    /// The commit of the old P is still there, since all cuts at this one have been provisional.
+    pub(crate) has_old_commit: bool,
+    has_said_old_commit_stays: bool,
+    /// The commit under way was not asked for by the solver.
+    is_saving_work: bool,
+    /// The regions of old ranks that the solver has read.
+    inherited_names: Vec<String>,
+    pub(crate) has_moved_layers: bool,
+    has_reported_kept: bool,
+    rehearsal: Option<Rehearsal>,
+    pub(crate) safe_point: u64,
+    last_cut_round: u64,
+    /// In this attempt, or 0.
+    last_cut_safe_point: u64,
+    obeyed_order: u64,
+    exposure: Exposure,
+    forecasts: Forecasts,
+    join_time: Instant,
+    /// The length of each stream as of the last cut.
+    streams: ByStream<u64>,
+    /// The regions of the last image, by stream.
+    regions: ByStream<Stored>,
+    /// A value that the solver asked for, and the commit lacks.
+    missing_value: Option<String>,
+    /// The parts of the library that have taken their regions.
+    restored_kinds: Vec<&'static str>,
+    /// Whether this attempt has passed a safe point.
+    pub(crate) is_under_way: bool,
+    publication: Publication,
+    image_time: Instant,
+    /// What the last image cost, in bytes written, for each kind of safe point.
+    image_bytes: [u64; 3],
+    checked_time: Option<Instant>,
+}
+
+impl Commits {
+    /// Without a welcome there is no agent, and nothing is stored.
+    pub(crate) fn new(welcome: Option<&Welcome>) -> Self {
+        let resume = welcome.and_then(|welcome| welcome.resume.as_ref());
+        Self {
+            enabled: welcome.is_some_and(|welcome| welcome.commits),
+            folder_is_kept: welcome.is_some_and(|welcome| welcome.commits && welcome.folder_is_kept),
+            every_rounds: welcome.and_then(|welcome| welcome.commit_every),
+            resumed_round: resume.map(|resume| resume.round),
+            may_drop_journal: welcome.is_some_and(|welcome| welcome.may_drop_journal),
+            is_resume_of_this_launch: welcome.is_some_and(|welcome| welcome.is_resume_of_this_launch),
+            end_of_restored_layers: u64::MAX,
+            journal_awaits_engine: false,
+            spare: None,
+            earlier_peak: Peak::default(),
+            safe_point: resume.map_or(0, |resume| resume.safe_point),
+            last_cut_round: resume.map_or(0, |resume| resume.round),
+            last_cut_safe_point: 0,
+            inherited: welcome.and_then(|welcome| welcome.inherited.clone()),
+            has_old_commit: welcome.is_some_and(|welcome| welcome.inherited.is_some())
+                || resume.is_some_and(|resume| resume.is_provisional),
+            has_said_old_commit_stays: false,
+            is_saving_work: false,
+            inherited_names: Vec::new(),
+            has_moved_layers: false,
+            has_reported_kept: false,
+            rehearsal: None,
+            obeyed_order: 0,
+            exposure: Exposure::default(),
+            forecasts: Forecasts::new(),
+            join_time: Instant::now(),
+            streams: ByStream(resume.map_or_else(Vec::new, |resume| resume.streams.clone())),
+            regions: ByStream(Vec::new()),
+            missing_value: None,
+            restored_kinds: Vec::new(),
+            is_under_way: false,
+            publication: Publication::Earlier,
+            image_time: Instant::now(),
+            image_bytes: [0; 3],
+            checked_time: None,
+        }
+    }
+
+    /// The number of the last safe point.
+    pub fn safe_point(&self) -> u64 {
+        self.safe_point
+    }
+
+    /// Whether this attempt has passed a safe point.
+    pub fn is_under_way(&self) -> bool {
+        self.is_under_way
+    }
+
+    /// Whether the commit of the old P is still there, since all cuts at this one have been provisional.
+    pub fn has_old_commit(&self) -> bool {
+        self.has_old_commit
+    }
+
+    /// Whether the job runs under `--commit-every`, whose cuts may be journals.
+    pub fn keeps_journal(&self) -> bool {
+        self.every_rounds.is_some()
+    }
+
+    /// The spare work of the commit that this attempt started from, and whether there is room to read it back.
+    pub fn spare_work(&self) -> Option<(Spare, bool)> {
+        self.spare
+    }
+
+    /// Says that the engine is back at the work that the journal goes on from. See [`ORIGIN_REGION`].
+    pub fn take_up_journal(&mut self) {
+        self.journal_awaits_engine = false;
+    }
+}
+
+fn region_stream(name: &str) -> String {
+    format!("{REGION_PREFIX}{name}")
+}
+
+fn region_name(stream: &str) -> &str {
+    stream.strip_prefix(REGION_PREFIX).unwrap_or(stream)
+}

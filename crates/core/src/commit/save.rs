@@ -1,0 +1,116 @@
+//! What a solver hands over at a cut.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
+use zerocopy::IntoBytes;
+
+use super::Commits;
+use super::contents::Contents;
+use crate::memory::{Plain, Seal};
+
+/// The solver's state, as named regions. A region that a cut does not name is dropped.
+#[derive(Default)]
+pub struct Save<'a> {
+    pub(super) regions: Vec<(String, Region<'a>)>,
+    /// By stream, each with the bytes that may have changed under it.
+    pub(super) seals: Vec<(String, Seal, Range<usize>)>,
+    pub(super) omits_layers: bool,
+    pub(super) error: Option<postcard::Error>,
+}
+
+pub(super) enum Region<'a> {
+    Given(Contents, Cow<'a, [u8]>),
+    Kept,
+}
+
+impl<'a> Save<'a> {
+    /// An array, with the type of its elements. It may have changed anywhere, grown or shrunk: a cut compares the
+    /// checksums of its blocks of 64 KiB with those of the last cut, and writes only the blocks that differ.
+    pub fn rewrite<T: Plain>(&mut self, name: &str, values: &'a [T]) -> &mut Self {
+        self.add(name, Region::Given(Contents::array_of::<T>(), values.as_bytes().into()))
+    }
+
+    /// The same as [`rewrite`](Self::rewrite), which writes only the new part of an array that has only grown.
+    pub fn append<T: Plain>(&mut self, name: &str, values: &'a [T]) -> &mut Self {
+        self.rewrite(name, values)
+    }
+
+    /// A small value, such as how far the solver has come.
+    pub fn value<T: Serialize>(&mut self, name: &str, value: &T) -> &mut Self {
+        // The leading byte keeps a value of no size from looking like a missing one.
+        let bytes = postcard::to_extend(value, vec![0]).map_err(|error| self.error = Some(error)).unwrap_or_default();
+        self.add(name, Region::Given(Contents::value_of::<T>(), bytes.into()))
+    }
+
+    /// A region that need not be in memory, since a [`commit`](crate::World::commit) wrote it and every safe point
+    /// since has kept it. Any other would hold what it did wherever the last cut fell, and is refused.
+    pub fn keep(&mut self, name: &str) -> &mut Self {
+        self.add(name, Region::Kept)
+    }
+
+    /// Leaves the layers out of this commit, though they stay in memory. A job that resumes from it has none.
+    ///
+    /// It suits a last commit, which need only hold the results.
+    pub fn omit_layers(&mut self) -> &mut Self {
+        self.omits_layers = true;
+        self
+    }
+
+    /// Like [`rewrite`](Self::rewrite). If the last cut stored the array under the same seal, only `touched` is read again.
+    /// That must cover all elements that have changed since the seal was made.
+    pub fn sealed<T: Plain>(
+        &mut self,
+        name: &str,
+        values: &'a [T],
+        seal: Option<Seal>,
+        touched: Range<usize>,
+    ) -> &mut Self {
+        let touched = touched.start * size_of::<T>()..touched.end * size_of::<T>();
+        self.seals.extend(seal.map(|seal| (super::region_stream(name), seal, touched)));
+        self.rewrite(name, values)
+    }
+
+    pub(super) fn seal_of(&self, stream: &str) -> (Option<Seal>, Range<usize>) {
+        let found = self.seals.iter().find(|(sealed, ..)| sealed == stream);
+        found.map_or((None, 0..0), |(_, seal, touched)| (Some(*seal), touched.clone()))
+    }
+
+    pub(crate) fn of(save: impl FnOnce(&mut Self)) -> Self {
+        let mut regions = Self::default();
+        save(&mut regions);
+        regions
+    }
+
+    pub(crate) fn names(&self) -> Vec<String> {
+        self.regions.iter().map(|(stream, _)| super::region_name(stream).to_owned()).collect()
+    }
+
+    /// The stream of each region that is given, and a hash of its bytes.
+    pub(crate) fn digests(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.regions.iter().filter_map(|(stream, region)| match region {
+            Region::Given(_, bytes) => Some((stream.as_str(), xxh3_64(bytes))),
+            Region::Kept => None,
+        })
+    }
+
+    pub(super) fn given_bytes(&self) -> usize {
+        self.regions.iter().map(|(_, region)| if let Region::Given(_, bytes) = region { bytes.len() } else { 0 }).sum()
+    }
+
+    fn add(&mut self, name: &str, region: Region<'a>) -> &mut Self {
+        self.regions.push((super::region_stream(name), region));
+        self
+    }
+}
+
+impl Commits {
+    /// Says that the array with this seal is the region that was just restored, whole.
+    pub fn seal_restored(&mut self, name: &str, seal: Seal) {
+        if let Some(stored) = self.regions.get_mut(&super::region_stream(name)) {
+            stored.seal = Some(seal);
+        }
+    }
+}

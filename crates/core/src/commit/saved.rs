@@ -1,0 +1,158 @@
+//! Reading regions back, as what they were saved as.
+
+use serde::de::DeserializeOwned;
+use zerocopy::IntoBytes;
+
+use super::by_stream::ByStream;
+use super::contents::Contents;
+use super::image::Stored;
+use super::{region_name, region_stream};
+use crate::error::require;
+use crate::memory::{Buffer, Plain};
+use crate::{Error, Result, World};
+
+/// The regions of a commit: [this rank's](World::saved), or [an old rank's](World::inherited) after a resize.
+///
+/// Read them before the first safe point. Later, only a region that [`Save::keep`](crate::Save::keep) would accept can
+/// be read. Reading a region as another type than it was saved with is an error.
+pub struct Saved<'w> {
+    pub(super) world: &'w mut World,
+    pub(super) source: Source,
+}
+
+pub(super) enum Source {
+    Own,
+    OldRank {
+        rank: u32,
+        streams: ByStream<u64>,
+        regions: ByStream<Stored>,
+    },
+    /// Every region is missing, as in a new job.
+    Nothing,
+}
+
+impl Saved<'_> {
+    /// Whether there is such a region, even an empty one.
+    pub fn has(&mut self, name: &str) -> Result<bool> {
+        Ok(self.find(name, &Contents::Untyped)?.is_some())
+    }
+
+    /// An array. It is empty in a new job, and an error if the commit has no such region.
+    pub fn array<T: Plain>(&mut self, name: &str) -> Result<Buffer<T>> {
+        self.len::<T>(name)?;
+        self.array_or_empty(name)
+    }
+
+    /// An array that the commit may lack.
+    pub fn array_or_empty<T: Plain>(&mut self, name: &str) -> Result<Buffer<T>> {
+        let bytes = self.find(name, &Contents::array_of::<T>())?.unwrap_or(0);
+        let mut values = Buffer::zeroed(&self.world.budget, elements::<T>(name, bytes)? as usize)?;
+        self.read_stream(&region_stream(name), 0, values.as_mut_bytes())?;
+        Ok(values)
+    }
+
+    /// The elements that [`array`](Self::array) would give.
+    pub fn len<T: Plain>(&mut self, name: &str) -> Result<u64> {
+        match self.find(name, &Contents::array_of::<T>())? {
+            Some(bytes) => elements::<T>(name, bytes),
+            None if matches!(self.source, Source::Own) && !self.world.is_resumed() => Ok(0),
+            None => {
+                let names: Vec<_> = self.regions().iter().map(|(stream, _)| region_name(stream)).collect();
+                Err(Error::Usage(format!("the region {name:?} was never saved: the commit has {names:?}")))
+            }
+        }
+    }
+
+    /// Fills `into` from an array, starting at its element `first`.
+    pub fn read_into<T: Plain>(&mut self, name: &str, first: u64, into: &mut [T]) -> Result<()> {
+        let (len, element_bytes) = (self.len::<T>(name)?, size_of::<T>() as u64);
+        let is_within = first.saturating_add(into.len() as u64) <= len;
+        require!(is_within, "the region {name:?} has only {} bytes", len * element_bytes);
+        self.read_stream(&region_stream(name), first * element_bytes, into.as_mut_bytes())
+    }
+
+    /// What [`Save::value`](crate::Save::value) stored, if anything.
+    ///
+    /// To catch a misspelt name, the first safe point fails if one value was missing here and another was left unread.
+    pub fn value<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
+        let Some(bytes) = self.value_bytes(name, &Contents::value_of::<T>())? else { return Ok(None) };
+        match postcard::take_from_bytes(bytes.get(1..).unwrap_or_default()) {
+            Ok((value, [])) => Ok(Some(value)),
+            _ => Err(Error::Usage(format!("the region {name:?} holds another kind of value"))),
+        }
+    }
+
+    /// A value that is often missing, which is no sign of a misspelt name.
+    pub fn optional_value<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
+        if self.has(name)? { self.value(name) } else { Ok(None) }
+    }
+
+    fn value_bytes(&mut self, name: &str, wanted: &Contents) -> Result<Option<Buffer<u8>>> {
+        let Some(len) = self.find(name, wanted)? else {
+            if matches!(self.source, Source::Own) {
+                self.world.commits.missing_value = Some(name.to_owned());
+            }
+            return Ok(None);
+        };
+        let mut bytes = Buffer::zeroed(&self.world.budget, len as usize)?;
+        self.read_stream(&region_stream(name), 0, &mut bytes)?;
+        Ok(Some(bytes))
+    }
+
+    fn regions(&self) -> &[(String, Stored)] {
+        match &self.source {
+            Source::Own => &self.world.commits.regions.0,
+            Source::OldRank { regions, .. } => &regions.0,
+            Source::Nothing => &[],
+        }
+    }
+
+    /// The length in bytes of a region, once it is known that it may be read.
+    fn find(&mut self, name: &str, wanted: &Contents) -> Result<Option<u64>> {
+        let (stream, commits) = (region_stream(name), &mut self.world.commits);
+        let (stored, streams) = match &mut self.source {
+            Source::Own => (commits.regions.get_mut(&stream), &commits.streams),
+            Source::OldRank { streams, regions, .. } => (regions.get_mut(&stream), &*streams),
+            Source::Nothing => return Ok(None),
+        };
+        require!(
+            !commits.is_under_way || stored.as_ref().is_some_and(|stored| stored.is_settled),
+            "the region {name:?} holds what it did wherever the last cut fell; restore it before the first safe point"
+        );
+        let Some(stored) = stored else { return Ok(None) };
+        require!(stored.contents.can_be_read_as(wanted), "the region {name:?} is {}, not {wanted}", stored.contents);
+        stored.was_read = true;
+        Ok(Some(streams.length(&stream)))
+    }
+
+    /// All of one of the library's own streams.
+    pub(super) fn whole_stream(&mut self, stream: &str, purpose: &'static str) -> Result<Buffer<u8>> {
+        let mut bytes = Buffer::named(&self.world.budget, purpose);
+        bytes.set_len(self.stream_len(stream) as usize)?;
+        self.read_stream(stream, 0, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    pub(super) fn stream_len(&self, stream: &str) -> u64 {
+        match &self.source {
+            Source::Own => self.world.commits.streams.length(stream),
+            Source::OldRank { streams, .. } => streams.length(stream),
+            Source::Nothing => 0,
+        }
+    }
+
+    pub(super) fn read_stream(&mut self, stream: &str, from: u64, into: &mut [u8]) -> Result<()> {
+        let old_rank = if let Source::OldRank { rank, .. } = self.source { Some(rank) } else { None };
+        let (names, name) = (&mut self.world.commits.inherited_names, region_name(stream));
+        if old_rank.is_some() && name != stream && !into.is_empty() && names.iter().all(|read| read != name) {
+            names.push(name.to_owned());
+        }
+        self.world.links.agent.as_mut().map_or(Ok(()), |agent| agent.read(old_rank, stream, from, into))
+    }
+}
+
+fn elements<T>(name: &str, bytes: u64) -> Result<u64> {
+    let element_bytes = size_of::<T>() as u64;
+    require!(bytes.is_multiple_of(element_bytes), "the {bytes} bytes of the region {name:?} are not whole elements");
+    Ok(bytes / element_bytes)
+}

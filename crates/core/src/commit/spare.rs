@@ -1,0 +1,50 @@
+//! Work that was done for requests, which a later attempt can do without.
+//!
+//! It may have outgrown the budget since it was saved, or have had a larger one. Reading it back must not stop a job that
+//! fits by itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Budget, Result, Save, World};
+
+const REGION: &str = "spare work";
+
+/// State that is read back lies in other pages than it did. That takes at most one part in so many.
+const MARGIN_PARTS: u64 = 32;
+
+/// For the commit and the letter that come before an attempt's first request.
+const MARGIN_BYTES: u64 = 256 << 10;
+
+/// What an image says of such work. Terms that were propagated afresh are always part of it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Spare {
+    /// All that the rank had charged.
+    used_bytes: u64,
+    /// The propagator's build is part of it too, and so are the layers.
+    pub has_build: bool,
+}
+
+impl Spare {
+    pub fn save(save: &mut Save<'_>, budget: &Budget, has_build: bool) {
+        save.value(REGION, &Self { used_bytes: budget.used_bytes(), has_build });
+    }
+}
+
+impl World {
+    /// The commit's spare work, and whether every rank has room to read it back. All ranks must call it.
+    pub(super) fn weigh_spare_work(&mut self) -> Result<Option<(Spare, bool)>> {
+        let Some(spare) = self.saved().optional_value::<Spare>(REGION)? else { return Ok(None) };
+        Ok(Some((spare, self.all_have_margin_beside(spare.used_bytes)?)))
+    }
+
+    /// Whether every rank has room to go on beside what it holds now. All ranks must call it.
+    pub(crate) fn all_have_margin(&mut self) -> Result<bool> {
+        self.all_have_margin_beside(self.budget.used_bytes().max(self.budget.resident()?.now_bytes))
+    }
+
+    fn all_have_margin_beside(&mut self, bytes: u64) -> Result<bool> {
+        let mut fits = [u8::from(bytes + bytes / MARGIN_PARTS + MARGIN_BYTES <= self.admission.room_bytes())];
+        self.all_reduce(&mut fits, u8::min)?;
+        Ok(fits == [1])
+    }
+}

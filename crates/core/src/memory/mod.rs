@@ -1,0 +1,17 @@
+//! One account for everything that grows, and the arrays that are charged to it.
+
+mod budget;
+mod buffer;
+mod code;
+mod pages;
+mod peak;
+mod predict;
+mod process;
+mod seal;
+
+pub use budget::{Budget, Reservation};
+pub use buffer::{Buffer, Plain};
+pub use predict::{Prediction, Sizes, Traffic};
+pub(crate) use predict::{address_bytes, process_bytes};
+pub(crate) use process::library_bytes;
+pub use seal::Seal;

@@ -1,0 +1,152 @@
+//! Private pages straight from the kernel. They grow without a copy, and leave the resident size when freed,
+//! neither of which a general allocator promises.
+#![allow(unsafe_code)]
+
+use std::io;
+use std::ptr::{self, NonNull};
+use std::slice;
+
+use hashferry_control::mapping::{Advice, advise, map_private, remap, unmap};
+
+use super::{Plain, peak};
+
+/// No page is smaller, so every mapping is aligned to this.
+const ALIGNMENT: usize = 4096;
+
+pub struct Pages {
+    start: NonNull<u8>,
+    bytes: usize,
+}
+
+// SAFETY: the mapping is owned like a `Box`'s contents.
+unsafe impl Send for Pages {}
+// SAFETY: as above.
+unsafe impl Sync for Pages {}
+
+impl Pages {
+    #[inline]
+    pub const fn none() -> Self {
+        Self { start: NonNull::new(ptr::without_provenance_mut(ALIGNMENT)).expect("not null"), bytes: 0 }
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Keeps the contents, up to the new size. New pages read as zero.
+    pub fn resize(&mut self, bytes: usize) -> io::Result<()> {
+        if bytes == 0 {
+            *self = Self::none();
+            return Ok(());
+        }
+        if bytes < self.bytes {
+            peak::before_unmapping();
+        }
+        self.start = match self.bytes {
+            0 => map_private(bytes)?,
+            // SAFETY: this is the whole mapping, and `&mut self` rules out borrows of it.
+            old => unsafe { remap(self.start, old, bytes) }?,
+        };
+        self.bytes = bytes;
+        Ok(())
+    }
+
+    /// Frees the pages from an offset on, which then read as zero. Their addresses stay.
+    pub fn discard_from(&mut self, offset: usize) -> io::Result<()> {
+        assert!(offset <= self.bytes);
+        peak::before_unmapping();
+        // SAFETY: the range lies in the mapping, and `&mut self` rules out borrows of it.
+        unsafe { advise(self.start.add(offset), self.bytes - offset, Advice::Discard) }
+    }
+
+    /// Asks for huge pages, or for none. A kernel without them refuses, which changes nothing.
+    pub fn advise_huge(&mut self, huge: bool) {
+        let advice = if huge { Advice::Huge } else { Advice::NotHuge };
+        // SAFETY: this advice leaves the contents alone.
+        let _ = unsafe { advise(self.start, self.bytes, advice) };
+    }
+
+    #[inline]
+    pub fn slice<T: Plain>(&self, len: usize) -> &[T] {
+        self.check::<T>(len);
+        // SAFETY: in bounds and aligned. Mapped memory is always initialised, and any bits are a `Plain` value.
+        unsafe { slice::from_raw_parts(self.start.as_ptr().cast(), len) }
+    }
+
+    #[inline]
+    pub fn slice_mut<T: Plain>(&mut self, len: usize) -> &mut [T] {
+        self.check::<T>(len);
+        // SAFETY: as in `slice`, and a `Plain` value has no padding that a write could leave undefined.
+        unsafe { slice::from_raw_parts_mut(self.start.as_ptr().cast(), len) }
+    }
+
+    #[inline]
+    fn check<T>(&self, len: usize) {
+        const { assert!(align_of::<T>() <= ALIGNMENT && size_of::<T>() > 0) };
+        assert!(len <= self.bytes / size_of::<T>());
+    }
+}
+
+impl Drop for Pages {
+    fn drop(&mut self) {
+        if self.bytes > 0 {
+            peak::before_unmapping();
+            // SAFETY: this is the whole mapping, and no borrow of it outlives `self`.
+            unsafe { unmap(self.start, self.bytes) };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::ffi::{c_int, c_void};
+
+    use hashferry_control::{SharedMemory, memory_file};
+
+    use super::*;
+
+    thread_local! {
+        /// The last call that a hook has seen, and its range.
+        static SEEN: Cell<Option<(&'static str, usize, usize)>> = const { Cell::new(None) };
+    }
+
+    /// Takes the place of a function of the C library in this test program, as the hooks of an MPI library do.
+    macro_rules! hook {
+        ($name:ident($($more:ident: $type:ty),*) -> $result:ty, $call:ident) => {
+            #[unsafe(no_mangle)]
+            unsafe extern "C" fn $name(start: *mut c_void, bytes: usize, $($more: $type),*) -> $result {
+                SEEN.set(Some((stringify!($name), start.addr(), bytes)));
+                // SAFETY: this is the call that the caller has asked for.
+                unsafe { libc::syscall(libc::$call, start, bytes, $($more),*) as $result }
+            }
+        };
+    }
+
+    hook!(munmap() -> c_int, SYS_munmap);
+    hook!(madvise(advice: c_int) -> c_int, SYS_madvise);
+    hook!(mremap(new_bytes: usize, flags: c_int, new_start: *mut c_void) -> *mut c_void, SYS_mremap);
+
+    #[test]
+    fn hooks_in_the_c_library_see_every_page_go() {
+        const BYTES: usize = 1 << 20;
+        let mut pages = Pages::none();
+        pages.resize(BYTES).unwrap();
+        for new_bytes in [64 * BYTES, 3 * BYTES] {
+            let (start, bytes) = (pages.start.addr().get(), pages.bytes);
+            pages.resize(new_bytes).unwrap();
+            assert_eq!(SEEN.take(), Some(("mremap", start, bytes)));
+        }
+        let start = pages.start.addr().get();
+        pages.discard_from(BYTES).unwrap();
+        assert_eq!(SEEN.take(), Some(("madvise", start + BYTES, 2 * BYTES)));
+        drop(pages);
+        assert_eq!(SEEN.take(), Some(("munmap", start, 3 * BYTES)));
+
+        let shared = SharedMemory::map(memory_file("test", BYTES as u64).unwrap(), 0, BYTES).unwrap();
+        let start = shared.as_ptr().addr();
+        drop(shared);
+        assert_eq!(SEEN.take(), Some(("munmap", start, BYTES)));
+    }
+}

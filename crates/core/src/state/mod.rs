@@ -1,0 +1,91 @@
+//! State that is declared once, and steps that resume by themselves.
+//!
+//! The world knows every declared [`Part`] and the solver's *place* among its steps, and saves both at the safe point
+//! after each step. A resumed program runs from its top, *catches up* by skipping the steps that are done, and
+//! *arrives* at the place of the commit. Parts are read back as they are declared. The code that runs on the way cannot
+//! tell, since they open only within a step that starts no section, and such a step is either skipped or run whole.
+
+mod column;
+mod declared;
+mod gate;
+mod keys;
+mod moving;
+mod part;
+mod place;
+mod rebuild;
+mod resume;
+mod section;
+mod steps;
+mod variable;
+mod write;
+
+use std::sync::Arc;
+
+pub use self::column::{Cells, Column};
+pub use self::declared::{Declared, Source};
+use self::gate::Gate;
+pub use self::keys::Keys;
+pub use self::moving::{cannot_move, read_old_ranks};
+pub use self::part::Part;
+use self::part::Parts;
+use self::place::Place;
+use self::rebuild::Rebuilds;
+pub use self::steps::{Digest, LoopEnd, Outcome, Single, digest_of_bytes};
+pub use self::variable::{Kind, Replicated, Summand, Variable};
+use crate::Layer;
+
+/// The region that holds a [`Bookmark`](place::Bookmark).
+const PLACE_REGION: &str = "the solver's place";
+
+/// It ends the refusals that a program for an earlier release can meet.
+const SEE_PORTING: &str = "see \"Porting a solver\" in CHANGELOG.md";
+
+/// What a world keeps for a solver that declares its state.
+#[derive(Default)]
+pub(crate) struct State {
+    /// The solver has declared a part or begun a step.
+    pub is_used: bool,
+    parts: Parts,
+    place: Place,
+    gate: Arc<Gate>,
+    /// The parts of the commit that the solver is catching up with.
+    expected_parts: Vec<String>,
+    /// Those of them that have not been read back.
+    unread_parts: Vec<String>,
+    /// That commit was made before the program was ported.
+    lacks_new_steps: bool,
+    /// That commit has layers that no build would bring back at another P, and they have not been moved.
+    pub lacks_layers: bool,
+    /// The rounds run and the layers retained when the present stretch between steps began.
+    between_since: (u64, u64),
+    /// The steps that have ended in this attempt.
+    steps_ended: u64,
+    /// After a resize, until the solver has arrived.
+    rebuilds: Option<Rebuilds>,
+}
+
+impl State {
+    /// Whether a finished build is running again, at another P.
+    pub fn is_rebuilding(&self) -> bool {
+        self.place.is_catching_up() && !self.place.is_skipping()
+    }
+
+    /// The place in words, if the solver has steps.
+    pub fn describe_place(&self) -> Option<String> {
+        self.is_used.then(|| self.place.to_string())
+    }
+
+    /// The solver has seen the layers or the round counter, which a commit holds too. So no section may follow.
+    pub fn note_look(&self) {
+        self.gate.has_shown_layers.raise();
+    }
+
+    /// The solver has listed the layers before `next`. A build that runs again after a resize finds only those of builds,
+    /// and no commit says which of the others were still there the first time.
+    pub fn note_listing(&self, next: Layer) {
+        self.note_look();
+        if self.is_rebuilding() && self.place.has_outside_builds(1..next.0) {
+            self.gate.has_shown_too_few_layers.raise();
+        }
+    }
+}

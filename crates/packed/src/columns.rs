@@ -1,0 +1,127 @@
+//! Lists of numbers, each packed at the width of its largest.
+//!
+//! Every eighth number goes into one lane of 32-bit words. So eight numbers are always at the same place in their
+//! words, and plain vector shifts unpack them.
+
+use hashferry_core::{Buffer, Result, prefetch};
+use zerocopy::transmute;
+
+use super::bits::{low_bits, width_of};
+
+const LANES: usize = 8;
+type Row = [u32; LANES];
+type Words = [u8; size_of::<Row>()];
+
+/// Columns lie back to back and are read in order, so unpacking one fetches those of the next block, 16 KiB on.
+const AHEAD_WORDS: usize = 512;
+
+fn word_count(len: usize, width: u32) -> usize {
+    (len.div_ceil(LANES) * width as usize).div_ceil(32)
+}
+
+#[inline(always)]
+fn join(mut low: Row, high: Row, combine: impl Fn(u32, u32) -> u32) -> Row {
+    for lane in 0..LANES {
+        low[lane] = combine(low[lane], high[lane]);
+    }
+    low
+}
+
+/// Appends the length, the width and the words.
+#[inline(always)]
+pub fn append(bytes: &mut Buffer<u8>, numbers: &[u32]) -> Result<()> {
+    let width = width_of(numbers.iter().fold(0, |all, number| all | number).into());
+    bytes.extend_from_slice(&(numbers.len() as u32).to_ne_bytes())?;
+    bytes.push(width as u8)?;
+    let words = bytes.extend_by(size_of::<Words>() * word_count(numbers.len(), width))?;
+    let (mut words, mut held, mut used) = (words.as_chunks_mut().0.iter_mut(), [0; LANES], 0);
+    let ((rows, rest), mut last) = (numbers.as_chunks::<LANES>(), [0; LANES]);
+    last[..rest.len()].copy_from_slice(rest);
+    for index in 0..numbers.len().div_ceil(LANES) {
+        let row = *rows.get(index).unwrap_or(&last);
+        held = join(held, row, |held, number| held | number << used);
+        if used + width >= 32 {
+            let word: &mut Words = words.next().expect("the words were counted");
+            *word = transmute!(held);
+            held = join(held, row, |_, number| number >> 1 >> (31 - used));
+        }
+        used = (used + width) % 32;
+    }
+    words.for_each(|word| *word = transmute!(held));
+    Ok(())
+}
+
+#[derive(Clone, Copy)]
+pub struct Column<'a> {
+    pub len: usize,
+    pub width: u32,
+    words: &'a [Words],
+}
+
+impl<'a> Column<'a> {
+    /// Takes a column off the front of some bytes.
+    #[inline(always)]
+    pub fn take(bytes: &mut &'a [u8]) -> Self {
+        let (&[len @ .., width], rest) = bytes.split_first_chunk::<5>().expect("a column has a head");
+        let (len, width) = (u32::from_ne_bytes(len) as usize, width.into());
+        let words;
+        (words, *bytes) = rest.split_at(size_of::<Words>() * word_count(len, width));
+        Self { len, width, words: words.as_chunks().0 }
+    }
+
+    /// Makes a buffer large enough to unpack into.
+    #[inline(always)]
+    pub fn make_room(self, numbers: &mut Buffer<u32>) -> Result<()> {
+        numbers.set_len(self.len.next_multiple_of(LANES))
+    }
+
+    #[inline(always)]
+    pub fn unpack(self, numbers: &mut Buffer<u32>) -> Result<()> {
+        self.make_room(numbers)?;
+        if let Some(last) = self.words.len().checked_sub(1) {
+            let (mask, mut bit) = (low_bits(self.width) as u32, 0);
+            for row in numbers.as_chunks_mut().0 {
+                let (low, high) = (self.words[last.min(bit / 32)], self.words[last.min(bit / 32 + 1)]);
+                prefetch(self.words, bit / 32 + AHEAD_WORDS);
+                let shift = bit as u32 % 32;
+                *row = join(transmute!(low), transmute!(high), |low, high| {
+                    (low >> shift | high << 1 << (31 - shift)) & mask
+                });
+                bit += self.width as usize;
+            }
+        } else {
+            numbers.fill(0);
+        }
+        numbers.truncate(self.len);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hashferry_core::Budget;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn columns_read_back(mut columns in vec((vec(any::<u32>(), 0..300), 0..=32u32), 1..4)) {
+            let (mut bytes, mut numbers) = (Buffer::new(&Budget::unlimited()), Buffer::new(&Budget::unlimited()));
+            for (column, width) in &mut columns {
+                column.iter_mut().for_each(|number| *number &= low_bits(*width) as u32);
+                append(&mut bytes, column).unwrap();
+            }
+            let mut rest = &bytes[..];
+            for (column, _) in columns {
+                Column::take(&mut rest).unpack(&mut numbers).unwrap();
+                prop_assert_eq!(&numbers[..], column);
+            }
+            prop_assert!(rest.is_empty());
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! The forms in which keys and small numbers are stored and looked up.
+
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+pub mod bits;
+pub mod columns;
+pub mod forest;
+pub mod key;
+pub mod rounding;
+pub mod span;
+#[cfg(target_arch = "x86_64")]
+pub mod ssse3;
+pub mod tables;
+pub mod wide;

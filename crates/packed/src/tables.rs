@@ -1,0 +1,313 @@
+//! From masks of gates to the product of their cosines, and the like.
+//!
+//! Every version joins the entries of a byte's two nibbles first, and then the bytes in order, so all give the same
+//! bits, whatever the processor and however many points are evaluated together.
+
+use std::marker::PhantomData;
+
+use multiversion::multiversion;
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+/// The masks that the portable versions take together, so that a place fits a byte, and those whose gates they list.
+const CHUNK: usize = 256;
+const LISTED: usize = 64;
+
+/// One number for each of `L` points.
+pub type Lanes<const L: usize> = [f64; L];
+
+/// Combines two sets of lanes, point by point.
+#[inline(always)]
+pub fn zip<const L: usize>(mut a: Lanes<L>, b: Lanes<L>, combine: impl Fn(f64, f64) -> f64) -> Lanes<L> {
+    for lane in 0..L {
+        a[lane] = combine(a[lane], b[lane]);
+    }
+    a
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Operation {
+    Multiply,
+    Xor,
+    Or,
+    Sum,
+}
+
+/// How the entries of gates are joined.
+pub trait Join {
+    type Entry: Copy + FromBytes + IntoBytes + Immutable;
+    const NEUTRAL: Self::Entry;
+    const OPERATION: Operation;
+
+    fn join(a: Self::Entry, b: Self::Entry) -> Self::Entry;
+}
+
+pub struct Product<const L: usize>;
+
+impl<const L: usize> Join for Product<L> {
+    type Entry = Lanes<L>;
+    const NEUTRAL: Lanes<L> = [1.0; L];
+    const OPERATION: Operation = Operation::Multiply;
+
+    #[inline(always)]
+    fn join(a: Lanes<L>, b: Lanes<L>) -> Lanes<L> {
+        zip(a, b, |a, b| a * b)
+    }
+}
+
+macro_rules! word_joins {
+    ($($name:ident: $join:expr),+) => {$(
+        pub struct $name;
+
+        impl Join for $name {
+            type Entry = u64;
+            const NEUTRAL: u64 = 0;
+            const OPERATION: Operation = Operation::$name;
+
+            #[inline(always)]
+            fn join(a: u64, b: u64) -> u64 {
+                $join(a, b)
+            }
+        }
+    )+};
+}
+
+word_joins!(Xor: std::ops::BitXor::bitxor, Or: std::ops::BitOr::bitor, Sum: u64::wrapping_add);
+
+/// For each byte of a mask, the joined entries of its low nibble and of its high one.
+#[repr(align(64))]
+pub struct Tables<J: Join> {
+    nibbles: [[[J::Entry; 16]; 2]; 8],
+    join: PhantomData<J>,
+}
+
+impl<J: Join> Tables<J> {
+    /// Tables that are yet to be [set](Self::set).
+    #[inline(always)]
+    pub fn empty() -> Self {
+        Self { nibbles: FromZeros::new_zeroed(), join: PhantomData }
+    }
+
+    #[inline(always)]
+    pub fn set(&mut self, entries: &[J::Entry; 64]) {
+        #[cfg(target_arch = "x86_64")]
+        if size_of::<J::Entry>() == 8
+            && super::avx512::set::<J>(self.nibbles.as_mut_bytes(), entries.as_bytes(), J::NEUTRAL.as_bytes())
+        {
+            return;
+        }
+        self.set_portably(entries);
+    }
+
+    #[inline(always)]
+    fn set_portably(&mut self, entries: &[J::Entry; 64]) {
+        for (table, &[a, b, c, d]) in self.nibbles.as_flattened_mut().iter_mut().zip(entries.as_chunks().0) {
+            let (low, high) = ([J::NEUTRAL, a, b, J::join(a, b)], [J::NEUTRAL, c, d, J::join(c, d)]);
+            for index in 0..16 {
+                table[index] = J::join(low[index % 4], high[index / 4]);
+            }
+        }
+    }
+
+    /// Joins to each of `into` the entries of the gates in its mask.
+    #[inline(always)]
+    pub fn join(&self, masks: &[u64], into: &mut [J::Entry]) {
+        if !self.join_by_vectors(masks, into, None) {
+            join_portably(self, masks, into);
+        }
+    }
+
+    /// Sets each of `into` to the joined entries of the gates in its mask. It is quickest if many masks are 0.
+    #[inline(always)]
+    pub fn look_up(&self, masks: &[u64], into: &mut [J::Entry]) {
+        if !self.join_by_vectors(masks, into, Some(J::NEUTRAL.as_bytes())) {
+            for (masks, into) in masks.chunks(CHUNK).zip(into.chunks_mut(CHUNK)) {
+                into.fill(J::NEUTRAL);
+                join_portably(self, masks, into);
+            }
+        }
+    }
+
+    #[inline(always)]
+    #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+    fn join_by_vectors(&self, masks: &[u64], into: &mut [J::Entry], neutral: Option<&[u8]>) -> bool {
+        assert_eq!(masks.len(), into.len());
+        #[cfg(target_arch = "x86_64")]
+        if size_of::<J::Entry>() == 8 {
+            return super::avx512::join::<J>(self.nibbles.as_bytes(), masks, into.as_mut_bytes(), neutral);
+        }
+        false
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn join_portably<J: Join>(tables: &Tables<J>, masks: &[u64], into: &mut [J::Entry]) {
+    // Most masks have few bytes with a bit. Each sweep takes one off every mask that has any, so no branch is hard.
+    let (mut places, mut rests) = ([0; CHUNK], [0; CHUNK]);
+    for (masks, into) in masks.chunks(CHUNK).zip(into.chunks_mut(CHUNK)) {
+        let mut count = sieve(masks, &mut places, &mut rests);
+        while count > 0 {
+            for number in 0..std::mem::take(&mut count).min(CHUNK) {
+                let (place, rest) = (places[number], rests[number]);
+                let shift = rest.trailing_zeros() & 56;
+                let ([low, high], index) = (&tables.nibbles[shift as usize / 8], (rest >> shift) as usize);
+                let into = &mut into[usize::from(place)];
+                *into = J::join(*into, J::join(low[index % 16], high[index / 16 % 16]));
+                let rest = rest & !255 << shift;
+                (places[count % CHUNK], rests[count % CHUNK]) = (place, rest);
+                count += usize::from(rest != 0);
+            }
+        }
+    }
+}
+
+/// Lists the masks of a chunk that are not 0, with their places. Returns how many there are.
+#[inline(always)]
+fn sieve(masks: &[u64], places: &mut [u8; CHUNK], sieved: &mut [u64; CHUNK]) -> usize {
+    let mut count = 0;
+    for (place, &mask) in masks.iter().enumerate() {
+        (places[count % CHUNK], sieved[count % CHUNK]) = (place as u8, mask);
+        count += usize::from(mask != 0);
+    }
+    count
+}
+
+/// Adds each of `numbers` to the sums of the gates in its mask, in order.
+#[inline(always)]
+pub fn sum_by_gate<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &mut [Lanes<L>; 64]) {
+    #[cfg(target_arch = "x86_64")]
+    if L == 1 && super::avx512::sum_by_gate(masks, numbers.as_flattened(), sums.as_flattened_mut()) {
+        return;
+    }
+    sum_portably(masks, numbers, sums);
+}
+
+#[multiversion(targets("x86_64+avx512f+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn sum_portably<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &mut [Lanes<L>; 64]) {
+    let (mut places, mut sieved, mut listed) = ([0; CHUNK], [0; CHUNK], [0u16; 64 * LISTED + 4]);
+    for (masks, numbers) in masks.chunks(CHUNK).zip(numbers.chunks(CHUNK)) {
+        let count = sieve(masks, &mut places, &mut sieved);
+        if L == 1 {
+            sum_densely(&sieved[..count], &places, numbers.as_flattened(), sums.as_flattened_mut());
+            continue;
+        }
+        for (masks, places) in sieved[..count].chunks(LISTED).zip(places.chunks(LISTED)) {
+            let count = list_gates(masks, places, &mut listed);
+            for &item in &listed[..count] {
+                let sum = &mut sums[usize::from(item % 64)];
+                *sum = zip(*sum, numbers[usize::from(item >> 8)], |a, b| a + b);
+            }
+        }
+    }
+}
+
+/// Lists each mask's gates, below its place. Returns how many there are.
+#[inline(always)]
+fn list_gates(masks: &[u64], places: &[u8], listed: &mut [u16]) -> usize {
+    let mut count = 0;
+    for (&mask, &place) in masks.iter().zip(places) {
+        let (mut rest, mut at) = (mask, count);
+        count += mask.count_ones() as usize;
+        // It writes four at a time, whether there are so many or not, since a loop over just the bits mispredicts.
+        while rest != 0 {
+            for item in &mut listed[at..at + 4] {
+                *item = u16::from(place) << 8 | rest.trailing_zeros() as u16;
+                rest &= rest.wrapping_sub(1);
+            }
+            at += 4;
+        }
+    }
+    count
+}
+
+/// For each nibble, a word of ones for each bit that is set.
+static SPREAD: [[u64; 4]; 16] = {
+    let (mut spread, mut bit) = ([[0; 4]; 16], 0);
+    while bit < 64 {
+        spread[bit / 4][bit % 4] = (((bit / 4) >> (bit % 4) & 1) as u64).wrapping_neg();
+        bit += 1;
+    }
+    spread
+};
+
+/// Adds each mask's number to every sum of one point, as 0 where its mask lacks the gate.
+#[inline(always)]
+fn sum_densely(masks: &[u64], places: &[u8], numbers: &[f64], sums: &mut [f64]) {
+    for (half, sums) in sums.as_chunks_mut::<4>().0.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+        let mut held = *sums;
+        for (&mask, &place) in masks.iter().zip(places) {
+            let (gates, number) = (mask >> (32 * half), numbers[usize::from(place)]);
+            for (nibble, held) in held.iter_mut().enumerate() {
+                let spread = &SPREAD[(gates >> (4 * nibble)) as usize % 16];
+                (0..4).for_each(|bit| held[bit] += f64::from_bits(number.to_bits() & spread[bit]));
+            }
+        }
+        *sums = held;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+    use crate::bits::set_bits;
+
+    /// What the chosen version gives, once it has agreed with the portable one.
+    fn joined<J: Join>(entries: impl Iterator<Item = J::Entry>, masks: &[u64], start: J::Entry) -> Vec<J::Entry> {
+        let (entries, mut plain) = (entries.collect::<Vec<_>>(), Tables::<J>::empty());
+        let (mut tables, mut chosen) = (Tables::<J>::empty(), vec![start; masks.len()]);
+        tables.set(entries.first_chunk().unwrap());
+        plain.set_portably(entries.first_chunk().unwrap());
+        assert_eq!(tables.nibbles.as_bytes(), plain.nibbles.as_bytes());
+        let mut portable = chosen.clone();
+        tables.join(masks, &mut chosen);
+        join_portably(&tables, masks, &mut portable);
+        assert_eq!(chosen.as_bytes(), portable.as_bytes());
+        let (mut looked_up, mut portable) = (chosen.clone(), vec![J::NEUTRAL; masks.len()]);
+        tables.look_up(masks, &mut looked_up);
+        join_portably(&tables, masks, &mut portable);
+        assert_eq!(looked_up.as_bytes(), portable.as_bytes());
+        chosen
+    }
+
+    fn check_words<J: Join<Entry = u64>>(entries: &[u64], masks: &[u64]) {
+        let expected = masks.iter().map(|&mask| set_bits(mask).fold(9, |all, gate| J::join(all, entries[gate])));
+        assert!(expected.eq(joined::<J>(entries.iter().copied(), masks, 9)));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn every_version_gives_the_same_bits(
+            words in vec((prop_oneof![Just(0), any::<u64>()], -1.0..1.0f64), 0..1200),
+            shift in 0..64,
+            entries in vec(any::<u64>(), 64),
+            cosines in vec(0.1..1.0f64, 64),
+        ) {
+            let (masks, numbers): (Vec<_>, Vec<_>) = words.iter().map(|&(word, x)| (word << shift, [x])).unzip();
+            check_words::<Xor>(&entries, &masks);
+            check_words::<Or>(&entries, &masks);
+            check_words::<Sum>(&entries, &masks);
+            let alone = joined::<Product<1>>(cosines.iter().map(|&cosine| [cosine]), &masks, [0.7]);
+            let together = joined::<Product<4>>(cosines.iter().map(|&cosine| [cosine; 4]), &masks, [0.7; 4]);
+            for ((&[alone], together), &mask) in alone.iter().zip(together).zip(&masks) {
+                let expected = set_bits(mask).fold(0.7, |product, gate| product * cosines[gate]);
+                prop_assert!(together == [alone; 4] && (alone / expected - 1.0).abs() < 1e-14);
+            }
+
+            let [mut chosen, mut portable] = [[[0.0]; 64]; 2];
+            sum_by_gate(&masks, &numbers, &mut chosen);
+            sum_portably(&masks, &numbers, &mut portable);
+            prop_assert_eq!(chosen.as_bytes(), portable.as_bytes());
+            let mut together = [[0.0; 4]; 64];
+            sum_by_gate(&masks, &numbers.iter().map(|&[number]| [number; 4]).collect::<Vec<_>>(), &mut together);
+            for (gate, (&[alone], together)) in chosen.iter().zip(together).enumerate() {
+                let through = masks.iter().zip(&numbers).filter(|&(mask, _)| mask >> gate & 1 != 0);
+                prop_assert!(together == [alone; 4] && alone == through.map(|(_, [number])| number).sum::<f64>());
+            }
+        }
+    }
+}

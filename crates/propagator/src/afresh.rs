@@ -1,0 +1,451 @@
+//! Propagation at one point that retains nothing: a build with the true angles, and no record, links or pruning.
+
+mod errors;
+mod notes;
+mod parts;
+mod remembered;
+
+use std::time::Instant;
+
+use hashferry_core::engine;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::IntoBytes;
+
+pub use self::errors::PropagationErrors;
+use hashferry_core::engine::require;
+use hashferry_core::{Error, Result, Save, World};
+
+use self::errors::{Gauge, Ledger};
+use self::notes::Notes;
+use self::remembered::Remembered;
+use super::build::{Build, OwnTerms, Rules, Setting, Threshold, is_constant};
+use super::limits::{self, BUILD_WORK, NEGLIGIBLE_IN_BUILD};
+use super::state::common_value;
+use super::{Algebra, Circuit, CompensatedSum, ErrorMode, Phase, Point, Propagator, log, outgrown};
+
+/// The result of a propagation at one point, with the pairs of that point.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Propagation {
+    /// The sum over all terms of coefficient times worth.
+    pub value: f64,
+    /// The root of what truncation took from the sum of the coefficients' squares, which whole rotations keep.
+    pub dropped: f64,
+    /// Those at the end that are larger in size than `min_coefficient`, or than 0.
+    pub terms: u64,
+    /// Over all gates.
+    pub pairs: u64,
+    /// The value at each of the stops.
+    pub values: Vec<f64>,
+    /// What the ranks read from their terms, added up.
+    pub sums: Vec<f64>,
+    /// The time that it took, less that of an earlier one from which it went on.
+    pub seconds: f64,
+    /// Unless they are [switched off](Propagator::set_errors). Commits hold them apart, since earlier releases had none.
+    #[serde(skip)]
+    pub errors: Option<PropagationErrors>,
+}
+
+/// In place of a request's digest, which is odd. The circuit's digests are then the part's name.
+const PART: u64 = 0;
+
+const RULES: &str = "rules of propagations";
+const LEDGER: &str = "errors of the propagation";
+
+/// After so many stages, the ranks see whether leaks are still worth counting.
+const STAGES_PER_GAUGING: usize = 16;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Position {
+    /// Digests: of the point, the threshold and the stops, and of the circuit.
+    request: u64,
+    circuit: u64,
+    /// Once it has passed all gates, their [`Circuit::digest_up_to`].
+    passed: Option<u64>,
+    /// Under earlier rules, what is dropped is what the terms lack of this: the observable's sum of squares,
+    /// in the circuit's unit, and without its constant.
+    squares: f64,
+    values: Vec<f64>,
+    seconds: f64,
+    /// It has a region of its own.
+    #[serde(skip)]
+    ledger: Ledger,
+}
+
+/// The latest propagation, and the results that were remembered.
+pub struct Afresh {
+    run: Option<(Position, Box<Build>)>,
+    /// This run of the program has made the terms or gone on from them. Otherwise they await a call that is yet to come.
+    has_own_terms: bool,
+    /// Those of all propagations, and of new builds. A folder in which an earlier release has finished either keeps that one's.
+    pub rules: Rules,
+    results: Remembered,
+    notes: Notes,
+    /// Whether a result has been remembered since the last propagation began.
+    has_new_result: bool,
+    /// Of an unknown accuracy, in this attempt.
+    has_warned: bool,
+}
+
+impl Afresh {
+    /// The results are from the last commit, at this P or at another.
+    pub fn restore(world: &mut World, circuit: &Circuit) -> Result<Self> {
+        let results = Remembered::restore(world)?;
+        let mut run: Option<(Position, _)> = match world.saved().has("propagation")? {
+            true => {
+                world.restore_value("propagation")?.zip(Build::restore_afresh(world, circuit.words())?.map(Box::new))
+            }
+            false => None,
+        };
+        if let Some((position, _)) = &mut run {
+            position.ledger = world.saved().optional_value(LEDGER)?.unwrap_or_default();
+        }
+        // Release 752b25e, which had no notes, counted the constant's square too.
+        if let Some((position, _)) = &mut run
+            && !Notes::are_stored(world)?
+        {
+            let mut constant = 0.0;
+            circuit.each_term(|key, coefficient| {
+                constant += coefficient * f64::from(is_constant(key));
+                Ok(())
+            })?;
+            position.squares -= (constant / circuit.unit()).powi(2);
+        }
+        let (notes, rules) = (Notes::restore(world)?, Rules::Current);
+        Ok(Self { run, has_own_terms: false, rules, results, notes, has_new_result: false, has_warned: false })
+    }
+
+    /// A propagation that checks an earlier release's build goes by its rules too. Returns whether the commit names any.
+    /// All ranks must call it.
+    pub fn restore_rules(&mut self, world: &mut World, has_build: bool) -> Result<bool> {
+        let is_unused = !has_build && self.run.is_none() && self.results.is_empty() && self.notes.is_empty();
+        let named = common_value(world, RULES)?;
+        self.rules = named.unwrap_or(if is_unused { Rules::Current } else { Rules::Of94b79f1 });
+        Ok(named.is_some())
+    }
+
+    /// Whether the last commit is. No earlier release named any rules.
+    pub fn is_of_this_release(world: &mut World) -> Result<bool> {
+        world.saved().has(RULES)
+    }
+
+    /// Its terms then have the regions that a build would.
+    pub fn has_terms(&self) -> bool {
+        self.run.is_some()
+    }
+
+    pub fn results_bytes(&self) -> u64 {
+        self.results.charged_bytes()
+    }
+
+    pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
+        self.results.save(save.value(RULES, &self.rules));
+        // Even empty notes tell these terms from those of an earlier version.
+        if self.has_terms() || !self.notes.is_empty() {
+            self.notes.save(save);
+        }
+    }
+
+    pub fn save_terms<'a>(&'a self, save: &mut Save<'a>) {
+        if let Some((position, build)) = &self.run {
+            build.save(save.value("propagation", position).value(LEDGER, &position.ledger));
+        }
+    }
+
+    /// All ranks must call it.
+    pub fn drop_terms(&mut self, world: &mut World) {
+        if self.run.take().is_some() {
+            engine::discard_journal(world);
+        }
+    }
+
+    /// Returns whether the program has been given any.
+    pub fn drop_results(&mut self) -> Result<bool> {
+        self.results.clear()
+    }
+
+    /// For a call whose result is recalled. The call itself dropped the terms that earlier ones had left, so the next
+    /// propagation must not go on from them either.
+    pub fn drop_own_terms(&mut self, world: &mut World) {
+        if self.has_own_terms {
+            self.drop_terms(world);
+        }
+    }
+}
+
+impl<A: Algebra> Propagator<A> {
+    /// Takes the observable through the circuit at one point, with that point's own pairs. It retains nothing, so it
+    /// takes less memory than a build and gives no gradient. An evaluation's build is left as it is.
+    ///
+    /// `stops` are rising numbers of gates, after each of which the value is taken too. At the end, `read` is shown
+    /// this rank's terms, and returns as many numbers as on every other rank.
+    ///
+    /// The terms stay, and are committed, until the next evaluation or the next propagation at another point. One at
+    /// the same point goes on from them, also after [`grow`](Self::grow). A solver makes a [trial](World::begin_trial)
+    /// of this with [`measure_so_far`](Self::measure_so_far).
+    pub fn propagate<'a>(
+        &mut self,
+        world: &mut World,
+        point: impl Into<Point<'a>>,
+        stops: &[usize],
+        read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
+    ) -> Result<Propagation> {
+        self.pass_circuit(world, point, stops)?;
+        self.read_terms(world, read)
+    }
+
+    /// The first half of [`propagate`](Self::propagate). [Further parts](Self::pass_part) may follow it.
+    pub fn pass_circuit<'a>(&mut self, world: &mut World, point: impl Into<Point<'a>>, stops: &[usize]) -> Result<()> {
+        let (point, gates) = (&point.into(), self.circuit.gate_count());
+        require!(stops.is_sorted() && stops.last() <= Some(&gates), "stops must rise, up to the {gates} gates");
+        self.renew_earlier_build(world)?;
+        self.ready_to_pass(world, point)?;
+        let passed = engine::all_or_fail(world, "a propagation", |world| {
+            self.take_up(world, point, stops).and_then(|()| self.pass_gates(world, None, point, stops))
+        });
+        if matches!(passed, Err(Error::Budget(_))) && world.is_on_trial() {
+            let done = self.state.afresh.run.as_ref().map_or(0, |(_, build)| build.gates_done());
+            return Err(outgrown(BUILD_WORK * done as f64 / gates.max(1) as f64));
+        }
+        passed?;
+        let (position, _) = self.state.afresh.run.as_mut().expect("it has passed the gates");
+        position.passed = Some(self.circuit.digest_up_to(gates)?);
+        Ok(())
+    }
+
+    /// The second half of [`propagate`](Self::propagate).
+    pub fn read_terms(
+        &mut self,
+        world: &mut World,
+        read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
+    ) -> Result<Propagation> {
+        let (threshold, counts_losses) = (self.fresh_threshold(), self.state.afresh.rules.allow_for_rounding());
+        let run = self.state.afresh.run.as_mut().filter(|(position, _)| position.passed.is_some());
+        let (position, build) = run.ok_or_else(|| Error::Usage("no terms have passed their gates".into()))?;
+        // They are settled, so this needs no gate.
+        let setting = setting(&self.circuit, &self.point, threshold, 0);
+        let (pairs, largest_block) = (build.pairs(), build.largest_block() as u64);
+        let mut sums = engine::all_or_fail(world, "a propagation", |world| {
+            let (terms, least) = (build.settle(setting, &mut self.algebra)?, threshold.bar());
+            let count = terms.coefficients().filter(|coefficient| coefficient.abs() > least).count();
+            let mut sums = read(&mut self.algebra, terms)?;
+            let value = value(&mut self.algebra, terms)?;
+            let squares = if counts_losses { build.losses() } else { squares(&self.circuit, terms)? };
+            sums.extend([value, squares, count as f64]);
+            world.all_reduce(&mut sums, |a, b| a + b).map(|()| sums)
+        })?;
+        let [value, squares, count] = sums.split_off(sums.len() - 3).try_into().expect("three were added");
+        self.state.progress.largest_block = self.state.progress.largest_block.max(largest_block);
+        engine::admission_mut(world).end_unsized_work();
+        let losses = if counts_losses { squares } else { position.squares - squares }.max(0.0);
+        let gauge = Gauge::new(&self.circuit, &self.algebra)?;
+        // Its reductions are made in every mode, since a journal that holds them may be read in another.
+        let gauge = engine::all_or_fail(world, "a propagation", |world| {
+            gauge.weighing(world, build, setting, &mut self.algebra)
+        })?;
+        let truncation = gauge.truncation(world, build)?;
+        let mut errors = gauge.errors(value, &position.values, truncation, &position.ledger);
+        errors.kept = Some(gauge.kept(losses));
+        let found = Propagation {
+            value,
+            dropped: losses.sqrt() * self.circuit.unit(),
+            terms: count as u64,
+            pairs,
+            values: position.values.clone(),
+            sums,
+            seconds: position.seconds + self.clock.elapsed().as_secs_f64(),
+            errors: (self.estimator.mode == ErrorMode::On).then_some(errors),
+        };
+        self.warn_of_propagation(world, found.errors.as_ref()).map(|()| found)
+    }
+
+    /// Like [`propagate`](Self::propagate), but keeps the result in place of the terms. A call with the same point and
+    /// stops gets it at once, also in a resumed program, and `read` is then not called.
+    pub fn propagate_once<'a>(
+        &mut self,
+        world: &mut World,
+        point: impl Into<Point<'a>>,
+        stops: &[usize],
+        read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
+    ) -> Result<Propagation> {
+        let point = &point.into();
+        let digest = self.request(point, stops) ^ self.circuit.digest();
+        if let Some(known) = self.recall_propagation(world, digest)? {
+            self.state.afresh.drop_own_terms(world);
+            return self.warn_of_propagation(world, known.errors.as_ref()).map(|()| known);
+        }
+        let found = self.propagate(world, point, stops, read)?;
+        self.state.afresh.run = None;
+        world.release_scratch();
+        engine::all_or_fail(world, "a propagation", |_| self.state.afresh.results.push(digest, &found))?;
+        self.state.afresh.has_new_result = true;
+        world.cheap_safe_point(|save| self.state.save(save))?;
+        Ok(found)
+    }
+
+    /// What [`propagate_once`](Self::propagate_once) has found at this point, if anything.
+    pub fn remembered(&self, world: &mut World, point: &Point<'_>, stops: &[usize]) -> Result<Option<Propagation>> {
+        self.recall_propagation(world, self.request(point, stops) ^ self.circuit.digest())
+    }
+
+    /// It has errors if they are wanted now. One that was stored without any gets the limits.
+    fn recall_propagation(&self, world: &mut World, digest: u64) -> Result<Option<Propagation>> {
+        let Some(mut found) = self.state.afresh.results.recall(world, digest)? else { return Ok(None) };
+        let (gauge, stored) = (Gauge::new(&self.circuit, &self.algebra)?, found.errors.take());
+        let errors = || stored.unwrap_or_else(|| gauge.limits(found.value, &found.values));
+        Ok(Some(Propagation { errors: (self.estimator.mode == ErrorMode::On).then(errors), ..found }))
+    }
+
+    /// Changes to a circuit with the same words and parameters. If it only adds gates after those of the latest
+    /// propagation, the next one at that point passes just those. An evaluation takes a new build.
+    pub fn grow(&mut self, world: &mut World, circuit: Circuit) -> Result<()> {
+        self.check_shape(&circuit)?;
+        self.tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
+        self.circuit = circuit;
+        engine::all_or_fail(world, "a build", |world| self.state.claim_plan(world, &self.circuit))?;
+        self.name_build()
+    }
+
+    pub(super) fn fresh_threshold(&self) -> Threshold {
+        self.threshold.afresh(&self.circuit, self.state.afresh.rules)
+    }
+
+    fn request(&self, point: &Point<'_>, stops: &[usize]) -> u64 {
+        log::digest(xxh3_64_with_seed(stops.as_bytes(), self.threshold.least().to_bits()), point)
+    }
+
+    fn check_shape(&self, circuit: &Circuit) -> Result<()> {
+        let shape = |circuit: &Circuit| (circuit.words(), circuit.parameters());
+        require!(shape(circuit) == shape(&self.circuit), "a grown circuit keeps its words and its parameters");
+        Ok(())
+    }
+
+    /// An unfinished build has the regions that the terms need.
+    fn ready_to_pass(&mut self, world: &mut World, point: &Point<'_>) -> Result<()> {
+        self.check(point)?;
+        if matches!(self.state.phase, Phase::Building(_) | Phase::Pruning(_)) {
+            self.forget_build(world)?;
+        }
+        // One stage can outgrow any budget, and then there is no safe point at which to save the points before it.
+        if std::mem::take(&mut self.state.afresh.has_new_result) && !engine::admission(world).is_known_to_fit() {
+            self.save_work(world)?;
+        }
+        engine::admission_mut(world).begin_unsized_work();
+        (self.clock, self.state.afresh.has_own_terms) = (Instant::now(), true);
+        Ok(())
+    }
+
+    /// Goes on from the latest terms if they are on the way, and otherwise from the observable.
+    fn take_up(&mut self, world: &mut World, point: &Point<'_>, stops: &[usize]) -> Result<()> {
+        let (request, circuit, gates) = (self.request(point, stops), &self.circuit, self.circuit.gate_count());
+        let (threshold, run) = (self.fresh_threshold(), &mut self.state.afresh.run);
+        match run {
+            Some((at, _)) if (at.request, at.circuit, at.passed) == (request, circuit.digest(), None) => {}
+            Some((at, build))
+                if at.request == request && at.passed == Some(circuit.digest_up_to(build.gates_done().min(gates))?) =>
+            {
+                at.seconds *= f64::from(at.circuit == circuit.digest());
+                (at.circuit, at.passed, at.ledger.turning) = (circuit.digest(), None, circuit.turning(point)?);
+                engine::discard_journal(world);
+            }
+            _ => {
+                *run = None;
+                let (position, build) =
+                    start(world, circuit, point, threshold, self.estimator.mode, &mut self.algebra)?;
+                *run = Some((Position { request, circuit: circuit.digest(), ..position }, build));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the terms to the end of a part, or else of the propagator's own circuit, and settles them.
+    fn pass_gates(
+        &mut self,
+        world: &mut World,
+        part: Option<&Circuit>,
+        point: &Point<'_>,
+        stops: &[usize],
+    ) -> Result<()> {
+        let circuit = part.unwrap_or(&self.circuit);
+        let (gates, threshold) = (circuit.gate_count(), self.fresh_threshold());
+        let fades_under = NEGLIGIBLE_IN_BUILD * self.threshold.least().min(self.circuit.unit());
+        let gauge = Gauge::new(&self.circuit, &self.algebra)?;
+        loop {
+            let (position, build) = self.state.afresh.run.as_mut().expect("it was started");
+            let stop = stops.get(position.values.len()).copied();
+            let setting = Setting { fades_under, ..setting(circuit, point, threshold, stop.unwrap_or(gates)) };
+            if build.gates_done() < setting.end {
+                engine::commits_mut(world).take_up_journal();
+                build.step(world, setting, &mut self.algebra)?;
+                if build.stages().is_multiple_of(STAGES_PER_GAUGING) {
+                    gauge.truncation(world, build)?;
+                }
+                position.seconds += std::mem::replace(&mut self.clock, Instant::now()).elapsed().as_secs_f64();
+                world.show_progress(build.own_terms() as u64, build.gates_done() as u64, gates as u64);
+                world.safe_point(|save| self.state.save(save))?;
+            } else if stop.is_some() {
+                let terms = build.settle(setting, &mut self.algebra)?;
+                let mut sum = [value(&mut self.algebra, terms)?];
+                world.all_reduce(&mut sum, |a, b| a + b)?;
+                position.values.push(sum[0]);
+                let gauge = gauge.weighing(world, build, setting, &mut self.algebra)?;
+                if let known @ Some(_) = gauge.truncation(world, build)? {
+                    position.ledger.stops.push(gauge.error(sum[0], known, position.ledger.turning));
+                }
+                world.cheap_safe_point(|save| self.state.save(save))?;
+            } else {
+                return build.settle(setting, &mut self.algebra).map(drop);
+            }
+        }
+    }
+}
+
+/// A circuit's observable, before its first gate.
+fn start(
+    world: &mut World,
+    circuit: &Circuit,
+    point: &Point<'_>,
+    threshold: Threshold,
+    errors: ErrorMode,
+    algebra: &mut dyn Algebra,
+) -> Result<(Position, Box<Build>)> {
+    // Another launch may ask for another point, so no journal may reach back past here.
+    engine::discard_journal(world);
+    let setting = setting(circuit, point, threshold, circuit.gate_count());
+    let mut build = Box::new(Build::start(world, setting, algebra)?);
+    let mut sum = [squares(circuit, build.settle(setting, algebra)?)?];
+    world.all_reduce(&mut sum, |a, b| a + b)?;
+    let mut ledger = Ledger::default();
+    // A later call that wants errors may go on from these terms, so a pause does not count.
+    if errors != ErrorMode::Off {
+        build.count_leaks();
+        ledger.turning = circuit.turning(point)?;
+    }
+    Ok((Position { squares: sum[0], ledger, ..Position::default() }, build))
+}
+
+fn setting<'a>(circuit: &'a Circuit, point: &'a Point<'a>, threshold: Threshold, end: usize) -> Setting<'a> {
+    Setting { circuit, point, threshold, is_recorded: false, end, fades_under: 0.0 }
+}
+
+fn value(algebra: &mut impl Algebra, terms: OwnTerms<'_>) -> Result<f64> {
+    let (mut sum, mut worths) = (CompensatedSum::default(), Vec::new());
+    terms.each_batch(|keys, coefficients| {
+        worths.resize(coefficients.len(), 0.0);
+        algebra.worth(keys, &mut worths)?;
+        worths.iter().zip(coefficients).for_each(|(worth, coefficient)| sum.add(worth * coefficient));
+        Ok(())
+    })?;
+    Ok(sum.total())
+}
+
+/// No gate changes the constant, and a large one would round the other squares away.
+fn squares(circuit: &Circuit, terms: OwnTerms<'_>) -> Result<f64> {
+    let (unit, mut sum) = (circuit.unit(), CompensatedSum::default());
+    terms.each_batch(|keys, coefficients| {
+        let others = keys.chunks_exact(circuit.words()).zip(coefficients).filter(|(key, _)| !is_constant(key));
+        others.for_each(|(_, own)| sum.add((own / unit).powi(2)));
+        Ok(())
+    })?;
+    Ok(sum.total())
+}

@@ -1,0 +1,153 @@
+//! How far a propagation may be from the untruncated circuit's. See `journal/errors-with-no-gradient.md`.
+
+use hashferry_core::{Result, World, engine};
+use serde::{Deserialize, Serialize};
+
+use crate::build::{Build, Setting};
+use crate::errors::{MOST_LEFT_OUT, finite};
+use crate::{Accuracy, Algebra, Circuit, Norms, Propagator};
+
+/// How far a [`Propagation`](super::Propagation) may be from that of the untruncated circuit. All numbers are finite.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PropagationErrors {
+    /// The value's error.
+    pub value: f64,
+    /// That of the value at each stop.
+    pub values: Vec<f64>,
+    /// The share of the observable's squared norm, without its constant, that is left. There is none if the result was
+    /// stored without its errors.
+    pub kept: Option<f64>,
+    /// Where the value's error comes from. Earlier stops may be known where it is not.
+    pub accuracy: Accuracy,
+    /// What truncation and rounding may add to the expectation in any state, if that is known.
+    operator: Option<f64>,
+    norms: Norms,
+}
+
+impl PropagationErrors {
+    /// Those that hold whatever was truncated, in a [bounded](Algebra::is_bounded) algebra.
+    pub fn limits(norms: Norms, value: f64, values: &[f64]) -> Self {
+        Gauge { norms, unit: 1.0, is_bounded: true, worth: 1.0 }.limits(value, values)
+    }
+
+    /// The error of a slope that was read from the terms: that of one more gate at θ = 0, whose generator has this 1-norm.
+    /// The algebra must be [bounded](Algebra::is_bounded).
+    pub fn of_slope(&self, slope: f64, generator_norm: f64) -> f64 {
+        let limit = self.norms.slope_limit(slope, generator_norm) + generator_norm * self.norms.rounding(0.0, 0.0);
+        finite(self.operator.map_or(limit, |error| limit.min(generator_norm * error)))
+    }
+}
+
+/// What a propagation under way has noted for its errors.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The [turning](Circuit::turning) of all gates that it has passed or is passing.
+    pub turning: f64,
+    /// The errors at its first stops. Those at the others are the limits.
+    pub stops: Vec<f64>,
+}
+
+/// Turns what a build has lost and leaked into errors.
+#[derive(Clone, Copy)]
+pub struct Gauge {
+    norms: Norms,
+    unit: f64,
+    is_bounded: bool,
+    /// The most that a term is taken to be worth.
+    worth: f64,
+}
+
+impl Gauge {
+    pub fn new(circuit: &Circuit, algebra: &dyn Algebra) -> Result<Self> {
+        Ok(Self { norms: circuit.norms()?, unit: circuit.unit(), is_bounded: algebra.is_bounded(), worth: 1.0 })
+    }
+
+    /// Where the algebra does not bound a term's worth, it goes by those of the build's terms. All ranks must call it.
+    pub fn weighing(
+        self,
+        world: &mut World,
+        build: &mut Build,
+        setting: Setting<'_>,
+        algebra: &mut dyn Algebra,
+    ) -> Result<Self> {
+        if self.is_bounded || build.leaks().is_none() {
+            return Ok(self);
+        }
+        let (mut largest, mut worths) = ([self.worth], Vec::new());
+        build.settle(setting, algebra)?.each_batch(|keys, coefficients| {
+            worths.resize(coefficients.len(), 0.0);
+            algebra.worth(keys, &mut worths)?;
+            largest[0] = worths.iter().fold(largest[0], |largest, worth| worth.abs().max(largest));
+            Ok(())
+        })?;
+        world.all_reduce(&mut largest, f64::max).map(|()| Self { worth: largest[0], ..self })
+    }
+
+    /// From the sum of all ranks' [losses](Build::losses).
+    pub fn kept(&self, losses: f64) -> f64 {
+        if losses > 0.0 { (1.0 - (losses.sqrt() * (self.unit / self.norms.two)).powi(2)).max(0.0) } else { 1.0 }
+    }
+
+    /// The most that truncation has changed a value so far. Once that says nothing, the build counts no more leaks,
+    /// and this involves no other rank. All ranks must call it.
+    pub fn truncation(&self, world: &mut World, build: &mut Build) -> Result<Option<f64>> {
+        let Some(leaks) = build.leaks() else { return Ok(None) };
+        let mut sum = [leaks];
+        world.all_reduce(&mut sum, |a, b| a + b)?;
+        let left_out = sum[0] * self.unit;
+        if left_out > MOST_LEFT_OUT * self.norms.one {
+            build.stop_counting_leaks();
+            return Ok(None);
+        }
+        Ok(Some(finite(left_out * self.worth)))
+    }
+
+    /// An angle that is taken for a quarter turn may be off by twice what rounding is allowed.
+    fn with_rounding(&self, truncation: f64, turning: f64, value: f64) -> f64 {
+        finite(truncation + self.worth * self.norms.rounding(3.0 * turning, value))
+    }
+
+    /// It holds however the gates have rounded.
+    fn limit(&self, value: f64) -> f64 {
+        if self.is_bounded { self.with_rounding(self.norms.value_limit(value), 0.0, value) } else { f64::MAX }
+    }
+
+    pub fn error(&self, value: f64, truncation: Option<f64>, turning: f64) -> f64 {
+        self.with_rounding(truncation.unwrap_or(f64::MAX), turning, value).min(self.limit(value))
+    }
+
+    pub fn limits(&self, value: f64, values: &[f64]) -> PropagationErrors {
+        self.errors(value, values, None, &Ledger::default())
+    }
+
+    /// They do not say what is kept.
+    pub fn errors(&self, value: f64, values: &[f64], truncation: Option<f64>, ledger: &Ledger) -> PropagationErrors {
+        let unknown = values.iter().skip(ledger.stops.len()).map(|&value| self.error(value, None, ledger.turning));
+        PropagationErrors {
+            value: self.error(value, truncation, ledger.turning),
+            values: ledger.stops.iter().copied().chain(unknown).collect(),
+            kept: None,
+            accuracy: match truncation {
+                Some(0.0) => Accuracy::Exact,
+                Some(error) if error < self.limit(value) => Accuracy::Estimated,
+                _ => Accuracy::Unknown,
+            },
+            operator: truncation.map(|error| self.with_rounding(error, ledger.turning, value)),
+            norms: self.norms,
+        }
+    }
+}
+
+impl<A: Algebra> Propagator<A> {
+    /// Once in an attempt, since each point has a propagation of its own. A build has its own warning.
+    pub(super) fn warn_of_propagation(&mut self, world: &mut World, errors: Option<&PropagationErrors>) -> Result<()> {
+        let is_unknown = self.estimator.warns && errors.is_some_and(|errors| errors.accuracy == Accuracy::Unknown);
+        if !is_unknown || self.is_built() || std::mem::replace(&mut self.state.afresh.has_warned, true) {
+            return Ok(());
+        }
+        engine::notify(
+            world,
+            "warning: the accuracy is unknown, since a propagation has dropped too much or was stored without errors",
+        )
+    }
+}

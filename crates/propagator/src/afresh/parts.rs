@@ -1,0 +1,98 @@
+//! A circuit that comes in parts, of which a rank holds one at a time.
+//!
+//! Each part is cut into stages by itself. So its bits do not depend on whether the parts before it were passed just
+//! now, one after the other, or long ago.
+
+use hashferry_core::engine::require;
+use hashferry_core::{Result, World, engine};
+
+use super::{PART, Position, start};
+use crate::{Algebra, Circuit, Point, Propagator};
+
+type Rename<'a> = &'a dyn Fn(&[u64], &mut [u64]) -> bool;
+
+impl<A: Algebra> Propagator<A> {
+    /// Drops the terms that requests have left, if they fill a rank's budget. No request is left to refuse for them, so
+    /// they would stop the job in its last commit. All ranks must call it.
+    pub fn end_serving(&mut self, world: &mut World) -> Result<()> {
+        if !engine::all_have_margin(world)? {
+            self.state.afresh.drop_terms(world);
+            world.release_scratch();
+        }
+        Ok(())
+    }
+
+    /// The name of the latest part that the terms have entered, and whether they have passed it. Commits keep it.
+    pub fn latest_part(&self) -> Option<(u64, bool)> {
+        let (position, _) = self.state.afresh.run.as_ref().filter(|(position, _)| position.request == PART)?;
+        Some((position.circuit, position.passed.is_some()))
+    }
+
+    /// Takes the terms through the gates of `part`, which a [sequel](crate::CircuitWriter::sequel) has written.
+    ///
+    /// The terms are those that the last [circuit](Self::pass_circuit) or part has left, unless `part` has terms of its own.
+    /// Those must have the sizes of the propagator's. `name` must tell this part from all others, with the point and
+    /// all that came before it: if it is that of the [latest part](Self::latest_part), that one goes on.
+    pub fn pass_part(&mut self, world: &mut World, point: &Point<'_>, part: &Circuit, name: u64) -> Result<()> {
+        self.check_and_pass_part(world, point, (part, name), None)
+    }
+
+    /// Like [`pass_part`](Self::pass_part), but first gives each term another key. `rename` sets that, and returns whether the
+    /// coefficient changes its sign. No two keys may get the same.
+    pub fn pass_renamed(
+        &mut self,
+        world: &mut World,
+        point: &Point<'_>,
+        part: &Circuit,
+        name: u64,
+        rename: Rename<'_>,
+    ) -> Result<()> {
+        self.check_and_pass_part(world, point, (part, name), Some(rename))
+    }
+
+    fn check_and_pass_part(
+        &mut self,
+        world: &mut World,
+        point: &Point<'_>,
+        part: (&Circuit, u64),
+        rename: Option<Rename<'_>>,
+    ) -> Result<()> {
+        self.check_shape(part.0)?;
+        self.ready_to_pass(world, point)?;
+        engine::all_or_fail(world, "a propagation", |world| self.pass_checked_part(world, point, part, rename))
+    }
+
+    fn pass_checked_part(
+        &mut self,
+        world: &mut World,
+        point: &Point<'_>,
+        (part, name): (&Circuit, u64),
+        rename: Option<Rename<'_>>,
+    ) -> Result<()> {
+        let _held = world.budget().reserve(part.memory_bytes())?;
+        if self.latest_part().is_none_or(|(latest, _)| latest != name) {
+            let (threshold, run, mut has_terms) = (self.fresh_threshold(), &mut self.state.afresh.run, false);
+            part.each_term(|_, _| {
+                has_terms = true;
+                Ok(())
+            })?;
+            if has_terms {
+                *run = None;
+                *run = Some(start(world, part, point, threshold, self.estimator.mode, &mut self.algebra)?);
+            } else {
+                require!(run.as_ref().is_some_and(|(at, _)| at.passed.is_some()), "a part follows one that was passed");
+                let turning = part.turning(point)?;
+                run.iter_mut().for_each(|(position, _)| position.ledger.turning += turning);
+            }
+            let (position, build) = run.as_mut().expect("it was checked");
+            engine::discard_journal(world);
+            rename.map_or(Ok(()), |rename| build.rename(rename))?;
+            build.count_gates_anew();
+            *position =
+                Position { request: PART, circuit: name, passed: None, seconds: 0.0, ..std::mem::take(position) };
+        }
+        self.pass_gates(world, Some(part), point, &[])?;
+        self.state.afresh.run.iter_mut().for_each(|(position, _)| position.passed = Some(name));
+        Ok(())
+    }
+}

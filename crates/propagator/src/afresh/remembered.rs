@@ -1,0 +1,72 @@
+//! The finished propagations afresh, which are dealt out over the ranks.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use hashferry_core::{Result, Save, World};
+
+use super::Propagation;
+use crate::dealt::Dealt;
+
+/// Regions, each with its name in earlier releases.
+const INDEX: [&str; 2] = ["dealt index of propagations", "index of propagations"];
+const BYTES: [&str; 2] = ["dealt propagations", "propagations"];
+
+/// All ranks make the same calls.
+pub struct Remembered {
+    /// Each result's digest, and where its bytes start.
+    index: Dealt<[u64; 2]>,
+    bytes: Dealt<u8>,
+    /// The entry after the last that was recalled, which is likely to be wanted next.
+    next: AtomicU64,
+}
+
+impl Remembered {
+    /// From the last commit, at this P or at another.
+    pub fn restore(world: &mut World) -> Result<Self> {
+        Ok(Self { index: Dealt::restore(world, INDEX)?, bytes: Dealt::restore(world, BYTES)?, next: 0.into() })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.index.len() == 0
+    }
+
+    /// What they take on this rank.
+    pub fn charged_bytes(&self) -> u64 {
+        self.index.own.charged_bytes() + self.bytes.own.charged_bytes()
+    }
+
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        if !self.is_empty() {
+            save.append(INDEX[0], &self.index.own).append(BYTES[0], &self.bytes.own);
+        }
+    }
+
+    pub fn push(&mut self, digest: u64, found: &Propagation) -> Result<()> {
+        self.index.extend(&[[digest, self.bytes.len()]])?;
+        self.next = self.index.len().into();
+        self.bytes.extend(&postcard::to_stdvec(&(found, &found.errors)).expect("plain numbers serialise"))
+    }
+
+    /// Returns whether this run has pushed or recalled any.
+    pub fn clear(&mut self) -> Result<bool> {
+        self.index.resize(0)?;
+        self.bytes.resize(0)?;
+        Ok(self.next.swap(0, Relaxed) > 0)
+    }
+
+    pub fn recall(&self, world: &mut World, digest: u64) -> Result<Option<Propagation>> {
+        let two_from = |world: &mut World, entry: u64| self.index.read(world, entry..self.index.len().min(entry + 2));
+        let mut entry = self.next.load(Relaxed);
+        let mut entries = two_from(world, entry)?;
+        if entries.first().is_none_or(|next| next[0] != digest) {
+            let Some(found) = self.index.position(world, |one| one[0] == digest)? else { return Ok(None) };
+            (entry, entries) = (found, two_from(world, found)?);
+        }
+        self.next.store(entry + 1, Relaxed);
+        let end = entries.get(1).map_or(self.bytes.len(), |later| later[1]);
+        // Earlier releases stored nothing after the result.
+        let with_errors =
+            |(found, rest): (_, &[u8])| Propagation { errors: postcard::from_bytes(rest).unwrap_or(None), ..found };
+        Ok(postcard::take_from_bytes(&self.bytes.read(world, entries[0][1]..end)?).ok().map(with_errors))
+    }
+}

@@ -1,0 +1,42 @@
+//! What a solver of bit strings supplies.
+
+use hashferry_core::Result;
+
+use super::limits::BLOCK_TERMS;
+
+/// The rules of a solver's terms, for a block of keys at a time.
+///
+/// `keys` holds the keys back to back, each with the circuit's number of words. A method sets one element for each
+/// key, and its answer for a key depends on nothing but its arguments.
+pub trait Algebra {
+    /// Whether the partner `key ^ shift` gains `-sin θ` times the key's coefficient, and not `+sin θ` times it.
+    ///
+    /// The key gains from its partner with the opposite sign. The gate acts on every key that is given.
+    fn signs(&mut self, shift: &[u64], keys: &[u64], is_negative: &mut [bool]) -> Result<()>;
+
+    /// Whether a term may ask for a partner with this key. By default it may ask for any.
+    fn keep(&mut self, _keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        is_kept.fill(true);
+        Ok(())
+    }
+
+    /// The same for the probe that estimates [errors](super::Errors). If [`keep`](Self::keep) only truncates, and the
+    /// other rules hold for any key, keeping all here gives smaller errors.
+    fn keep_in_probe(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        self.keep(keys, is_kept)
+    }
+
+    /// Whether the key with no bits is worth 1, and any other term with a coefficient of 1 has a value between -1 and 1
+    /// after any gates, as a Pauli string has. If not, an unknown error is the largest float.
+    fn is_bounded(&self) -> bool {
+        false
+    }
+
+    /// What a coefficient of 1 adds to the value. Terms that are worth 0 let replays skip whatever only feeds them.
+    fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()>;
+
+    /// The terms to take through a stage together. The default fits the cache; more make for fewer, larger calls.
+    fn block_terms(&self) -> usize {
+        BLOCK_TERMS
+    }
+}

@@ -1,0 +1,118 @@
+//! The classes that have a term which can ask. The others make no pair, so their terms need not move.
+
+use hashferry_core::{Budget, Buffer, Result, World, prefetch};
+use multiversion::multiversion;
+
+use super::classes::bucket;
+use super::lens::{Lens, Numbers};
+use super::seen::Seen;
+use super::survey::Survey;
+use super::terms::Terms;
+use crate::limits::BATCH;
+
+/// A filter of this size costs a reduction nothing.
+const FREE_BYTES: u64 = 2 << 10;
+
+/// A filter may take so many bytes for each term that a rank would otherwise send, which takes over twenty.
+const BYTES_PER_TERM: u64 = 4;
+
+/// A rank with fewer terms to send does that in less time than a reduction takes.
+const LEAST_TERMS: u64 = 64;
+
+/// A set of classes, which has a few in a hundred of the others too, by chance.
+pub struct Asking(Buffer<u32>);
+
+impl Asking {
+    pub fn new(budget: &Budget) -> Self {
+        Self(Buffer::new(budget))
+    }
+
+    /// Empties it, and makes room: a byte for each term that asks, since a class mostly has several.
+    pub fn start(&mut self, askers: u64) -> Result<()> {
+        self.0.clear();
+        self.0.resize((askers.max(FREE_BYTES) / 4).min(u32::MAX.into()) as usize, 0)
+    }
+
+    /// Sets it to those of all ranks. If that is not worth a reduction, it is left with no words. All ranks must call it.
+    pub fn gather(&mut self, world: &mut World, survey: &Survey, terms: &Terms, lens: &Lens) -> Result<()> {
+        let own_share = survey.acted.max(survey.rows / 16) / u64::from(world.size());
+        let is_small = survey.askers <= FREE_BYTES.max(BYTES_PER_TERM * own_share);
+        if survey.may_pair && (2 * survey.askers > survey.acted || own_share < LEAST_TERMS || !is_small) {
+            self.0.clear();
+            return Ok(());
+        }
+        self.start(survey.askers)?;
+        if survey.may_pair {
+            add_own(self, terms, lens);
+            world.all_reduce(&mut self.0, |a, b| a | b)?;
+        }
+        Ok(())
+    }
+
+    pub fn if_gathered(&self) -> Option<&Self> {
+        (!self.0.is_empty()).then_some(self)
+    }
+
+    /// Whether it was gathered, and no term of any rank asks.
+    pub fn calls_none(&self) -> bool {
+        self.if_gathered().is_some() && self.0.iter().all(|&word| word == 0)
+    }
+
+    pub fn discard(&mut self) {
+        self.0.discard();
+    }
+
+    pub fn age(&mut self) {
+        self.0.age();
+    }
+
+    #[inline(always)]
+    fn bits(class: u32) -> u32 {
+        let hash = class.wrapping_mul(0x85EB_CA6B);
+        1 << (hash >> 27) | 1 << (hash >> 22 & 31) | 1 << (hash >> 17 & 31)
+    }
+
+    #[inline(always)]
+    pub fn fetch(&self, classes: &[u32]) {
+        let words = &self.0[..];
+        classes.iter().for_each(|&class| prefetch(words, bucket(class, words.len())));
+    }
+
+    /// Adds those of some classes that ask.
+    #[inline(always)]
+    pub fn add(&mut self, classes: &[u32], asks: &[bool]) {
+        let words = &mut self.0[..];
+        for (&class, &asks) in classes.iter().zip(asks) {
+            words[bucket(class, words.len())] |= Self::bits(class) * u32::from(asks);
+        }
+    }
+
+    /// Clears the flags of those of up to a batch of classes that it lacks.
+    #[inline(always)]
+    pub fn test(&self, classes: &[u32], flags: &mut [bool]) {
+        let (words, mut found) = (&self.0[..], [0; BATCH]);
+        found.iter_mut().zip(classes).for_each(|(found, &class)| *found = bucket(class, words.len()) as u32);
+        found[..classes.len()].iter_mut().for_each(|found| *found = words[*found as usize]);
+        for ((flag, &class), &found) in flags.iter_mut().zip(classes).zip(&found) {
+            *flag &= Self::bits(class) & !found == 0;
+        }
+    }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn add_own(asking: &mut Asking, terms: &Terms, lens: &Lens) {
+    let (mut seen, has_first_orders) = (Seen::EMPTY, terms.has_first_orders());
+    let (sines, least) = (lens.sines, lens.threshold.bar());
+    for bin in &terms.bins {
+        for first in (0..bin.rows).step_by(BATCH) {
+            // Cosines only make a term smaller.
+            let may_ask = |row: &[u8]| Numbers::of(row, has_first_orders).ask(sines, least, has_first_orders);
+            seen.list(bin, first..bin.rows.min(first + BATCH), BATCH as isize, may_ask);
+            lens.look(terms, bin, &mut seen);
+            let mut asks = [false; BATCH];
+            asking.fetch(&seen.classes[..seen.len]);
+            (0..seen.len).for_each(|entry| asks[entry] = lens.weigh(terms, bin, &seen, entry).1);
+            asking.add(&seen.classes[..seen.len], &asks);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Which rank takes each term through a stage.
+//!
+//! A term's *class* is its key modulo the shifts that could move it in the stage. Both ends of every pair are in one
+//! class, so a rank that holds a class needs no message until the stage ends.
+//!
+//! Gates are *linked* if the shift of one changes whether the other acts. No gate of a linked set ever acts on a term
+//! unless one does at the start, so only the shifts of those sets count. That makes classes much smaller than cosets.
+
+use hashferry_core::{Budget, Result, owner};
+use hashferry_packed::bits::{mix, set_bits};
+use hashferry_packed::key::KeyMaps;
+use hashferry_packed::span::reduced_basis;
+use hashferry_packed::wide::Draw;
+
+use super::by_byte::Unions;
+use super::rotations::Rotations;
+use super::seen::Seen;
+use crate::limits::{BATCH, STAGE_GATES};
+
+/// The maps of a key in a sweep: the gates that acted on it in the last stage, and those that act in this one; a hash
+/// that is 0 on this stage's shifts; and how much of each shift is in the key.
+pub const LAST_MASK: usize = 0;
+pub const MASK: usize = 1;
+pub const COSET: usize = 2;
+pub const COORDINATES: usize = 3;
+
+/// 2^32 over the golden ratio. Its multiples lie more evenly than random numbers do, so a class that every stage has
+/// comes to each rank about as often, at any P.
+const GOLDEN_TURN: u32 = 0x9E37_79B9;
+
+/// Which of so many buckets a class falls into, by all of its bits. Its rank and its pile each go by only a few.
+#[inline(always)]
+pub fn bucket(class: u32, buckets: usize) -> usize {
+    owner(class.wrapping_mul(GOLDEN_TURN), buckets as u32) as usize
+}
+
+/// For each gate, the earlier ones that it is linked to.
+pub fn links(rotations: &Rotations, maps: &KeyMaps) -> Vec<u64> {
+    let mut links = vec![0; rotations.window.len()];
+    for (gate, shift) in rotations.window.shifts().enumerate().filter(|&(gate, _)| rotations.can_pair(gate)) {
+        let changed = set_bits(maps.of_words(shift.0)[MASK]).filter(|&other| other < rotations.window.len());
+        for other in changed.filter(|&other| rotations.can_pair(other)) {
+            links[gate.max(other)] |= 1 << gate.min(other);
+        }
+    }
+    links
+}
+
+/// Adds a gate to the linked sets, and returns the size of its own.
+pub fn link(sets: &mut [u64; STAGE_GATES], gate: usize, links: u64) -> usize {
+    let set = set_bits(links).fold(1 << gate, |set, other| set | sets[other]);
+    set_bits(set).for_each(|member| sets[member] = set);
+    set.count_ones() as usize
+}
+
+pub struct Classes {
+    /// From a mask to the coordinates that may change.
+    free: Unions,
+    /// Whether some of them stay as they are, for some term that is acted on.
+    has_sets: bool,
+    pub largest_set: usize,
+    /// What all hashes are moved on by. Without it, the class of the key 0 would be rank 0's in every stage.
+    turn: u32,
+}
+
+impl Classes {
+    pub fn new(budget: &Budget) -> Result<Self> {
+        Ok(Self { free: Unions::new(budget)?, has_sets: false, largest_set: 0, turn: 0 })
+    }
+
+    /// Sets the maps for cosets and coordinates, given that for masks. `stage` is the stage's number.
+    pub fn move_to(&mut self, rotations: &Rotations, words: usize, stage: u64, maps: &mut KeyMaps) -> Result<()> {
+        let pairing = || rotations.window.shifts().enumerate().filter(|&(gate, _)| rotations.can_pair(gate));
+        let basis = reduced_basis(pairing().map(|(gate, shift)| {
+            let mut key = vec![0; words];
+            shift.add_to(&mut key);
+            (key, 1 << gate)
+        }));
+        let draw = Draw { seed: mix(stage), origin: 1, shift: 32, width: 32 };
+        maps.draw(COSET, draw, 0)?;
+        // No other row has a row's pivot, so this makes the hash 0 on all of them.
+        maps.add(COSET, basis.iter().map(|row| (row.pivot as u32, draw.of_bits(row.bits()))))?;
+        maps.clear(COORDINATES);
+        maps.add(COORDINATES, basis.iter().map(|row| (row.pivot as u32, row.label)))?;
+
+        let (mut sets, mut moves) = ([0; STAGE_GATES], [0; STAGE_GATES]);
+        let sizes = links(rotations, maps).into_iter().enumerate().map(|(gate, links)| link(&mut sets, gate, links));
+        self.largest_set = sizes.max().unwrap_or(0);
+        pairing().for_each(|(gate, shift)| moves[gate] = maps.of_words(shift.0)[COORDINATES]);
+        let free = |set: &u64| set_bits(*set).fold(0, |free, gate| free | moves[gate]);
+        self.free.set(sets[..rotations.window.len()].iter().map(free));
+        self.has_sets = self.largest_set < pairing().count();
+        self.turn = (stage as u32).wrapping_mul(GOLDEN_TURN);
+        Ok(())
+    }
+
+    /// From a mask to the coordinates that may change, unless all may.
+    #[inline(always)]
+    pub fn free(&self) -> Option<&Unions> {
+        self.has_sets.then_some(&self.free)
+    }
+
+    /// Sets the hash of each row's class.
+    #[inline(always)]
+    pub fn hash(&self, seen: &mut Seen) {
+        let spread = |word: u32| {
+            let word = (word ^ word >> 16).wrapping_mul(0x21F0_AAAD);
+            (word ^ word >> 15).wrapping_mul(0x735A_2D97)
+        };
+        let [cosets, lows, highs] = &seen.hashed;
+        for entry in 0..seen.len.min(BATCH) {
+            let hash = spread(spread(spread(lows[entry]) ^ highs[entry]) ^ cosets[entry]);
+            seen.classes[entry] = (hash ^ hash >> 15).wrapping_add(self.turn) & !1;
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Which rank takes a class. A hash decides, unless classes are so few and large that it would give one rank several.
+
+use hashferry_core::owner;
+use serde::{Deserialize, Serialize};
+
+use super::sweep::ASKS;
+
+/// The parts of all classes in which a survey counts rows. With them, a tally is still a small reduction.
+pub const PARTS: usize = 256;
+
+/// On more ranks, two large classes would share a part about as often as a rank.
+const MOST_RANKS: u32 = 64;
+
+/// A stage with fewer terms takes less time than the reduction that dealing them may cost.
+const LEAST_TERMS: u64 = 16 << 10;
+
+/// Parts are dealt out once one has more than one in so many of a rank's terms.
+const LUMP_ONE_IN: u64 = 4;
+
+#[inline(always)]
+pub fn part(class: u32) -> usize {
+    (class >> 1) as usize % PARTS
+}
+
+/// A rank for each part.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Dealing([[u8; 32]; PARTS / 32]);
+
+impl Dealing {
+    /// Gives each part, largest first, to the rank with the fewest terms so far. Ranks take turns at being first.
+    pub fn of(terms: &[u32; PARTS], processes: u32, stage: usize) -> Option<Self> {
+        let (all, largest) = (terms.iter().map(|&terms| u64::from(terms)).sum::<u64>(), *terms.iter().max()?);
+        let is_lumpy = all >= LEAST_TERMS && LUMP_ONE_IN * u64::from(processes) * u64::from(largest) > all;
+        if !is_lumpy || !(2..=MOST_RANKS).contains(&processes) {
+            return None;
+        }
+        let (mut parts, mut ranks) = (std::array::from_fn::<_, PARTS, _>(|part| part), [[0; 32]; PARTS / 32]);
+        parts.sort_by_key(|&part| std::cmp::Reverse(terms[part]));
+        let mut loads = vec![0; processes as usize];
+        for part in parts {
+            let least = (0..loads.len()).min_by_key(|&rank| loads[rank])?;
+            // A part that the sample missed may still have terms.
+            loads[least] += u64::from(terms[part]).max(all / PARTS as u64 / 16);
+            ranks.as_flattened_mut()[part] = ((least + stage) % loads.len()) as u8;
+        }
+        Some(Self(ranks))
+    }
+}
+
+/// The rank of a tag's class.
+#[inline(always)]
+pub fn rank_of(tag: u32, dealing: Option<&Dealing>, processes: usize) -> usize {
+    match dealing {
+        Some(dealing) => dealing.0.as_flattened()[part(tag)].into(),
+        None => owner(tag & !ASKS, processes as u32) as usize,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hashferry_core::first_hash;
+
+    use super::*;
+
+    #[test]
+    fn a_class_stays_whole_where_its_lowest_bit_parts_two_owners() {
+        let asker = first_hash(2, 3) as u32;
+        assert_eq!(asker & ASKS, ASKS);
+        assert_eq!(rank_of(asker, None, 3), rank_of(asker & !ASKS, None, 3));
+    }
+
+    #[test]
+    fn few_large_classes_are_dealt_evenly_and_many_small_ones_are_hashed() {
+        let terms = std::array::from_fn(|part| if part % 11 == 0 { 3000 } else { 0 });
+        let (dealing, mut loads) = (Dealing::of(&terms, 12, 5), [0; 12]);
+        (0..PARTS).for_each(|part| loads[rank_of(2 * part as u32 + ASKS, dealing.as_ref(), 12)] += terms[part]);
+        assert_eq!(loads, [6000; 12]);
+        assert!(Dealing::of(&[3000; PARTS], 12, 5).is_none());
+    }
+}

@@ -1,0 +1,347 @@
+//! The passes of a stage, which bring terms to the ranks of their classes and carry the mail about zeros.
+//!
+//! A lane has the number of its notices, the answers that its sender owes, the notices, and then rows, each after three
+//! bytes of its tag.
+
+use hashferry_core::engine::{number_bytes, put_number, take_number};
+use hashferry_core::{Budget, Buffer, Error, Result, World, engine, prefetch};
+use hashferry_packed::bits::{load, low_bits};
+use multiversion::multiversion;
+
+use super::arrivals::{Arrivals, TAG_BYTES};
+use super::dealing::{Dealing, rank_of};
+use super::mail::Mail;
+use super::notice::{Notice, Packing};
+use super::row;
+use super::seen::Seen;
+use super::sweep::{Departure, Rules, Sweep};
+use super::terms::Terms;
+use crate::Algebra;
+use crate::limits::{BATCH, is_lean};
+use crate::links::Links;
+
+/// All that passes change.
+pub struct Cargo<'a> {
+    pub terms: &'a mut Terms,
+    pub mail: &'a mut Mail,
+    pub links: &'a mut Links,
+    pub arrivals: &'a mut Arrivals,
+    pub packing: Packing,
+    pub dealing: Option<&'a Dealing>,
+}
+
+pub struct Exchange {
+    pub sweep: Sweep,
+    /// For each rank: the bytes of its lane, and then where the next of them go.
+    cursors: Buffer<u32>,
+    /// For each rank: its notices, and then where its next answer lies among those below.
+    counts: Buffer<u32>,
+    answers: Buffer<u8>,
+    /// It has memory only while a pass lands in it.
+    room: Buffer<u8>,
+}
+
+/// The answers that a pass brings, rank by rank, and where each rank's end.
+struct Awaited<'a> {
+    ends: &'a [u32],
+    bytes: &'a mut [u8],
+    arrived_bytes: usize,
+}
+
+impl<'a> Awaited<'a> {
+    /// Makes room for an answer from the rank of each question.
+    fn new(asked: &[u32], packing: Packing, ends: &'a mut [u32], bytes: &'a mut Buffer<u8>) -> Result<Self> {
+        ends.fill(0);
+        asked.iter().for_each(|&rank| ends[rank as usize] += packing.visit_bytes as u32);
+        (1..ends.len()).for_each(|rank| ends[rank] += ends[rank - 1]);
+        bytes.set_len(asked.len() * packing.visit_bytes)?;
+        Ok(Self { ends, bytes, arrived_bytes: 0 })
+    }
+}
+
+impl Exchange {
+    pub fn new(world: &World, words: usize) -> Result<Self> {
+        let (budget, size): (&Budget, _) = (world.budget(), world.size() as usize);
+        let (cursors, counts) = (Buffer::zeroed(budget, size)?, Buffer::zeroed(budget, size)?);
+        Ok(Self {
+            sweep: Sweep::new(budget, words),
+            cursors,
+            counts,
+            answers: Buffer::new(budget),
+            room: Buffer::new(budget),
+        })
+    }
+
+    /// Sweeps, if there are rules for that, and sends all notices. A pass takes about so many bytes from each rank.
+    pub fn run(
+        &mut self,
+        world: &mut World,
+        cargo: &mut Cargo<'_>,
+        mut sweeping: Option<(&Rules<'_>, &mut dyn Algebra)>,
+        pass_bytes: usize,
+    ) -> Result<()> {
+        // The passes fix the order of the terms, and so the last bits of a result. Tails must not move them.
+        let notice_bytes = cargo.packing.notice_bytes() - cargo.packing.width.tail_bytes();
+        let (mut seen, mut sent) = (Seen::EMPTY, 0);
+        loop {
+            let mut is_swept = true;
+            if let Some((rules, algebra)) = &mut sweeping {
+                let unsent = &mut cargo.mail.unsent;
+                while !self.sweep.is_done()
+                    && self.sweep.leaving_bytes + (unsent.len() - sent) * notice_bytes < pass_bytes
+                {
+                    self.sweep.advance(cargo.terms, rules, *algebra, (&mut seen, unsent))?;
+                }
+                is_swept = self.sweep.is_done();
+            }
+            let end = cargo.mail.unsent.len().min(sent + pass_bytes / notice_bytes + BATCH);
+            let has_more = !is_swept || end < cargo.mail.unsent.len();
+            let goes_on = self.pass(world, cargo, sent..end, has_more)?;
+            sent = if cargo.mail.unsent.is_empty() { 0 } else { end };
+            if !goes_on {
+                if is_lean(world.size()) {
+                    engine::trim_posts(world);
+                    self.answers.discard();
+                    cargo.mail.free_spare();
+                }
+                return Ok(());
+            }
+        }
+    }
+
+    /// Sends the rows that the sweep has listed, some of the notices, and the answers to the last pass's questions. Returns
+    /// whether another pass follows.
+    fn pass(
+        &mut self,
+        world: &mut World,
+        cargo: &mut Cargo<'_>,
+        notices: std::ops::Range<usize>,
+        has_more: bool,
+    ) -> Result<bool> {
+        measure(self, cargo, &cargo.mail.unsent.notices[notices.clone()]);
+        let is_lean = is_lean(world.size());
+        let mut post = world.post(&mut self.cursors, has_more)?;
+        let awaited = cargo.mail.asked.len();
+        write_mail(self, cargo.mail, cargo.packing, notices.clone(), post.frame())?;
+        write_rows(self, cargo.terms, cargo.dealing, post.frame());
+        self.sweep.clear_departures(cargo.terms);
+        if is_lean {
+            self.sweep.departures.discard();
+            cargo.terms.free_spare();
+        }
+        if notices.end == cargo.mail.unsent.len() {
+            cargo.mail.unsent.clear();
+        }
+
+        let mut answers =
+            Awaited::new(&cargo.mail.asked[..awaited], cargo.packing, &mut self.counts, &mut self.answers)?;
+        let goes_on = if cargo.mail.unsent.is_empty() {
+            // The notices' memory is idle until the blocks run, and about as large as what arrives.
+            cargo.mail.unsent.notices.trade(&mut self.room);
+            let goes_on = post.send_into(&mut self.room, |source, lane| read_lane(cargo, &mut answers, source, lane));
+            cargo.mail.unsent.notices.trade(&mut self.room);
+            goes_on?
+        } else {
+            post.send(|source, lane| read_lane(cargo, &mut answers, source, lane))?
+        };
+        if answers.arrived_bytes != answers.bytes.len() {
+            return Err(malformed());
+        }
+        cargo.mail.flush(cargo.packing)?;
+        record_answers(self, cargo, awaited).map(|()| goes_on)
+    }
+
+    pub fn age(&mut self) {
+        self.sweep.departures.age();
+        self.answers.age();
+    }
+
+    /// Each bin's departures, with the bin's number.
+    #[inline(always)]
+    fn runs(sweep: &Sweep) -> impl Iterator<Item = (u8, &[Departure])> {
+        let mut rest = &sweep.departures[..];
+        sweep.runs.iter().map(move |&(bin, count)| (bin, rest.split_off(..count).expect("the runs add up")))
+    }
+}
+
+#[cold]
+pub fn malformed() -> Error {
+    Error::Malformed("what arrived for a stage is not what its sender could have sent".into())
+}
+
+/// Sets the cursors to the lanes' sizes, and the counts to their notices.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn measure<'a>(exchange: &mut Exchange, cargo: &Cargo<'a>, notices: &[Notice]) {
+    let (sizes, counts, packing) = (&mut exchange.cursors[..], &mut exchange.counts[..], cargo.packing);
+    sizes.fill(0);
+    counts.fill(0);
+    for (bin, departures) in Exchange::runs(&exchange.sweep) {
+        let bytes = (TAG_BYTES + cargo.terms.bins[usize::from(bin)].row_bytes) as u32;
+        departures.iter().for_each(|departure| sizes[rank_of(departure.tag, cargo.dealing, counts.len())] += bytes);
+    }
+    notices.iter().for_each(|&notice| counts[packing.owner(notice)] += 1);
+    cargo.mail.askers.iter().for_each(|&[rank, count]| sizes[rank as usize] += count * packing.visit_bytes as u32);
+    for (size, count) in sizes.iter_mut().zip(counts) {
+        *size += *count * packing.notice_bytes() as u32;
+        *size += u32::from(*size > 0) * number_bytes(*count as usize) as u32;
+        // One more than its notices marks a lane that is not empty.
+        *count += u32::from(*size > 0);
+    }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn write_mail(
+    exchange: &mut Exchange,
+    mail: &mut Mail,
+    packing: Packing,
+    notices: std::ops::Range<usize>,
+    frame: &mut [u8],
+) -> Result<()> {
+    let cursors = &mut exchange.cursors[..];
+    for (cursor, count) in cursors.iter_mut().zip(exchange.counts.iter()).filter(|(_, count)| **count > 0) {
+        put_number(*count as usize - 1, |byte| (frame[*cursor as usize], *cursor) = (byte, *cursor + 1));
+    }
+    let mut owed = &mail.owed[..];
+    for &[rank, count] in mail.askers.iter() {
+        let (cursor, owed) = (&mut cursors[rank as usize], owed.split_off(..count as usize).expect("they add up"));
+        let lane = &mut frame[*cursor as usize..][..owed.len() * packing.visit_bytes];
+        match packing.visit_bytes {
+            3 => lane.as_chunks_mut().0.iter_mut().zip(owed).for_each(|(to, &[a, b, c, ..])| *to = [a, b, c]),
+            4 => lane.as_chunks_mut().0.iter_mut().zip(owed).for_each(|(to, &[a, b, c, d, _])| *to = [a, b, c, d]),
+            bytes => lane.chunks_exact_mut(bytes).zip(owed).for_each(|(to, from)| to.copy_from_slice(&from[..bytes])),
+        }
+        *cursor += lane.len() as u32;
+    }
+    mail.owed.clear();
+    mail.askers.clear();
+
+    let (start, mut count) = (mail.asked.len(), 0);
+    let asked = mail.asked.extend_by(notices.len())?;
+    let tails = mail.unsent.tails.get(notices.clone()).unwrap_or_default();
+    for (number, &notice) in mail.unsent.notices[notices].iter().enumerate() {
+        let (rank, tail) = (packing.owner(notice), tails.get(number).map_or(0, |tail| packing.width.read(tail)));
+        packing.write(notice, tail, &mut frame[cursors[rank] as usize..][..packing.notice_bytes()]);
+        cursors[rank] += packing.notice_bytes() as u32;
+        asked[count] = rank as u32;
+        count += usize::from(notice.asks());
+    }
+    mail.asked.truncate(start + count);
+    Ok(())
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn write_rows(exchange: &mut Exchange, terms: &Terms, dealing: Option<&Dealing>, frame: &mut [u8]) {
+    let cursors = &mut exchange.cursors[..];
+    for (bin, departures) in Exchange::runs(&exchange.sweep) {
+        let (bytes, row_bytes) = (&terms.bins[usize::from(bin)].bytes[..], terms.bins[usize::from(bin)].row_bytes);
+        for &Departure { tag, row } in departures {
+            let cursor = &mut cursors[rank_of(tag, dealing, cursors.len())];
+            prefetch(frame, *cursor as usize + 128);
+            let record = &mut frame[*cursor as usize..][..TAG_BYTES + row_bytes];
+            *cursor += record.len() as u32;
+            record[..4].copy_from_slice(&tag.to_le_bytes());
+            row::copy(&bytes[row as usize * row_bytes..][..row_bytes], &mut record[TAG_BYTES..]);
+        }
+    }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn read_lane<'a, 'b>(cargo: &mut Cargo<'a>, answers: &mut Awaited<'b>, source: u32, mut lane: &[u8]) -> Result<()> {
+    let notices = take_number(&mut lane).and_then(|count| count.checked_mul(cargo.packing.notice_bytes()));
+    let start = source.checked_sub(1).map_or(0, |earlier| answers.ends[earlier as usize]);
+    let own = &mut answers.bytes[start as usize..answers.ends[source as usize] as usize];
+    own.copy_from_slice(lane.split_off(..own.len()).ok_or_else(malformed)?);
+    answers.arrived_bytes += own.len();
+    cargo.mail.receive(
+        source,
+        cargo.packing,
+        notices.and_then(|bytes| lane.split_off(..bytes)).ok_or_else(malformed)?,
+    )?;
+    cargo.arrivals.receive(cargo.terms, lane)
+}
+
+/// Gives the links the answers to the first questions, in the order in which those were asked.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn record_answers<'a>(exchange: &mut Exchange, cargo: &mut Cargo<'a>, count: usize) -> Result<()> {
+    let (starts, bytes, visit_bytes) = (&mut exchange.counts[..], &exchange.answers[..], cargo.packing.visit_bytes);
+    starts.rotate_right(1);
+    starts[0] = 0;
+    let answers = cargo.mail.asked[..count].iter().map(
+        #[inline(always)]
+        |&rank| {
+            let start = starts[rank as usize];
+            starts[rank as usize] = start + visit_bytes as u32;
+            load(bytes, start as usize) & low_bits(8 * visit_bytes as u32)
+        },
+    );
+    cargo.links.push_answers(answers, cargo.packing.visit_bits)?;
+    cargo.mail.asked.copy_within(count.., 0);
+    cargo.mail.asked.truncate(cargo.mail.asked.len() - count);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::super::fingerprint::Width;
+    use super::super::first_order::FirstOrder;
+    use super::*;
+
+    /// The rows that a lane brings, if it is accepted.
+    fn read(lane: &[u8], words: usize, answer_bytes: usize) -> Result<usize> {
+        let budget = Budget::unlimited();
+        let (terms, arrivals) = (&mut Terms::new(&budget, words, false), &mut Arrivals::new(&budget));
+        let (mail, links, packing) =
+            (&mut Mail::new(&budget, Width::Wide), &mut Links::new(&budget), Packing::new(3, 1 << 20, Width::Wide));
+        arrivals.start(terms, 10_000, true)?;
+        let mut answers = Awaited { ends: &[answer_bytes as u32], bytes: &mut vec![0; answer_bytes], arrived_bytes: 0 };
+        read_lane(&mut Cargo { terms, mail, links, arrivals, packing, dealing: None }, &mut answers, 0, lane)?;
+        mail.flush(packing)?;
+        arrivals.take_all(terms)?;
+        terms.each_batch(terms.iter(), 5, |_, _| Ok(())).map(|()| terms.len())
+    }
+
+    #[test]
+    fn wide_notices_take_as_many_passes_as_narrow_ones() {
+        let passes = |world: &mut World, width| {
+            let (budget, before) = (world.budget().clone(), world.rounds());
+            let (terms, arrivals) = (&mut Terms::new(&budget, 2, false), &mut Arrivals::new(&budget));
+            let (mail, links) = (&mut Mail::new(&budget, width), &mut Links::new(&budget));
+            mail.unsent.extend_by(100_000)?.0.fill(Notice::default());
+            let mut cargo = Cargo { terms, mail, links, arrivals, packing: Packing::new(1, 9, width), dealing: None };
+            Exchange::new(world, 2)?.run(world, &mut cargo, None, 100_000).map(|()| world.rounds() - before)
+        };
+        let both =
+            hashferry_core::local::run(1, |world| Ok([passes(world, Width::Narrow)?, passes(world, Width::Wide)?]));
+        let [narrow, wide] = both.unwrap()[0];
+        assert!(narrow > 5 && wide == narrow, "{wide} for {narrow}");
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..Default::default() })]
+
+        #[test]
+        fn a_lane_is_read_whole_or_refused(
+            words in prop_oneof![1..4usize, Just(12)],
+            (answers, notices) in (0..3usize, 0..4u8),
+            keys in vec((any::<u64>(), 0..64u32), 0..6),
+            damage in vec(any::<(usize, u8)>(), 1..4),
+        ) {
+            let (mut terms, packing) = (Terms::new(&Budget::unlimited(), words, false), Packing::new(3, 1 << 20, Width::Wide));
+            let (answer_bytes, mut lane) = (answers * packing.visit_bytes, vec![notices]);
+            lane.extend((0..answer_bytes + usize::from(notices) * packing.notice_bytes()).map(|byte| (37 * byte) as u8));
+            for &(bits, shift) in &keys {
+                let place = terms.push(&vec![bits >> shift; words], 1.0, FirstOrder::default(), 1).unwrap();
+                lane.extend(bits.to_le_bytes()[..TAG_BYTES].iter().chain(&*terms.row_mut(place)));
+            }
+            prop_assert_eq!(read(&lane, words, answer_bytes).unwrap(), keys.len());
+            prop_assert!(matches!(read(&lane[..lane.len() - 1], words, answer_bytes), Err(Error::Malformed(_))));
+            let length = lane.len();
+            damage.iter().for_each(|&(at, byte)| lane[at % length] = byte);
+            prop_assert!(matches!(read(&lane, words, answer_bytes), Ok(_) | Err(Error::Malformed(_))));
+        }
+    }
+}

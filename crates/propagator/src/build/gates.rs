@@ -1,0 +1,59 @@
+//! A stage's gates, in the forms that blocks need.
+
+use hashferry_core::Result;
+use hashferry_packed::key::{Images, KeyMaps};
+
+use super::by_byte::Cosines;
+use super::leaks::LeakShares;
+use super::lens::Lens;
+use super::rotations::{Rotations, Sines};
+use super::terms::Terms;
+use super::threshold::Threshold;
+use crate::Algebra;
+use crate::limits::fewer_if_wide;
+
+pub struct Gates<'a> {
+    pub rotations: &'a Rotations,
+    pub cosines: &'a Cosines,
+    /// Only if the threshold counts leaks.
+    pub leak_shares: &'a LeakShares,
+    pub threshold: Threshold,
+    pub has_first_orders: bool,
+    /// From a key to its mask and its fingerprint.
+    pub maps: &'a KeyMaps,
+    /// Each gate's shift, and its images.
+    pub shifts: Vec<u64>,
+    pub images: Vec<Images>,
+    /// Each gate's own, and the largest from each gate on and from the end.
+    pub sines: Vec<Sines>,
+    pub sines_from: Vec<Sines>,
+    /// The most keys that the algebra is shown at once.
+    pub shown_terms: usize,
+}
+
+impl<'a> Gates<'a> {
+    /// `maps` give fingerprints already. The lens must be moved before it looks again.
+    pub fn new(lens: &'a mut Lens, maps: &'a mut KeyMaps, terms: &Terms, algebra: &dyn Algebra) -> Result<Self> {
+        let (rotations, words, count) = (&lens.next, terms.words, lens.next.window.len());
+        lens.cosines.set(rotations.cosines());
+        if lens.threshold.counts_leaks {
+            lens.leak_shares.set(rotations)?;
+        }
+        rotations.window.tests.set_in(maps, super::fingerprint::MASK)?;
+        let mut shifts = vec![0; words * count];
+        shifts.chunks_mut(words).zip(rotations.window.shifts()).for_each(|(key, shift)| shift.add_to(key));
+        Ok(Self {
+            rotations,
+            cosines: &lens.cosines,
+            leak_shares: &lens.leak_shares,
+            threshold: lens.threshold,
+            has_first_orders: terms.has_first_orders(),
+            shifts,
+            images: rotations.window.shifts().map(|shift| maps.of_words(shift.0)).collect(),
+            maps,
+            sines: (0..count).map(|gate| rotations.largest_sines(gate..gate + 1)).collect(),
+            sines_from: (0..=count).map(|gate| rotations.largest_sines(gate..count)).collect(),
+            shown_terms: fewer_if_wide(algebra.block_terms().div_ceil(2), words),
+        })
+    }
+}

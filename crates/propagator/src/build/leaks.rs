@@ -1,0 +1,53 @@
+//! What a term fails to hand on at the gates that act on it without a pair, with a lookup for each byte of their mask.
+//!
+//! See `journal/errors-with-no-gradient.md`.
+
+use hashferry_core::{Budget, Buffer, Result};
+
+use super::rotations::Rotations;
+
+/// Of a term that some gates act on: the share of its size that stays, and the share that leaks.
+type Shares = [f64; 2];
+
+#[inline(always)]
+fn in_turn([stays, leaks]: Shares, later: Shares) -> Shares {
+    [stays * later[0], leaks + stays * later[1]]
+}
+
+/// From a mask to the share that leaks. It takes no memory until it is set.
+pub struct LeakShares(Buffer<[Shares; 256]>);
+
+impl LeakShares {
+    pub fn new(budget: &Budget) -> Self {
+        Self(Buffer::new(budget))
+    }
+
+    pub fn set(&mut self, rotations: &Rotations) -> Result<()> {
+        self.0.set_len(rotations.turns.len().div_ceil(8))?;
+        for (table, turns) in self.0.iter_mut().zip(rotations.turns.chunks(8)) {
+            table[0] = [1.0, 0.0];
+            for (gate, (sin, cos)) in turns.iter().enumerate() {
+                let ((without, with), own) = (table.split_at_mut(1 << gate), [cos.abs(), sin.abs()]);
+                with.iter_mut().zip(without).for_each(|(with, without)| *with = in_turn(*without, own));
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    pub fn of(&self, mask: u64) -> f64 {
+        let tables = self.0.iter().zip(mask.to_le_bytes()).rev();
+        tables.fold(0.0, |later, (table, byte)| in_turn(table[usize::from(byte)], [0.0, later])[1])
+    }
+
+    /// For masks whose bytes lie in planes.
+    #[inline(always)]
+    pub fn of_planes<const N: usize>(&self, planes: &[[u8; N]; 8], shares: &mut [f64; N]) {
+        shares.fill(0.0);
+        for (table, plane) in self.0.iter().zip(planes).rev().filter(|(_, plane)| **plane != [0; N]) {
+            for (share, &byte) in shares.iter_mut().zip(plane) {
+                *share = in_turn(table[usize::from(byte)], [0.0, *share])[1];
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The notices about zeros that a rank has yet to send, the answers that it owes, and those that it awaits.
+//!
+//! No value depends on an answer. So notices ride with the next stage's terms, and their answers with the pass after.
+//! A term has at most one notice in a stage's passes, so their order does not matter.
+
+use hashferry_core::{Budget, Buffer, Result, Save, World};
+use hashferry_packed::bits::{Five, to_five};
+
+use super::fingerprint::{Tail, Width};
+use super::notice::{Delivered, Filing, Notice, Packing};
+use super::zeros::{LOOKUPS, Zeros};
+
+pub struct Unsent {
+    pub width: Width,
+    pub notices: Buffer<Notice>,
+    /// One for each notice, or none if fingerprints are narrow.
+    pub tails: Buffer<Tail>,
+}
+
+impl Unsent {
+    pub fn len(&self) -> usize {
+        self.notices.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.notices.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.notices.clear();
+        self.tails.clear();
+    }
+
+    #[inline(always)]
+    pub fn extend_by(&mut self, count: usize) -> Result<(&mut [Notice], &mut [Tail])> {
+        let tails = if self.width == Width::Wide { count } else { 0 };
+        Ok((self.notices.extend_by(count)?, self.tails.extend_by(tails)?))
+    }
+}
+
+pub struct Mail {
+    pub unsent: Unsent,
+    /// The rank that was sent each question of the last pass.
+    pub asked: Buffer<u32>,
+    /// The answers to the questions that came in the last pass, and for each rank that asked, itself and how many.
+    pub owed: Buffer<Five>,
+    pub askers: Buffer<[u32; 2]>,
+    pub zeros: Zeros,
+    /// Notices that have arrived, and wait for more to be looked up with.
+    inbox: Vec<Delivered>,
+}
+
+impl Mail {
+    pub fn new(budget: &Budget, width: Width) -> Self {
+        let unsent = Unsent { width, notices: Buffer::new(budget), tails: Buffer::new(budget) };
+        let (asked, owed) = (Buffer::new(budget), Buffer::new(budget));
+        Self { unsent, asked, owed, askers: Buffer::new(budget), zeros: Zeros::new(budget, width), inbox: Vec::new() }
+    }
+
+    pub fn restore(world: &mut World) -> Result<Self> {
+        let width = world.saved().optional_value("width of fingerprints")?.unwrap_or_default();
+        let tails = if width == Width::Wide { world.restore("unsent tails")? } else { Buffer::new(world.budget()) };
+        Ok(Self {
+            unsent: Unsent { width, notices: world.restore("unsent notices")?, tails },
+            asked: world.restore("asked ranks")?,
+            owed: world.restore("owed answers")?,
+            askers: world.restore("asking ranks")?,
+            zeros: Zeros::restore(world, width)?,
+            inbox: Vec::new(),
+        })
+    }
+
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        save.value("width of fingerprints", &self.unsent.width)
+            .rewrite("unsent notices", &self.unsent.notices)
+            .rewrite("unsent tails", &self.unsent.tails)
+            .rewrite("asked ranks", &self.asked)
+            .rewrite("owed answers", &self.owed)
+            .rewrite("asking ranks", &self.askers);
+        self.zeros.save(save);
+    }
+
+    pub fn free_spare(&mut self) {
+        self.unsent.notices.trim();
+        self.unsent.tails.trim();
+        self.asked.trim();
+        self.owed.trim();
+    }
+
+    pub fn age(&mut self) {
+        self.unsent.notices.age();
+        self.unsent.tails.age();
+        self.asked.age();
+        self.owed.age();
+    }
+
+    /// Takes in one rank's notices. The last few wait for [`flush`](Self::flush).
+    #[inline(always)]
+    pub fn receive(&mut self, source: u32, packing: Packing, notices: &[u8]) -> Result<()> {
+        let mut questions = 0;
+        for notice in notices.chunks_exact(packing.notice_bytes()).map(|bytes| packing.read(bytes)) {
+            questions += u32::from(notice.asks());
+            self.inbox.push(notice);
+            if self.inbox.len() == LOOKUPS {
+                self.flush(packing)?;
+            }
+        }
+        if questions > 0 { self.askers.push([source, questions]) } else { Ok(()) }
+    }
+
+    pub fn flush(&mut self, packing: Packing) -> Result<()> {
+        if self.inbox.is_empty() {
+            return Ok(());
+        }
+        let (mut earlier, start, mut count) = ([Filing::NONE; LOOKUPS], self.owed.len(), 0);
+        self.zeros.apply(packing, &self.inbox, &mut earlier)?;
+        let owed = self.owed.extend_by(LOOKUPS)?;
+        for (notice, earlier) in self.inbox.drain(..).zip(earlier) {
+            owed[count] = to_five(earlier.visit());
+            count += usize::from(notice.asks());
+        }
+        self.owed.truncate(start + count);
+        Ok(())
+    }
+}

@@ -1,0 +1,536 @@
+//! The build, a stage at a time. Terms travel straight to the ranks of their classes, and only zeros are filed.
+//!
+//! | step of a stage | modules | collectives |
+//! | --- | --- | --- |
+//! | find the classes that can make a pair | `asking` | one, if few can |
+//! | `sweep` the `terms`, and send those that are called for, with the `mail` about `zeros` | `exchange` | a pass or a few |
+//! | take the `arrivals` through the gates | `work`, `block`, `report` | |
+//! | agree on the outcome, and look at the next stage | `survey` | one |
+//!
+//! A stage that proves too long is undone, and tried again with fewer gates. Its terms stay where they have gone.
+
+mod arrivals;
+mod asking;
+#[cfg_attr(not(target_arch = "x86_64"), path = "no_shuffles.rs")]
+mod avx2;
+mod blind_spots;
+mod block;
+mod by_byte;
+mod classes;
+mod dealing;
+mod exchange;
+mod fingerprint;
+mod first_order;
+mod gates;
+mod leaks;
+mod lens;
+mod live;
+mod losses;
+mod mail;
+mod naming;
+mod notice;
+mod planes;
+mod reach;
+pub mod released;
+mod report;
+mod rotations;
+mod row;
+mod rules;
+mod seeds;
+mod seen;
+mod slopes;
+mod squares;
+mod survey;
+mod sweep;
+mod terms;
+mod threshold;
+mod work;
+mod zeros;
+
+use hashferry_core::engine;
+use serde::{Deserialize, Serialize};
+
+use self::arrivals::Arrivals;
+use self::asking::Asking;
+use self::exchange::{Cargo, Exchange};
+use self::fingerprint::{Fingerprint, Width};
+use self::gates::Gates;
+use self::lens::Lens;
+pub use self::live::OwnTerms;
+use self::losses::Losses;
+use self::mail::Mail;
+use self::notice::Packing;
+use self::reach::{Extent, Reach};
+use self::report::{Keeping, Sink};
+use self::rotations::Rotations;
+use self::row::VISIT_BITS;
+pub use self::rules::Rules;
+pub use self::slopes::is_constant;
+use self::survey::{Survey, Tally};
+use self::sweep::Fate;
+use self::terms::Terms;
+pub use self::threshold::Threshold;
+use hashferry_core::engine::require;
+use hashferry_core::{Result, Save, World};
+use hashferry_packed::key::KeyMaps;
+
+use self::work::{Bounds, Work};
+use super::Point;
+use super::limits::{self, AGING_STAGES, FILED_ONE_IN, STAGE_GATES, class_limit, fewer_if_wide};
+use super::record::{Ids, Record, Stage};
+use super::window::Window;
+use super::{Algebra, Circuit};
+
+/// What all ranks know of a build.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Position {
+    reach: Reach,
+    /// Whether rows are still due the last stage's cosines.
+    owes_cosines: bool,
+    /// Whether terms that are 0 are filed. Once they are, they always are.
+    files_zeros: bool,
+    pairs: u64,
+    largest_visit: u64,
+    /// Of the next stage, or of a longer one.
+    survey: Option<Survey>,
+}
+
+impl Position {
+    const START: Self =
+        Self { reach: Reach::FULL, owes_cosines: false, files_zeros: false, pairs: 0, largest_visit: 0, survey: None };
+}
+
+/// What is the same for all stages.
+#[derive(Clone, Copy)]
+pub struct Setting<'a> {
+    pub circuit: &'a Circuit,
+    pub point: &'a Point<'a>,
+    pub threshold: Threshold,
+    /// If not, it keeps only the terms that are not 0, and makes no blocks and no links.
+    pub is_recorded: bool,
+    /// No stage goes past this gate.
+    pub end: usize,
+    /// If it records nothing, it drops the terms under this size but for those that add to the value. Each gate that acts
+    /// on a term shrinks it, so a long circuit's stages would otherwise mostly sweep terms that can no longer matter.
+    pub fades_under: f64,
+}
+
+impl Setting<'_> {
+    fn rotations(&self, gates: std::ops::Range<usize>) -> Result<Rotations> {
+        Ok(Rotations::new(Window::load(self.circuit, gates)?, self.point, self.threshold))
+    }
+
+    /// The most that a stage which starts at a gate may have.
+    fn rotations_from(&self, first: usize) -> Result<Rotations> {
+        self.rotations(first..self.end.min(first + STAGE_GATES))
+    }
+}
+
+pub struct Build {
+    position: Position,
+    terms: Terms,
+    mail: Mail,
+    record: Record,
+    /// See [`Threshold::has_heavy_term`]. The circuit at hand may be a later part, which has no terms.
+    has_heavy_term: bool,
+    /// Afresh, the [`losses`] on this rank so far.
+    losses: Losses,
+    /// Whether those have all leaks since the first gate.
+    counts_leaks: bool,
+    scratch: Scratch,
+}
+
+/// Memory that each stage uses afresh.
+struct Scratch {
+    lens: Lens,
+    /// The lens is where the last stage left it for its survey of the next.
+    has_looked_ahead: bool,
+    block_maps: KeyMaps,
+    /// That of the fingerprints which those give.
+    seed: Option<u64>,
+    filter: Asking,
+    exchange: Exchange,
+    arrivals: Arrivals,
+    work: Work,
+}
+
+impl Build {
+    fn new(world: &World, position: Position, terms: Terms, mail: Mail, record: Record) -> Result<Self> {
+        let (budget, words) = (world.budget(), terms.words);
+        let (lens, block_maps) = (Lens::new(budget, words)?, KeyMaps::new(budget, words)?);
+        let (exchange, arrivals, work) =
+            (Exchange::new(world, words)?, Arrivals::new(budget), Work::new(budget, words));
+        Ok(Self {
+            position,
+            terms,
+            mail,
+            record,
+            has_heavy_term: false,
+            losses: Losses::default(),
+            counts_leaks: false,
+            scratch: Scratch {
+                lens,
+                has_looked_ahead: false,
+                block_maps,
+                seed: None,
+                filter: Asking::new(budget),
+                exchange,
+                arrivals,
+                work,
+            },
+        })
+    }
+
+    /// Makes stage 0. It involves no other rank.
+    pub fn start(world: &World, mut setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<Self> {
+        let has_heavy_term = seeds::has_heavy_term(setting, algebra)?;
+        setting.threshold.has_heavy_term = has_heavy_term;
+        let (mut terms, mut record) = (Terms::new(world.budget(), setting.circuit.words(), false), Record::new(world));
+        seeds::sow(world, setting, &mut terms, &mut record)?;
+        let (visits, links_start) = (record.seeds.len() as u64, record.bytes.len() as u64);
+        let all_visits = setting.circuit.term_count() as u64;
+        record.stages.push(Stage {
+            first_gate: 0,
+            end_gate: 0,
+            all_visits,
+            first_visit: 0,
+            visits,
+            start: 0,
+            links_start,
+        })?;
+        Ok(Self {
+            has_heavy_term,
+            ..Self::new(world, Position::START, terms, Mail::new(world.budget(), Width::Narrow), record)?
+        })
+    }
+
+    /// `None` unless the last commit was cut in the build.
+    pub fn restore(world: &mut World, words: usize) -> Result<Option<Self>> {
+        let Some(position) = world.saved().optional_value("travelling build")? else { return Ok(None) };
+        let (terms, mail, record) = (Terms::restore(world, words)?, Mail::restore(world)?, Record::restore(world)?);
+        let has_heavy_term = world.saved().optional_value("heavy term")?.unwrap_or(false);
+        let squares = world.saved().optional_value("losses of squares")?.unwrap_or(0.0);
+        let leaks: Option<f64> = world.saved().optional_value("leaks")?;
+        let (losses, counts_leaks) = (Losses { squares, leaks: leaks.unwrap_or_default() }, leaks.is_some());
+        Ok(Some(Self { has_heavy_term, losses, counts_leaks, ..Self::new(world, position, terms, mail, record)? }))
+    }
+
+    /// The same for a build that records nothing, which may be of the release.
+    pub fn restore_afresh(world: &mut World, words: usize) -> Result<Option<Self>> {
+        let Some((position, terms)) = released::restore(world, words)? else { return Self::restore(world, words) };
+        let record = Record::restore_outline(world)?;
+        Self::new(world, position, terms, Mail::new(world.budget(), Width::Narrow), record).map(Some)
+    }
+
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        self.terms.save(save.value("travelling build", &self.position).value("heavy term", &self.has_heavy_term));
+        self.mail.save(save.value("losses of squares", &self.losses.squares));
+        if self.counts_leaks {
+            save.value("leaks", &self.losses.leaks);
+        }
+        self.record.save(save);
+    }
+
+    pub fn own_terms(&self) -> usize {
+        self.terms.len() + self.mail.zeros.len()
+    }
+
+    /// The visits and pairs of this rank's largest block in this attempt.
+    pub fn largest_block(&self) -> usize {
+        self.record.largest_block
+    }
+
+    pub fn stages(&self) -> usize {
+        self.record.stages.len()
+    }
+
+    pub fn gates_done(&self) -> usize {
+        self.record.last().end_gate as usize
+    }
+
+    /// Has it add up its leaks. It must not have passed a gate.
+    pub fn count_leaks(&mut self) {
+        self.counts_leaks = true;
+    }
+
+    pub fn stop_counting_leaks(&mut self) {
+        self.counts_leaks = false;
+    }
+
+    /// Those on this rank, if all were counted.
+    pub fn leaks(&self) -> Option<f64> {
+        self.counts_leaks.then_some(self.losses.leaks)
+    }
+
+    /// Adds what only the build knows.
+    fn complete<'a>(&self, mut setting: Setting<'a>) -> Setting<'a> {
+        setting.threshold.has_heavy_term = self.has_heavy_term;
+        setting.threshold.counts_leaks = self.counts_leaks;
+        setting
+    }
+
+    /// The gates whose cosines the rows are due.
+    fn owed(&self, setting: Setting<'_>) -> Result<Rotations> {
+        setting.rotations(if self.position.owes_cosines { self.record.last().gates() } else { 0..0 })
+    }
+
+    /// Builds the next stage, or finds out that it must be shorter.
+    pub fn step(&mut self, world: &mut World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<()> {
+        let setting = self.complete(setting);
+        let (first, stages, words) = (self.gates_done(), self.stages(), self.terms.words);
+        // Only a build that files no terms can go on with another circuit.
+        let seed = setting.circuit.digest();
+        if self.scratch.seed.replace(seed) != Some(seed) {
+            Fingerprint::set_maps(&mut self.scratch.block_maps, words, seed)?;
+        }
+        if !(std::mem::take(&mut self.scratch.has_looked_ahead) && self.scratch.lens.is_within(self.position.reach)) {
+            let (last, next) = (self.owed(setting)?, setting.rotations_from(first)?);
+            self.scratch.lens.move_to(&last, next, self.position.reach, stages, setting.threshold)?;
+        }
+        let extent = self.scratch.lens.extent();
+        if self.scratch.lens.next.has_small_gate() && !self.terms.has_first_orders() {
+            self.terms.add_first_orders()?;
+        }
+        let survey = match self.position.survey.take().filter(|survey| survey.serves(extent.gates)) {
+            Some(survey) => survey,
+            None => self.tally(world, setting, Tally::new())?.survey(words, &self.scratch.lens, world.size(), stages),
+        };
+        self.scratch.filter.gather(world, &survey, &self.terms, &self.scratch.lens)?;
+        // The classes of one gate are its pairs, so that always goes through.
+        if survey.has_flood && extent.gates > 1 && !self.scratch.filter.calls_none() {
+            self.position.reach.shorten(extent);
+            return Ok(());
+        }
+        let bounds = Bounds {
+            class_terms: class_limit(survey.terms, words),
+            block_terms: limits::block_terms(algebra.block_terms(), survey.terms / u64::from(world.size()), words),
+            // An earlier release's journal holds the stages that it had.
+            pairs_per_term: limits::pairs_per_term(if setting.threshold.rules == Rules::Current {
+                world.size()
+            } else {
+                1
+            }),
+        };
+        self.move_terms(world, setting, &survey, algebra)?;
+        let (start, ends) = (self.record.bytes.len() as u64, self.terms.ends());
+        let (own, losses) = self.run_blocks(world, setting, bounds, algebra)?;
+
+        // One reduction brings the verdict and surveys the next stage, so that is taken to be as long as it could be.
+        let (lens, reach) = (&mut self.scratch.lens, self.position.reach.at_best(extent));
+        let last = std::mem::take(&mut lens.next);
+        lens.move_to(&last, setting.rotations_from(first + extent.gates)?, reach, stages + 1, setting.threshold)?;
+        let all = self.tally(world, setting, own)?;
+        if all.largest_class > bounds.class_terms {
+            self.position.reach.shorten(extent);
+            self.undo(start, &ends)?;
+        } else {
+            self.losses += losses;
+            self.confirm(world, setting, extent, start, [&own, &all], bounds)?;
+        }
+        self.free_scratch(world, bounds);
+        self.widen_fingerprints(world, setting, algebra)
+    }
+
+    /// Once there are too many terms for narrow ones. Those that have been filed have no keys, so the build then starts again.
+    fn widen_fingerprints(&mut self, world: &mut World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<()> {
+        let needed = Width::needed(self.position.survey.map_or(0, |survey| survey.terms), self.terms.words);
+        if needed == Width::Narrow || self.mail.unsent.width == Width::Wide {
+            return Ok(());
+        }
+        if self.position.files_zeros {
+            engine::notify(world, "the build has so many terms that it starts again, with wider fingerprints")?;
+            // The old build is freed before the new one takes memory.
+            self.mail = Mail::new(world.budget(), needed);
+            self.record = Record::new(world);
+            *self = Self { counts_leaks: self.counts_leaks, ..Self::start(world, setting, algebra)? };
+        }
+        self.mail = Mail::new(world.budget(), needed);
+        Ok(())
+    }
+
+    /// Frees the memory that the last few stages have not used, and on many ranks that of this stage too.
+    fn free_scratch(&mut self, world: &mut World, bounds: Bounds) {
+        if limits::is_lean(world.size()) {
+            self.scratch.filter.discard();
+            self.scratch.arrivals.discard();
+            if self.scratch.work.is_swollen(bounds) {
+                self.scratch.work = Work::new(world.budget(), self.terms.words);
+            }
+        }
+        if !self.stages().is_multiple_of(AGING_STAGES) {
+            return;
+        }
+        engine::age_posts(world);
+        self.terms.age();
+        self.mail.age();
+        self.scratch.filter.age();
+        self.scratch.exchange.age();
+        self.scratch.arrivals.age();
+        self.scratch.work.age();
+    }
+
+    /// Adds what this rank has to say besides its blocks' outcome, and what the lens shows of its rows.
+    fn tally(&mut self, world: &mut World, setting: Setting<'_>, mut own: Tally) -> Result<Tally> {
+        (own.notices, own.answers) = (self.mail.unsent.len() as u64, self.mail.owed.len() as u64);
+        let visits = self.record.visits() + own.visits * u64::from(setting.is_recorded);
+        (own.filed, own.largest_visit) = (self.mail.zeros.len() as u64, Ids::of(world).own(visits));
+        own.sample(&self.terms, &self.scratch.lens, self.keeping(setting) == Keeping::Rows);
+        let all = own.add_up(world)?;
+        let is_numbered = all.largest_visit >> VISIT_BITS == 0 && all.largest_visit / u64::from(world.size()) < 1 << 32;
+        require!(is_numbered, "a build has at most 2^{VISIT_BITS} visits, and 2^32 on one process");
+        self.position.largest_visit = all.largest_visit;
+        Ok(all)
+    }
+
+    fn keeping(&self, setting: Setting<'_>) -> Keeping {
+        match (setting.is_recorded, self.position.files_zeros) {
+            (false, _) => Keeping::Values,
+            (true, false) => Keeping::Rows,
+            (true, true) => Keeping::Files,
+        }
+    }
+
+    /// Sweeps the rows, and leaves in the arrivals those that this rank takes through the stage.
+    fn move_terms(
+        &mut self,
+        world: &mut World,
+        setting: Setting<'_>,
+        survey: &Survey,
+        algebra: &mut dyn Algebra,
+    ) -> Result<()> {
+        self.position.files_zeros |= setting.is_recorded && FILED_ONE_IN * survey.zeros > survey.rows;
+        let (keeping, Scratch { lens, block_maps, filter, exchange, arrivals, .. }) =
+            (self.keeping(setting), &mut self.scratch);
+        let (asking, is_alone) = (filter.if_gathered(), !survey.has_mail && filter.calls_none());
+        let fate = match keeping {
+            Keeping::Values => Fate::afresh(setting.threshold, setting.fades_under),
+            Keeping::Files if !is_alone => Fate::Filed(block_maps),
+            _ => Fate::Stays,
+        };
+        let rules = sweep::Rules { lens, fate, asking, are_most_acted: 2 * survey.acted > survey.rows };
+        exchange.sweep.start(&self.terms, lens)?;
+        arrivals.start(&self.terms, survey.acted / u64::from(world.size()), asking.is_some())?;
+        if is_alone {
+            exchange.sweep.finish_alone(&mut self.terms, &rules, algebra, &mut self.mail.unsent)?;
+        } else {
+            let packing = Packing::new(world.size(), self.position.largest_visit, self.mail.unsent.width);
+            let mut cargo = Cargo {
+                terms: &mut self.terms,
+                mail: &mut self.mail,
+                links: &mut self.record.links,
+                arrivals,
+                packing,
+                dealing: survey.dealing.as_ref(),
+            };
+            let pass_bytes = limits::pass_bytes(survey.terms / u64::from(world.size()));
+            exchange.run(world, &mut cargo, Some((&rules, algebra)), pass_bytes)?;
+        }
+        self.losses += std::mem::take(&mut exchange.sweep.losses);
+        self.position.owes_cosines = false;
+        Ok(())
+    }
+
+    /// Returns their outcome and their [`losses`].
+    fn run_blocks(
+        &mut self,
+        world: &World,
+        setting: Setting<'_>,
+        bounds: Bounds,
+        algebra: &mut dyn Algebra,
+    ) -> Result<(Tally, Losses)> {
+        let (keeping, Scratch { lens, block_maps, arrivals, work, .. }) = (self.keeping(setting), &mut self.scratch);
+        let (mut own, mut losses) = (Tally::new(), Losses::default());
+        if !arrivals.is_empty() {
+            let gates = Gates::new(lens, block_maps, &self.terms, algebra)?;
+            let (terms, record, notices) = (&mut self.terms, &mut self.record, &mut self.mail.unsent);
+            let mut sink = Sink { terms, record, notices, ids: Ids::of(world), keeping, visits: 0, pairs: 0, losses };
+            // A stage of one gate cannot be shortened, so it has no limit.
+            let bounds = if gates.sines.len() == 1 { Bounds { class_terms: u64::MAX / 2, ..bounds } } else { bounds };
+            own.largest_class = work.run(arrivals, &gates, algebra, bounds, &mut sink)?;
+            (own.visits, own.pairs, losses) = (sink.visits, sink.pairs, sink.losses);
+        }
+        Ok((own, losses))
+    }
+
+    /// Takes back all that a stage's blocks have done, given where the record and the bins ended before them.
+    fn undo(&mut self, start: u64, ends: &[usize]) -> Result<()> {
+        self.terms.truncate(ends);
+        self.mail.unsent.clear();
+        self.record.bytes.truncate(start as usize);
+        self.record.links.give_up_stage();
+        self.scratch.arrivals.take_all(&mut self.terms)
+    }
+
+    fn confirm(
+        &mut self,
+        world: &World,
+        setting: Setting<'_>,
+        extent: Extent,
+        start: u64,
+        [own, all]: [&Tally; 2],
+        bounds: Bounds,
+    ) -> Result<()> {
+        let (first, next, gates, position) = (self.gates_done(), self.stages() + 1, extent.gates, &mut self.position);
+        if all.pairs > 0 {
+            position.reach.adapt(extent, all.largest_class, bounds.class_terms);
+        }
+        (position.owes_cosines, position.pairs) = (true, position.pairs + all.pairs);
+        position.survey = (first + gates < setting.end || setting.is_recorded)
+            .then(|| all.survey(self.terms.words, &self.scratch.lens, world.size(), next));
+        self.scratch.has_looked_ahead = position.survey.is_some();
+        self.record.links.end_stage()?;
+        self.record.stages.push(Stage {
+            first_gate: first as u32,
+            end_gate: (first + gates) as u32,
+            all_visits: all.visits,
+            first_visit: self.record.visits(),
+            visits: own.visits * u64::from(setting.is_recorded),
+            start,
+            links_start: self.record.bytes.len() as u64,
+        })
+    }
+
+    /// Ends the build. `matters` is given the latest visit of each term that is worth something.
+    ///
+    /// Returns the terms and the pairs, over all ranks.
+    pub fn finish(
+        self,
+        world: &mut World,
+        words: usize,
+        algebra: &mut dyn Algebra,
+        mut matters: impl FnMut(u64) -> Result<()>,
+    ) -> Result<(Record, [u64; 2])> {
+        let Self { position, mut terms, mut mail, mut record, scratch, .. } = self;
+        let Scratch { mut exchange, mut arrivals, .. } = { scratch };
+        if let Some(survey) = position.survey.filter(|survey| survey.has_mail) {
+            let packing = Packing::new(world.size(), position.largest_visit, mail.unsent.width);
+            let mut cargo = Cargo {
+                terms: &mut terms,
+                mail: &mut mail,
+                links: &mut record.links,
+                arrivals: &mut arrivals,
+                packing,
+                dealing: None,
+            };
+            // The second run brings the answers to the first one's last pass.
+            for _ in 0..2 {
+                exchange.run(world, &mut cargo, None, limits::pass_bytes(survey.terms / u64::from(world.size())))?;
+            }
+        }
+        drop((exchange, arrivals));
+        world.release_scratch();
+        let mut count = [(terms.len() + mail.zeros.len()) as u64];
+        mail.zeros.filings().filter(|filing| filing.has_worth()).try_for_each(|filing| matters(filing.visit()))?;
+        drop(mail);
+        let mut worths = vec![0.0; fewer_if_wide(algebra.block_terms().min(terms.len()), words)];
+        terms.each_batch(terms.iter(), worths.len(), |keys, rows| {
+            algebra.worth(keys, &mut worths[..rows.len()])?;
+            rows.iter()
+                .zip(&worths)
+                .filter(|(_, worth)| **worth != 0.0)
+                .try_for_each(|(row, _)| matters(row::visit(row)))
+        })?;
+        world.all_reduce(&mut count, |a, b| a + b)?;
+        Ok((record, [count[0], position.pairs]))
+    }
+}

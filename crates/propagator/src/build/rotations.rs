@@ -1,0 +1,99 @@
+//! A stage's gates as the build applies them.
+
+use super::first_order::FirstOrder;
+use super::threshold::Threshold;
+use crate::window::Window;
+use crate::{Angle, Point};
+
+/// The sizes of the sines by which a term asks.
+#[derive(Clone, Copy, Default)]
+pub struct Sines {
+    raised: f64,
+    plain: f64,
+    /// Some sine is not 0, and the threshold [lets zeros ask](Threshold::lets_zeros_ask).
+    all_ask: bool,
+}
+
+impl Sines {
+    #[inline(always)]
+    pub fn let_value_ask(self, value: f64, least: f64) -> bool {
+        (self.raised * value.abs() > least) | self.all_ask
+    }
+
+    #[inline(always)]
+    pub fn let_first_order_ask(self, first_order: FirstOrder, least: f64) -> bool {
+        self.plain * first_order.size() > least
+    }
+}
+
+#[derive(Default)]
+pub struct Rotations {
+    pub window: Window,
+    /// Each gate's sine and cosine.
+    pub turns: Vec<(f64, f64)>,
+    /// See [`FirstOrder::of_gate`].
+    pub raises: Vec<FirstOrder>,
+    zeros_ask: bool,
+}
+
+impl Rotations {
+    pub fn new(window: Window, point: &Point<'_>, threshold: Threshold) -> Self {
+        let radians = point.radians();
+        let mut turns: Vec<_> = match threshold.has_cut_off() || threshold.is_afresh {
+            true => window.turns(|angle| threshold.rules.built_at(angle, radians(angle))).collect(),
+            false => vec![(1.0, 1.0); window.len()],
+        };
+        // A term that a quarter turn empties must come to exactly 0. A recorded build is for other points too.
+        let (zeros_ask, was_exact) = (
+            threshold.lets_zeros_ask(),
+            if threshold.is_afresh { threshold.least() > 0.0 } else { !threshold.has_cut_off() },
+        );
+        if threshold.rules.allow_for_rounding() || was_exact {
+            for (turn, &angle) in turns.iter_mut().zip(&window.angles) {
+                let exact = if threshold.is_afresh { Angle::Fixed(radians(angle)) } else { angle }.quarter_turns();
+                *turn = exact.filter(|&(_, cos)| cos != 0.0 || !threshold.has_heavy_term || zeros_ask).unwrap_or(*turn);
+            }
+        }
+        let floor = threshold.slope_floor.value(threshold.rules);
+        let raise = |(&angle, &(sin, _))| FirstOrder::of_gate(angle, sin, floor, threshold.rules);
+        let raises = window.angles.iter().zip(&turns).map(raise).collect();
+        if threshold.only_marks() {
+            turns.iter_mut().for_each(|(sin, cos)| (*sin, *cos) = (f64::from(*sin != 0.0), f64::from(*cos != 0.0)));
+        }
+        Self { window, turns, raises, zeros_ask }
+    }
+
+    pub fn truncate(&mut self, gates: usize) {
+        self.window.truncate(gates);
+        self.turns.truncate(gates);
+        self.raises.truncate(gates);
+    }
+
+    pub fn has_small_gate(&self) -> bool {
+        self.raises.iter().any(|raise| raise.size() != 0.0)
+    }
+
+    /// The size of the sine by which a coefficient asks: the floor, if the gate is small.
+    #[inline(always)]
+    pub fn raised_sine(&self, gate: usize) -> f64 {
+        self.turns[gate].0.abs().max(self.raises[gate].size())
+    }
+
+    /// The largest sines by which a coefficient asks at some gates, and by which a first order does.
+    pub fn largest_sines(&self, gates: impl Iterator<Item = usize>) -> Sines {
+        gates.fold(Sines::default(), |largest, gate| Sines {
+            raised: largest.raised.max(self.raised_sine(gate)),
+            plain: largest.plain.max(self.turns[gate].0.abs()),
+            all_ask: largest.all_ask || self.zeros_ask && self.can_pair(gate),
+        })
+    }
+
+    pub fn cosines(&self) -> impl ExactSizeIterator<Item = [f64; 1]> {
+        self.turns.iter().map(|&(_, cos)| [cos])
+    }
+
+    /// Whether a gate can make a pair.
+    pub fn can_pair(&self, gate: usize) -> bool {
+        self.raised_sine(gate) != 0.0
+    }
+}

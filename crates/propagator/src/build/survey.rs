@@ -1,0 +1,143 @@
+//! The one reduction of a stage. It gives the verdict on that stage, and what a sample of rows shows of the next.
+
+use hashferry_core::{Result, World};
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use super::dealing::{Dealing, PARTS, part};
+use super::lens::Lens;
+use super::seen::Seen;
+use super::terms::Terms;
+use crate::limits::{BATCH, FLOOD_CLASSES, class_limit};
+
+/// A rank looks at about so many rows, but at no fewer than one in the most below.
+const SAMPLED_ROWS: usize = 256;
+const MOST_STRIDE: usize = 64;
+
+/// What ranks add up.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Tally {
+    pub visits: u64,
+    pub pairs: u64,
+    /// The notices that wait for the next pass, and the answers.
+    pub notices: u64,
+    pub answers: u64,
+    pub filed: u64,
+    rows: u64,
+    /// The next four are estimates, unless this is 0.
+    unseen_rows: u64,
+    zeros: u64,
+    acted: u64,
+    askers: u64,
+    acted_by_part: [u32; PARTS],
+    /// Of these two, the largest is taken.
+    pub largest_class: u64,
+    pub largest_visit: u64,
+}
+
+/// What all ranks know before a stage.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Survey {
+    pub terms: u64,
+    pub rows: u64,
+    /// Estimates: the rows that are 0, those that a gate could pair, and those of them that could ask.
+    pub zeros: u64,
+    pub acted: u64,
+    pub askers: u64,
+    /// It is false only if no term can ask.
+    pub may_pair: bool,
+    pub has_mail: bool,
+    /// Some class is so large that its rank must not be sent it. One term that the sample missed could call for it.
+    pub has_flood: bool,
+    /// Of the stage that was surveyed. A shorter one has other classes.
+    pub gates: usize,
+    pub dealing: Option<Dealing>,
+}
+
+impl Survey {
+    /// Whether a stage of so many gates can go by it.
+    pub fn serves(&self, gates: usize) -> bool {
+        self.gates == gates || !self.has_flood && self.dealing.is_none()
+    }
+}
+
+impl Tally {
+    pub fn new() -> Self {
+        Self::new_zeroed()
+    }
+
+    /// Terms that are 0 travel only while they have rows.
+    pub fn sample(&mut self, terms: &Terms, lens: &Lens, zeros_travel: bool) {
+        let (stride, mut seen) = ((terms.len() / SAMPLED_ROWS).clamp(1, MOST_STRIDE), Seen::EMPTY);
+        (self.rows, self.unseen_rows) = (terms.len() as u64, u64::from(stride > 1));
+        let (weight, mut first) = (stride as u64, 0);
+        for bin in &terms.bins {
+            for start in (first..bin.rows).step_by(BATCH * stride) {
+                seen.list(bin, (start..bin.rows).step_by(stride).take(BATCH), 0, |_| true);
+                lens.look(terms, bin, &mut seen);
+                for entry in 0..seen.len {
+                    let (numbers, asks) = lens.weigh(terms, bin, &seen, entry);
+                    let is_zero = numbers.is_zero(terms.has_first_orders());
+                    let is_acted = (zeros_travel || !is_zero) && seen.masks[entry] != 0;
+                    self.zeros += weight * u64::from(is_zero);
+                    self.acted += weight * u64::from(is_acted);
+                    self.askers += weight * u64::from(asks);
+                    self.acted_by_part[part(seen.classes[entry])] += weight as u32 * u32::from(is_acted);
+                }
+            }
+            first = (first + bin.rows.next_multiple_of(stride) - bin.rows) % stride;
+        }
+    }
+
+    /// All ranks must call it.
+    pub fn add_up(self, world: &mut World) -> Result<Self> {
+        let mut all = [self];
+        world.all_reduce(&mut all, |a, b| Self {
+            visits: a.visits + b.visits,
+            pairs: a.pairs + b.pairs,
+            notices: a.notices + b.notices,
+            answers: a.answers + b.answers,
+            filed: a.filed + b.filed,
+            rows: a.rows + b.rows,
+            unseen_rows: a.unseen_rows + b.unseen_rows,
+            zeros: a.zeros + b.zeros,
+            acted: a.acted + b.acted,
+            askers: a.askers + b.askers,
+            acted_by_part: std::array::from_fn(|part| a.acted_by_part[part].saturating_add(b.acted_by_part[part])),
+            largest_class: a.largest_class.max(b.largest_class),
+            largest_visit: a.largest_visit.max(b.largest_visit),
+        })?;
+        Ok(all[0])
+    }
+
+    /// Of the stage with this number, which the lens was at.
+    pub fn survey(&self, words: usize, lens: &Lens, processes: u32, stage: usize) -> Survey {
+        let Self { rows, zeros, acted, askers, .. } = *self;
+        let (terms, may_pair) = (rows + self.filed, askers + self.unseen_rows > 0);
+        let has_flood = self.has_flood(class_limit(terms, words) as f64);
+        Survey {
+            terms,
+            rows,
+            zeros,
+            acted,
+            askers,
+            may_pair,
+            has_mail: self.notices + self.answers > 0,
+            has_flood,
+            gates: lens.extent().gates,
+            dealing: Dealing::of(&self.acted_by_part, processes, stage),
+        }
+    }
+
+    /// Whether one part stands out from the others by more than chance and a few classes within the limit explain.
+    fn has_flood(&self, limit: f64) -> bool {
+        let parts = self.acted_by_part.map(f64::from);
+        let mean = parts.iter().sum::<f64>() / PARTS as f64;
+        // The standard deviation, from the mean absolute one, which a single flood raises far less.
+        let deviation = 1.25 * parts.iter().map(|part| (part - mean).abs()).sum::<f64>() / PARTS as f64;
+        // Classes within the limit give a deviation of that root at most.
+        let chance = 6.0 * deviation.min((mean * limit).sqrt());
+        parts.iter().any(|&part| part > mean + chance + FLOOD_CLASSES * limit)
+    }
+}

@@ -1,0 +1,139 @@
+//! When a term asks for its partner.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::first_order::FirstOrder;
+use super::rules::Rules;
+use super::slopes::SlopeFloor;
+use crate::Circuit;
+use crate::limits::{LARGEST_UNIT_IN_BUILD, NEGLIGIBLE_IN_BUILD, TIE_MARGIN};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Threshold {
+    min_coefficient: Option<f64>,
+    pub(super) slope_floor: SlopeFloor,
+    pub(super) rules: Rules,
+    pub(super) is_afresh: bool,
+    /// Whether [leaks](super::leaks) are added up, for the errors.
+    pub(super) counts_leaks: bool,
+    /// Afresh, what takes the observable's largest coefficient to about 1.
+    pub(super) per_unit: f64,
+    /// Whether the observable has a term that *keep* refuses. No partner can ask for it, so it must ask even when a quarter
+    /// turn has emptied it. Then no quarter turn empties any.
+    pub(super) has_heavy_term: bool,
+    /// The build's coefficients are the true ones times this power of two.
+    shrink: f64,
+    bar: f64,
+    /// Smaller coefficients become 0.
+    negligible: f64,
+}
+
+impl Threshold {
+    pub fn new(min_coefficient: Option<f64>) -> Self {
+        Self {
+            min_coefficient,
+            slope_floor: SlopeFloor::default(),
+            rules: Rules::Current,
+            is_afresh: false,
+            counts_leaks: false,
+            per_unit: 1.0,
+            has_heavy_term: false,
+            shrink: 1.0,
+            bar: 0.0,
+            negligible: 0.0,
+        }
+    }
+
+    /// That of release 752b25e.
+    pub fn released(self) -> Self {
+        Self { rules: Rules::Of752b25e, ..self }
+    }
+
+    /// For a build that is recorded. Only its pairs count, so it can keep its coefficients from overflowing.
+    pub fn recorded(self, circuit: &Circuit) -> Self {
+        let shrink =
+            if self.rules.allow_for_rounding() { (LARGEST_UNIT_IN_BUILD / circuit.unit()).min(1.0) } else { 1.0 };
+        let least = shrink * self.least();
+        Self { shrink, bar: self.with_margin(least), negligible: NEGLIGIBLE_IN_BUILD * least, ..self }
+    }
+
+    /// For a build whose coefficients are the answer. It has no slopes, and its stages round nothing away. With no
+    /// `min_coefficient`, every term that is not 0 asks, and so does a [heavy one](Self::lets_zeros_ask).
+    pub fn afresh(self, circuit: &Circuit, rules: Rules) -> Self {
+        let per_unit = circuit.unit().recip();
+        let plain = Self { rules, is_afresh: true, per_unit, ..Self::new(self.min_coefficient) };
+        Self { bar: plain.with_margin(plain.least()), ..plain }
+    }
+
+    pub(super) fn with_margin(self, least: f64) -> f64 {
+        if self.rules.allow_for_rounding() { least * (1.0 + TIE_MARGIN) } else { least }
+    }
+
+    /// Differs between thresholds that make different builds.
+    pub fn digest(self) -> u64 {
+        let least = self.min_coefficient.map_or(u64::MAX, f64::to_bits);
+        let digest =
+            self.slope_floor.name(self.rules).map_or(least, |floor| xxh3_64_with_seed(&floor.to_le_bytes(), least));
+        match self.rules {
+            Rules::Of0_1_0 => xxh3_64_with_seed(b"rules of 0.1.0", digest),
+            Rules::Of752b25e | Rules::Of94b79f1 => digest,
+            Rules::Of6910915 => xxh3_64_with_seed(b"rules with a margin", digest),
+            Rules::Current => xxh3_64_with_seed(b"rules for all scales", digest),
+        }
+    }
+
+    /// `min_coefficient`, or 0.
+    pub fn least(self) -> f64 {
+        self.min_coefficient.unwrap_or(0.0)
+    }
+
+    /// What a sine times a coefficient must exceed, in a [recorded](Self::recorded) build or [afresh](Self::afresh).
+    #[inline(always)]
+    pub fn bar(self) -> f64 {
+        self.bar
+    }
+
+    /// Whether the pairs of a recorded build depend on the point.
+    pub fn has_cut_off(self) -> bool {
+        self.min_coefficient.is_some()
+    }
+
+    /// With no cut-off the pairs do not depend on the coefficients. Nor do they with one of 0, or rounding would decide
+    /// whether a sum cancels. The build then holds 1 for each term, or 0 for one that sines and cosines of 0 have left
+    /// empty, and its sines and cosines are likewise 1 or 0.
+    #[inline(always)]
+    pub fn only_marks(self) -> bool {
+        !self.is_afresh && self.min_coefficient.is_none_or(|least| least == 0.0 && self.rules.allow_for_rounding())
+    }
+
+    /// Afresh, a [heavy term](Self::has_heavy_term) must stay and ask even when it is exactly 0. Rows do not say which terms are
+    /// heavy, so *keep* is asked about each that is 0.
+    pub fn lets_zeros_ask(self) -> bool {
+        self.is_afresh && self.has_heavy_term && self.rules == Rules::Current
+    }
+
+    /// Whether the build starts without a term of the observable. Under a cut-off of 0, one that starts as 0 must not ask.
+    pub fn leaves_out(self, coefficient: f64) -> bool {
+        self.lets_zeros_ask() && self.has_cut_off() && coefficient == 0.0
+    }
+
+    /// Whether a term that a quarter turn has emptied would ask, were its cosine not taken as 0.
+    pub fn depends_on_heavy_terms(self) -> bool {
+        self.least() == 0.0 && self.rules.heed_heavy_terms()
+    }
+
+    /// What the build holds for a term of the observable.
+    pub fn seed(self, coefficient: f64) -> f64 {
+        if self.only_marks() { f64::from(!self.has_cut_off() || coefficient != 0.0) } else { self.shrink * coefficient }
+    }
+
+    #[inline(always)]
+    pub fn rounded(self, value: f64) -> f64 {
+        if value.abs() < self.negligible { 0.0 } else { value }
+    }
+
+    #[inline(always)]
+    pub fn rounded_first_order(self, first_order: FirstOrder) -> FirstOrder {
+        if first_order.size() < self.negligible { FirstOrder::default() } else { first_order }
+    }
+}

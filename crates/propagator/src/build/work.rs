@@ -1,0 +1,115 @@
+//! A rank's part in a stage: the classes that have arrived here are cut into blocks, and taken through the gates.
+
+use std::ops::Range;
+
+use hashferry_core::{Budget, Buffer, Result};
+
+use super::arrivals::{Arrival, Arrivals};
+use super::block::{Block, Cell};
+use super::classes::bucket;
+use super::gates::Gates;
+use super::reach::HALVINGS;
+use super::report::{Reporter, Sink};
+use crate::Algebra;
+
+/// A block's classes are counted in so many buckets, which shows without sorting that most of them are small.
+const COUNTERS: usize = 256;
+
+/// What a stage is held to.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    /// The terms of a class, and those that a block should come to.
+    pub class_terms: u64,
+    pub block_terms: usize,
+    pub pairs_per_term: usize,
+}
+
+pub struct Work {
+    block: Block,
+    reporter: Reporter,
+    /// The classes of the terms that may be in large ones.
+    suspects: Buffer<u32>,
+}
+
+impl Work {
+    pub fn new(budget: &Budget, words: usize) -> Self {
+        Self { block: Block::new(budget, words), reporter: Reporter::new(budget), suspects: Buffer::new(budget) }
+    }
+
+    /// Returns the terms of the largest class, or 0 if that is small. It gives up once one has too many.
+    pub fn run(
+        &mut self,
+        arrivals: &mut Arrivals,
+        gates: &Gates<'_>,
+        algebra: &mut dyn Algebra,
+        bounds: Bounds,
+        sink: &mut Sink<'_>,
+    ) -> Result<u64> {
+        let most = (bounds.class_terms as usize).max(2 * bounds.block_terms);
+        let most_pairs = most.saturating_mul(bounds.pairs_per_term);
+        // The terms that blocks have taken and those that they grew to, from a first guess of four for one.
+        let (mut taken, mut grown) = (1, 4);
+        let (mut parts, mut largest) = (Vec::new(), 0);
+        while largest <= bounds.class_terms {
+            let Some(places) = parts.pop() else {
+                match arrivals.take_some(sink.terms, (bounds.block_terms * taken / grown).max(1), &mut parts)? {
+                    true => continue,
+                    false => break,
+                }
+            };
+            let own = &mut arrivals.taken[places.clone()];
+            if !self.block.run((sink.terms, own), gates, algebra, [own.len() * grown / taken, most, most_pairs])? {
+                match halve(own, places) {
+                    Some([first, second]) => parts.extend([second, first]),
+                    None => largest = u64::MAX,
+                }
+                continue;
+            }
+            self.reporter.report((&mut self.block, own), gates, algebra, sink)?;
+            (taken, grown) = (taken + own.len(), grown + self.block.cells.len());
+            largest = largest.max(self.largest_class(largest.max(bounds.class_terms >> HALVINGS))?);
+        }
+        Ok(largest)
+    }
+
+    /// Whether it has the memory of a block far larger than usual, which only a large class makes.
+    pub fn is_swollen(&self, bounds: Bounds) -> bool {
+        self.block.cells.charged_bytes() > (3 * bounds.block_terms * size_of::<Cell>()) as u64
+    }
+
+    pub fn age(&mut self) {
+        self.block.age();
+        self.reporter.age();
+        self.suspects.age();
+    }
+
+    /// The terms of the block's largest class, or 0 unless they are over `least`.
+    fn largest_class(&mut self, least: u64) -> Result<u64> {
+        let (classes, mut counts) = (&self.block.classes[..], [0u32; COUNTERS]);
+        if classes.len() as u64 <= least {
+            return Ok(0);
+        }
+        let counter = |class: u32| bucket(class, COUNTERS);
+        classes.iter().for_each(|&class| counts[counter(class)] += 1);
+        if counts.iter().all(|&count| u64::from(count) <= least) {
+            return Ok(0);
+        }
+        self.suspects.set_len(classes.len())?;
+        let (suspects, mut count) = (&mut self.suspects[..], 0);
+        for &class in classes {
+            suspects[count] = class;
+            count += usize::from(u64::from(counts[counter(class)]) > least);
+        }
+        suspects[..count].sort_unstable();
+        let sizes = suspects[..count].chunk_by(|a, b| a == b).map(|class| class.len() as u64);
+        Ok(sizes.filter(|&size| size > least).max().unwrap_or(0))
+    }
+}
+
+/// Parts some terms between their classes, unless they are all of one.
+fn halve(arrivals: &mut [Arrival], places: Range<usize>) -> Option<[Range<usize>; 2]> {
+    arrivals.sort_unstable();
+    let starts = (1..arrivals.len()).filter(|&place| arrivals[place - 1].class() != arrivals[place].class());
+    let middle = places.start + starts.min_by_key(|place| place.abs_diff(arrivals.len() / 2))?;
+    Some([places.start..middle, middle..places.end])
+}

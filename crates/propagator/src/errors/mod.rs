@@ -1,0 +1,172 @@
+//! How far an evaluation may be from the untruncated circuit's. See `journal/every-answer-has-an-error.md`.
+//!
+//! | the build's `findings` | the errors |
+//! | --- | --- |
+//! | it truncated nothing | rounding, from the observable's `norms` |
+//! | it lost over a quarter of the squared norm | the `bounds` |
+//! | anything else | a `verdict` on what a `probe` finds at the point |
+
+mod bounds;
+mod findings;
+mod norms;
+mod pass;
+mod probe;
+mod rows;
+mod verdict;
+
+use std::sync::Arc;
+
+use hashferry_core::engine;
+use serde::{Deserialize, Serialize};
+
+pub use self::bounds::{Bounds, per_parameter};
+pub use self::findings::Findings;
+pub use self::norms::{Norms, finite};
+pub use self::pass::Estimating;
+pub use self::rows::ErrorRows;
+use hashferry_core::{Result, World};
+
+use super::{Algebra, Propagator};
+
+/// A build or a propagation that keeps less of the squared norm has an unknown accuracy.
+pub const LEAST_KEPT: f64 = 0.75;
+
+/// So has a value or a slope if what was lost could change it by this share of the largest that it can be.
+pub const MOST_LEFT_OUT: f64 = 0.75;
+
+/// How far an [`Evaluation`](super::Evaluation) may be from that of the untruncated circuit. All numbers are finite.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Errors {
+    /// The value's error.
+    pub value: f64,
+    /// Each slope's.
+    pub gradient: Vec<f64>,
+    /// The share of the observable's squared norm, without its constant, that the build has kept. There is none if an
+    /// earlier release made the build, or if *keep* alone truncated it, since it then has no coefficients.
+    pub kept: Option<f64>,
+    /// Where the errors come from.
+    pub accuracy: Accuracy,
+    /// The time that they took.
+    pub seconds: f64,
+}
+
+/// Where some [`Errors`] come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Accuracy {
+    /// Nothing was truncated, and they bound the rounding.
+    Exact,
+    /// In a [bounded](Algebra::is_bounded) algebra the value's is a bound. The others are cautious estimates.
+    Estimated,
+    /// The same, and the point has left what the build can answer. Build again there, or more finely if it is the
+    /// build's own point.
+    Strayed,
+    /// Some are at or near the limits, which hold for any answer. The value may still have a narrow bound.
+    Unknown,
+}
+
+impl Accuracy {
+    /// Its name in small letters.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Exact => "exact",
+            Self::Estimated => "estimated",
+            Self::Strayed => "strayed",
+            Self::Unknown => "unknown",
+        }
+    }
+}
+
+/// Whether evaluations come with their [`Errors`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ErrorMode {
+    /// They do.
+    #[default]
+    On,
+    /// The next ones do not, but the job's memory need allows for later ones that do.
+    Paused,
+    /// None does.
+    Off,
+}
+
+/// What a program has asked for, and what it has been told. No commit holds it.
+pub struct Estimator {
+    pub mode: ErrorMode,
+    terms: Option<u64>,
+    /// There are none while errors are off.
+    bounds: Option<Arc<Bounds>>,
+    /// Of the circuit of the bounds, once a probe has needed them.
+    directions: Option<probe::Directions>,
+    pub warns: bool,
+    /// The last builds that were warned of.
+    told_unknown: Option<u64>,
+    told_strayed: Option<u64>,
+}
+
+impl Estimator {
+    pub fn new() -> Self {
+        let mode = ErrorMode::On;
+        Self { mode, terms: None, bounds: None, directions: None, warns: true, told_unknown: None, told_strayed: None }
+    }
+
+    fn bounds(&self) -> &Bounds {
+        self.bounds.as_ref().expect("they are updated before each evaluation")
+    }
+}
+
+impl<A: Algebra> Propagator<A> {
+    /// Says whether later evaluations come with their errors. All ranks must do the same.
+    pub fn set_errors(&mut self, mode: ErrorMode) {
+        self.estimator.mode = mode;
+        self.state.log.entries.errors.are_shown = mode == ErrorMode::On;
+        if mode == ErrorMode::Off {
+            (self.estimator.bounds, self.state.log.entries.errors.bounds) = (None, None);
+        }
+    }
+
+    /// Lets the probe that estimates errors hold so many terms, whatever time and memory that takes and however much the
+    /// build has lost. `None` goes back to the default. All ranks must do the same, before the build is measured.
+    pub fn set_error_terms(&mut self, terms: Option<u64>) {
+        self.estimator.terms = terms;
+    }
+
+    /// For a solver that tells its user of each [`Accuracy`] itself. Otherwise the job's log has a warning, once a build,
+    /// of one that is unknown and of a point that has strayed.
+    pub fn silence_accuracy_warnings(&mut self) {
+        self.estimator.warns = false;
+    }
+
+    /// Must come before any evaluation is given, since the circuit may have grown.
+    pub(super) fn update_bounds(&mut self, world: &World) -> Result<()> {
+        let (estimator, log) = (&mut self.estimator, &mut self.state.log);
+        let are_current = estimator.bounds.as_ref().is_some_and(|bounds| bounds.digest == self.circuit.digest());
+        if !are_current && estimator.mode != ErrorMode::Off {
+            let bounds = Arc::new(Bounds::new(world, &self.circuit, &self.algebra)?);
+            log.entries.errors.bounds = Some((log.entries.len() - log.ahead(), bounds.clone()));
+            (estimator.bounds, estimator.directions) = (Some(bounds), None);
+        }
+        Ok(())
+    }
+
+    pub(super) fn warn_of(&mut self, world: &mut World, errors: Option<Errors>) -> Result<()> {
+        let Some(Errors { accuracy, kept, .. }) = errors.filter(|_| self.estimator.warns) else { return Ok(()) };
+        if matches!(accuracy, Accuracy::Exact | Accuracy::Estimated) {
+            return Ok(());
+        }
+        let (build, Estimator { told_unknown, told_strayed, .. }) = (self.digest(), &mut self.estimator);
+        if (if accuracy == Accuracy::Unknown { told_unknown } else { told_strayed }).replace(build) == Some(build) {
+            return Ok(());
+        }
+        engine::notify(world, &match kept {
+            _ if accuracy == Accuracy::Strayed => {
+                "warning: a point has left what the build can answer; read its errors, and build there or more finely"
+                    .to_owned()
+            }
+            Some(kept) if kept < LEAST_KEPT => format!(
+                "warning: the accuracy is unknown, since the build has kept {}% of the observable's squared norm; \
+                 truncate less",
+                (100.0 * kept) as u32
+            ),
+            _ => "warning: an evaluation's accuracy is unknown; a larger error_terms may find it for new points".into(),
+        })
+    }
+}

@@ -1,0 +1,199 @@
+//! Gives the points of a finished pass their errors, one after another, with a safe point after each step of a probe.
+
+use std::time::Instant;
+
+use hashferry_core::{Result, Save, World, engine};
+use serde::{Deserialize, Serialize};
+
+use super::probe::{Allowance, Course, Directions, Probe, Sighting};
+use super::verdict::{Evidence, Verdict};
+use super::{ErrorMode, ErrorRows, LEAST_KEPT};
+use crate::dealt::most_bytes;
+use crate::limits::WHOLE_PARAMETERS;
+use crate::replay::Replay;
+use crate::{Algebra, Phase, Point, Propagator};
+
+const REGION: &str = "errors under way";
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Position {
+    points: usize,
+    /// The points that have their errors.
+    done: usize,
+    allowance: Option<Allowance>,
+    /// Of the points.
+    digest: u64,
+}
+
+/// A pass that has its values and gradients, and not yet all of its errors.
+pub struct Estimating {
+    position: Position,
+    probe: Option<Box<Probe>>,
+    /// What it took to read back.
+    restored_bytes: u64,
+}
+
+impl Estimating {
+    pub fn save<'a>(&'a self, save: &mut Save<'a>, replay: &'a Replay) {
+        replay.save_finished(save.value(REGION, &self.position));
+        self.probe.iter().for_each(|probe| probe.save(save));
+    }
+
+    /// `None` unless the last commit was cut in a probe, and every rank has room for that.
+    pub fn restore(world: &mut World, replay: &mut Replay, [words, parameters]: [usize; 2]) -> Result<Option<Self>> {
+        let Some(position) = world.saved().optional_value::<Position>(REGION)? else { return Ok(None) };
+        let used_bytes = world.budget().used_bytes();
+        let rows_bytes = (2 * position.points as u64).saturating_sub(1) * row_bytes(parameters, world.size());
+        let need_bytes = rows_bytes + position.allowance.map_or(0, |one| one.bytes(words, parameters, world.size()));
+        let mut fits = [u8::from(used_bytes + need_bytes <= world.budget().limit_bytes())];
+        world.all_reduce(&mut fits, u8::min)?;
+        let (Some(allowance), [1]) = (position.allowance, fits) else {
+            engine::discard_journal(world);
+            return Ok(None);
+        };
+        replay.restore_finished(world, position.points)?;
+        let probe = Some(Box::new(Probe::restore(world, allowance, words, parameters)?));
+        Ok(Some(Self { position, probe, restored_bytes: world.budget().used_bytes().saturating_sub(used_bytes) }))
+    }
+
+    pub fn restored_bytes(&self) -> u64 {
+        self.restored_bytes
+    }
+}
+
+/// What a rank holds of the errors of one point of a pass.
+fn row_bytes(parameters: usize, processes: u32) -> u64 {
+    most_bytes::<f64>(ErrorRows::width(parameters), if parameters > WHOLE_PARAMETERS { processes } else { 1 })
+}
+
+fn digest(points: &[Point<'_>]) -> u64 {
+    points.iter().fold(0, |digest, point| point.hash(digest))
+}
+
+impl<A: Algebra> Propagator<A> {
+    /// The most that a rank takes for the errors of a pass of so many points.
+    pub(crate) fn error_bytes(&self, world: &World, points: usize) -> u64 {
+        if self.estimator.mode == ErrorMode::Off || !self.is_built() {
+            return 0;
+        }
+        let (words, parameters) = (self.circuit.words(), self.circuit.parameters());
+        let probe_bytes = self.allowance(world).map_or(0, |one| one.bytes(words, parameters, world.size()));
+        points as u64 * row_bytes(parameters, world.size()) + probe_bytes
+    }
+
+    /// The most that a cut holds of this rank's part of a probe.
+    pub(crate) fn saved_probe_bytes(&self, world: &World) -> u64 {
+        let allowance = self.allowance(world).filter(|_| self.estimator.mode != ErrorMode::Off);
+        allowance.map_or(0, |allowance| allowance.saved_bytes(world, self.circuit.words()))
+    }
+
+    /// There is none if this build's errors take no probe.
+    fn allowance(&self, world: &World) -> Option<Allowance> {
+        let (findings, words) = (self.state.findings, self.circuit.words());
+        match self.estimator.terms {
+            _ if findings.is_exact => None,
+            Some(terms) => Some(Allowance::of_terms(terms, words, world.size())),
+            None if findings.kept.is_some_and(|kept| kept < LEAST_KEPT) => None,
+            None => Some(Allowance::beside(self.state.progress.summary?, findings.plan_bytes?, words, world.size())),
+        }
+    }
+
+    /// Goes on with the errors that the last commit cut, if they are of the first of these points. Returns how many
+    /// points that pass has.
+    pub(crate) fn resume_errors(&mut self, world: &mut World, points: &[Point<'_>]) -> Result<Option<usize>> {
+        let Some(Estimating { position, .. }) = self.state.estimating else { return Ok(None) };
+        let is_wanted = self.estimator.mode == ErrorMode::On && position.allowance == self.allowance(world);
+        if !is_wanted || points.get(..position.points).map(digest) != Some(position.digest) {
+            (self.state.estimating, self.state.progress.seconds) = (None, 0.0);
+            engine::discard_journal(world);
+            return Ok(None);
+        }
+        self.find_directions(world)?;
+        engine::commits_mut(world).take_up_journal();
+        self.finish_errors(world, points).map(|()| Some(position.points))
+    }
+
+    /// Call when the pass of these points has ended.
+    pub(crate) fn add_errors(&mut self, world: &mut World, points: &[Point<'_>]) -> Result<()> {
+        // Another launch may ask for other errors, so no journal may reach past here.
+        engine::discard_journal(world);
+        if self.estimator.mode != ErrorMode::On {
+            return Ok(());
+        }
+        let allowance = self.allowance(world);
+        if allowance.is_some() {
+            self.find_directions(world)?;
+        }
+        self.ready_mut().2.results_mut().errors.resize(points.len())?;
+        let position = Position { points: points.len(), done: 0, allowance, digest: digest(points) };
+        self.state.estimating = Some(Estimating { position, probe: None, restored_bytes: 0 });
+        self.finish_errors(world, points)
+    }
+
+    fn find_directions(&mut self, world: &mut World) -> Result<()> {
+        if self.estimator.directions.is_none() {
+            self.estimator.directions = Some(Directions::new(world, &self.circuit, self.estimator.bounds())?);
+        }
+        Ok(())
+    }
+
+    fn finish_errors(&mut self, world: &mut World, points: &[Point<'_>]) -> Result<()> {
+        let Position { points: count, done, allowance, .. } = self.estimating().position;
+        for (number, point) in points.iter().enumerate().take(count).skip(done) {
+            (self.estimating().position.done, self.clock) = (number, Instant::now());
+            let sighting = allowance.map_or(Ok(None), |allowance| self.probe(world, point, allowance))?;
+            self.judge(world, number, point, sighting.as_ref())?;
+        }
+        self.state.estimating = None;
+        Ok(())
+    }
+
+    fn estimating(&mut self) -> &mut Estimating {
+        self.state.estimating.as_mut().expect("errors are under way")
+    }
+
+    fn probe(&mut self, world: &mut World, point: &Point<'_>, allowance: Allowance) -> Result<Option<Sighting>> {
+        loop {
+            let course = Course {
+                circuit: &self.circuit,
+                point,
+                norms: self.estimator.bounds().norms,
+                directions: self.estimator.directions.as_ref().expect("they were found"),
+                min_coefficient: if self.estimator.terms.is_some() { 0.0 } else { self.threshold.least() },
+            };
+            let slot = &mut self.state.estimating.as_mut().expect("errors are under way").probe;
+            let mut probe = slot.take().map_or_else(|| Probe::start(world, course, allowance).map(Box::new), Ok)?;
+            if !probe.step(world, course, &mut self.algebra)? {
+                return probe.finish(world, course, &mut self.algebra);
+            }
+            *slot = Some(probe);
+            let now = Instant::now();
+            self.state.progress.seconds += (now - std::mem::replace(&mut self.clock, now)).as_secs_f64();
+            world.safe_point(|save| self.state.save(save))?;
+        }
+    }
+
+    fn judge(&mut self, world: &mut World, number: usize, point: &Point<'_>, seen: Option<&Sighting>) -> Result<()> {
+        let is_at_build = point.hash(0) == self.point.hash(0) && !self.has_earlier_rules();
+        let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
+        let largest_worth = (2.0 * plan.worth_unit).max(seen.map_or(0.0, |seen| seen.largest_worth));
+        let verdict = Verdict {
+            circuit: &self.circuit,
+            point,
+            bounds: self.estimator.bounds(),
+            findings: self.state.findings,
+            is_at_build,
+            min_coefficient: self.threshold.least(),
+            largest_worth: if self.algebra.is_bounded() { 1.0 } else { largest_worth.max(1.0) },
+            evidence: match seen.zip(self.estimator.directions.as_ref()) {
+                _ if self.state.findings.is_exact => Evidence::Exact,
+                Some((seen, directions)) => Evidence::Probe(seen, directions),
+                None => Evidence::Nothing,
+            },
+        };
+        let mut errors = verdict.give(world, replay.results_mut(), number)?;
+        errors.seconds = std::mem::take(&mut self.state.progress.seconds) + self.clock.elapsed().as_secs_f64();
+        replay.results_mut().errors.set_head(number, &errors);
+        self.warn_of(world, Some(errors))
+    }
+}

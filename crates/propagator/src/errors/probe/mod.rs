@@ -1,0 +1,275 @@
+//! The probe: a small propagation at the evaluated point itself, which adds up all that it leaves out.
+//!
+//! It records nothing. It goes forward to the value, and then undoes the gates with an adjoint beside each coefficient,
+//! which gives the slopes. While it has few terms one rank holds them all, and otherwise they move once for each `stretch`.
+
+mod allowance;
+mod beam;
+mod directions;
+mod losses;
+mod pace;
+mod stretch;
+mod sweep;
+mod table;
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::allowance::Allowance;
+use self::allowance::seat;
+use self::beam::{Beam, Gauge};
+pub use self::directions::Directions;
+pub use self::losses::Losses;
+use hashferry_core::{Direction, Reservation, Result, Save, World, owner};
+
+use self::pace::Pace;
+use self::sweep::{Batch, Sweep};
+use super::{MOST_LEFT_OUT, Norms, per_parameter};
+use crate::build::is_constant;
+use crate::dealt::Dealt;
+use crate::{Algebra, Angle, Circuit, CompensatedSum, Point};
+
+/// Tangents have 24 bits, and their rounding must not ask for terms.
+const LEAST_THRESHOLD: f64 = 1.0 / (1 << 26) as f64;
+
+/// The probe may look so many times finer than the build, so that most of an error is measured and not estimated.
+const FINER: f64 = 64.0;
+
+/// Terms spread over the ranks once they are so many, and go back to one at a quarter of that.
+const SPREAD_TERMS: usize = 512;
+
+/// A step passes no more gates than this, and no more terms through gates. The latter takes about a fifth of a second.
+const STEP_GATES: usize = 1024;
+const STEP_TERM_GATES: usize = 1 << 25;
+
+/// What is the same for all steps.
+#[derive(Clone, Copy)]
+pub struct Course<'a> {
+    pub circuit: &'a Circuit,
+    pub point: &'a Point<'a>,
+    pub norms: Norms,
+    pub directions: &'a Directions,
+    pub min_coefficient: f64,
+}
+
+/// What a probe has found, in units of the observable's largest coefficient and without its constant.
+pub struct Sighting {
+    pub value: f64,
+    pub gradient: Dealt<f64>,
+    /// The sum of the sizes of the coefficients that it lost on its way to the value.
+    pub left_out: f64,
+    /// Those of both ways.
+    pub losses: Losses,
+    pub largest_worth: f64,
+    /// That of the key with no bits, if the observable has it.
+    pub constant_worth: f64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Position {
+    /// The gates that were passed forward, and then backward. Only the first seat need know it between steps.
+    done: usize,
+    is_spread: bool,
+    pace: Pace,
+    /// This rank's part, once the terms have passed all gates.
+    halfway: Option<Halfway>,
+    /// This rank's part of the slopes of the gates that were undone last.
+    slopes: Vec<f64>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Halfway {
+    value: f64,
+    left_out: f64,
+    largest_worth: f64,
+}
+
+pub struct Probe {
+    allowance: Allowance,
+    position: Position,
+    beam: Beam,
+    batch: Batch,
+    gradient: Dealt<f64>,
+    _scratch: Reservation,
+}
+
+impl Probe {
+    fn new(world: &World, allowance: Allowance, words: usize, parameters: usize) -> Result<Self> {
+        let beam = Beam::new(world.budget(), words, allowance.rows + allowance.batch())?;
+        let _scratch = world.budget().reserve(allowance.scratch_bytes(words))?;
+        let (batch, mut gradient) = (Batch::new(allowance.batch(), words), per_parameter(world, parameters));
+        gradient.resize(parameters as u64)?;
+        Ok(Self { allowance, position: Position::default(), beam, batch, gradient, _scratch })
+    }
+
+    /// It involves no other rank.
+    pub fn start(world: &World, course: Course<'_>, allowance: Allowance) -> Result<Self> {
+        let Course { circuit, norms, .. } = course;
+        let mut probe = Self::new(world, allowance, circuit.words(), circuit.parameters())?;
+        let threshold = (course.min_coefficient / norms.largest / FINER).clamp(LEAST_THRESHOLD, 1.0 / FINER);
+        let bar = (threshold * threshold) as f32;
+        probe.position.is_spread = probe.should_spread(circuit.term_count());
+        let (beam, ranks) = (&mut probe.beam, if probe.position.is_spread { allowance.ranks } else { 1 });
+        beam.gauge = Gauge { limit: allowance.rows, bar, least_bar: bar, losses: Losses::default() };
+        circuit.each_term(|key, coefficient| {
+            let hash = table::hash(key);
+            if owner((hash as u32).reverse_bits(), ranks) == seat(world, world.rank()) && !is_constant(key) {
+                beam.make_room();
+                beam.table.ready_index(1)?;
+                let row = beam.table.find(key, hash).unwrap_or_else(|place| beam.table.insert(key, hash, place));
+                beam.table.rows[row].coefficient += coefficient / norms.largest;
+            }
+            Ok(())
+        })?;
+        Ok(probe)
+    }
+
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        save.value("probe", &(&self.position, self.beam.gauge)).rewrite("probe's gradient", &self.gradient.own);
+        self.beam.table.save(save);
+    }
+
+    pub fn restore(world: &mut World, allowance: Allowance, words: usize, parameters: usize) -> Result<Self> {
+        let mut probe = Self::new(world, allowance, words, parameters)?;
+        (probe.position, probe.beam.gauge) = world.restore_value("probe")?.unwrap_or_default();
+        world.restore_into("probe's gradient", 0, &mut probe.gradient.own)?;
+        probe.beam.table.restore(world).map(|()| probe)
+    }
+
+    /// Takes the terms through some gates. Returns whether anything is left.
+    pub fn step(&mut self, world: &mut World, course: Course<'_>, algebra: &mut dyn Algebra) -> Result<bool> {
+        let Some((terms, sample)) = self.confer(world, course)? else { return Ok(false) };
+        let gates = course.circuit.gate_count();
+        if self.position.done == gates && self.position.halfway.is_none() {
+            self.turn_back(world, algebra)?;
+            self.position.done = if course.circuit.parameters() == 0 { 2 * gates } else { gates };
+        }
+        if self.position.slopes.len() >= STEP_GATES || self.position.done == 2 * gates {
+            self.add_up_slopes(world, course.circuit)?;
+        }
+        if self.position.done == 2 * gates {
+            return Ok(false);
+        }
+        let was_spread = self.position.is_spread;
+        self.position.is_spread = self.should_spread(if was_spread { 4 * terms } else { terms });
+        let mut count = (STEP_TERM_GATES / self.allowance.rows).clamp(1, STEP_GATES);
+        if self.position.is_spread {
+            let classes;
+            (count, classes) = stretch::choose(course.circuit, self.next(gates, count), &sample, self.allowance.ranks)?;
+            stretch::deal(world, &mut self.beam, Some(&classes), self.allowance)?;
+            self.position.pace.note_move(self.beam.table.len());
+        } else if was_spread {
+            stretch::deal(world, &mut self.beam, None, self.allowance)?;
+        }
+        if seat(world, world.rank()) == 0 || self.beam.table.len() > 0 {
+            self.pass_gates(course, algebra, count)?;
+        }
+        Ok(true)
+    }
+
+    /// There is nothing if it has lost too much to say more than the limits do.
+    pub fn finish(self, world: &mut World, course: Course<'_>, algebra: &mut dyn Algebra) -> Result<Option<Sighting>> {
+        let is_whole = self.position.done == 2 * course.circuit.gate_count();
+        let Some(halfway) = self.position.halfway.filter(|_| is_whole) else { return Ok(None) };
+        let (mut losses, mut ends) =
+            ([self.beam.gauge.losses], [[halfway.value, halfway.left_out, halfway.largest_worth]]);
+        world.all_reduce(&mut losses, Losses::join)?;
+        world.all_reduce(&mut ends, |a, b| [a[0] + b[0], a[1] + b[1], a[2].max(b[2])])?;
+        let ([losses], [[value, left_out, largest_worth]]) = (losses, ends);
+        let mut constant_worth = 0.0;
+        if course.norms.constant != 0.0 {
+            algebra.worth(&vec![0; course.circuit.words()], std::slice::from_mut(&mut constant_worth))?;
+        }
+        Ok(Some(Sighting { value, gradient: self.gradient, left_out, losses, largest_worth, constant_worth }))
+    }
+
+    fn should_spread(&self, terms: usize) -> bool {
+        self.allowance.ranks > 1 && terms >= SPREAD_TERMS.min(self.allowance.rows / 2)
+    }
+
+    /// Up to so many of the gates that come next in this direction.
+    fn next(&self, gates: usize, most: usize) -> (Range<usize>, Direction) {
+        match self.position.done {
+            done if done < gates => (done..gates.min(done + most), Direction::Forward),
+            done => ((2 * gates - done).saturating_sub(most)..2 * gates - done, Direction::Backward),
+        }
+    }
+
+    /// Tells all ranks how far the probe has come. Returns its terms and a sample of them, unless it has lost too much.
+    fn confer(&mut self, world: &mut World, course: Course<'_>) -> Result<Option<(usize, Vec<u64>)>> {
+        const WHOLE: u64 = 1 << 40;
+        let (Beam { table, gauge, .. }, Course { circuit, norms, .. }) = (&self.beam, course);
+        let lost = (gauge.losses.coefficients / (MOST_LEFT_OUT * (norms.one / norms.largest))).min(1.0);
+        let done = if seat(world, world.rank()) == 0 { self.position.done } else { 0 };
+        let mut words = vec![done as u64, table.len() as u64, (lost * WHOLE as f64) as u64];
+        if self.allowance.ranks > 1 {
+            words.resize(3 + stretch::sample_len(self.allowance.ranks, table.words) * table.words, 0);
+            stretch::sample(table, seat(world, world.rank()), self.allowance.ranks, &mut words[3..]);
+        }
+        world.all_reduce(&mut words, |a, b| a + b)?;
+        let (Position { done, slopes, halfway, .. }, gates) = (&mut self.position, circuit.gate_count());
+        // A rank with no terms has skipped the last step.
+        slopes.resize(slopes.len() + (words[0] as usize).max(gates) - gates.max(*done), 0.0);
+        *done = words[0] as usize;
+        let is_lost = halfway.is_none() && words[2] >= WHOLE;
+        Ok((!is_lost).then(|| (words[1] as usize, words.split_off(3))))
+    }
+
+    /// A rank stops early if it is alone and its terms should spread.
+    fn pass_gates(&mut self, course: Course<'_>, algebra: &mut dyn Algebra, count: usize) -> Result<()> {
+        let gates = course.circuit.gate_count();
+        let (range, way) = self.next(gates, count);
+        for some in stretch::windows(range, way) {
+            let Self { beam, batch, position: Position { done, pace, slopes, .. }, allowance, .. } = self;
+            beam.tidy();
+            let (rows, bar) = (beam.table.len(), beam.gauge.bar);
+            beam.gauge.limit = pace.limit(*allowance, (&some, way), gates);
+            beam.make_room();
+            let mut sweep = Sweep { beam, batch, algebra, work: 0 };
+            sweep.run(course, some.clone(), way, slopes)?;
+            if way == Direction::Forward {
+                pace.note(&some, gates, sweep.work, [rows, beam.table.len()], beam.gauge.limit);
+            }
+            if beam.gauge.bar == bar {
+                beam.gauge.bar = (bar / 2.0).max(beam.gauge.least_bar);
+            }
+            *done += some.len();
+            if !self.position.is_spread && self.should_spread(self.beam.table.len()) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the value, and makes each term's worth its adjoint.
+    fn turn_back(&mut self, world: &mut World, algebra: &mut dyn Algebra) -> Result<()> {
+        let (table, mut value, mut largest_worth) = (&mut self.beam.table, CompensatedSum::default(), 0.0f64);
+        let (mut keys, mut worths) = (Vec::new(), [0.0; 64]);
+        for block in (0..table.blocks()).rev() {
+            let used = table.used(block);
+            keys.clear();
+            table::rows_of(block, used).for_each(|row| keys.extend_from_slice(table.key(row)));
+            if used != 0 {
+                algebra.worth(&keys, &mut worths[..used.count_ones() as usize])?;
+            }
+            for (row, worth) in table::rows_of(block, used).zip(worths) {
+                (table.rows[row].adjoint, largest_worth) = (worth, largest_worth.max(worth.abs()));
+                value.add(worth * table.rows[row].coefficient);
+            }
+        }
+        let left_out = self.beam.gauge.losses.coefficients;
+        self.position.halfway = Some(Halfway { value: value.total(), left_out, largest_worth });
+        self.position.pace.turn_back(world)
+    }
+
+    fn add_up_slopes(&mut self, world: &mut World, circuit: &Circuit) -> Result<()> {
+        let (first, slopes) = (2 * circuit.gate_count() - self.position.done, &mut self.position.slopes);
+        world.all_reduce(slopes, |a, b| a + b)?;
+        circuit.each_gate(first..first + slopes.len(), |gate| {
+            if let (Some(slope), Angle::Parameter { index, scale }) = (slopes.pop(), gate.angle) {
+                self.gradient.get_mut(index.into()).into_iter().for_each(|sum| *sum += scale * slope);
+            }
+        })
+    }
+}

@@ -1,0 +1,161 @@
+//! The errors of some evaluations, spread over the ranks as those are.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use hashferry_core::{Result, World};
+
+use super::{Accuracy, Bounds, Errors};
+use crate::dealt::{Dealt, pieces};
+use crate::results::{GRADIENT, VALUE};
+use crate::{Evaluations, Gathering};
+
+/// A row has the accuracy's number, the seconds, the value's error and `kept`, and then the slopes' errors.
+const HEAD: u64 = 4;
+
+/// They are numbered from 1 in a row, which is all 0 if its evaluation was made without errors.
+const ACCURACIES: [Accuracy; 4] = [Accuracy::Exact, Accuracy::Estimated, Accuracy::Strayed, Accuracy::Unknown];
+
+pub struct ErrorRows {
+    /// They end with the last evaluation that has errors, so a job without any holds nothing.
+    pub numbers: Dealt<f64>,
+    width: u64,
+    pub are_shown: bool,
+    /// What stands in for missing errors, and the first evaluation that is of its circuit.
+    pub(super) bounds: Option<(usize, Arc<Bounds>)>,
+}
+
+impl ErrorRows {
+    pub fn new(numbers: Dealt<f64>, parameters: usize) -> Self {
+        Self { numbers, width: Self::width(parameters), are_shown: true, bounds: None }
+    }
+
+    pub fn width(parameters: usize) -> u64 {
+        HEAD + parameters as u64
+    }
+
+    pub fn len(&self) -> usize {
+        (self.numbers.len() / self.width) as usize
+    }
+
+    /// New rows have no errors.
+    pub fn resize(&mut self, points: usize) -> Result<()> {
+        self.numbers.resize(points as u64 * self.width)
+    }
+
+    /// Makes another's row, if it has that, the last one here.
+    pub fn copy(&mut self, world: &mut World, to: usize, other: &Self, from: usize) -> Result<()> {
+        if from >= other.len() {
+            return Ok(());
+        }
+        self.resize(to)?;
+        self.numbers.extend_from(world, &other.numbers, other.place(from, 0)..other.place(from + 1, 0))
+    }
+
+    /// All but the slopes' errors.
+    pub(super) fn set_head(&mut self, point: usize, errors: &Errors) {
+        let number = ACCURACIES.iter().position(|&one| one == errors.accuracy).map_or(0, |place| place + 1);
+        self.set(self.place(point, 0), &[number as f64, errors.seconds, errors.value, errors.kept.unwrap_or(-1.0)]);
+    }
+
+    pub(super) fn set_slopes(&mut self, point: usize, first_parameter: u64, errors: &[f64]) {
+        self.set(self.place(point, HEAD + first_parameter), errors);
+    }
+
+    fn set(&mut self, first: u64, numbers: &[f64]) {
+        for (&number, index) in numbers.iter().zip(first..) {
+            self.numbers.get_mut(index).into_iter().for_each(|own| *own = number);
+        }
+    }
+
+    fn place(&self, point: usize, within: u64) -> u64 {
+        point as u64 * self.width + within
+    }
+
+    fn stored_head(&self, world: &mut World, point: usize) -> Result<Option<Errors>> {
+        if !self.are_shown || point >= self.len() {
+            return Ok(None);
+        }
+        let head = self.numbers.read(world, self.place(point, 0)..self.place(point, HEAD))?;
+        let [number, seconds, value, kept] = head.try_into().expect("a head has four numbers");
+        let (accuracy, kept) = (ACCURACIES.get((number as usize).wrapping_sub(1)), (kept >= 0.0).then_some(kept));
+        Ok(accuracy.map(|&accuracy| Errors { value, gradient: Vec::new(), kept, accuracy, seconds }))
+    }
+
+    fn bounds(&self, point: usize) -> Option<&Bounds> {
+        self.bounds.as_ref().filter(|&&(first, _)| self.are_shown && point >= first).map(|(_, bounds)| &**bounds)
+    }
+}
+
+impl Evaluations {
+    /// A point's errors without the slopes', on every rank. One that was stored without errors gets the limits.
+    pub(crate) fn error_head(&self, world: &mut World, point: usize) -> Result<Option<Errors>> {
+        let stored = self.errors.stored_head(world, point)?;
+        let (None, Some(bounds)) = (&stored, self.errors.bounds(point)) else { return Ok(stored) };
+        let value = bounds.value_limit(self.value(world, point)?);
+        Ok(Some(Errors { value, gradient: Vec::new(), kept: None, accuracy: Accuracy::Unknown, seconds: 0.0 }))
+    }
+
+    /// The same with the slopes'.
+    pub(crate) fn whole_errors(&self, world: &mut World, point: usize) -> Result<Option<Errors>> {
+        let Some(mut errors) = self.error_head(world, point)? else { return Ok(None) };
+        errors.gradient.reserve_exact(self.parameters());
+        self.slope_errors(world, point, |_, some| {
+            errors.gradient.extend(some);
+            Ok(())
+        })?;
+        Ok(Some(errors))
+    }
+
+    /// On every rank.
+    pub(super) fn value(&self, world: &mut World, point: usize) -> Result<f64> {
+        let index = self.row(point)?.start + VALUE;
+        Ok(self.rows.read(world, index..index + 1)?[0])
+    }
+
+    /// Those of some parameters, on every rank.
+    pub(super) fn slopes(&self, world: &mut World, point: usize, parameters: &Range<u64>) -> Result<Vec<f64>> {
+        let first = self.row(point)?.start + GRADIENT;
+        self.rows.read(world, first + parameters.start..first + parameters.end)
+    }
+
+    /// Shows them to every rank, in pieces.
+    fn slope_errors(
+        &self,
+        world: &mut World,
+        point: usize,
+        mut visit: impl FnMut(&mut World, &[f64]) -> Result<()>,
+    ) -> Result<()> {
+        let (is_stored, first) = (self.errors.stored_head(world, point)?.is_some(), self.errors.place(point, HEAD));
+        for some in pieces(0..self.parameters() as u64) {
+            let errors = match self.errors.bounds(point) {
+                _ if is_stored => self.errors.numbers.read(world, first + some.start..first + some.end)?,
+                Some(bounds) => {
+                    let (slopes, scales) = (self.slopes(world, point, &some)?, bounds.scales(world, some)?);
+                    slopes.into_iter().zip(scales).map(|(slope, scales)| bounds.slope_limit(slope, scales)).collect()
+                }
+                None => break,
+            };
+            visit(world, &errors)?;
+        }
+        Ok(())
+    }
+}
+
+impl Gathering<'_> {
+    /// A point's errors on every rank, with an empty `gradient`. There are none unless they are [on](super::ErrorMode::On).
+    pub fn errors(&mut self, world: &mut World, point: usize) -> Result<Option<Errors>> {
+        self.all.error_head(world, point)
+    }
+
+    /// Shows the errors of a point's slopes, if it has any, as [`gradient`](Self::gradient) shows those.
+    pub fn gradient_error(
+        &mut self,
+        world: &mut World,
+        point: usize,
+        mut visit: impl FnMut(&mut World, &[f64]) -> Result<()>,
+    ) -> Result<()> {
+        let is_reader = world.rank() == 0;
+        self.all.slope_errors(world, point, |world, some| visit(world, if is_reader { some } else { &[] }))
+    }
+}

@@ -1,0 +1,144 @@
+//! Turns what is known of an evaluation into its errors.
+
+use hashferry_core::{Result, World};
+
+use super::probe::{Directions, Sighting};
+use super::{Accuracy, Bounds, Errors, Findings, MOST_LEFT_OUT};
+use crate::dealt::pieces;
+use crate::{Circuit, Evaluations, Point};
+
+/// Where parameters share directions, many derivatives may cancel by chance. So all that was lost counts at least so often,
+/// and the largest single loss, for which chance does not average out, so many times more.
+const CANCELLING: [f64; 2] = [2.0, 8.0];
+
+/// Derivatives have single precision. They round at each gate, and in sums of up to so many.
+const LONGEST_SUM: usize = 4096;
+
+/// A gap to the probe is taken to be real once it is this share of the probe's own error, which is seldom approached.
+const CLEAR_GAP: f64 = 0.25;
+
+/// A value whose error is this share of the observable's 1-norm says little.
+const VAGUE: f64 = 0.1;
+
+/// A real gap of this share is news, however coarse the build is.
+const LARGE_GAP: f64 = 0.02;
+
+const UNKNOWN: (f64, Accuracy) = (f64::MAX, Accuracy::Unknown);
+
+pub enum Evidence<'a> {
+    Exact,
+    Probe(&'a Sighting, &'a Directions),
+    Nothing,
+}
+
+pub struct Verdict<'a> {
+    pub circuit: &'a Circuit,
+    pub point: &'a Point<'a>,
+    pub bounds: &'a Bounds,
+    pub findings: Findings,
+    pub is_at_build: bool,
+    pub min_coefficient: f64,
+    pub largest_worth: f64,
+    pub evidence: Evidence<'a>,
+}
+
+impl Verdict<'_> {
+    /// Writes the errors of the slopes of a pass's point, and returns the rest. All ranks must call it.
+    pub fn give(&self, world: &mut World, pass: &mut Evaluations, number: usize) -> Result<Errors> {
+        let value = pass.value(world, number)?;
+        let at_build = self.findings.left_out.filter(|_| self.is_at_build).map(|size| self.largest_worth * size);
+        let is_unknown = matches!(self.evidence, Evidence::Nothing) && at_build.is_none();
+        let turning = if is_unknown { 0.0 } else { self.circuit.turning(self.point)? };
+        let rounding = self.largest_worth * self.bounds.norms.rounding(turning, value);
+        let found = match self.evidence {
+            Evidence::Exact => {
+                self.set_slopes(world, (pass, number), |_, _, scales| scales * rounding)?;
+                (rounding, Accuracy::Exact)
+            }
+            // The probe rounds too, and takes an angle within twice that of a quarter turn for one.
+            Evidence::Probe(seen, directions) => {
+                self.compare(world, (pass, number), [value, 4.0 * rounding], seen, directions)?
+            }
+            Evidence::Nothing => self.set_slopes(world, (pass, number), |_, _, _| f64::MAX).map(|()| UNKNOWN)?,
+        };
+        let (error, accuracy) = match (found, at_build) {
+            // The build's own bound says nothing of slopes.
+            ((_, Accuracy::Unknown), Some(bound)) if pass.parameters() == 0 => {
+                (bound + 4.0 * rounding, Accuracy::Estimated)
+            }
+            ((error, accuracy), Some(bound)) => (error.min(bound + 4.0 * rounding), accuracy),
+            (found, None) => found,
+        };
+        let value = error.min(self.bounds.value_limit(value));
+        Ok(Errors { value, gradient: Vec::new(), kept: self.findings.kept, accuracy, seconds: 0.0 })
+    }
+
+    /// Each error is the gap to the probe's answer, and what that may be off by.
+    fn compare(
+        &self,
+        world: &mut World,
+        place: (&mut Evaluations, usize),
+        [value, rounding]: [f64; 2],
+        seen: &Sighting,
+        directions: &Directions,
+    ) -> Result<(f64, Accuracy)> {
+        let (norms, losses) = (self.bounds.norms, seen.losses);
+        let [unit, most] = [norms.largest, norms.one].map(|norm| self.largest_worth * norm);
+        let (value_doubt, [expected, expected_of_slope]) = (unit * seen.left_out + rounding, self.expected_gaps());
+        let gap = (value - norms.constant * seen.constant_worth - norms.largest * seen.value).abs();
+        let mut is_off = gap > expected + CLEAR_GAP * value_doubt;
+        let mut has_unknown_slope = false;
+
+        let all_directions = losses.tangents.iter().map(|size| size * size).sum::<f64>().sqrt();
+        let cancelling = CANCELLING[0].max(directions.most_cancelling());
+        let shared = cancelling * all_directions + CANCELLING[1] * losses.largest_tangent.sqrt();
+        let margin = 1.0 + f64::from(f32::EPSILON) * (self.circuit.gate_count() + LONGEST_SUM) as f64;
+        self.set_slopes(world, place, |parameter, gap, scales| {
+            let tangents = if directions.are_shared() { shared } else { losses.tangents[parameter as usize] };
+            let depth = directions.depth(parameter);
+            // A lost term may spread until every gate of the parameter turns it, as in a GHZ state.
+            let doubt = unit * (depth * margin * tangents + scales * losses.coefficients) + scales * rounding;
+            has_unknown_slope |= doubt > MOST_LEFT_OUT * scales * most;
+            is_off |= gap > depth * expected_of_slope + CLEAR_GAP * doubt;
+            gap + doubt
+        })?;
+        let error = gap + value_doubt;
+        Ok(match is_off || (!self.is_at_build && error > VAGUE * most) {
+            true => (error, Accuracy::Strayed),
+            false if has_unknown_slope => (error, Accuracy::Unknown),
+            false => (error, Accuracy::Estimated),
+        })
+    }
+
+    /// The gaps that the truncation leads one to expect: of the value, and of a slope for each unit of its depth.
+    fn expected_gaps(&self) -> [f64; 2] {
+        let norms = self.bounds.norms;
+        let dropped = norms.two * (1.0 - self.findings.kept.unwrap_or(1.0)).sqrt();
+        let least = if self.is_at_build { LARGE_GAP } else { 1e-6 };
+        let of_value = norms.one * (dropped.max(10.0 * self.min_coefficient) / norms.one).clamp(least, LARGE_GAP);
+        let of_slope = of_value.max(norms.largest * (self.min_coefficient / norms.largest).sqrt());
+        [of_value, of_slope].map(|gap| self.largest_worth * gap)
+    }
+
+    /// `error` is given a parameter, its slope's gap to the probe's, and the sum of its scales.
+    fn set_slopes(
+        &self,
+        world: &mut World,
+        (pass, number): (&mut Evaluations, usize),
+        mut error: impl FnMut(u64, f64, f64) -> f64,
+    ) -> Result<()> {
+        for some in pieces(0..pass.parameters() as u64) {
+            let (mut numbers, scales) = (pass.slopes(world, number, &some)?, self.bounds.scales(world, some.clone())?);
+            let probed = match self.evidence {
+                Evidence::Probe(seen, _) => seen.gradient.read(world, some.clone())?,
+                _ => vec![0.0; numbers.len()],
+            };
+            for (((slope, scales), probed), parameter) in numbers.iter_mut().zip(scales).zip(probed).zip(some.clone()) {
+                let gap = (*slope - self.bounds.norms.largest * probed).abs();
+                *slope = error(parameter, gap, scales).min(self.bounds.slope_limit(*slope, scales));
+            }
+            pass.errors.set_slopes(number, some.start, &numbers);
+        }
+        Ok(())
+    }
+}

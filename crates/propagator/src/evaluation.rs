@@ -1,0 +1,229 @@
+//! Evaluations: which points share a pass, and the safe points within and between passes.
+
+use std::time::Instant;
+
+use hashferry_core::{Result, World, engine};
+
+use super::limits::{BUILD_WORK, MOST_POINTS, PRUNE_WORK, WHOLE_PARAMETERS};
+use super::plan::Plan;
+use super::replay::{self, Replay};
+use super::{Algebra, Circuit, Evaluation, Evaluations, Phase, Point, Progress, Propagator, log};
+
+impl<A: Algebra> Propagator<A> {
+    /// The value and the gradient at a point, on every rank.
+    pub fn evaluate(&mut self, world: &mut World, point: &[f64]) -> Result<Evaluation> {
+        Ok(self.evaluate_all(world, &[point])?.remove(0))
+    }
+
+    /// Like [`evaluate`](Self::evaluate) for each point, with the same bits. Where the budget has room, up to eight
+    /// points share a pass.
+    pub fn evaluate_all(&mut self, world: &mut World, points: &[impl AsRef<[f64]>]) -> Result<Vec<Evaluation>> {
+        let (points, mut evaluations): (Vec<_>, _) = (points.iter().map(Point::from).collect(), Vec::new());
+        self.record_with(world, &points, |world, found, point| {
+            found.get(world, point).map(|one| evaluations.push(one))
+        })?;
+        Ok(evaluations)
+    }
+
+    /// Evaluates as many of the first points as share one pass, and keeps no record of them. It suits a solver that
+    /// serves requests, since it does not ask for the same points again when it resumes.
+    pub fn evaluate_some(&mut self, world: &mut World, points: &[impl AsRef<[f64]>]) -> Result<Vec<Evaluation>> {
+        let points: Vec<_> = points.iter().take(MOST_POINTS).map(Point::from).collect();
+        self.run_pass(world, &points)?;
+        let Some(pass) = self.latest_pass().filter(|_| !points.is_empty()) else { return Ok(Vec::new()) };
+        (0..pass.len()).map(|point| pass.get(world, point)).collect()
+    }
+
+    /// Like [`evaluate_all`](Self::evaluate_all), but no rank gets a whole gradient. The results stay spread over the
+    /// ranks, among the [`recorded`](Self::recorded) ones.
+    pub fn record(&mut self, world: &mut World, points: &[Point<'_>]) -> Result<()> {
+        self.record_with(world, points, |_, _, _| Ok(()))
+    }
+
+    /// Like [`evaluate_some`](Self::evaluate_some), but no rank gets a whole gradient. The results are the
+    /// [`latest_pass`](Self::latest_pass).
+    pub fn run_pass(&mut self, world: &mut World, points: &[Point<'_>]) -> Result<()> {
+        points.iter().take(MOST_POINTS).try_for_each(|point| self.check(point))?;
+        if points.is_empty() {
+            return Ok(());
+        }
+        self.state.afresh.drop_terms(world);
+        self.build_now(world)?;
+        engine::all_or_fail(world, "an evaluation", |world| self.run_built_pass(world, points))
+    }
+
+    fn run_built_pass(&mut self, world: &mut World, points: &[Point<'_>]) -> Result<()> {
+        self.update_bounds(world)?;
+        if let Some(count) = self.resume_errors(world, points)? {
+            self.count_evaluations(count);
+            return Ok(());
+        }
+        if let Some((lanes, _)) = self.ready().1.progress() {
+            let taken = fill_lanes(points, lanes);
+            if self.ready_mut().2.goes_on_at(&taken) {
+                return self.replay(world, &taken, points.len());
+            }
+            drop_cut_pass(world, &mut self.state.progress);
+        }
+        // Two or three points would gain too little for their memory.
+        let is_worthwhile = |&lanes: &usize| points.len() > (lanes / 2).max(3) && self.pace.allows(lanes);
+        let choices: Vec<usize> = [8, 4].into_iter().filter(is_worthwhile).collect();
+        let lanes =
+            most_lanes(world, self.ready().1, self.state.progress, &choices, self.error_bytes(world, MOST_POINTS))?;
+        self.narrow_if_short_of_room(world, lanes)?;
+        // Another launch may have other points or another budget, so no journal may reach back past here.
+        engine::abandon_journal(world);
+        let (taken, (circuit, plan, replay)) = (fill_lanes(points, lanes), self.ready_mut());
+        replay.start(circuit, plan, &taken)?;
+        self.replay(world, &taken, points.len())
+    }
+
+    /// Those that this run has asked to be recorded, in order. Any that only an earlier run asked for come after them.
+    pub fn recorded(&self) -> &Evaluations {
+        &self.state.log.entries
+    }
+
+    /// The results of the last pass, if it has ended and the build has stayed.
+    pub fn latest_pass(&self) -> Option<&Evaluations> {
+        let Phase::Ready(_, replay) = &self.state.phase else { return None };
+        replay.finished().filter(|_| self.state.estimating.is_none())
+    }
+
+    /// `found` is told where each point's result is.
+    fn record_with(
+        &mut self,
+        world: &mut World,
+        mut points: &[Point<'_>],
+        mut found: impl FnMut(&mut World, &Evaluations, usize) -> Result<()>,
+    ) -> Result<()> {
+        engine::all_or_fail(world, "an evaluation", |world| self.update_bounds(world))?;
+        while let [point, rest @ ..] = points
+            && let Some(entry) = self.recall(world, point)?
+        {
+            self.count_evaluations(1);
+            self.state.afresh.drop_own_terms(world);
+            let errors = self.state.log.entries.error_head(world, entry)?;
+            self.warn_of(world, errors)?;
+            found(world, &self.state.log.entries, entry)?;
+            points = rest;
+        }
+        let build = self.digest();
+        while !points.is_empty() {
+            self.run_pass(world, points)?;
+            let Phase::Ready(_, replay) = &self.state.phase else { unreachable!("it was built") };
+            let pass = replay.finished().expect("the pass has ended");
+            for (number, point) in points[..pass.len()].iter().enumerate() {
+                let digest = log::digest(build, point);
+                engine::all_or_fail(world, "an evaluation", |world| self.state.log.push(world, digest, pass, number))?;
+                found(world, pass, number)?;
+            }
+            points = &points[pass.len()..];
+            world.cheap_safe_point(|save| self.state.save(save))?;
+        }
+        Ok(())
+    }
+
+    fn ready(&self) -> (&Plan, &Replay) {
+        let Phase::Ready(plan, replay) = &self.state.phase else { unreachable!("it was built") };
+        (plan, replay)
+    }
+
+    pub(super) fn ready_mut(&mut self) -> (&Circuit, &Plan, &mut Replay) {
+        let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
+        (&self.circuit, plan, replay)
+    }
+
+    fn count_evaluations(&mut self, count: usize) {
+        self.evaluations = [self.evaluations[0] + count as u64, self.evaluations[1].saturating_sub(count as u64)];
+    }
+
+    /// Frees what wider passes took, once the log needs that room. The job's need counts one point at a time.
+    fn narrow_if_short_of_room(&mut self, world: &mut World, lanes: usize) -> Result<()> {
+        let replay = self.ready().1;
+        if lanes > 1 || !replay.has_widened() || fits(world, replay, self.state.progress, 1, self.error_bytes(world, 1))
+        {
+            return Ok(());
+        }
+        if let Phase::Ready(plan, wide) = std::mem::replace(&mut self.state.phase, Phase::Unbuilt) {
+            drop(wide);
+            world.release_scratch();
+            let narrow = Replay::new(world, &self.circuit, &plan)?;
+            self.state.phase = Phase::Ready(plan, Box::new(narrow));
+        }
+        Ok(())
+    }
+
+    /// Runs the evaluation that is under way to its end, and keeps no more than `wanted` of its points.
+    fn replay(&mut self, world: &mut World, points: &[Point<'_>], wanted: usize) -> Result<()> {
+        let kept = points.len().min(wanted);
+        self.clock = Instant::now();
+        engine::commits_mut(world).take_up_journal();
+        loop {
+            let (circuit, plan, replay) = self.ready_mut();
+            if !replay.step(world, circuit, plan, points)? {
+                break;
+            }
+            let work = (kept * replay.progress().unwrap_or_default().1) as f64 / (2 * plan.stages.len()) as f64;
+            self.pass(world, BUILD_WORK + PRUNE_WORK + self.evaluations[0] as f64 + work)?;
+        }
+        let seconds = std::mem::take(&mut self.state.progress.seconds) + self.clock.elapsed().as_secs_f64();
+        let (circuit, _, replay) = self.ready_mut();
+        replay.finish(circuit, kept, seconds / kept as f64)?;
+        if super::limits::is_lean(world.size()) {
+            replay.rest(points.len());
+        }
+        self.count_evaluations(kept);
+        self.pace.note(world, seconds / kept as f64)?;
+        self.add_errors(world, &points[..kept])
+    }
+}
+
+/// Lanes that are left over repeat the first points. A short point is read once, and a long one a few gates at a time.
+fn fill_lanes<'a>(points: &'a [Point<'_>], lanes: usize) -> Vec<Point<'a>> {
+    let take = |point: &'a Point<'_>| if point.len() <= WHOLE_PARAMETERS { point.loaded() } else { point.into() };
+    points.iter().cycle().take(lanes).map(take).collect()
+}
+
+/// Whether this rank has room for a pass of so many points, for their results, and for what their errors take.
+fn fits(world: &World, replay: &Replay, progress: Progress, lanes: usize, error_bytes: u64) -> bool {
+    let spare_bytes = (engine::admission(world).room_bytes() / 4 * 3).saturating_sub(world.budget().used_bytes());
+    replay.more_bytes(lanes) + lanes as u64 * progress.round_bytes + error_bytes <= spare_bytes
+}
+
+/// The first of some numbers of points that all ranks have memory and disk for in one pass, or else 1.
+fn most_lanes(
+    world: &mut World,
+    replay: &Replay,
+    progress: Progress,
+    choices: &[usize],
+    error_bytes: u64,
+) -> Result<usize> {
+    let has_room = |&lanes: &usize| {
+        fits(world, replay, progress, lanes, error_bytes)
+            && engine::admission(world).has_disk_for(replay.more_bytes(lanes))
+    };
+    let mut lanes = [choices.iter().copied().find(has_room).unwrap_or(1)];
+    if !choices.is_empty() {
+        world.all_reduce(&mut lanes, usize::min)?;
+    }
+    Ok(lanes[0])
+}
+
+/// Gives up the evaluation that the last commit cut, of which a journal may hold more.
+fn drop_cut_pass(world: &mut World, progress: &mut Progress) {
+    engine::discard_journal(world);
+    progress.seconds = 0.0;
+}
+
+/// Takes up the evaluation that the last commit cut, if it cut one.
+pub(super) fn restore(world: &mut World, circuit: &Circuit, plan: &Plan, progress: &mut Progress) -> Result<Replay> {
+    let mut replay = Replay::new(world, circuit, plan)?;
+    let Some((lanes, can_go_on)) = replay::saved_lanes(world)? else { return Ok(replay) };
+    // This attempt may have less room than the one that began a pass of several points.
+    if can_go_on && (lanes == 1 || most_lanes(world, &replay, *progress, &[lanes], 0)? == lanes) {
+        replay.restore(world)?;
+    } else {
+        drop_cut_pass(world, progress);
+    }
+    Ok(replay)
+}

@@ -1,0 +1,436 @@
+//! Operator propagation for any algebra of bit strings, with its exact gradient.
+//!
+//! The gates are cut into *stages*, each of which gives terms owners of its own, so that all of its pairs are local.
+//! A *visit* is a term in a stage that pairs it. Values cross the network only from one visit of a term to its next.
+//!
+//! | step | modules | leaves |
+//! | --- | --- | --- |
+//! | find the pairs, at one point | `build` | the `record` |
+//! | drop what cannot reach the value | `prune` | the `plan` |
+//! | evaluate at any point | `replay` | the `log` |
+//! | say how far each evaluation may be off | `errors` | |
+//! | or take one point's value, and retain nothing | `afresh` | |
+
+mod afresh;
+mod algebra;
+mod angle;
+mod build;
+mod circuit;
+mod dealt;
+mod errors;
+mod evaluation;
+mod limits;
+mod links;
+mod log;
+mod pace;
+mod plan;
+mod point;
+mod prune;
+mod record;
+mod replay;
+mod results;
+mod retracing;
+mod size;
+mod state;
+mod summaries;
+mod ties;
+mod window;
+mod words;
+
+use std::time::Instant;
+
+use hashferry_core::engine;
+pub use hashferry_packed::rounding::CompensatedSum;
+use serde::{Deserialize, Serialize};
+
+pub use self::afresh::{Propagation, PropagationErrors};
+pub use self::algebra::Algebra;
+pub use self::angle::Angle;
+pub use self::build::OwnTerms;
+use self::build::{Build, Setting, Threshold};
+pub use self::circuit::{Circuit, CircuitWriter, Gate};
+pub use self::errors::{Accuracy, ErrorMode, Errors, LEAST_KEPT, Norms};
+use self::errors::{Estimator, Findings};
+pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
+use self::limits::{BUILD_WORK, PRUNE_WORK};
+use self::pace::Pace;
+pub use self::point::Point;
+use self::prune::Prune;
+use self::replay::Replay;
+pub use self::results::{Evaluation, Evaluations, Gathering};
+use self::retracing::Retracing;
+pub use self::size::Size;
+use hashferry_core::engine::require;
+use hashferry_core::{Error, Reservation, Result, World};
+
+use self::state::{Origin, Phase, Progress, State};
+
+/// The sizes of a build, over all ranks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The terms that it made, the observable's included.
+    pub terms: u64,
+    /// The pairs, over all gates and before pruning.
+    pub pairs: u64,
+    /// The time that it took.
+    pub seconds: f64,
+}
+
+/// Propagates an observable through a circuit, and gives its value and gradient at any point.
+///
+/// It owns the job's safe points and its state. A resumed program runs from its top, and gets the evaluations that
+/// were finished at once, so it needs no logic for resuming. All ranks must make the same calls.
+pub struct Propagator<A> {
+    circuit: Circuit,
+    algebra: A,
+    point: Point<'static>,
+    point_room: Reservation,
+    threshold: Threshold,
+    state: State,
+    estimator: Estimator,
+    pace: Pace,
+    retracing: Retracing,
+    /// The program has been given stored results that were then dropped.
+    has_stale_results: bool,
+    has_told_of_blind_spots: bool,
+    /// The digest of the last build that was.
+    searched_for_blind_spots: Option<u64>,
+    /// The safe point at which this attempt finished a build, or 0.
+    built_at: u64,
+    /// The most that a safe point has named while a trial was building.
+    build_image_bytes: u64,
+    /// That of a new job's first safe point, where a restart may cut before the ranks have shown that they build.
+    first_image_bytes: Option<u64>,
+    /// The most that this attempt had charged when it finished a build, less the results of propagations.
+    bare_build_bytes: u64,
+    /// Since when the progress's seconds have not been brought up to date.
+    clock: Instant,
+    /// The evaluations that this run has made, and those that it says are to come.
+    evaluations: [u64; 2],
+    tables: Reservation,
+}
+
+impl<A: Algebra> Propagator<A> {
+    /// The pairs are those that terms ask for at `point`. A term asks if its coefficient times the sine is larger in
+    /// size than `min_coefficient`, or always if there is none. Nothing is built until it is needed.
+    pub fn new<'a>(
+        world: &mut World,
+        circuit: Circuit,
+        algebra: A,
+        point: impl Into<Point<'a>>,
+        min_coefficient: Option<f64>,
+    ) -> Result<Self> {
+        require!(min_coefficient.is_none_or(|least| least >= 0.0), "min_coefficient must not be negative");
+        require!(
+            engine::commits_mut(world).claim_regions("propagator"),
+            "a job has one propagator, made before any safe point"
+        );
+        let tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
+        let point = point.into();
+        let (threshold, clock) = (Threshold::new(min_coefficient), Instant::now());
+        let state = State::restore(world, &circuit, build_digest(&circuit, threshold.released(), &point))?;
+        let mut propagator = Self {
+            estimator: Estimator::new(),
+            circuit,
+            algebra,
+            point: Vec::new().into(),
+            point_room: world.budget().reserve(0)?,
+            threshold,
+            state,
+            pace: Pace::default(),
+            retracing: Retracing::default(),
+            has_stale_results: false,
+            has_told_of_blind_spots: false,
+            searched_for_blind_spots: None,
+            built_at: 0,
+            build_image_bytes: 0,
+            first_image_bytes: None,
+            bare_build_bytes: 0,
+            clock,
+            evaluations: [0; 2],
+            tables,
+        };
+        propagator.move_to(point)?;
+        propagator.update_bounds(world)?;
+        propagator.claim_unnamed_evaluations(world)?;
+        Ok(propagator)
+    }
+
+    /// Makes later evaluations use the pairs of another point. That takes a new build.
+    pub fn move_to<'a>(&mut self, point: impl Into<Point<'a>>) -> Result<()> {
+        let point = point.into();
+        self.check(&point)?;
+        self.point_room.resize(point.room_bytes())?;
+        self.point = point.into_owned();
+        self.name_build()
+    }
+
+    /// Says that what is built or propagated from now on is for [requests](World::share_requests). A later attempt that
+    /// has no room to read such work back goes on without it. The solver must retain no layers of its own.
+    pub fn begin_serving(&mut self) {
+        self.state.is_serving = true;
+    }
+
+    /// Says how many evaluations are to come, for the progress display.
+    pub fn expect(&mut self, evaluations: u64) {
+        self.evaluations[1] = evaluations;
+    }
+
+    /// Whether the [summary](Self::summary) and the next so many evaluations are known from an earlier attempt.
+    pub fn has_finished(&self, evaluations: usize) -> bool {
+        let progress = self.state.progress;
+        progress.build == self.digest() && progress.summary.is_some() && self.state.log.ahead() >= evaluations
+    }
+
+    /// Takes the summary of a build that another engine made, so that it need not be made again for that alone.
+    pub fn assume(&mut self, summary: Summary) {
+        (self.state.progress.build, self.state.progress.summary) = (self.digest(), Some(summary));
+    }
+
+    /// The sizes of the build, which is made unless they are known. Those of every earlier build are, also in a resumed
+    /// program.
+    pub fn summary(&mut self, world: &mut World) -> Result<Summary> {
+        if let Some(summary) = self.known_summary() {
+            return Ok(summary);
+        }
+        match self.retraced_summary(world)? {
+            Some(summary) => Ok(summary),
+            None => self.state.summaries.recall(world, self.digest())?.map_or_else(|| self.build_now(world), Ok),
+        }
+    }
+
+    /// Those that were found or [assumed](Self::assume) for this circuit and this point.
+    pub fn known_summary(&self) -> Option<Summary> {
+        self.state.progress.summary.filter(|_| self.state.progress.build == self.digest())
+    }
+
+    /// Builds and prunes, unless that is done, and reserves what an evaluation takes.
+    ///
+    /// Unless the solver has [declared](World::declare) its size or begun a trial of its own, this is a
+    /// [trial](World::begin_trial): a job that does not fit is refused before any evaluation, and keeps its work.
+    ///
+    /// A resumed program gets the summary of a build that it has been through at once. Only a new evaluation makes that again.
+    pub fn build(&mut self, world: &mut World) -> Result<Summary> {
+        self.retraced_summary(world)?.map_or_else(|| self.build_now(world), Ok)
+    }
+
+    fn build_now(&mut self, world: &mut World) -> Result<Summary> {
+        if !engine::admission(world).has_addressed_size() && !world.admit_or_begin_trial(None)? {
+            self.finish_build(world)?;
+            let need = self.measure_so_far(world)?.need(world.size());
+            self.accept(world, world.as_launched(need).peak_bytes() + engine::admission(world).loaded_library_bytes())?;
+        }
+        self.finish_build(world)?;
+        self.refuse_stale_results(world)?;
+        let summary = self.state.progress.summary.unwrap_or_default();
+        self.pace.start(world, summary.seconds).map(|()| summary)
+    }
+
+    fn finish_build(&mut self, world: &mut World) -> Result<()> {
+        if self.state.progress.build != self.digest() {
+            self.forget_build(world)?;
+        }
+        self.tell_of_blind_spots(world)?;
+        self.clock = Instant::now();
+        engine::admission_mut(world).note_build();
+        let mut done = 0.0;
+        while !self.is_built() {
+            self.state.afresh.drop_terms(world);
+            let work = engine::all_or_fail(world, "a build", |world| self.step(world));
+            done = match work.and_then(|work| self.pass_in_build(world, work).map(|()| work)) {
+                Err(Error::Budget(_)) if world.is_on_trial() => return Err(outgrown(done)),
+                work => work?,
+            };
+        }
+        Ok(())
+    }
+
+    /// The plan alone is less than any later cut within an evaluation. Saving it counts toward the build's time.
+    fn pass_in_build(&mut self, world: &mut World, work: f64) -> Result<()> {
+        engine::show_building(world, !self.is_built());
+        if !self.is_built() {
+            self.pass(world, work)?;
+            self.first_image_bytes.get_or_insert(if world.is_resumed() {
+                0
+            } else {
+                engine::admission(world).last_image_bytes()
+            });
+            return Ok(());
+        }
+        self.show(world, work);
+        self.build_image_bytes = engine::admission_mut(world).take_largest_image_bytes();
+        self.bare_build_bytes = world.budget().peak_bytes() - self.state.afresh.results_bytes();
+        world.cheap_safe_point(|save| self.state.save(save))?;
+        self.built_at = engine::commits(world).safe_point();
+        let seconds = self.clock.elapsed().as_secs_f64();
+        self.state.progress.summary.iter_mut().for_each(|summary| summary.seconds += seconds);
+        Ok(())
+    }
+
+    /// Returns once the build and the evaluations so far are durable everywhere.
+    ///
+    /// After a resize the old commit holds them, and so it stays until something has been built or propagated at the new P.
+    pub fn commit(&mut self, world: &mut World) -> Result<()> {
+        // A build that was restored from a provisional commit has yet to be judged.
+        let is_judged = engine::admission(world).has_addressed_size() && !world.is_on_trial();
+        let has_news = (self.is_built() && is_judged) || engine::admission(world).has_fitted() || self.has_new_notes();
+        if engine::commits(world).has_old_commit() && !has_news {
+            return engine::report_old_commit_stays(world);
+        }
+        world.commit(|save| self.state.save(save))
+    }
+
+    /// Like [`commit`](Self::commit), but leaves the build out unless the job's folder is kept and saving the build
+    /// costs at most a tenth of the run.
+    pub fn finish(mut self, world: &mut World) -> Result<()> {
+        self.commit_results(world)
+    }
+
+    /// Like [`finish`](Self::finish), for a solver that has yet to read what was [recorded](Self::recorded) or
+    /// [remembered](Self::remembered).
+    pub fn commit_results(&mut self, world: &mut World) -> Result<()> {
+        if world.folder_is_kept() {
+            if !engine::is_too_dear_to_save(world, self.built_at)? {
+                return world.commit(|save| self.state.save(save));
+            }
+            engine::notify(
+                world,
+                "the folder keeps the results but not the build, which would take over a tenth of the run to save",
+            )?;
+        }
+        world.commit(|save| self.state.save_results(save.omit_layers()))
+    }
+
+    /// Refuses a point of the wrong length, or one that is not finite. It involves no other rank.
+    pub fn check<'a>(&self, point: impl Into<Point<'a>>) -> Result<()> {
+        let (point, parameters) = (point.into(), self.circuit.parameters());
+        require!(point.len() == parameters, "a point has {parameters} numbers, not {}", point.len());
+        require!(point.is_finite(), "a point has a number that is not finite");
+        Ok(())
+    }
+
+    /// What a build is known by.
+    fn digest(&self) -> u64 {
+        build_digest(&self.circuit, self.threshold, &self.point)
+    }
+
+    fn is_built(&self) -> bool {
+        matches!(self.state.phase, Phase::Ready(..))
+    }
+
+    fn forget_build(&mut self, world: &mut World) -> Result<()> {
+        let Progress { build, summary, .. } = self.state.progress;
+        self.drop_phase(world);
+        self.state.progress = Progress { build: self.digest(), ..Progress::default() };
+        self.state.has_earlier_build = false;
+        summary.map_or(Ok(()), |summary| {
+            engine::all_or_fail(world, "a build", |_| self.state.summaries.push(build, summary))
+        })
+    }
+
+    /// The program's own layers stay, which after a resume may lie among the build's.
+    fn drop_phase(&mut self, world: &mut World) {
+        self.state.estimating = None;
+        match std::mem::replace(&mut self.state.phase, Phase::Unbuilt) {
+            Phase::Unbuilt => return,
+            Phase::Building(_) => {}
+            Phase::Pruning(prune) => engine::drop_layers(world, prune.into_plan().0.stages.layers()),
+            Phase::Ready(plan, _) | Phase::Unclaimed(plan) => engine::drop_layers(world, plan.stages.layers()),
+        }
+        engine::discard_journal(world);
+    }
+
+    /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
+    fn step(&mut self, world: &mut World) -> Result<f64> {
+        engine::commits_mut(world).take_up_journal();
+        let (circuit, algebra, progress) = (&self.circuit, &mut self.algebra, &mut self.state.progress);
+        let earlier_summary = progress.summary;
+        let gates = circuit.gate_count();
+        let setting = Setting {
+            circuit,
+            point: &self.point,
+            threshold: self.threshold.recorded(circuit),
+            is_recorded: true,
+            end: gates,
+            fades_under: 0.0,
+        };
+        let phase = std::mem::replace(&mut self.state.phase, Phase::Unbuilt);
+        let earlier_phase = std::mem::discriminant(&phase);
+        self.state.phase = match phase {
+            Phase::Unbuilt => {
+                (self.state.origin, self.state.is_build_spare) = (Origin::of(circuit), self.state.is_serving);
+                (progress.seconds, self.state.findings) = (0.0, Findings::default());
+                let mut build = Box::new(Build::start(world, setting, algebra)?);
+                if self.estimator.mode != ErrorMode::Off && !setting.threshold.only_marks() {
+                    build.count_leaks();
+                }
+                Phase::Building(build)
+            }
+            Phase::Building(mut build) if build.gates_done() < gates => {
+                build.step(world, setting, &mut self.state.findings.watch(algebra))?;
+                Findings::watch_leaks(world, &mut build, setting)?;
+                progress.own_terms = build.own_terms() as u64;
+                progress.largest_block = progress.largest_block.max(build.largest_block() as u64);
+                Phase::Building(build)
+            }
+            Phase::Building(mut build) => {
+                self.state.findings.note_terms(world, &mut build, setting)?;
+                let (prune, [terms, pairs]) = Prune::start(world, *build, circuit.words(), algebra)?;
+                progress.summary = Some(Summary { terms, pairs, seconds: 0.0 });
+                self.state.has_earlier_build = false;
+                Phase::Pruning(Box::new(prune))
+            }
+            Phase::Pruning(mut prune) if !prune.is_done() => {
+                prune.step(world, circuit, algebra)?;
+                Phase::Pruning(prune)
+            }
+            Phase::Pruning(prune) => {
+                let (plan, largest_round) = prune.into_plan();
+                progress.round_bytes = size::round_bytes(world, largest_round, &self.point)?;
+                self.state.findings.note_plan(world, &plan)?;
+                world.release_scratch();
+                let replay = Replay::new(world, circuit, &plan)?;
+                let seconds = std::mem::take(&mut progress.seconds) + self.clock.elapsed().as_secs_f64();
+                progress.summary = progress.summary.map(|summary| Summary { seconds, ..summary });
+                (progress.peak_bytes, self.clock) = (world.budget().peak_bytes(), Instant::now());
+                self.pace = Pace::default();
+                Phase::Ready(Box::new(plan), Box::new(replay))
+            }
+            ready => ready,
+        };
+        if std::mem::discriminant(&self.state.phase) != earlier_phase {
+            world.budget().shed_finished_code();
+        }
+        earlier_summary.map_or(Ok(()), |earlier| self.check_against_earlier_build(world, earlier))?;
+        let share = |done: usize| done as f64 / gates.max(1) as f64;
+        Ok(match &self.state.phase {
+            Phase::Building(build) => BUILD_WORK * share(build.gates_done()),
+            Phase::Pruning(prune) => BUILD_WORK + PRUNE_WORK * (1.0 - share(prune.gates_left())),
+            _ => BUILD_WORK + PRUNE_WORK,
+        })
+    }
+
+    /// A safe point, after so much work.
+    fn pass(&mut self, world: &mut World, work: f64) -> Result<()> {
+        self.show(world, work);
+        world.safe_point(|save| self.state.save(save))
+    }
+
+    fn show(&mut self, world: &World, work: f64) {
+        let (progress, now) = (&mut self.state.progress, Instant::now());
+        progress.seconds += (now - std::mem::replace(&mut self.clock, now)).as_secs_f64();
+        let ([done, to_come], scale) = (self.evaluations.map(|count| count as f64), 1000.0);
+        let total = (BUILD_WORK + PRUNE_WORK + done + to_come).max(work);
+        world.show_progress(progress.own_terms, (scale * work) as u64, (scale * total) as u64);
+    }
+}
+
+fn build_digest(circuit: &Circuit, threshold: Threshold, point: &Point<'_>) -> u64 {
+    log::digest(threshold.digest() ^ circuit.digest(), point)
+}
+
+/// Says how far a trial had come, given its work.
+fn outgrown(work: f64) -> Error {
+    let percent = (100.0 * work / BUILD_WORK).min(100.0) as u32;
+    Error::Budget(format!("the count ran out of memory with {percent}% of the gates built"))
+}

@@ -1,0 +1,110 @@
+//! The evaluations that a job has finished. A resumed program asks for them again, and gets them from here.
+
+use hashferry_core::{Result, Save, World};
+
+use super::dealt::Dealt;
+use super::{Evaluations, Point};
+
+/// Regions, each with its name in earlier releases.
+const ROWS: [&str; 2] = ["dealt results", "results"];
+const DIGESTS: [&str; 2] = ["dealt digests", "digests of results"];
+const ERRORS: &str = "dealt errors";
+
+/// In place of the digest of an entry of release 0.1.0.
+pub const UNNAMED: u64 = 0;
+
+/// Its entries are dealt out over the ranks.
+pub struct Log {
+    pub entries: Evaluations,
+    /// For each, a digest of its point and its build.
+    digests: Dealt<u64>,
+    /// How many this run of the program has asked for.
+    asked: usize,
+    /// The digest of the build whose entries this run has recalled last.
+    pub latest_build: Option<u64>,
+    /// The first of those entries.
+    first_of_latest: usize,
+}
+
+/// What an evaluation is known by.
+pub fn digest<'a>(build: u64, point: impl Into<Point<'a>>) -> u64 {
+    point.into().hash(build) | 1
+}
+
+impl Log {
+    /// From the last commit, at this P or at another.
+    pub fn restore(world: &mut World, parameters: usize) -> Result<Self> {
+        let entries = Evaluations::new([Dealt::restore(world, ROWS)?, Dealt::restore(world, [ERRORS; 2])?], parameters);
+        let mut log = Self {
+            entries,
+            digests: Dealt::restore(world, DIGESTS)?,
+            asked: 0,
+            latest_build: None,
+            first_of_latest: 0,
+        };
+        log.resize(log.entries.len())?;
+        Ok(log)
+    }
+
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        save.append(ROWS[0], &self.entries.rows.own).append(DIGESTS[0], &self.digests.own);
+        if self.entries.errors.len() > 0 {
+            save.append(ERRORS, &self.entries.errors.numbers.own);
+        }
+    }
+
+    /// What the entries take on this rank.
+    pub fn charged_bytes(&self) -> u64 {
+        self.entries.rows.own.charged_bytes()
+            + self.entries.errors.numbers.own.charged_bytes()
+            + self.digests.own.charged_bytes()
+    }
+
+    /// The entries that this run has not asked for yet.
+    pub fn ahead(&self) -> usize {
+        self.entries.len() - self.asked
+    }
+
+    /// That of the first entry which this run has not asked for.
+    pub fn next_digest(&self, world: &mut World) -> Result<Option<u64>> {
+        let next = self.asked as u64;
+        (self.ahead() > 0).then(|| Ok(self.digests.read(world, next..next + 1)?[0])).transpose()
+    }
+
+    /// Asks for that entry, and returns its number.
+    pub fn take_next(&mut self) -> usize {
+        self.asked += 1;
+        self.asked - 1
+    }
+
+    /// Drops the entries that this run has not asked for.
+    pub fn drop_rest(&mut self) -> Result<()> {
+        self.resize(self.asked)
+    }
+
+    /// The entries that are asked for from now on are of this build.
+    pub fn enter_build(&mut self, build: u64) {
+        (self.latest_build, self.first_of_latest) = (Some(build), self.asked);
+    }
+
+    /// Drops the entries of the build that the program has come to, and all later ones. Returns how many those are, and
+    /// whether it has asked for some.
+    pub fn drop_build(&mut self, build: u64) -> Result<(usize, bool)> {
+        let first = if self.latest_build == Some(build) { self.first_of_latest } else { self.asked };
+        let outcome = (self.entries.len() - first, std::mem::replace(&mut self.asked, first) > first);
+        self.drop_rest().map(|()| outcome)
+    }
+
+    /// Adds one of a pass's points after the entries that were asked for, which are all.
+    pub fn push(&mut self, world: &mut World, digest: u64, pass: &Evaluations, point: usize) -> Result<()> {
+        self.entries.rows.extend_from(world, &pass.rows, pass.row(point)?)?;
+        self.entries.errors.copy(world, self.asked, &pass.errors, point)?;
+        self.asked += 1;
+        self.digests.extend(&[digest])
+    }
+
+    fn resize(&mut self, len: usize) -> Result<()> {
+        self.entries.resize(len)?;
+        self.digests.resize(len as u64)
+    }
+}

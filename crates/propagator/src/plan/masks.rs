@@ -1,0 +1,269 @@
+//! Finds which gates scale each visit of a block, in its own stage and in those that it waits through.
+//!
+//! It needs no key but each group's root's, since masks are linear: a visit's differs from its root's by those of the
+//! shifts on its *path*, the gates that lead from there.
+
+use std::sync::Arc;
+
+use hashferry_core::{Budget, Buffer, Result};
+use hashferry_packed::key;
+use hashferry_packed::tables::{Join, Tables, Xor};
+
+use super::block::{Block, Front};
+use super::turns::{Course, TurnCache, Turns};
+use crate::limits::STAGE_GATES;
+use crate::window::{Window, after, before};
+
+/// Keys by word: the first word of each, then the second, and so on.
+pub struct Planes {
+    words: usize,
+    len: usize,
+    planes: Buffer<u64>,
+}
+
+impl Planes {
+    pub fn new(budget: &Budget, words: usize) -> Self {
+        Self { words, len: 0, planes: Buffer::new(budget) }
+    }
+
+    /// The keys are then undefined.
+    #[inline(always)]
+    pub fn resize(&mut self, len: usize) -> Result<()> {
+        self.len = len;
+        self.planes.set_len(len * self.words)
+    }
+
+    /// Takes keys that lie back to back.
+    #[inline(always)]
+    pub fn unpack(&mut self, packed: &[u8]) {
+        let (planes, len, mut at) = (&mut self.planes[..], self.len, 0);
+        for place in 0..len {
+            at += key::each_word(&packed[at..], self.words, |word, bits| planes[word * len + place] = bits);
+        }
+    }
+
+    /// Takes the shifts of some of a stage's gates, and 0 for the others.
+    pub fn set_shifts(&mut self, window: &Window, gates: u64) -> Result<()> {
+        self.resize(window.len())?;
+        self.planes.fill(0);
+        for (gate, shift) in window.shifts().enumerate().filter(|(gate, _)| gates >> gate & 1 != 0) {
+            shift.0.iter().for_each(|&(word, bits)| self.planes[word * self.len + gate] = bits);
+        }
+        Ok(())
+    }
+
+    pub fn pack(&self, bytes: &mut Buffer<u8>) -> Result<()> {
+        let mut key = vec![0; self.words];
+        (0..self.len).try_for_each(|place| {
+            self.copy_key(place, &mut key);
+            key::append(&key, bytes)
+        })
+    }
+
+    fn copy_key(&self, place: usize, key: &mut [u64]) {
+        key.iter_mut().zip(self.planes[place..].iter().step_by(self.len)).for_each(|(word, &bits)| *word = bits);
+    }
+}
+
+/// From keys and paths to masks in one stage, and from those to the joined entries of their gates.
+pub struct Lookup<J: Join> {
+    stage: usize,
+    pub turns: Arc<Turns>,
+    /// For each word that a gate tests.
+    words: Vec<Tables<Xor>>,
+    /// What a path changes in a mask, if any changes anything.
+    changes: Tables<Xor>,
+    has_changes: bool,
+    pub entries: Tables<J>,
+}
+
+impl<J: Join> Lookup<J> {
+    #[inline(always)]
+    fn move_to(&mut self, stage: usize, turns: Arc<Turns>, shifts: &Planes) {
+        let columns = turns.window.tests.columns();
+        self.words.reserve_exact(columns.len().saturating_sub(self.words.len()));
+        self.words.resize_with(self.words.len().max(columns.len()), Tables::empty);
+        for (tables, (_, columns)) in self.words.iter_mut().zip(columns) {
+            tables.set(columns);
+        }
+        (self.stage, self.turns) = (stage, turns);
+        let mut changes = [0; STAGE_GATES];
+        self.of_keys(shifts, &mut changes[..shifts.len]);
+        self.has_changes = changes != [0; STAGE_GATES];
+        if self.has_changes {
+            self.changes.set(&changes);
+        }
+    }
+
+    /// Sets the masks of the first keys.
+    #[inline(always)]
+    fn of_keys(&self, keys: &Planes, masks: &mut [u64]) {
+        masks.fill(0);
+        for ((word, _), tables) in self.turns.window.tests.columns().iter().zip(&self.words) {
+            tables.join(&keys.planes[word * keys.len..][..masks.len()], masks);
+        }
+    }
+}
+
+/// The lookups for the blocks of one stage. The nearest stages keep theirs, and the others take turns at one more.
+pub struct Lookups<'a, J: Join, F> {
+    course: Course<'a>,
+    cache: &'a mut TurnCache,
+    shifts: &'a Planes,
+    stage: usize,
+    own: Arc<Turns>,
+    near: Vec<Lookup<J>>,
+    set_entries: F,
+}
+
+impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
+    /// `own` and `shifts` are the stage's, and `set_entries` sets the entry of each of some gates.
+    pub fn new(
+        course: Course<'a>,
+        cache: &'a mut TurnCache,
+        shifts: &'a Planes,
+        (stage, own): (usize, Arc<Turns>),
+        set_entries: F,
+    ) -> Self {
+        let near = Vec::with_capacity((course.last - stage).min(cache.near_stages + 1));
+        Self { course, cache, shifts, stage, own, near, set_entries }
+    }
+
+    #[inline(always)]
+    pub fn turns(&mut self, stage: usize) -> Result<Arc<Turns>> {
+        match self.near.get(stage - self.stage) {
+            Some(lookup) if lookup.stage == stage => Ok(lookup.turns.clone()),
+            _ if stage == self.stage => Ok(self.own.clone()),
+            _ => self.cache.get(self.course, stage),
+        }
+    }
+
+    #[inline(always)]
+    pub fn get(&mut self, stage: usize) -> Result<&Lookup<J>> {
+        let place = (stage - self.stage).min(self.cache.near_stages);
+        while self.near.len() <= place {
+            let (turns, changes, entries) = (self.own.clone(), Tables::empty(), Tables::empty());
+            self.near.push(Lookup {
+                stage: usize::MAX,
+                turns,
+                words: Vec::new(),
+                changes,
+                has_changes: false,
+                entries,
+            });
+        }
+        if self.near[place].stage != stage {
+            let (turns, mut entries) = (self.turns(stage)?, [J::NEUTRAL; STAGE_GATES]);
+            (self.set_entries)(&turns, &mut entries[..turns.window.len()]);
+            self.near[place].entries.set(&entries);
+            self.near[place].move_to(stage, turns, self.shifts);
+        }
+        Ok(&self.near[place])
+    }
+}
+
+/// The groups of a block with keys.
+pub struct Groups {
+    /// For each visit.
+    roots: Buffer<u32>,
+    paths: Buffer<u64>,
+    /// For each root.
+    keys: Planes,
+    root_masks: Buffer<u64>,
+    /// For each pair.
+    gates: Buffer<u8>,
+}
+
+impl Groups {
+    pub fn new(budget: &Budget, words: usize) -> Self {
+        Self {
+            roots: Buffer::new(budget),
+            paths: Buffer::new(budget),
+            keys: Planes::new(budget, words),
+            root_masks: Buffer::new(budget),
+            gates: Buffer::new(budget),
+        }
+    }
+
+    #[inline(always)]
+    pub fn make_room(&mut self, block: &Block) -> Result<()> {
+        self.roots.set_len(block.visits())?;
+        self.paths.set_len(block.visits())?;
+        self.keys.resize(block.scaling[0].len())?;
+        self.root_masks.set_len(block.scaling[0].len())?;
+        self.gates.set_len(block.pairs().len())
+    }
+
+    /// Finds each visit's root and path.
+    #[inline(always)]
+    pub fn load(&mut self, block: &Block, keys: &[u8]) -> Result<()> {
+        self.make_room(block)?;
+        self.keys.unpack(keys);
+        let (visits, pairs) = (block.visits(), block.pairs());
+        let (roots, paths, gates) =
+            (&mut self.roots[..visits], &mut self.paths[..visits], &mut self.gates[..pairs.len()]);
+        block.runs().for_each(|(gate, run)| gates[run].fill(gate as u8));
+        for (&visit, root) in block.scaling[0].iter().zip(0..) {
+            (roots[visit as usize], paths[visit as usize]) = (root, 0);
+        }
+        for &end in block.scaling[1].iter() {
+            let (pair, side) = (end as usize / 2, end as usize % 2);
+            let (visit, parent) = (pairs[pair][side] as usize, pairs[pair][1 - side] as usize);
+            (roots[visit], paths[visit]) = (roots[parent], paths[parent] ^ 1 << (gates[pair] % 64));
+        }
+        Ok(())
+    }
+
+    /// Takes each visit's root and path as they are given.
+    #[inline(always)]
+    pub fn take(&mut self, block: &Block, keys: &[u8], visits: impl Iterator<Item = (u32, u64)>) -> Result<()> {
+        self.make_room(block)?;
+        self.keys.unpack(keys);
+        self.roots
+            .iter_mut()
+            .zip(self.paths.iter_mut())
+            .zip(visits)
+            .for_each(|((root, path), visit)| (*root, *path) = visit);
+        Ok(())
+    }
+
+    /// Sets the masks of the first visits in a lookup's stage.
+    #[inline(always)]
+    pub fn find_masks<J: Join>(&mut self, lookup: &Lookup<J>, front: Front, masks: &mut [u64]) {
+        let root_masks = &mut self.root_masks[..front.roots];
+        lookup.of_keys(&self.keys, root_masks);
+        masks.iter_mut().zip(self.roots.iter()).for_each(|(mask, &root)| *mask = root_masks[root as usize]);
+        if lookup.has_changes {
+            lookup.changes.join(&self.paths[..front.visits], masks);
+        }
+    }
+
+    /// Sets the masks of the cosines that are due in the block's own stage: before each end, and then after each
+    /// visit's last.
+    #[inline(always)]
+    pub fn find_due<J: Join>(&mut self, lookup: &Lookup<J>, block: &Block, masks: &mut [u64]) {
+        let (due, masks) = masks.split_at_mut(block.ends.len());
+        self.find_all_masks(lookup, masks);
+        for (gate, run) in block.runs() {
+            take_due(gate, &block.pairs()[run.clone()], masks, &mut due.as_chunks_mut().0[run]);
+        }
+    }
+
+    /// Sets the mask of each visit of the block.
+    #[inline(always)]
+    pub fn find_all_masks<J: Join>(&mut self, lookup: &Lookup<J>, masks: &mut [u64]) {
+        self.find_masks(lookup, Front { visits: masks.len(), roots: self.keys.len }, masks);
+    }
+}
+
+/// Moves the cosines that are due before some pairs of one gate from their visits' masks to their ends.
+#[inline(always)]
+pub fn take_due(gate: usize, pairs: &[[u32; 2]], masks: &mut [u64], due: &mut [[u64; 2]]) {
+    let (before, after) = (before(gate), after(gate));
+    for (pair, due) in pairs.iter().zip(due) {
+        for side in 0..2 {
+            let mask = &mut masks[pair[side] as usize];
+            (due[side], *mask) = (*mask & before, *mask & after);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The stages' gates at the points of one replay.
+
+use std::sync::Arc;
+
+use hashferry_core::{Budget, Reservation, Result};
+use hashferry_packed::tables::{Lanes, Tables, Xor};
+
+use super::{Segment, Stages};
+use crate::limits::{STAGE_GATES, WINDOW_BYTES_PER_WAIT, WINDOW_CACHE_BYTES};
+use crate::window::{Tests, Window};
+use crate::{Angle, Circuit, Point};
+
+/// What a stage's turns take beside their tests, and what each of its gates adds.
+const TURNS_BYTES: usize = 288;
+const GATE_BYTES: usize = 32;
+
+/// A number for each gate and each point.
+pub type ByGate<const L: usize> = [Lanes<L>; STAGE_GATES];
+
+/// Some gates, with a sine and a cosine for each at each point.
+///
+/// A cosine's slope is minus its tangent times the *flow*: a term's value times its adjoint. That is the same all the
+/// way from one pair of the term to its next, and has the cosine as a factor, so it is as exact at Clifford angles.
+#[derive(Default)]
+pub struct Turns {
+    /// Without its shifts.
+    pub window: Window,
+    sines: Vec<f64>,
+    cosines: Vec<f64>,
+    /// The gates that have a parameter.
+    pub varied: u64,
+    /// Its number in the circuit, if they are a stage's and come from the cache.
+    pub first_gate: usize,
+}
+
+impl Turns {
+    pub fn new(angles: Vec<Angle>, tests: Tests, points: &[Point<'_>]) -> Self {
+        let mut turns = Self::default();
+        (turns.window.angles, turns.window.tests) = (angles, tests);
+        turns.move_to(points);
+        turns
+    }
+
+    fn move_to(&mut self, points: &[Point<'_>]) {
+        let (window, lanes) = (&self.window, points.len());
+        [self.sines, self.cosines] = [(); 2].map(|()| vec![0.0; window.len() * lanes]);
+        for (lane, point) in points.iter().enumerate() {
+            for (gate, turn) in window.turns(point.radians()).enumerate() {
+                let (angle, at) = (window.angles[gate], gate * lanes + lane);
+                (self.sines[at], self.cosines[at]) = angle.quarter_turns().unwrap_or(turn);
+                self.varied |= u64::from(matches!(angle, Angle::Parameter { .. })) << gate;
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn cosines<const L: usize>(&self) -> &[Lanes<L>] {
+        self.cosines.as_chunks().0
+    }
+
+    #[inline(always)]
+    pub fn sin_cos<const L: usize>(&self, gate: usize) -> (Lanes<L>, Lanes<L>) {
+        (self.sines.as_chunks().0[gate], self.cosines()[gate])
+    }
+
+    /// At one point. Each further point adds less than half.
+    fn memory_bytes(&self) -> u64 {
+        self.window.tests.memory_bytes() + (GATE_BYTES * self.window.len() + TURNS_BYTES) as u64
+    }
+}
+
+/// Where the stages' turns come from.
+#[derive(Clone, Copy)]
+pub struct Course<'a> {
+    pub circuit: &'a Circuit,
+    /// The earliest may be missing.
+    pub stages: &'a Stages,
+    /// The stage that stands for the value.
+    pub last: usize,
+    /// The compiler has none.
+    pub points: &'a [Point<'a>],
+}
+
+/// Keeps as many stages' turns as there is room for, since outputs that wait need them again and again.
+pub struct TurnCache {
+    /// In order of stages.
+    kept: Vec<(usize, Arc<Turns>)>,
+    kept_bytes: u64,
+    room_bytes: u64,
+    /// How often a stage needs a later one.
+    waits: u64,
+    /// The stages that may keep their tables from one block to the next.
+    pub near_stages: usize,
+    /// What those tables take.
+    other_bytes: u64,
+    charge: Reservation,
+}
+
+impl TurnCache {
+    pub fn new(budget: &Budget) -> Self {
+        let charge = budget.empty("the gates that terms wait through");
+        Self { kept: Vec::new(), kept_bytes: 0, room_bytes: 0, waits: 0, near_stages: 0, other_bytes: 0, charge }
+    }
+
+    /// Counts the later stages that the outputs of one wait through.
+    pub fn expect_waits(&mut self, stage: usize, segments: &[Segment]) {
+        self.waits += segments.first().map_or(0, |last| u64::from(last.stage).saturating_sub(stage as u64 + 1));
+    }
+
+    /// Reserves room for the last so many stages at one point, in proportion to the bytes that the cache serves.
+    pub fn make_room(&mut self, circuit: &Circuit, stages: usize, served_bytes: u64) -> Result<()> {
+        let tests_bytes = circuit.words() * size_of::<(usize, [u64; 64])>();
+        let all_bytes = stages * (TURNS_BYTES + tests_bytes) + GATE_BYTES * circuit.gate_count();
+        let waits_bytes = (WINDOW_BYTES_PER_WAIT * self.waits).min(all_bytes as u64);
+        let room_bytes = (WINDOW_CACHE_BYTES + served_bytes / 8).max(waits_bytes);
+        let room_bytes = room_bytes.min(256 * circuit.gate_count() as u64);
+        let table_bytes = ((circuit.words() + 2) * size_of::<Tables<Xor>>()) as u64;
+        self.room_bytes = self.room_bytes.max(room_bytes);
+        self.near_stages = stages.min((served_bytes / 8 / table_bytes) as usize);
+        self.other_bytes = self.near_stages as u64 * table_bytes;
+        self.widen(1)
+    }
+
+    /// What each point after the first takes.
+    pub fn lane_bytes(&self) -> u64 {
+        self.room_bytes / 2 + (self.near_stages * size_of::<Tables<Xor>>()) as u64
+    }
+
+    /// Reserves room for so many points.
+    pub fn widen(&mut self, lanes: usize) -> Result<()> {
+        self.charge.resize(self.room_bytes + self.other_bytes + (lanes as u64 - 1) * self.lane_bytes())
+    }
+
+    pub fn move_to(&mut self, points: &[Point<'_>]) {
+        for (_, turns) in &mut self.kept {
+            Arc::get_mut(turns).expect("no stage is under way").move_to(points);
+        }
+    }
+
+    pub fn get(&mut self, course: Course<'_>, stage: usize) -> Result<Arc<Turns>> {
+        let place = match self.kept.binary_search_by_key(&stage, |kept| kept.0) {
+            Ok(place) => return Ok(self.kept[place].1.clone()),
+            Err(place) => place,
+        };
+        let gates = course.stages.get(course.last - 1 - stage).gates();
+        let (first_gate, window) = (gates.start, Window::load(course.circuit, gates)?);
+        let turns = Arc::new(Turns { first_gate, ..Turns::new(window.angles, window.tests, course.points) });
+        if self.kept_bytes + turns.memory_bytes() <= self.room_bytes {
+            self.kept_bytes += turns.memory_bytes();
+            self.kept.insert(place, (stage, turns.clone()));
+        }
+        Ok(turns)
+    }
+}

@@ -1,0 +1,105 @@
+//! Turns blocks with keys into blocks with counts.
+
+use hashferry_core::{Budget, Buffer, Result};
+use hashferry_packed::tables::{Sum, Tables};
+
+use crate::limits::BATCH;
+use crate::plan::Segment;
+use crate::plan::block::Block;
+use crate::plan::counts::{Dictionary, DistinctAngles};
+use crate::plan::masks::{Groups, Lookups, take_due};
+use crate::plan::turns::Turns;
+
+const PAIRS_AT_ONCE: usize = 2 * BATCH;
+
+pub struct Counter {
+    /// For each output. They start as the masks of all visits in the stage.
+    counts: Buffer<u64>,
+    /// Those of the outputs in a stage that they wait through.
+    masks: Buffer<u64>,
+    /// Those of the stage's ends, and of its outputs.
+    dictionaries: [Dictionary; 2],
+}
+
+impl Counter {
+    pub fn new(budget: &Budget) -> Self {
+        let dictionaries = [(); 2].map(|()| Dictionary::new(budget));
+        Self { masks: Buffer::new(budget), counts: Buffer::new(budget), dictionaries }
+    }
+
+    /// Gives a block its entries, and runs by distinct angles. `turns` has each gate's, and whether it turns the other way.
+    #[inline(always)]
+    pub fn count<F: Fn(&Turns, &mut [u64])>(
+        &mut self,
+        (block, groups): (&mut Block, &mut Groups),
+        lookups: &mut Lookups<'_, Sum, F>,
+        (segments, stage): (&[Segment], usize),
+        turns: &[(usize, bool)],
+    ) -> Result<()> {
+        let own = lookups.get(stage)?;
+        self.counts.set_len(block.visits())?;
+        groups.find_all_masks(own, &mut self.counts);
+        self.count_ends(block, &own.entries, turns)?;
+        self.masks.set_len(block.waiting_past(segments, 0).visits)?;
+        self.counts.truncate(self.masks.len());
+        self.masks.copy_from_slice(&self.counts);
+        own.entries.look_up(&self.masks, &mut self.counts);
+        for (later, front) in block.waits(segments, stage) {
+            let (lookup, masks) = (lookups.get(later)?, &mut self.masks[..front.visits]);
+            groups.find_masks(lookup, front, masks);
+            lookup.entries.join(masks, &mut self.counts[..front.visits]);
+        }
+        block.scaling[1].set_len(self.counts.len())?;
+        self.dictionaries[1].look_up(&self.counts, &mut block.scaling[1])?;
+        join_runs(&mut block.runs, turns);
+        Ok(())
+    }
+
+    /// It takes a few pairs at a time, since the counts of all would be the largest array of a class of a few qubits.
+    #[inline(always)]
+    fn count_ends(&mut self, block: &mut Block, entries: &Tables<Sum>, turns: &[(usize, bool)]) -> Result<()> {
+        block.scaling[0].set_len(block.ends.len())?;
+        let (mut due, mut counts) = ([[0; 2]; PAIRS_AT_ONCE], [0; 2 * PAIRS_AT_ONCE]);
+        let (mut runs, mut place) = (block.runs.as_chunks::<2>().0, 0);
+        let all_pairs = block.ends.as_chunks_mut::<2>().0.chunks_mut(PAIRS_AT_ONCE);
+        for (pairs, numbers) in all_pairs.zip(block.scaling[0].chunks_mut(2 * PAIRS_AT_ONCE)) {
+            let first = place;
+            while place < first + pairs.len() {
+                let [gate, end] = runs[0].map(|number| number as usize);
+                let some = place - first..pairs.len().min(end - first);
+                if turns[gate].1 {
+                    pairs[some.clone()].iter_mut().for_each(|pair| pair.reverse());
+                }
+                place = first + some.end;
+                take_due(gate, &pairs[some.clone()], &mut self.counts, &mut due[some]);
+                runs = &runs[usize::from(place == end)..];
+            }
+            let counts = &mut counts[..numbers.len()];
+            entries.look_up(due[..pairs.len()].as_flattened(), counts);
+            self.dictionaries[0].look_up(counts, numbers)?;
+        }
+        Ok(())
+    }
+
+    /// Frees the arrays of a block.
+    pub fn release(&mut self) {
+        self.counts.release();
+        self.masks.release();
+    }
+
+    /// Appends the stage's table.
+    pub fn pack(&mut self, distinct: &DistinctAngles, bytes: &mut Buffer<u8>) -> Result<()> {
+        self.dictionaries.iter_mut().try_for_each(|dictionary| dictionary.pack(distinct, bytes))
+    }
+}
+
+/// Makes one run of each row of runs whose gates have the same distinct angle.
+fn join_runs(all: &mut Buffer<u32>, turns: &[(usize, bool)]) {
+    let (runs, mut count) = (all.as_chunks_mut::<2>().0, 0);
+    for run in 0..runs.len() {
+        let (angle, end) = (turns[runs[run][0] as usize].0 as u32, runs[run][1]);
+        count += usize::from(count == 0 || runs[count - 1][0] != angle);
+        runs[count - 1] = [angle, end];
+    }
+    all.truncate(2 * count);
+}

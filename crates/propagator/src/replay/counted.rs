@@ -1,0 +1,146 @@
+//! The factors of a plan with counts. A stage works out those of its table's entries, and its blocks look them up.
+
+use std::ops::Range;
+
+use hashferry_core::{Budget, Buffer, Result};
+use hashferry_packed::bits::set_bits;
+use hashferry_packed::columns::Column;
+use hashferry_packed::rounding::square_precisely;
+use hashferry_packed::tables::Lanes;
+
+use super::block::{self, Factors, Scratch, Stage, plus, rounded, times};
+use super::slopes::Slopes;
+use crate::limits::MOST_DISTINCT_ANGLES;
+use crate::plan::block::Block;
+use crate::plan::turns::Turns;
+use crate::window::Tests;
+use crate::{Angle, Point};
+
+/// The entries of a stage's ends, or of its outputs.
+struct Entries {
+    factors: Buffer<f64>,
+    /// For each angle, each entry's count.
+    counts: Buffer<f64>,
+    /// The angles that some entry has.
+    used: u64,
+}
+
+pub struct Counted {
+    pub angles: Vec<Angle>,
+    entries: [Entries; 2],
+    column: Buffer<u32>,
+}
+
+impl Counted {
+    pub fn new(budget: &Budget, angles: Vec<Angle>) -> Self {
+        let entries = [(); 2].map(|()| Entries { factors: Buffer::new(budget), counts: Buffer::new(budget), used: 0 });
+        Self { angles, entries, column: Buffer::new(budget) }
+    }
+
+    /// Reserves what a stage's table takes at one point.
+    pub fn make_room(&mut self, table: &[u8]) -> Result<()> {
+        self.load::<1>(table, &[[1.0]; MOST_DISTINCT_ANGLES][..self.angles.len()])
+    }
+
+    /// What one point takes, while no pass has had more.
+    pub fn lane_bytes(&self) -> u64 {
+        self.entries.iter().map(|entries| entries.factors.charged_bytes()).sum()
+    }
+
+    fn load<const L: usize>(&mut self, mut table: &[u8], cosines: &[Lanes<L>]) -> Result<()> {
+        for entries in &mut self.entries {
+            entries.factors.clear();
+            entries.counts.clear();
+            entries.used = 0;
+            for (angle, &cosine) in cosines.iter().enumerate() {
+                let (column, mut power, mut rest) = (Column::take(&mut table), cosine, [0.0; L]);
+                column.unpack(&mut self.column)?;
+                entries.factors.resize(column.len * L, 1.0)?;
+                let counts = entries.counts.extend_by(column.len)?;
+                counts.iter_mut().zip(self.column.iter()).for_each(|(count, &number)| *count = number.into());
+                entries.used |= u64::from(column.width > 0) << angle;
+                for bit in 0..column.width {
+                    let choices = [[1.0; L], power];
+                    for (factor, &count) in entries.factors.as_chunks_mut().0.iter_mut().zip(self.column.iter()) {
+                        *factor = rounded(times(*factor, choices[(count >> bit & 1) as usize]));
+                    }
+                    square_precisely(&mut power, &mut rest);
+                    (power, rest) = (rounded(power), rounded(rest));
+                }
+            }
+            if cosines.is_empty() {
+                entries.factors.resize(L, 1.0)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn run<const L: usize>(
+        &mut self,
+        scratch: &mut Scratch,
+        stage: Stage<'_, L>,
+        points: &[Point<'_>],
+    ) -> Result<()> {
+        let turns = Turns::new(self.angles.clone(), Tests::default(), points);
+        self.load::<L>(stage.contents.table, turns.cosines())?;
+        block::run(scratch, stage, &turns, &mut Loaded { entries: &self.entries, turns: &turns })
+    }
+}
+
+struct Loaded<'a> {
+    entries: &'a [Entries; 2],
+    turns: &'a Turns,
+}
+
+impl<const L: usize> Factors<L> for Loaded<'_> {
+    #[inline(always)]
+    fn find(&mut self, _: &Block, _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn of_pairs(
+        &self,
+        block: &Block,
+        pairs: Range<usize>,
+    ) -> impl DoubleEndedIterator<Item = [Lanes<L>; 2]> + ExactSizeIterator {
+        let factors = self.entries[0].factors.as_chunks().0;
+        block.scaling[0].as_chunks().0[pairs].iter().map(|&[from, to]| [factors[from as usize], factors[to as usize]])
+    }
+
+    #[inline(always)]
+    fn of_outputs(&self, block: &Block, visits: Range<usize>) -> impl Iterator<Item = Lanes<L>> {
+        let factors = self.entries[1].factors.as_chunks().0;
+        block.scaling[1][visits].iter().map(|&entry| factors[entry as usize])
+    }
+
+    #[inline(always)]
+    fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) -> Result<()> {
+        let (mut sums, flows) = ([[0.0; L]; MOST_DISTINCT_ANGLES], <[_; 2]>::from(flows.split_at(block.ends.len())));
+        for ((entries, numbers), flows) in self.entries.iter().zip(&block.scaling).zip(flows) {
+            let len = entries.factors.len() / L;
+            for angle in set_bits(entries.used & self.turns.varied) {
+                sums[angle] = plus(sums[angle], weigh(flows, numbers, &entries.counts[angle * len..][..len]));
+            }
+        }
+        gradient.add_flows(self.turns, self.turns.varied, &sums);
+        Ok(())
+    }
+}
+
+/// The sum of the flows, each times the count of its entry.
+#[inline(always)]
+fn weigh<const L: usize>(flows: &[Lanes<L>], entries: &[u32], counts: &[f64]) -> Lanes<L> {
+    // Four sums hide the latency of an addition.
+    let ((flows, last_flows), (entries, last_entries)) = (flows.as_chunks::<4>(), entries.as_chunks::<4>());
+    let mut sums = [[0.0; L]; 4];
+    for (flows, entries) in flows.iter().zip(entries) {
+        for index in 0..4 {
+            sums[index] = plus(sums[index], times(flows[index], [counts[entries[index] as usize]; L]));
+        }
+    }
+    for (&flow, &entry) in last_flows.iter().zip(last_entries) {
+        sums[0] = plus(sums[0], times(flow, [counts[entry as usize]; L]));
+    }
+    plus(plus(sums[0], sums[1]), plus(sums[2], sums[3]))
+}

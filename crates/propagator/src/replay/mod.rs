@@ -1,0 +1,353 @@
+//! An evaluation at up to eight points: forward through the stages to the value, and backward to the gradient.
+//!
+//! A stage's outputs go straight to the slots of the inputs that they become, and stay there for the backward pass,
+//! which replaces them with their adjoints. So between stages, the inputs and the sums are the whole state.
+
+mod block;
+mod counted;
+mod keyed;
+mod saving;
+mod slopes;
+mod summing;
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use self::block::{Scratch, Stage};
+use self::counted::Counted;
+use self::keyed::Keyed;
+pub use self::saving::saved_lanes;
+use hashferry_core::engine::Seal;
+use hashferry_core::{Buffer, Direction, Result, World};
+use hashferry_packed::rounding::add_compensated;
+use hashferry_packed::tables::Lanes;
+
+use self::slopes::Slopes;
+use super::dealt;
+use super::errors::per_parameter;
+use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS};
+use super::plan::counts::DistinctAngles;
+use super::plan::turns::Course;
+use super::plan::{LOCAL_EXIT, Plan, PlannedStage, outputs_past};
+use super::results::SECONDS;
+use super::{Circuit, Evaluations, Point};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Position {
+    lanes: usize,
+    /// One for each stage forward, and then one for each backward.
+    steps_done: usize,
+}
+
+/// How the cosines are found.
+enum Scaling {
+    Counted(Box<Counted>),
+    Keyed(Box<Keyed>),
+}
+
+pub struct Replay {
+    position: Option<Position>,
+    /// Of the points of the latest pass, whose caller holds them.
+    digests: Vec<u64>,
+    /// The later stages whose cosines' slopes still lack the band that the backward pass has just left.
+    unswept: Range<usize>,
+    /// Those of the latest pass, as far as they are added up.
+    results: Evaluations,
+    /// Whether the gradient is dealt out.
+    is_long: bool,
+    inputs: Buffer<f64>,
+    /// In a pass that was restored: the seal of its inputs, and those that a stage could write since. A job that is hit often
+    /// cuts after a few stages, and would spend much of each attempt on reading them all.
+    seal: Option<Seal>,
+    touched: Range<usize>,
+    /// The value and then the [`slopes`], each with a number for each point.
+    sums: Buffer<f64>,
+    /// What each of those has rounded away.
+    lost: Buffer<f64>,
+    /// Adjoints are in this unit, which is the plan's.
+    worth_unit: f64,
+    slopes: usize,
+    /// Those of one stage, or their adjoints.
+    outputs: Buffer<f64>,
+    scratch: Scratch,
+    scaling: Scaling,
+    /// What each further point of a pass takes, and the most points that a pass has had.
+    lane_bytes: u64,
+    widest: usize,
+    /// The most that a rank holds of one point's results.
+    row_bytes: u64,
+    /// What it took to restore a pass that was cut, beyond the room of one point.
+    pub restored_bytes: u64,
+    /// The most that a cut holds of the arrays of one point's pass.
+    pub saved_bytes: u64,
+}
+
+impl Replay {
+    /// Reserves what an evaluation of one point takes.
+    pub fn new(world: &World, circuit: &Circuit, plan: &Plan) -> Result<Self> {
+        let budget = world.budget();
+        let (mut scratch, mut most_outputs) = (Scratch::new(budget), 0);
+        let mut scaling = match DistinctAngles::of(circuit)? {
+            Some(distinct) => Scaling::Counted(Box::new(Counted::new(budget, distinct.angles))),
+            None => Scaling::Keyed(Box::new(Keyed::new(budget, circuit.words())?)),
+        };
+        for number in 0..plan.stages.len() {
+            let Some(contents) = plan.open(plan.stage(number)) else { continue };
+            most_outputs = most_outputs.max(outputs_past(&contents.segments, 0));
+            match &mut scaling {
+                Scaling::Counted(counted) => counted.make_room(contents.table)?,
+                Scaling::Keyed(keyed) => {
+                    keyed.cache.expect_waits(number, &contents.segments);
+                    keyed.cache.make_room(circuit, plan.stages.len(), plan.bytes.len() as u64)?;
+                }
+            }
+            for packed in contents.blocks {
+                scratch.block.make_room(&packed)?;
+                scratch.make_room(1)?;
+                if let Scaling::Keyed(keyed) = &mut scaling {
+                    keyed.make_room(&scratch.block)?;
+                }
+            }
+        }
+        let (parameters, mut slopes) = (circuit.parameters(), circuit.parameters());
+        let (is_long, mut far_flows) = (parameters > WHOLE_PARAMETERS, 0);
+        match &mut scaling {
+            _ if !is_long => {}
+            Scaling::Counted(_) => slopes = MOST_DISTINCT_ANGLES,
+            Scaling::Keyed(keyed) => {
+                slopes = circuit.gate_count().min(BAND_GATES + STAGE_GATES);
+                far_flows = summing::most_far_flows(plan);
+                keyed.far_flows_mut().set_len(far_flows)?;
+            }
+        }
+        let mut results = Evaluations::new([(); 2].map(|()| per_parameter(world, parameters)), parameters);
+        results.resize(1)?;
+        let held_results = dealt::share(results.width, 0, if is_long { world.size() } else { 1 }) as usize;
+        let scaling_bytes = match &scaling {
+            Scaling::Counted(counted) => counted.lane_bytes(),
+            Scaling::Keyed(keyed) => keyed.lane_bytes(),
+        };
+        // Rounds hold an output a few times over on its way.
+        let numbers = plan.inputs() + 4 * most_outputs + 2 * slopes + held_results;
+        Ok(Self {
+            position: None,
+            digests: Vec::new(),
+            unswept: 0..0,
+            results,
+            is_long,
+            inputs: Buffer::zeroed(budget, plan.inputs())?,
+            seal: None,
+            touched: 0..0,
+            sums: Buffer::zeroed(budget, 1 + slopes)?,
+            lost: Buffer::zeroed(budget, 1 + slopes)?,
+            worth_unit: plan.worth_unit,
+            slopes,
+            outputs: Buffer::zeroed(budget, most_outputs)?,
+            lane_bytes: 8 * numbers as u64 + scratch.lane_bytes() + scaling_bytes + 4096,
+            scratch,
+            scaling,
+            widest: 1,
+            row_bytes: 8 * held_results as u64,
+            restored_bytes: 0,
+            saved_bytes: 8 * (plan.inputs() + 2 * (1 + slopes) + far_flows + held_results) as u64,
+        })
+    }
+
+    /// What a pass of so many points takes, beyond what is charged, with their entries in the log.
+    pub fn more_bytes(&self, lanes: usize) -> u64 {
+        lanes.saturating_sub(self.widest) as u64 * self.lane_bytes + lanes as u64 * self.row_bytes
+    }
+
+    /// Between evaluations of so many points.
+    pub fn rest(&mut self, lanes: usize) {
+        self.scratch.rest_if_swollen(lanes);
+    }
+
+    /// Whether it holds the room of several points.
+    pub fn has_widened(&self) -> bool {
+        self.widest > 1
+    }
+
+    /// The results of the last pass, once it has ended.
+    pub fn finished(&self) -> Option<&Evaluations> {
+        (self.position.is_none() && !self.digests.is_empty()).then_some(&self.results)
+    }
+
+    /// The same, for their errors to be added.
+    pub fn results_mut(&mut self) -> &mut Evaluations {
+        &mut self.results
+    }
+
+    /// The points and the steps done of the evaluation that is under way.
+    pub fn progress(&self) -> Option<(usize, usize)> {
+        self.position.map(|position| (position.lanes, position.steps_done))
+    }
+
+    /// Whether the evaluation that is under way is at these points. If so, it takes them up.
+    pub fn goes_on_at(&mut self, points: &[Point<'_>]) -> bool {
+        let is_same = self.digests.iter().copied().eq(points.iter().map(|point| point.hash(0)));
+        if is_same {
+            self.take_points(points);
+        }
+        is_same
+    }
+
+    /// There are 1, 4 or 8 points.
+    pub fn start(&mut self, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<()> {
+        let lanes = points.len();
+        self.inputs.set_len(plan.inputs() * lanes)?;
+        let seeded = self.inputs[plan.stage(0).first_input as usize * lanes..].chunks_exact_mut(lanes);
+        seeded.zip(plan.seeds.iter()).for_each(|(input, seed)| input.fill(seed / circuit.unit()));
+        self.begin(Position { lanes, steps_done: 0 })?;
+        self.digests = points.iter().map(|point| point.hash(0)).collect();
+        self.take_points(points);
+        Ok(())
+    }
+
+    /// Nothing is summed yet.
+    fn begin(&mut self, position: Position) -> Result<()> {
+        (self.position, self.unswept, self.widest) = (Some(position), 0..0, self.widest.max(position.lanes));
+        (self.seal, self.touched) = (None, 0..0);
+        for numbers in [&mut self.sums, &mut self.lost] {
+            numbers.clear();
+            numbers.resize((1 + self.slopes) * position.lanes, 0.0)?;
+        }
+        self.results.resize(0)?;
+        self.results.resize(position.lanes)?;
+        if let Scaling::Keyed(keyed) = &mut self.scaling {
+            keyed.far_flows_mut().clear();
+            keyed.cache.widen(self.widest)?;
+        }
+        Ok(())
+    }
+
+    fn take_points(&mut self, points: &[Point<'_>]) {
+        if let Scaling::Keyed(keyed) = &mut self.scaling {
+            keyed.cache.move_to(points);
+        }
+    }
+
+    /// Runs one stage one way, or one sweep. Returns whether anything is left.
+    pub fn step(&mut self, world: &mut World, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<bool> {
+        let course = Course { circuit, stages: &plan.stages, last: plan.stages.len(), points };
+        match points.len() {
+            1 => self.step_with::<1>(world, plan, course),
+            4 => self.step_with::<4>(world, plan, course),
+            _ => self.step_with::<8>(world, plan, course),
+        }
+    }
+
+    /// Leaves the first `points` in the results, each with this time.
+    pub fn finish(&mut self, circuit: &Circuit, points: usize, seconds: f64) -> Result<()> {
+        self.position = None;
+        self.results.resize(points)?;
+        // The product of the units need not be a float.
+        let exponent = libm::ilogb(circuit.unit()).saturating_add(libm::ilogb(self.worth_unit));
+        self.results.rows.own.iter_mut().for_each(|sum| *sum = libm::scalbn(*sum, exponent));
+        (0..points).for_each(|point| self.results.add(point, SECONDS, seconds));
+        Ok(())
+    }
+
+    fn step_with<const L: usize>(&mut self, world: &mut World, plan: &Plan, course: Course<'_>) -> Result<bool> {
+        let (mut steps_done, last) = (self.position.expect("an evaluation is under way").steps_done, course.last);
+        if self.unswept.is_empty() {
+            let (number, is_forward) =
+                if steps_done < last { (steps_done, true) } else { (2 * last - 1 - steps_done, false) };
+            let band = self.band(plan, number);
+            self.run_stage::<L>(world, plan, course, (number, is_forward), &band)?;
+            if !is_forward && number == band.start {
+                self.leave_band::<L>(world, plan, course.circuit, band)?;
+            }
+            steps_done += 1;
+        } else {
+            self.sweep::<L>(world, plan, course, self.band(plan, 2 * last - steps_done))?;
+        }
+        self.position = Some(Position { lanes: L, steps_done });
+        Ok(steps_done < 2 * last || !self.unswept.is_empty())
+    }
+
+    fn run_stage<const L: usize>(
+        &mut self,
+        world: &mut World,
+        plan: &Plan,
+        course: Course<'_>,
+        (number, is_forward): (usize, bool),
+        band: &Range<usize>,
+    ) -> Result<()> {
+        let Self { inputs, touched, sums, lost, outputs, scratch, scaling, is_long, .. } = self;
+        let planned = plan.stage(number);
+        let contents = plan.open(planned);
+        let segments = contents.as_ref().map_or(&[][..], |contents| &contents.segments);
+        let valued = outputs_past(segments, course.last - 1);
+        outputs.set_len(outputs_past(segments, 0) * L)?;
+        // On the way back, a stage writes only its own slots.
+        let (first, end) =
+            (if is_forward { 0 } else { planned.first_input as usize * L }, plan.inputs_through(planned) * L);
+        if is_forward || contents.is_some() {
+            *touched =
+                if Range::is_empty(touched) { first..end } else { touched.start.min(first)..touched.end.max(end) };
+        }
+        let (inputs, outputs) = (inputs[..end].as_chunks_mut::<L>().0, outputs.as_chunks_mut::<L>().0);
+        let per_unit = plan.worth_unit.recip();
+        let worths = plan.worths[planned.first_worth as usize..][..valued].iter().map(|worth| worth * per_unit);
+        let [(value, sums), (value_lost, lost)] =
+            [sums, lost].map(|numbers| numbers.as_chunks_mut::<L>().0.split_first_mut().expect("there is a value"));
+
+        if !is_forward {
+            outputs.iter_mut().zip(worths.clone()).for_each(|(adjoint, worth)| *adjoint = [worth; L]);
+            cross(world, plan, planned, Direction::Backward, outputs, valued, inputs)?;
+        }
+        if let Some(contents) = &contents {
+            let first = match scaling {
+                Scaling::Counted(_) => 0,
+                Scaling::Keyed(_) => plan.stage(band.start).gates().start,
+            };
+            let gradient = (!is_forward).then_some(Slopes { sums, lost, first_gate: is_long.then_some(first) });
+            let stage = Stage { contents, inputs: &mut inputs[planned.first_input as usize..], outputs, gradient };
+            match scaling {
+                Scaling::Counted(counted) => counted.run(scratch, stage, course.points)?,
+                Scaling::Keyed(keyed) => keyed.run(scratch, stage, course, (number, band.end))?,
+            }
+        }
+        if is_forward {
+            for (&output, worth) in outputs.iter().zip(worths) {
+                add_compensated(value, value_lost, output.map(|output| worth * output));
+            }
+            cross(world, plan, planned, Direction::Forward, outputs, valued, inputs)?;
+        }
+        Ok(())
+    }
+}
+
+/// Copies a stage's outputs from `first_sent` on to their inputs, on whichever ranks, or the other way.
+fn cross<const L: usize>(
+    world: &mut World,
+    plan: &Plan,
+    stage: PlannedStage,
+    direction: Direction,
+    outputs: &mut [Lanes<L>],
+    first_sent: usize,
+    inputs: &mut [Lanes<L>],
+) -> Result<()> {
+    if let Some(layer) = stage.layer() {
+        let (from, to) = if direction == Direction::Forward { (outputs, inputs) } else { (inputs, outputs) };
+        // Outputs lie in the order of their entries.
+        let replay = world.begin(layer, direction, |entries, values| match entries.consecutive() {
+            Some(slots) => values.copy_from_slice(&from[slots]),
+            None => entries.read(1, from, values),
+        })?;
+        return replay.finish(|entries, values| match entries.consecutive() {
+            Some(slots) => to[slots].copy_from_slice(values),
+            None => entries.write(values, to),
+        });
+    }
+    if stage.exit == LOCAL_EXIT {
+        let slots = plan.bytes[stage.end as usize..].as_chunks().0.iter().map(|&slot| u32::from_ne_bytes(slot));
+        for (output, slot) in outputs[first_sent..].iter_mut().zip(slots) {
+            let input = &mut inputs[slot as usize];
+            if direction == Direction::Forward { *input = *output } else { *output = *input }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,73 @@
+//! What a commit holds of an evaluation that it cuts.
+
+use hashferry_core::engine::Seal;
+use hashferry_core::{Buffer, Result, Save, World, engine};
+
+use super::{Position, Replay, Scaling};
+
+const INPUTS: &str = "replay inputs";
+
+/// The points of the evaluation that the last commit cut, and whether this release can go on with it.
+pub fn saved_lanes(world: &mut World) -> Result<Option<(usize, bool)>> {
+    let position: Option<Position> = world.saved().optional_value("stage replay")?;
+    // Earlier releases rounded in other ways.
+    let can_go_on = world.saved().has("rounding of stage sums")?;
+    Ok(position.map(|position| (position.lanes, can_go_on)))
+}
+
+/// Reads a region into the room that a buffer has.
+fn refill(world: &mut World, name: &str, buffer: &mut Buffer<f64>) -> Result<()> {
+    buffer.set_len(world.saved().len::<f64>(name)? as usize)?;
+    world.restore_into(name, 0, buffer)
+}
+
+impl Replay {
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        let Some(position) = &self.position else { return };
+        save.value("stage replay", position)
+            .rewrite("replay digests", &self.digests)
+            .sealed(INPUTS, &self.inputs, self.seal, self.touched.clone())
+            .rewrite("stage sums", &self.sums)
+            .rewrite("rounding of stage sums", &self.lost);
+        if let (Scaling::Keyed(keyed), true) = (&self.scaling, self.is_long) {
+            save.value("unswept stages", &self.unswept)
+                .rewrite("far flows", keyed.far_flows())
+                .rewrite("replay results", &self.results.rows.own);
+        }
+    }
+
+    /// The results of a pass that has ended, with room for all of their errors.
+    pub fn save_finished<'a>(&'a self, save: &mut Save<'a>) {
+        save.rewrite("replay digests", &self.digests)
+            .rewrite("replay results", &self.results.rows.own)
+            .rewrite("replay errors", &self.results.errors.numbers.own);
+    }
+
+    /// Reads those back.
+    pub fn restore_finished(&mut self, world: &mut World, points: usize) -> Result<()> {
+        self.digests = world.restore("replay digests")?.to_vec();
+        self.results.resize(points)?;
+        self.results.errors.resize(points)?;
+        world.restore_into("replay results", 0, &mut self.results.rows.own)?;
+        world.restore_into("replay errors", 0, &mut self.results.errors.numbers.own)
+    }
+
+    /// Takes up the evaluation that the last commit cut, if it cut one.
+    pub fn restore(&mut self, world: &mut World) -> Result<()> {
+        let Some(position) = world.saved().optional_value::<Position>("stage replay")? else { return Ok(()) };
+        let used_bytes = world.budget().used_bytes();
+        self.begin(position)?;
+        self.digests = world.restore("replay digests")?.to_vec();
+        refill(world, INPUTS, &mut self.inputs)?;
+        engine::commits_mut(world).seal_restored(INPUTS, *self.seal.insert(Seal::new()));
+        refill(world, "stage sums", &mut self.sums)?;
+        refill(world, "rounding of stage sums", &mut self.lost)?;
+        if let (Scaling::Keyed(keyed), true) = (&mut self.scaling, self.is_long) {
+            self.unswept = world.restore_value("unswept stages")?.unwrap_or_default();
+            refill(world, "far flows", keyed.far_flows_mut())?;
+            refill(world, "replay results", &mut self.results.rows.own)?;
+        }
+        self.restored_bytes = world.budget().used_bytes().saturating_sub(used_bytes);
+        Ok(())
+    }
+}

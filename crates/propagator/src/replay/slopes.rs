@@ -1,0 +1,59 @@
+//! Where a rank sums slopes, until they are added up over all ranks.
+//!
+//! A short gradient has a sum for each parameter on every rank. A long one is dealt out, and a rank has sums only for
+//! the gates of one *band* of stages at a time.
+
+use std::ops::Range;
+
+use hashferry_packed::bits::set_bits;
+use hashferry_packed::rounding::add_compensated;
+use hashferry_packed::tables::{Lanes, zip};
+
+use crate::Angle;
+use crate::limits::BAND_GATES;
+use crate::plan::Plan;
+use crate::plan::turns::Turns;
+
+/// The stages that start within the same [`BAND_GATES`] gates as this one.
+pub fn band(plan: &Plan, stage: usize) -> Range<usize> {
+    let number = plan.stage(stage).first_gate as usize / BAND_GATES;
+    let first_stage = |number: usize| {
+        let mut range = 0..plan.stages.len();
+        while !range.is_empty() {
+            let middle = range.start.midpoint(range.end);
+            let is_before = (plan.stage(middle).first_gate as usize) < number * BAND_GATES;
+            range = if is_before { middle + 1..range.end } else { range.start..middle };
+        }
+        range.start
+    };
+    first_stage(number)..first_stage(number + 1)
+}
+
+/// A rank's sums of slopes.
+pub struct Slopes<'a, const L: usize> {
+    pub sums: &'a mut [Lanes<L>],
+    /// What each has rounded away.
+    pub lost: &'a mut [Lanes<L>],
+    /// The gate of the first sum, unless the sums are by parameter. A plan with counts has an angle in place of a gate.
+    pub first_gate: Option<usize>,
+}
+
+impl<const L: usize> Slopes<'_, L> {
+    /// Adds a slope by a gate's angle.
+    #[inline(always)]
+    pub fn add(&mut self, turns: &Turns, gate: usize, slope: Lanes<L>) {
+        if let Angle::Parameter { index, scale } = turns.window.angles[gate] {
+            let place = self.first_gate.map_or(index as usize, |first| turns.first_gate - first + gate);
+            add_compensated(&mut self.sums[place], &mut self.lost[place], slope.map(|slope| scale * slope));
+        }
+    }
+
+    /// Adds the slopes of the flows through some gates' cosines.
+    #[inline(always)]
+    pub fn add_flows(&mut self, turns: &Turns, gates: u64, flows: &[Lanes<L>]) {
+        for gate in set_bits(gates) {
+            let (sin, cos) = turns.sin_cos(gate);
+            self.add(turns, gate, zip(flows[gate], zip(sin, cos, |sin, cos| sin / cos), |flow, tan| -flow * tan));
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Adding up the ranks' sums, a band at a time.
+//!
+//! An output may wait through the gates of later bands, whose sums have left the rank by the time that its flow is
+//! known. So that flow is kept until the backward pass leaves the output's band. A *sweep* then takes the kept flows
+//! through one later band, and those sums are added up in their turn.
+
+use std::ops::Range;
+
+use hashferry_core::{Result, World};
+
+use super::keyed::{self, Sweep};
+use super::slopes::{Slopes, band};
+use super::{Replay, Scaling};
+use crate::limits::STAGE_GATES;
+use crate::plan::turns::Course;
+use crate::plan::{Plan, outputs_past};
+use crate::results::{GRADIENT, VALUE};
+use crate::{Angle, Circuit};
+
+/// The most outputs of one band that wait through a later one.
+pub fn most_far_flows(plan: &Plan) -> usize {
+    let (mut most, mut first) = (0, 0);
+    while first < plan.stages.len() {
+        let band = band(plan, first);
+        let stages = band.clone().filter_map(|stage| plan.open(plan.stage(stage)));
+        most = most.max(stages.map(|contents| outputs_past(&contents.segments, band.end)).sum());
+        first = band.end;
+    }
+    most
+}
+
+impl Replay {
+    /// All stages are one band, unless the sums are by gate.
+    pub(super) fn band(&self, plan: &Plan, stage: usize) -> Range<usize> {
+        if self.is_long && matches!(self.scaling, Scaling::Keyed(_)) { band(plan, stage) } else { 0..plan.stages.len() }
+    }
+
+    /// Call when the backward pass has run a band's first stage.
+    pub(super) fn leave_band<const L: usize>(
+        &mut self,
+        world: &mut World,
+        plan: &Plan,
+        circuit: &Circuit,
+        band: Range<usize>,
+    ) -> Result<()> {
+        self.add_up::<L>(world, plan, circuit, &band)?;
+        if band.end < plan.stages.len() {
+            let stages = band.clone().filter_map(|stage| plan.open(plan.stage(stage)));
+            let mut furthest =
+                [stages.filter_map(|contents| Some(contents.segments.first()?.stage)).max().unwrap_or(0)];
+            world.all_reduce(&mut furthest, u32::max)?;
+            self.unswept = band.end..furthest[0] as usize;
+        }
+        Ok(())
+    }
+
+    /// Takes the far flows of the band that was left through the next band that is unswept.
+    pub(super) fn sweep<const L: usize>(
+        &mut self,
+        world: &mut World,
+        plan: &Plan,
+        course: Course<'_>,
+        left: Range<usize>,
+    ) -> Result<()> {
+        let (later_band, mut first_flow) = (band(plan, self.unswept.start), 0);
+        let Scaling::Keyed(keyed) = &mut self.scaling else { unreachable!("a plan with counts has one band") };
+        let first_gate = Some(plan.stage(later_band.start).gates().start);
+        let [sums, lost] = [&mut self.sums, &mut self.lost].map(|numbers| &mut numbers.as_chunks_mut::<L>().0[1..]);
+        let mut gradient = Slopes { sums, lost, first_gate };
+        for stage in left.clone().rev() {
+            let Some(contents) = &plan.open(plan.stage(stage)) else { continue };
+            let sweep = Sweep { course, contents, stage, band_end: left.end, later_band: later_band.clone() };
+            first_flow = keyed::sweep(keyed, &mut self.scratch.block, sweep, first_flow, &mut gradient)?;
+        }
+        self.unswept.start = later_band.end;
+        if self.unswept.is_empty() {
+            keyed.far_flows_mut().clear();
+        }
+        self.add_up::<L>(world, plan, course.circuit, &later_band)
+    }
+
+    /// Moves the sums of all ranks into the results.
+    fn add_up<const L: usize>(
+        &mut self,
+        world: &mut World,
+        plan: &Plan,
+        circuit: &Circuit,
+        band: &Range<usize>,
+    ) -> Result<()> {
+        self.sums.iter_mut().zip(self.lost.iter_mut()).for_each(|(sum, lost)| *sum += std::mem::take(lost));
+        world.all_reduce(&mut self.sums, |a, b| a + b)?;
+        let (value, slopes) = self.sums.as_chunks::<L>().0.split_first().expect("there is a value");
+        let has_share = !self.results.rows.own.is_empty();
+        let mut add = |place, sums: &[f64; L]| (0..L).for_each(|lane| self.results.add(lane, place, sums[lane]));
+        add(VALUE, value);
+        let mut add_slope = |angle, sums| {
+            if let Angle::Parameter { index, .. } = angle {
+                add(GRADIENT + u64::from(index), sums);
+            }
+        };
+        match &self.scaling {
+            _ if !self.is_long => slopes.iter().zip(GRADIENT..).for_each(|(sums, place)| add(place, sums)),
+            Scaling::Counted(counted) => {
+                counted.angles.iter().zip(slopes).for_each(|(&angle, sums)| add_slope(angle, sums))
+            }
+            Scaling::Keyed(_) => {
+                let gates = plan.stage(band.start).gates().start..plan.stage(band.end - 1).gates().end;
+                let windows = gates.clone().step_by(STAGE_GATES).zip(slopes.chunks(STAGE_GATES));
+                // Reading gates is most of the time that this takes.
+                for (first, slopes) in
+                    windows.filter(|(_, slopes)| has_share && slopes.iter().any(|sums| *sums != [0.0; L]))
+                {
+                    let some = circuit.angles(first..gates.end.min(first + STAGE_GATES))?;
+                    some.iter().zip(slopes).for_each(|(&angle, sums)| add_slope(angle, sums));
+                }
+            }
+        }
+        self.sums.fill(0.0);
+        Ok(())
+    }
+}

@@ -1,0 +1,143 @@
+//! Values and gradients: whole, or spread over the ranks.
+
+use std::ops::Range;
+
+use hashferry_core::engine::require;
+use hashferry_core::{Result, World};
+
+use super::dealt::{self, Dealt, pieces};
+use super::errors::{ErrorMode, ErrorRows, Errors};
+
+/// The result at one point.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Evaluation {
+    /// The sum over all terms of coefficient times worth.
+    pub value: f64,
+    /// Its derivative by each parameter.
+    pub gradient: Vec<f64>,
+    /// The time that those took. Points that share a pass share its time.
+    pub seconds: f64,
+    /// How far they may be off, unless errors are [switched off](super::Propagator::set_errors).
+    pub errors: Option<Errors>,
+}
+
+/// The places in a row.
+pub(super) const SECONDS: u64 = 0;
+pub(super) const VALUE: u64 = 1;
+pub(super) const GRADIENT: u64 = 2;
+
+/// The results at some points, of which each rank holds a share. All ranks must make the same calls to read them.
+pub struct Evaluations {
+    pub(super) rows: Dealt<f64>,
+    pub(super) width: u64,
+    pub(super) errors: ErrorRows,
+}
+
+impl Evaluations {
+    pub(super) fn new([rows, errors]: [Dealt<f64>; 2], parameters: usize) -> Self {
+        Self { rows, width: GRADIENT + parameters as u64, errors: ErrorRows::new(errors, parameters) }
+    }
+
+    /// The most that one of `processes` ranks holds once it has [recorded](super::Propagator::record) so many points.
+    pub fn recorded_bytes(points: u64, parameters: usize, errors: ErrorMode, processes: u32) -> u64 {
+        // The results, their errors and their digests.
+        let widths =
+            [GRADIENT + parameters as u64, if errors == ErrorMode::Off { 0 } else { ErrorRows::width(parameters) }, 1];
+        let bytes = widths.map(|width| dealt::most_bytes::<f64>(points.saturating_mul(width), processes));
+        bytes.into_iter().fold(0, u64::saturating_add)
+    }
+
+    /// The number of points.
+    pub fn len(&self) -> usize {
+        (self.rows.len() / self.width) as usize
+    }
+
+    /// Whether there is none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The length of a gradient.
+    pub fn parameters(&self) -> usize {
+        (self.width - GRADIENT) as usize
+    }
+
+    /// One point's result, whole and on every rank.
+    pub fn get(&self, world: &mut World, point: usize) -> Result<Evaluation> {
+        let mut row = self.rows.read(world, self.row(point)?)?;
+        let [seconds, value] = [SECONDS, VALUE].map(|place| row[place as usize]);
+        row.drain(..GRADIENT as usize);
+        Ok(Evaluation { value, gradient: row, seconds, errors: self.whole_errors(world, point)? })
+    }
+
+    /// Brings them to rank 0 a few at a time.
+    pub fn gather(&self) -> Gathering<'_> {
+        Gathering { all: self, piece: 0..0, numbers: Vec::new() }
+    }
+
+    pub(super) fn row(&self, point: usize) -> Result<Range<u64>> {
+        require!(point < self.len(), "there is no evaluation {point} among {}", self.len());
+        Ok(point as u64 * self.width..(point as u64 + 1) * self.width)
+    }
+
+    /// New rows are 0, and have no errors.
+    pub(super) fn resize(&mut self, points: usize) -> Result<()> {
+        self.errors.resize(points.min(self.errors.len()))?;
+        self.rows.resize(points as u64 * self.width)
+    }
+
+    /// Adds to a place in a row, if this rank holds it.
+    pub(super) fn add(&mut self, point: usize, place: u64, more: f64) {
+        self.rows.get_mut(point as u64 * self.width + place).into_iter().for_each(|sum| *sum += more);
+    }
+}
+
+/// Shows rank 0 some [`Evaluations`], of which it holds 16 KiB at a time. All ranks must make the same calls, and it is
+/// quickest to go through the points in order.
+pub struct Gathering<'a> {
+    /// What is read.
+    pub all: &'a Evaluations,
+    piece: Range<u64>,
+    numbers: Vec<f64>,
+}
+
+impl Gathering<'_> {
+    /// A point's value. On the other ranks it is 0.
+    pub fn value(&mut self, world: &mut World, point: usize) -> Result<f64> {
+        self.number(world, point, VALUE)
+    }
+
+    /// The time that a point took. On the other ranks it is 0.
+    pub fn seconds(&mut self, world: &mut World, point: usize) -> Result<f64> {
+        self.number(world, point, SECONDS)
+    }
+
+    /// Shows a point's gradient, in order and in pieces. On the other ranks those are empty.
+    pub fn gradient(
+        &mut self,
+        world: &mut World,
+        point: usize,
+        mut visit: impl FnMut(&mut World, &[f64]) -> Result<()>,
+    ) -> Result<()> {
+        let row = self.all.row(point)?;
+        pieces(row.start + GRADIENT..row.end).try_for_each(|some| {
+            let slopes = self.read(world, some)?;
+            visit(world, slopes)
+        })
+    }
+
+    fn number(&mut self, world: &mut World, point: usize, place: u64) -> Result<f64> {
+        let index = self.all.row(point)?.start + place;
+        Ok(self.read(world, index..index + 1)?.first().copied().unwrap_or(0.0))
+    }
+
+    /// The range lies within one piece.
+    fn read(&mut self, world: &mut World, range: Range<u64>) -> Result<&[f64]> {
+        if !self.piece.contains(&range.start) {
+            self.piece = pieces(range.start..self.all.rows.len()).next().unwrap_or_default();
+            self.numbers = self.all.rows.fetch(world, self.piece.clone(), Some(0))?;
+        }
+        let [start, end] = [range.start, range.end].map(|index| (index - self.piece.start) as usize);
+        Ok(self.numbers.get(start..end).unwrap_or_default())
+    }
+}

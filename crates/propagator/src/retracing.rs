@@ -1,0 +1,58 @@
+//! A resumed program asks again for the builds that later ones have replaced. It gets what they gave, and they are not made.
+
+use hashferry_core::{Result, World, engine};
+
+use super::{Algebra, Phase, Propagator, Size, Summary};
+
+#[derive(Default)]
+pub struct Retracing {
+    is_off: bool,
+    /// Digests of builds: the last that was passed over, and the last whose size was stored.
+    skipped: Option<u64>,
+    measured: Option<u64>,
+}
+
+impl<A: Algebra> Propagator<A> {
+    /// For a solver that does not repeat its calls when it resumes, such as one that serves requests. Its calls of
+    /// [`build`](Self::build) and [`measure`](Self::measure) then always make the build.
+    pub fn never_retrace(&mut self) {
+        self.retracing.is_off = true;
+    }
+
+    /// The summary of a build that an earlier attempt has made, and that no evaluation needs yet.
+    pub(super) fn retraced_summary(&mut self, world: &mut World) -> Result<Option<Summary>> {
+        let summary = match self.known_summary() {
+            _ if self.retracing.is_off => None,
+            Some(summary) => {
+                (matches!(self.state.phase, Phase::Unbuilt) && self.state.log.ahead() > 0).then_some(summary)
+            }
+            None if self.state.progress.build == self.digest() => None,
+            None => self.state.summaries.recall_restored(world, self.digest())?,
+        };
+        Ok(summary.inspect(|_| self.skip_build(world)))
+    }
+
+    /// What an earlier attempt at this P has measured of a build that is no longer the latest.
+    pub(super) fn retraced_size(&mut self, world: &mut World) -> Result<Option<Size>> {
+        if self.retracing.is_off || self.state.progress.build == self.digest() {
+            return Ok(None);
+        }
+        Ok(self.state.summaries.recall_size(world, self.digest())?.inspect(|_| self.skip_build(world)))
+    }
+
+    pub(super) fn store_size(&mut self, world: &mut World, size: Size) -> Result<()> {
+        let build = self.digest();
+        if self.retracing.is_off || self.retracing.measured.replace(build) == Some(build) {
+            return Ok(());
+        }
+        engine::all_or_fail(world, "a build", |_| self.state.summaries.push_size(build, size))
+    }
+
+    /// Making it dropped the terms of earlier propagations, so the next must not go on from them.
+    fn skip_build(&mut self, world: &mut World) {
+        let build = Some(self.digest());
+        if std::mem::replace(&mut self.retracing.skipped, build) != build && self.state.log.latest_build != build {
+            self.state.afresh.drop_own_terms(world);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! What a build needs: exactly at the P at which it was measured, and roughly at any other.
+//!
+//! The ranks' accounts are the measure, so nothing here knows the engine's arrays. What a rank charges depends only on
+//! the job and P.
+
+use hashferry_core::{Prediction, Result, Sizes, World, engine};
+use serde::{Deserialize, Serialize};
+
+use super::errors::Estimating;
+use super::{Algebra, Phase, Point, Propagator};
+
+/// A rank's share of a cut's index, and the ends of its files' blocks.
+const CUT_MARGIN_BYTES: u64 = 64 << 10;
+
+/// The buffers that a rank holds at one time, each of which leaves half of its last page unused.
+const BUFFERS: u64 = 96;
+
+/// A resumed rank reads its state back in another order, and a commit has checksums. Both fit in one part in so many.
+const RESUME_PARTS: u64 = 64;
+
+/// What a propagator may run beyond the code of a bare rank, in a build with no link-time optimisation.
+const CODE_BYTES: u64 = 320 << 10;
+
+/// What a visit or a pair takes while its block is at work.
+const BLOCK_ITEM_BYTES: u64 = 64;
+
+/// The memory of a build and of its evaluations, a point at a time. See [`Propagator::measure`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Size {
+    processes: u32,
+    /// The most that a rank charges beyond the process itself: on the fullest, and on average.
+    fullest_bytes: u64,
+    mean_bytes: u64,
+    /// The part of that which a rank holds however many there are.
+    fixed_bytes: u64,
+    /// Half of what its commits need on a disk, over all ranks.
+    commit_bytes: u64,
+    /// The same while it builds. The default pace leaves those commits out where they do not fit.
+    build_commit_bytes: u64,
+}
+
+impl Size {
+    /// Whether [`need`](Self::need) is a measurement at this P. Otherwise it is an estimate, on which no job should be
+    /// accepted.
+    pub fn is_exact_at(&self, processes: u32) -> bool {
+        processes == self.processes
+    }
+
+    /// The need of the worst of so many processes. That of the default size is the least that any job has.
+    pub fn need(&self, processes: u32) -> Prediction {
+        let bytes = if self.is_exact_at(processes) { self.fullest_bytes } else { self.estimated_bytes(processes) };
+        let mut need = Sizes { fixed_bytes: CODE_BYTES, ..Sizes::default() }.predict(processes);
+        need.parts.retain(|part| part.1 > 0);
+        need.parts.extend((bytes > 0).then(|| ("terms and stages".to_owned(), bytes + bytes / RESUME_PARTS)));
+        Prediction { disk_bytes: self.commit_bytes, ..need }
+    }
+
+    /// The size of the same job under `--commit-every`, whose disk must hold the commits of the build too.
+    pub fn with_frequent_commits(self) -> Self {
+        Self { commit_bytes: self.commit_bytes.max(self.build_commit_bytes), ..self }
+    }
+
+    /// P comes first.
+    pub(super) fn to_words(self) -> [u64; 6] {
+        let Self { processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes } = self;
+        [processes.into(), fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes]
+    }
+
+    pub(super) fn of_words(words: [u64; 6]) -> Self {
+        let [processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes] = words;
+        Self { processes: processes as u32, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes }
+    }
+
+    /// A rank's share goes as 1/P, and what chance adds to the fullest as the root of that.
+    fn estimated_bytes(&self, processes: u32) -> u64 {
+        let scale = f64::from(self.processes) / f64::from(processes);
+        // The fixed part is known only roughly, and fewer ranks would multiply its error.
+        let fixed_bytes = if scale < 1.0 { self.fixed_bytes.min(self.mean_bytes) } else { 0 };
+        let (share, chance) = ((self.mean_bytes - fixed_bytes) as f64, (self.fullest_bytes - self.mean_bytes) as f64);
+        fixed_bytes + (share * scale + chance * scale.sqrt()) as u64
+    }
+}
+
+/// What rounds take in an evaluation of one point, if no rank has more entries than this in one. All ranks must call it.
+pub(super) fn round_bytes(world: &mut World, own_entries: u64, point: &Point<'_>) -> Result<u64> {
+    let mut most = [own_entries];
+    world.all_reduce(&mut most, u64::max)?;
+    let sizes = Sizes { largest_round: most[0] * u64::from(world.size()), value_bytes: 8, ..Sizes::default() };
+    Ok(sizes.predict(world.size()).part_bytes(Prediction::ROUNDS) + point.pass_bytes())
+}
+
+impl<A: Algebra> Propagator<A> {
+    /// Builds, unless that is done, and says what the job needs. For a resumed job, that is only its evaluations.
+    ///
+    /// [`build`](Self::build) does this and judges the result by itself. A solver that has needs of its own to add
+    /// [begins the trial](World::begin_trial), calls this, and then [`accept`](Self::accept).
+    ///
+    /// For a build that a later one has replaced, a resumed program gets at once what it got before.
+    pub fn measure(&mut self, world: &mut World) -> Result<Size> {
+        if let Some(size) = self.retraced_size(world)? {
+            return Ok(size);
+        }
+        self.finish_build(world)?;
+        let size = self.measure_so_far(world)?;
+        self.store_size(world, size).map(|()| size)
+    }
+
+    /// Like [`measure`](Self::measure), for whatever has been built and [propagated](Self::propagate) so far.
+    pub fn measure_so_far(&mut self, world: &mut World) -> Result<Size> {
+        let (budget, progress) = (world.budget(), self.state.progress);
+        let cut_pass_bytes = if let Phase::Ready(_, replay) = &self.state.phase { replay.restored_bytes } else { 0 };
+        let cut_probe_bytes = self.state.estimating.as_ref().map_or(0, Estimating::restored_bytes);
+        let used_bytes =
+            budget.used_bytes() - engine::admission(world).floor_bytes() - cut_pass_bytes - cut_probe_bytes;
+        let error_bytes = self.error_bytes(world, 1);
+        let evaluation_bytes = used_bytes + progress.round_bytes + error_bytes;
+        // After a resize, the build is made beside the results of all propagations so far.
+        let peak_bytes = budget.peak_bytes().max(self.bare_build_bytes + self.state.afresh.results_bytes());
+        // A resumed job has been through its build, and has in its account what the margin for resuming stands for.
+        let own_bytes = match world.is_resumed() {
+            true => evaluation_bytes - evaluation_bytes / (RESUME_PARTS + 1),
+            false => evaluation_bytes.max(peak_bytes.saturating_sub(engine::admission(world).floor_bytes())),
+        };
+        // Results that were kept are the solver's to allow for, like those to come.
+        let own_bytes = own_bytes.saturating_sub(self.state.log.charged_bytes());
+        // A disk holds two commits. Two cuts within an evaluation share the plan, beside which they hold most of what
+        // is in use. The first may have gone into the plan's files, which are copied only once they are half garbage. Cuts
+        // within a propagation afresh are the largest since the build.
+        let plan_bytes = engine::admission(world).last_image_bytes();
+        let pass_bytes = used_bytes.saturating_sub(plan_bytes).max(self.saved_probe_bytes(world));
+        let saved_bytes = if let Phase::Ready(_, replay) = &self.state.phase { replay.saved_bytes } else { 0 };
+        let unsaved_bytes = pass_bytes.saturating_sub(saved_bytes + CUT_MARGIN_BYTES);
+        let garbage_bytes = pass_bytes.min(plan_bytes.saturating_sub(2 * unsaved_bytes));
+        let evaluation_cut_bytes = if self.is_built() { pass_bytes + (plan_bytes + garbage_bytes) / 2 } else { 0 };
+        let first_cut_bytes = self.first_image_bytes.map_or(0, |bytes| (bytes + plan_bytes + saved_bytes) / 2);
+        let commit_bytes =
+            engine::admission(world).largest_image_bytes().max(evaluation_cut_bytes).max(first_cut_bytes);
+        let mut most = [own_bytes, progress.largest_block];
+        let mut sums = [own_bytes, commit_bytes, self.build_image_bytes];
+        world.all_reduce(&mut most, u64::max)?;
+        world.all_reduce(&mut sums, |a, b| a + b)?;
+        let ([fullest_bytes, largest_block], [total_bytes, commit_bytes, build_commit_bytes]) = (most, sums);
+        let fixed_bytes = self.tables.bytes()
+            + self.point_room.bytes()
+            + Prediction::page_ends_bytes(BUFFERS / 2)
+            + BLOCK_ITEM_BYTES * largest_block;
+        let (processes, mean_bytes) = (world.size(), total_bytes / u64::from(world.size()));
+        Ok(Size { processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes })
+    }
+
+    /// A commit that the solver has not asked for, and that so must not replace that of another P too soon.
+    pub(super) fn save_work(&mut self, world: &mut World) -> Result<()> {
+        if engine::spares_old_commit(world) {
+            engine::save_work(world, |save| self.state.save(save))
+        } else {
+            self.commit(world)
+        }
+    }
+
+    /// Ends a trial with [`World::admit`]. A job that does not fit first saves its work, for a launch with more memory.
+    pub fn accept(&mut self, world: &mut World, need_bytes: u64) -> Result<()> {
+        let mut fits = [u8::from(engine::admission(world).has_room_for(need_bytes))];
+        world.all_reduce(&mut fits, u8::min)?;
+        // The need of a resumed job leaves out its build, so that must never be made again.
+        if fits == [0] || (world.is_resumed() && engine::admission(world).last_image_bytes() > 0) {
+            self.save_work(world)?;
+        }
+        if fits == [1] {
+            return world.admit(need_bytes);
+        }
+        // Rank 0 refuses first, so that what it has told the launcher arrives before any failure does.
+        for is_turn in [world.rank() == 0, true] {
+            if is_turn && !engine::admission(world).has_room_for(need_bytes) {
+                return world.admit(need_bytes);
+            }
+            world.barrier()?;
+        }
+        unreachable!("some rank has refused")
+    }
+}

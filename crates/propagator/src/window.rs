@@ -1,0 +1,146 @@
+//! The gates of one stage, of which there are 64 at most. A *mask* has a bit for each.
+
+use std::ops::Range;
+
+use hashferry_core::Result;
+use hashferry_packed::bits::set_bits;
+use hashferry_packed::key::KeyMaps;
+use zerocopy::FromZeros;
+
+use super::{Angle, Circuit};
+
+/// The gates before this one.
+#[inline(always)]
+pub const fn before(gate: usize) -> u64 {
+    (1 << gate) - 1
+}
+
+/// The gates after this one.
+#[inline(always)]
+pub const fn after(gate: usize) -> u64 {
+    !1 << gate
+}
+
+#[derive(Default)]
+pub struct Window {
+    pub angles: Vec<Angle>,
+    /// The words of all shifts, and where each gate's end.
+    shift_words: Vec<(usize, u64)>,
+    shift_ends: Vec<u32>,
+    pub tests: Tests,
+}
+
+/// The place and the bits of each word that a gate's shift has, ascending. It takes twice a key's room at most.
+#[derive(Clone, Copy)]
+pub struct Shift<'a>(pub &'a [(usize, u64)]);
+
+impl Shift<'_> {
+    #[inline(always)]
+    pub fn add_to(self, key: &mut [u64]) {
+        self.0.iter().for_each(|&(word, bits)| key[word] ^= bits);
+    }
+}
+
+/// Shows `add` each of some bits by its place in its word, with what a list has for that word. The list is ascending from
+/// `start` on, and gains the words that it lacks.
+#[inline(always)]
+fn add_bits<T: FromZeros>(list: &mut Vec<(usize, T)>, start: usize, bits: &[u32], add: impl Fn(&mut T, usize)) {
+    for run in bits.chunk_by(|a, b| a / 64 == b / 64) {
+        let word = run[0] as usize / 64;
+        let place = start + list[start..].partition_point(|&(other, _)| other < word);
+        if list.get(place).is_none_or(|&(other, _)| other != word) {
+            list.insert(place, (word, T::new_zeroed()));
+        }
+        let entry = &mut list[place].1;
+        run.iter().for_each(|&bit| add(entry, bit as usize % 64));
+    }
+}
+
+/// Each word of a key that some gate tests, ascending, and for each of its bits the mask of those gates.
+#[derive(Clone, Default)]
+pub struct Tests(Vec<(usize, [u64; 64])>);
+
+impl Tests {
+    #[inline(always)]
+    pub fn columns(&self) -> &[(usize, [u64; 64])] {
+        &self.0
+    }
+
+    /// Makes one of the maps give the mask of the gates that act on a key.
+    pub fn set_in(&self, maps: &mut KeyMaps, map: usize) -> Result<()> {
+        maps.clear(map);
+        for (word, columns) in &self.0 {
+            maps.add(map, (64 * *word as u32..).zip(columns.iter().copied()).filter(|&(_, gates)| gates != 0))?;
+        }
+        Ok(())
+    }
+
+    /// Sets a bit for each byte of a key that some gate tests.
+    pub fn mark_bytes(&self, places: &mut [u64]) {
+        for (word, columns) in &self.0 {
+            for (byte, _) in columns.chunks(8).enumerate().filter(|(_, gates)| gates.iter().any(|&gates| gates != 0)) {
+                places[word / 8] |= 1 << (8 * (word % 8) + byte);
+            }
+        }
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        (self.0.capacity() * size_of::<(usize, [u64; 64])>()) as u64
+    }
+}
+
+impl Window {
+    pub fn load(circuit: &Circuit, gates: Range<usize>) -> Result<Self> {
+        let (angles, shift_ends) = (Vec::with_capacity(gates.len()), Vec::with_capacity(gates.len()));
+        let mut window = Self { angles, shift_ends, ..Self::default() };
+        circuit.each_gate(gates, |gate| {
+            let (number, start) = (window.angles.len(), window.shift_words.len());
+            add_bits(&mut window.tests.0, 0, &gate.test, |columns, bit| columns[bit] ^= 1 << number);
+            add_bits(&mut window.shift_words, start, &gate.shift, |word, bit| *word ^= 1 << bit);
+            window.angles.push(gate.angle);
+            window.shift_ends.push(window.shift_words.len() as u32);
+        })?;
+        window.tests.0.shrink_to_fit();
+        Ok(window)
+    }
+
+    pub fn len(&self) -> usize {
+        self.angles.len()
+    }
+
+    /// Keeps the first gates.
+    pub fn truncate(&mut self, gates: usize) {
+        self.angles.truncate(gates);
+        self.shift_ends.truncate(gates);
+        self.tests.0.iter_mut().flat_map(|(_, columns)| columns).for_each(|mask| *mask &= u64::MAX >> (64 - gates));
+    }
+
+    #[inline(always)]
+    pub fn shift(&self, gate: usize) -> Shift<'_> {
+        let start = gate.checked_sub(1).map_or(0, |earlier| self.shift_ends[earlier]);
+        Shift(&self.shift_words[start as usize..self.shift_ends[gate] as usize])
+    }
+
+    #[inline(always)]
+    pub fn shifts(&self) -> impl Iterator<Item = Shift<'_>> {
+        (0..self.len()).map(|gate| self.shift(gate))
+    }
+
+    /// Moves a key by the shifts of some gates.
+    pub fn walk(&self, key: &mut [u64], path: u64) {
+        set_bits(path).for_each(|gate| self.shift(gate).add_to(key));
+    }
+
+    /// Each gate's sine and cosine.
+    pub fn turns(&self, radians: impl Fn(Angle) -> f64) -> impl Iterator<Item = (f64, f64)> {
+        let mut last = (0.0, (0.0, 1.0));
+        self.angles.iter().map(move |&angle| {
+            let angle = radians(angle);
+            if angle.abs() != last.0 {
+                // The C library picks its code by the processor, and the last bit may differ from one to another.
+                last = (angle.abs(), libm::sincos(angle.abs()));
+            }
+            (angle.signum() * last.1.0, last.1.1)
+        })
+    }
+}

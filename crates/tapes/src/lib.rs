@@ -1,0 +1,69 @@
+//! Tapes: a solver records its layers, and the library decides how they are replayed.
+//!
+//! | tape | a layer | replayed in |
+//! | --- | --- | --- |
+//! | [`AddTape`] | adds a multiple of each sender to its target | waves |
+//! | [`PairTape`] | turns pairs of terms into each other | stages |
+
+mod add;
+mod pairs;
+mod reel;
+
+use serde::de::DeserializeOwned;
+
+pub use self::add::{AddOptions, AddTape, Additions, Load, Sends, Targets, WaveSchedule};
+pub use self::pairs::{Asks, Idle, PairCounts, PairKernel, PairOptions, PairTape, Pairings, Pairs, Terms};
+use hashferry_core::engine::{bounds, cannot_move, read_old_ranks, require};
+use hashferry_core::{Buffer, Result, Table, World};
+
+/// The solver's index: appends the slot of each key, as [`Table::insert`] does.
+type Resolve<'a> = &'a mut dyn FnMut(&[u64], &mut Buffer<u32>) -> Result<()>;
+
+/// Calls the solver's index, and checks its answer. Returns the number of slots that would hold those keys.
+fn resolve_checked(resolve: Resolve<'_>, keys: &[u64], words: usize, slots: &mut Buffer<u32>) -> Result<u32> {
+    let before = slots.len();
+    resolve(keys, slots)?;
+    require!(slots.len() == before + keys.len() / words, "each key that arrives needs one slot");
+    slots_needed(&slots[before..])
+}
+
+fn slots_needed(slots: &[u32]) -> Result<u32> {
+    let Some(last) = (!slots.is_empty()).then(|| bounds(slots).1) else { return Ok(0) };
+    require!(last != Table::ABSENT, "a key on the tape has no slot");
+    Ok(last + 1)
+}
+
+/// Refuses a resize unless the tape had no layers.
+fn check_was_empty<H: DeserializeOwned>(world: &mut World, name: &str, layers: fn(H) -> u32) -> Result<()> {
+    let counts = read_old_ranks(world, |old| Ok(old.value(name)?.map_or(0, layers)))?;
+    let mut most = [counts.iter().map(|&(_, count)| count).max().unwrap_or(0)];
+    world.all_reduce(&mut most, u32::max)?;
+    if most == [0] { Ok(()) } else { Err(cannot_move(&format!("{name:?}"), "a tape is scheduled for one number")) }
+}
+
+/// A struct of buffers, each given by its element, that are saved as regions named after them.
+macro_rules! arrays {
+    (pub struct $name:ident { $($(#[$doc:meta])* $field:ident: $element:ty,)+ }) => {
+        pub struct $name {
+            $($(#[$doc])* pub $field: hashferry_core::Buffer<$element>,)+
+        }
+
+        impl $name {
+            pub fn new(budget: &hashferry_core::Budget) -> Self {
+                Self { $($field: hashferry_core::Buffer::named(budget, "a tape"),)+ }
+            }
+        }
+
+        impl hashferry_core::Part for $name {
+            fn save<'a>(&'a self, name: &str, save: &mut hashferry_core::Save<'a>) {
+                $(self.$field.save(&format!("{name} {}", stringify!($field)), save);)+
+            }
+
+            fn restore(&mut self, name: &str, saved: &mut hashferry_core::Saved<'_>) -> hashferry_core::Result<()> {
+                $(self.$field.restore(&format!("{name} {}", stringify!($field)), saved)?;)+
+                Ok(())
+            }
+        }
+    };
+}
+use arrays;
