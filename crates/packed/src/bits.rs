@@ -61,11 +61,13 @@ pub fn copy_at_least(from: &[u8], to: &mut [u8], length: usize) {
 /// A number below 2^40, in five bytes.
 pub type Five = [u8; 5];
 
+/// The low five bytes of a number.
 #[inline(always)]
 pub fn to_five(number: u64) -> Five {
     *number.to_le_bytes().first_chunk().expect("five of eight")
 }
 
+/// The number that [`to_five`] was given.
 #[inline(always)]
 pub fn from_five([a, b, c, d, e]: Five) -> u64 {
     u64::from(u32::from_le_bytes([a, b, c, d])) | u64::from(e) << 32
@@ -79,6 +81,7 @@ pub struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
+    /// Starts at the first bit.
     #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
         Self { bytes, at_bit: 0 }
@@ -90,11 +93,13 @@ impl<'a> Reader<'a> {
         load(self.bytes, self.at_bit / 8) >> (self.at_bit % 8)
     }
 
+    /// Passes over some bits.
     #[inline(always)]
     pub fn skip(&mut self, bits: usize) {
         self.at_bit += bits;
     }
 
+    /// The next number, which has this width.
     #[inline(always)]
     pub fn take(&mut self, width: u32) -> u64 {
         let number = self.peek() & low_bits(width);
@@ -118,6 +123,7 @@ impl<'a> Reader<'a> {
     }
 }
 
+/// Puts numbers at the end of a buffer, within [`append`].
 pub struct Writer<'a> {
     bytes: &'a mut [u8],
     at: usize,

@@ -15,6 +15,7 @@ type Words = [u8; size_of::<Row>()];
 /// Columns lie back to back and are read in order, so unpacking one fetches those of the next block, 16 KiB on.
 const AHEAD_WORDS: usize = 512;
 
+#[inline]
 fn word_count(len: usize, width: u32) -> usize {
     (len.div_ceil(LANES) * width as usize).div_ceil(32)
 }
@@ -51,9 +52,12 @@ pub fn append(bytes: &mut Buffer<u8>, numbers: &[u32]) -> Result<()> {
     Ok(())
 }
 
+/// A list that [`append`] has packed.
 #[derive(Clone, Copy)]
 pub struct Column<'a> {
+    /// How many numbers it has.
     pub len: usize,
+    /// The bits of each.
     pub width: u32,
     words: &'a [Words],
 }
@@ -75,6 +79,7 @@ impl<'a> Column<'a> {
         numbers.set_len(self.len.next_multiple_of(LANES))
     }
 
+    /// Replaces what `numbers` holds with the column's.
     #[inline(always)]
     pub fn unpack(self, numbers: &mut Buffer<u32>) -> Result<()> {
         self.make_room(numbers)?;

@@ -7,7 +7,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 pub struct Pair {
+    /// The first visit.
     pub from: u32,
+    /// The second.
     pub to: u32,
     /// Within the stage.
     pub gate: u32,
@@ -19,17 +21,21 @@ pub struct Pair {
 /// It is quickest if visits are numbered as pairs first name them. Most pairs then only hang a new visit on a tree,
 /// which takes no search and no branch.
 pub struct Forest {
+    /// By visit.
     pub roots: Buffer<u32>,
+    /// By visit, with a bit for each gate.
     pub paths: Buffer<u64>,
     /// The pairs that name no new visit.
     bridges: Buffer<u32>,
 }
 
 impl Forest {
+    /// A forest of no visits.
     pub fn new(budget: &Budget) -> Self {
         Self { roots: Buffer::new(budget), paths: Buffer::new(budget), bridges: Buffer::new(budget) }
     }
 
+    /// Frees its memory.
     pub fn release(&mut self) {
         self.roots.release();
         self.paths.release();
@@ -48,6 +54,7 @@ impl Forest {
         self.join::<false>(visits, pairs).map(|()| self.flatten::<false>())
     }
 
+    /// Finds the roots and the paths.
     #[inline(always)]
     pub fn grow_with_paths(&mut self, visits: usize, pairs: &[Pair]) -> Result<()> {
         self.join::<true>(visits, pairs).map(|()| self.flatten::<true>())

@@ -20,6 +20,7 @@ fn present(packed: &[u8], first: usize, words: usize) -> u64 {
     load(packed, first) & u64::MAX >> (64 - 8 * (words - first).min(8))
 }
 
+/// The bytes that a packed key takes.
 #[inline(always)]
 pub fn length(packed: &[u8], words: usize) -> usize {
     let (mut length, mut first) = (words, 0);
@@ -67,6 +68,7 @@ fn pack_portably(key: &[u64], packed: &mut [u8]) -> usize {
     at
 }
 
+/// Packs a key onto the end of a buffer.
 #[inline(always)]
 pub fn append(key: &[u64], buffer: &mut Buffer<u8>) -> Result<()> {
     let start = buffer.len();
@@ -112,6 +114,7 @@ pub fn flip(key: &mut [u64], bits: &[u32]) {
     bits.iter().for_each(|&bit| key[bit as usize / 64] ^= 1 << (bit % 64));
 }
 
+/// The images of the sum of two keys.
 #[inline(always)]
 pub fn xor(a: Images, b: Images) -> Images {
     [a[0] ^ b[0], a[1] ^ b[1], a[2] ^ b[2], a[3] ^ b[3]]

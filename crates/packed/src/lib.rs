@@ -1,4 +1,4 @@
-//! The forms in which keys and small numbers are stored and looked up.
+//! The forms in which hashferry's engines store and look up keys and small numbers.
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;

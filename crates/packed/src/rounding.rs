@@ -17,7 +17,7 @@ pub fn add_compensated<const L: usize>(sum: &mut Lanes<L>, lost: &mut Lanes<L>, 
     (*sum, *lost) = (sums, losses);
 }
 
-/// A sum of floats whose error does not grow with their number, such as one over [a rank's terms](hashferry_core::OwnTerms).
+/// A sum of floats whose error does not grow with their number, such as one over a rank's terms.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CompensatedSum {
     sum: f64,

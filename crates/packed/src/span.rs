@@ -8,10 +8,12 @@ pub struct Row {
     key: Vec<u64>,
     /// The sum of those shifts' labels.
     pub label: u64,
+    /// The place of that bit.
     pub pivot: usize,
 }
 
 impl Row {
+    /// The places of its set bits, ascending.
     pub fn bits(&self) -> impl Iterator<Item = usize> {
         self.key.iter().enumerate().flat_map(|(word, &bits)| set_bits(bits).map(move |bit| 64 * word + bit))
     }
@@ -28,6 +30,7 @@ impl Row {
     }
 }
 
+/// The place of a key's lowest set bit.
 pub fn lowest_bit(key: &[u64]) -> Option<usize> {
     key.iter().position(|&word| word != 0).map(|word| 64 * word + key[word].trailing_zeros() as usize)
 }

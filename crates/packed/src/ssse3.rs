@@ -31,6 +31,9 @@ fn shuffled(word: u64, shuffle: i64) -> u64 {
 }
 
 /// Moves the first bytes of a word to the places that are present.
+///
+/// # Safety
+/// The processor must have SSSE3 and POPCNT.
 #[inline]
 #[target_feature(enable = "ssse3,popcnt")]
 pub fn spread(word: u64, present: u8) -> u64 {

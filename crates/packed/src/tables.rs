@@ -24,23 +24,33 @@ pub fn zip<const L: usize>(mut a: Lanes<L>, b: Lanes<L>, combine: impl Fn(f64, f
     a
 }
 
+/// Tells the vector code which instruction makes a [`Join`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Operation {
+    /// That of [`Product`].
     Multiply,
+    /// That of [`Xor`].
     Xor,
+    /// That of [`Or`].
     Or,
+    /// That of [`Sum`].
     Sum,
 }
 
 /// How the entries of gates are joined.
 pub trait Join {
+    /// What each gate has.
     type Entry: Copy + FromBytes + IntoBytes + Immutable;
+    /// What a mask with no gates gives.
     const NEUTRAL: Self::Entry;
+    /// What [`join`](Self::join) does.
     const OPERATION: Operation;
 
+    /// The entry of two sets of gates together.
     fn join(a: Self::Entry, b: Self::Entry) -> Self::Entry;
 }
 
+/// Multiplies floats, for each of `L` points.
 pub struct Product<const L: usize>;
 
 impl<const L: usize> Join for Product<L> {
@@ -56,6 +66,7 @@ impl<const L: usize> Join for Product<L> {
 
 macro_rules! word_joins {
     ($($name:ident: $join:expr),+) => {$(
+        /// Joins words by the operation of this name.
         pub struct $name;
 
         impl Join for $name {
@@ -87,6 +98,7 @@ impl<J: Join> Tables<J> {
         Self { nibbles: FromZeros::new_zeroed(), join: PhantomData }
     }
 
+    /// Fills the tables from the entry of each gate.
     #[inline(always)]
     pub fn set(&mut self, entries: &[J::Entry; 64]) {
         #[cfg(target_arch = "x86_64")]

@@ -10,21 +10,25 @@ use super::key::{Images, MAPS};
 /// A random image for every bit of a key.
 #[derive(Clone, Copy)]
 pub struct Draw {
+    /// Chooses the images.
     pub seed: u64,
     /// The number of a key's first bit.
     pub origin: u64,
     /// An image is `width` bits of a random word, from bit `shift` on.
     pub shift: u32,
+    /// The bits of an image.
     pub width: u32,
 }
 
 impl Draw {
+    /// The image of the key with these bits.
     #[inline(always)]
     pub fn of_bits(self, bits: impl Iterator<Item = usize>) -> u64 {
         bits.fold(0, |sum, bit| sum ^ mix(self.seed ^ (self.origin + bit as u64))) >> self.shift & low_bits(self.width)
     }
 }
 
+/// As many maps as are looked up together.
 pub struct WideMaps {
     draws: [Option<Draw>; MAPS],
     /// For each word and map, the place of its columns plus 1, or 0 if it has none.
@@ -33,6 +37,7 @@ pub struct WideMaps {
 }
 
 impl WideMaps {
+    /// Maps every key of so many words to 0.
     pub fn new(budget: &Budget, words: usize) -> Result<Self> {
         let columns = [(); MAPS].map(|()| Buffer::new(budget));
         Ok(Self { draws: [None; MAPS], places: Buffer::zeroed(budget, words)?, columns })
@@ -45,6 +50,7 @@ impl WideMaps {
         self.columns[map].clear();
     }
 
+    /// Adds to one map the image of a bit.
     pub fn add(&mut self, map: usize, bit: usize, image: u64) -> Result<()> {
         let (place, columns) = (&mut self.places[bit / 64][map], &mut self.columns[map]);
         if *place == 0 {

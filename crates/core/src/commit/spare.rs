@@ -25,6 +25,7 @@ pub struct Spare {
 }
 
 impl Spare {
+    /// Marks the image as holding such work, with or without the layers.
     pub fn save(save: &mut Save<'_>, budget: &Budget, has_build: bool) {
         save.value(REGION, &Self { used_bytes: budget.used_bytes(), has_build });
     }

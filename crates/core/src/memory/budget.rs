@@ -113,6 +113,7 @@ impl Budget {
         }
     }
 
+    /// A reservation of no bytes yet, which a refusal names by `purpose`.
     pub fn empty(&self, purpose: &'static str) -> Reservation {
         Reservation { budget: self.clone(), purpose, bytes: 0 }
     }

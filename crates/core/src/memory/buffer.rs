@@ -54,6 +54,7 @@ impl<T: Plain> Buffer<T> {
         Ok(buffer)
     }
 
+    /// An empty array, which a refusal names by `purpose`.
     pub fn named(budget: &Budget, purpose: &'static str) -> Self {
         Self {
             pages: Pages::none(),

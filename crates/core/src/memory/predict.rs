@@ -66,7 +66,7 @@ pub enum Traffic {
         distinct: u64,
     },
     /// Open rounds that each carry the records of several shifts, one shift after another. Those are the waves of an
-    /// [`AddTape`](crate::AddTape) with shifted targets.
+    /// `AddTape` with shifted targets.
     ShiftWaves {
         /// The most shifts in one round.
         shifts: u64,

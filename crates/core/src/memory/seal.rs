@@ -8,6 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 pub struct Seal(u64);
 
 impl Seal {
+    /// A seal that differs from all earlier ones.
+    #[expect(clippy::new_without_default, reason = "no two are alike")]
     pub fn new() -> Self {
         static GIVEN: AtomicU64 = AtomicU64::new(0);
         Self(GIVEN.fetch_add(1, Relaxed))

@@ -20,6 +20,7 @@ impl PostedRoute {
     /// The most entries that a rank sends in a pass.
     pub const PASS_ENTRIES: usize = PASS_UNITS;
 
+    /// An empty route, whose first pass is the next post.
     pub fn new(world: &World) -> Self {
         let mut route = Route::new(world.rank(), &world.budget);
         route.origin = world.round + 1;
@@ -83,6 +84,7 @@ impl PostedRoute {
         self.route.end_pass(outbound.iter().map(|lane| lane.count).sum(), self.size <= MAX_RADIX)
     }
 
+    /// The route of all passes, to be [retained](World::retain).
     pub fn finish(self) -> Route {
         self.route
     }

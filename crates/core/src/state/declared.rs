@@ -76,6 +76,7 @@ impl<P> Declared<P> {
         self.0.access.is_read_only()
     }
 
+    /// Whether commits hold it. They hold no scratch column.
     pub fn is_saved(&self) -> bool {
         !self.0.access.is_scratch()
     }

@@ -13,6 +13,7 @@ use crate::{Combine, Error, Records, Result, Route, Saved, World, owner};
 
 pub(super) type Hasher = Arc<dyn Fn(&[u64]) -> u32 + Send + Sync>;
 
+/// The refusal of a resize, for a part that cannot go to another number of processes.
 pub fn cannot_move(what: &str, reason: &str) -> Error {
     Error::Input(format!(
         "{what} cannot move to another number of processes, since {reason}; \

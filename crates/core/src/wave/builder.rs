@@ -69,10 +69,12 @@ impl WaveBuilder {
         }
     }
 
+    /// Starts to put off contributions, as `deferral` allows.
     pub fn defer(&mut self, deferral: Deferral) {
         self.deferrer.start(deferral);
     }
 
+    /// Reads back what [`save_as`](Self::save_as) stored.
     pub fn restore_from(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
         let Self { slots, steps, tags, hashes, written_slots, written_steps, .. } = self;
         for (list, part) in [slots, steps, tags, hashes, written_slots, written_steps].into_iter().zip(LISTS) {
@@ -82,6 +84,7 @@ impl WaveBuilder {
         self.deferrer.restore(name, saved)
     }
 
+    /// Adds it to a cut, as regions whose names start with `name`.
     pub fn save_as<'a>(&'a self, name: &str, save: &mut Save<'a>) {
         let Self { slots, steps, tags, hashes, written_slots, written_steps, .. } = self;
         for (list, part) in [slots, steps, tags, hashes, written_slots, written_steps].into_iter().zip(LISTS) {

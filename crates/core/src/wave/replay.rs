@@ -29,15 +29,18 @@ impl<V: Value> Carry<V> {
         self.save_as("wave", save);
     }
 
+    /// An empty one.
     pub fn new(budget: &Budget) -> Self {
         Self { held: Buffer::new(budget), logs: Logs::new(budget), last: None }
     }
 
+    /// Reads back what [`save_as`](Self::save_as) stored.
     pub fn restore_from(name: &str, saved: &mut Saved<'_>) -> Result<Self> {
         let held = saved.array_or_empty(&format!("{name} carry"))?;
         Ok(Self { held, logs: Logs::restore(saved, &format!("{name} carry logs"))?, last: None })
     }
 
+    /// Adds it to a cut, as regions whose names start with `name`.
     pub fn save_as<'a>(&'a self, name: &str, save: &mut Save<'a>) {
         self.logs.save(&format!("{name} carry logs"), save.rewrite(&format!("{name} carry"), &self.held));
     }
