@@ -92,6 +92,12 @@ pub const MAX_EXPLAINED_MACHINES: usize = 3;
 /// How many motionless ranks are looked up in /proc at a beat, at some 10 µs each.
 pub const MAX_PROCESS_CHECKS: usize = 2048;
 
+/// How often an agent looks whether its ranks wait and its disk works. It is out of step with a CPU quota's 100 ms.
+pub const GAUGE_INTERVAL: Duration = Duration::from_millis(87);
+
+/// How many ranks' time on a core is read at a beat, at some 5 µs each.
+pub const MAX_GAUGED_RANKS: usize = 64;
+
 /// How many ranks' memory is read at a beat, for the progress display.
 pub const RSS_SAMPLES: usize = 4;
 

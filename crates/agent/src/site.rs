@@ -16,7 +16,7 @@ use crate::net::{Directory, Endpoint};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
-const GOSSIP_VERSION: u32 = 3;
+const GOSSIP_VERSION: u32 = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Site {
@@ -105,6 +105,7 @@ impl Site {
                 need_bytes: self.launch.reckoning.map_or(0, |reckoning| reckoning.need_bytes),
                 holds_folder: self.holds_folder,
                 most_ranks_kept: self.launch.reckoning.and_then(|reckoning| reckoning.most_ranks_kept),
+                is_slow: false,
             },
             anchored_ranks: self.anchored_ranks(),
             placed,

@@ -14,6 +14,38 @@ pub const FAILURES_OF_A_SICK_MACHINE: usize = 3;
 /// It stays out for so many timeouts at first. To try it again may cost three more restarts, so the wait doubles each time.
 pub const PROBATION_TIMEOUTS: u32 = 10;
 
+/// A machine's speed is measured over so long. That takes in some forty samples, and many periods of a CPU quota.
+pub const STRAIN_SPAN: Duration = Duration::from_secs(4);
+
+/// A machine is short of CPU if the same work takes it so many times as long as the typical one.
+pub const SLOW_CPU_RATIO: f32 = 1.5;
+
+/// The same for links and disks, which are only sampled, and differ more among sound machines.
+pub const SLOW_DEVICE_RATIO: f32 = 3.0;
+
+/// These are added to both sides of such a ratio, so that one tiny figure is not taken for many times another.
+pub const HARMLESS_ROUND_TRIP: Duration = Duration::from_micros(300);
+pub const HARMLESS_LOSS: f32 = 0.01;
+pub const HARMLESS_DISK_SHARE: f32 = 0.03;
+
+/// How soon it is forgotten that a machine had more to store than the others.
+pub const DISK_ALLOWANCE_LIFE: Duration = Duration::from_secs(60);
+
+/// A machine that costs the job less than this share of its time is let be, and a move must save more.
+pub const NEGLIGIBLE_DELAY: f32 = 0.1;
+
+/// A slow machine is named once it has cost this much. One hiccup shows for a whole `STRAIN_SPAN`, so it is longer.
+pub const NOTABLE_DELAY: Duration = Duration::from_secs(5);
+
+/// However cheap a restart is, a move waits until it would have saved this much. Most bursts of noise are over by then.
+pub const LEAST_MOVE_COST: Duration = Duration::from_secs(15);
+
+/// A move waits at least so long for a commit, which is time for all to hear of it.
+pub const MOVE_COMMIT_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How many slow machines are named, or weighed for a move, at once. Each name is in every directive.
+pub const MAX_SLOW_MACHINES: usize = 8;
+
 /// How many machines an agent probes at once for its waiting ranks, to stay far inside the ARP table.
 pub const MAX_PROBES: usize = 16;
 

@@ -24,6 +24,9 @@ pub struct Health {
 pub enum Sickness {
     Deaths,
     Damage,
+    Slow,
+    /// It stays a member, and runs only the ranks that cannot leave it.
+    SlowButNeeded,
 }
 
 struct Probation {
@@ -35,7 +38,7 @@ struct Probation {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sentence {
     length: Duration,
-    is_served: bool,
+    pub is_served: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,7 +82,7 @@ impl Health {
         guilty.into_iter().for_each(|agent| self.put_on_probation((agent, Sickness::Damage), config.timeout, now));
     }
 
-    fn put_on_probation(&mut self, case: (Ident, Sickness), timeout: Duration, now: Duration) {
+    pub fn put_on_probation(&mut self, case: (Ident, Sickness), timeout: Duration, now: Duration) {
         if self.probation(case, now).is_none() {
             let doubled = self.probations.get(&case).map(|last| last.length.saturating_mul(2));
             let length = doubled.unwrap_or(timeout.saturating_mul(PROBATION_TIMEOUTS));
@@ -88,7 +91,7 @@ impl Health {
     }
 
     /// Its length, while it lasts.
-    fn probation(&self, case: (Ident, Sickness), now: Duration) -> Option<Duration> {
+    pub fn probation(&self, case: (Ident, Sickness), now: Duration) -> Option<Duration> {
         let Probation { until, length } = *self.probations.get(&case)?;
         (now < until).then_some(length)
     }
@@ -109,6 +112,7 @@ impl Health {
         let reasons = [
             (Sickness::Deaths, "its ranks keep dying"),
             (Sickness::Damage, "bytes to or from it keep arriving damaged"),
+            (Sickness::Slow, "it keeps the others waiting"),
         ];
         reasons.into_iter().find_map(|(sickness, why)| {
             Some(format!("{why}. It is tried again after {:?}", self.probation((agent, sickness), now)?))

@@ -34,6 +34,13 @@ impl Layout {
         self.ranks_where(|runner| runner == machine)
     }
 
+    /// How many ranks each machine runs, if any.
+    pub(super) fn loads(&self) -> BTreeMap<u16, u32> {
+        let mut loads = BTreeMap::new();
+        self.machine_of.iter().for_each(|machine| *loads.entry(*machine).or_default() += 1);
+        loads
+    }
+
     /// The rank that stands for a machine in messages.
     pub fn first_rank(&self, machine: u16) -> u32 {
         self.machine_of.iter().position(|&runner| runner == machine).unwrap_or(0) as u32

@@ -8,7 +8,7 @@
 //! | exports | what they are |
 //! | --- | --- |
 //! | [`Node`], [`Config`], [`Means`] | one agent's part, and what it starts from |
-//! | [`Gossip`], [`CrewView`] | what it hears from other agents, and sees of its own ranks |
+//! | [`Gossip`], [`CrewView`], [`Strain`] | what it hears from other agents, and sees of its own ranks |
 //! | [`Action`], [`CrewOrder`] | what it wants done |
 //! | [`Layout`], [`homes`], [`neighbours`] | where ranks and their copies go, and which agents are linked |
 //! | [`Entry`], [`ListCopy`], [`Offer`] | the list of a job's files, on which hosts must agree |
@@ -50,7 +50,9 @@ mod recovery;
 mod report;
 #[cfg(test)]
 mod simulation;
+mod slowness;
 mod steps;
+mod strain;
 mod strangers;
 mod strides;
 #[cfg(test)]
@@ -60,7 +62,7 @@ mod waiver;
 pub use action::{Action, CrewOrder};
 pub use agreement::{ListCopy, ListTail, Offer};
 pub use blame::JOINING_ADVICE;
-pub use bounds::{SYMPTOM_GRACE, stop_patience};
+pub use bounds::{STRAIN_SPAN, SYMPTOM_GRACE, stop_patience};
 pub use config::{Arrangement, Config, Pace};
 use config::{NO_MAJORITY, name_a_few};
 pub use entry::{Digest, Entry, Name};
@@ -69,3 +71,4 @@ pub use message::{CrewStage, CrewView, Ending, Farewell, Gossip, HeldBack, Ident
 pub use node::Node;
 pub use placement::{Means, homes};
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
+pub use strain::Strain;

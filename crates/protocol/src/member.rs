@@ -190,7 +190,7 @@ impl Member {
     pub fn blame_leader(&mut self, directive: &Directive, fault: Fault, actions: &mut Vec<Action>) {
         let Some(attempt) = &self.attempt else { return };
         if directive.has_leader_left() {
-            return self.leave("the leader has been drained".into(), actions);
+            return self.leave("the leader has left".into(), actions);
         }
         let (machine, round) = (directive.leader.machine, directive.progress.round);
         let culprit = self.config.lost_machine(&attempt.layout, machine, round, fault);

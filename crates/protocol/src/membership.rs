@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hashferry_store::Epoch;
 
-use super::health::Health;
+use super::health::{Health, Sickness};
 use super::message::{Ident, Report, Work};
 
 pub struct Entry {
@@ -98,6 +98,15 @@ impl Membership {
         let sickness = report.disk_failure.as_ref().map(ToString::to_string);
         let sickness = sickness.or_else(|| self.health.excuse(report.from, now));
         sickness.or_else(|| report.wants_to_leave.then(|| "it is being drained".into()))
+    }
+
+    /// The kind of slowness for which a machine is on probation, if it is.
+    pub fn slowness_of(&self, machine: u16, now: Duration) -> Option<Sickness> {
+        let agent = self.entries.get(&machine).map(|entry| entry.report.from);
+        let agent = agent.or(self.predecessor.map(|(agent, _)| agent).filter(|agent| agent.machine == machine))?;
+        [Sickness::Slow, Sickness::SlowButNeeded]
+            .into_iter()
+            .find(|kind| self.health.probation((agent, *kind), now).is_some())
     }
 
     /// What those of an attempt's members say that have entered it.

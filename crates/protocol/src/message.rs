@@ -12,7 +12,7 @@ use super::health::{Sentence, Sickness};
 use super::price::Prices;
 use super::{Config, Layout, Means};
 use crate::agreement::{ListTail, Offer};
-use crate::{Culprit, Error, Outcome, Progress};
+use crate::{Culprit, Error, Outcome, Progress, Strain};
 
 /// One life of one machine's agent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,6 +36,9 @@ pub enum Gossip {
     Coming,
     /// The sender's host will not join, since the job does not fit there.
     Refusal(Error),
+    /// Asks for an echo, to time the link. It has the sender's time.
+    Ping(Duration),
+    Echo(Duration),
 }
 
 /// How a launch ends.
@@ -118,6 +121,10 @@ pub struct Directive {
     pub refused_request: Option<(u64, String)>,
     pub experience: Experience,
     pub waiting: Option<Culprit>,
+    /// The machines that slow the job down, or are on probation for that.
+    pub slow: Vec<Culprit>,
+    /// The leader is one of those, and another is to take its place.
+    pub has_resigned: bool,
     /// Of this attempt.
     pub notices: Vec<String>,
     pub progress: Progress,
@@ -129,8 +136,18 @@ impl Directive {
         self.experience.patience.unwrap_or(config.timeout)
     }
 
+    /// Whether a machine is to be left out for being slow.
+    pub fn is_slow(&self, machine: u16) -> bool {
+        let mut running = self.probations.iter().filter(|(_, sentence)| !sentence.is_served);
+        running.any(|((agent, sickness), _)| (agent.machine, *sickness) == (machine, Sickness::Slow))
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.phase == Phase::Run
+    }
+
     pub fn has_leader_left(&self) -> bool {
-        self.farewells.get(&self.leader).is_some_and(Result::is_ok)
+        self.has_resigned || self.farewells.get(&self.leader).is_some_and(Result::is_ok)
     }
 
     /// How many attempts have failed since the job last made progress.
@@ -364,4 +381,5 @@ pub struct CrewView {
     pub result: Option<Arc<Vec<u8>>>,
     pub disk_bytes: u64,
     pub agent_peak_rss_bytes: u64,
+    pub strain: Strain,
 }

@@ -24,6 +24,7 @@ pub struct News {
     held_time: Duration,
     notices: usize,
     turned_away: Vec<Ident>,
+    slow: Vec<Culprit>,
 }
 
 impl News {
@@ -48,6 +49,11 @@ impl News {
             && let Some((id, cause)) = self.refused_request.clone()
         {
             tell(Event::TooLarge { id, cause });
+        }
+        if directive.slow != self.slow {
+            let new = directive.slow.iter().filter(|culprit| !self.slow.contains(culprit));
+            new.for_each(|culprit| tell(Event::Notice(format!("warning: {culprit}"))));
+            self.slow.clone_from(&directive.slow);
         }
         for notice in directive.notices.iter().skip(self.notices) {
             self.notices += 1;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hashferry_store::{Done, Epoch, Standing};
 
+use super::health::Sickness;
 use super::layout::{Layout, neighbours};
 use super::leader::Leader;
 use super::member::Member;
@@ -222,7 +223,8 @@ impl Node {
         // Last words can come after the news of a death. Words long after it show that the news was wrong.
         let is_mourned = |agent: Ident| self.gone.get(&agent).is_some_and(|since| now - *since <= self.config.lull());
         match gossip {
-            Gossip::Beat | Gossip::Refusal(_) => {}
+            Gossip::Beat | Gossip::Refusal(_) | Gossip::Echo(_) => {}
+            Gossip::Ping(time) => self.actions.push(Action::Send(from, Gossip::Echo(time))),
             Gossip::Coming => self.await_long_message(from, now),
             Gossip::Directive(directive)
                 if is_mourned(directive.leader) && !matches!(directive.phase, Phase::End(_)) => {}
@@ -246,7 +248,8 @@ impl Node {
                     .leader
                     .as_ref()
                     .map_or(claim(self.directive.authority, old), |leader| claim(leader.directive.authority, self.me));
-                if (new == old && self.leader.is_none()) || claim(directive.authority, new) > ours {
+                let gives_way = self.leader.is_some() && now < self.defers_until && self.is_slow();
+                if (new == old && self.leader.is_none()) || gives_way || claim(directive.authority, new) > ours {
                     (self.leader, self.parent) = (None, (from, now));
                     self.follow(directive, Some(from));
                     if self.directive.has_leader_left() {
@@ -301,6 +304,9 @@ impl Node {
         if is_beat {
             self.next_beat = now + self.config.beat();
             self.member.look_for_silence(now);
+            if self.relays_late() {
+                self.links.clone().into_iter().for_each(|machine| self.send_directive(machine, self.directive.clone()));
+            }
             // Directives and reports show the same, if they are flowing.
             if (self.leader.is_none() || now < self.defers_until) && now - self.parent.1 > self.config.beat() {
                 self.flood(&Gossip::Beat, None);
@@ -319,12 +325,16 @@ impl Node {
             leader.directive.serial = self.serial;
             let directive = Arc::new(leader.directive.clone());
             self.follow(directive, None);
+            if self.directive.has_resigned {
+                self.lose_leader(Fault::Slow, now);
+            }
         }
         std::mem::take(&mut self.actions)
     }
 
     fn follow(&mut self, directive: Arc<Directive>, from: Option<u16>) {
-        for machine in self.links.clone().into_iter().filter(|machine| Some(*machine) != from) {
+        let is_held = directive.is_running() && self.relays_late();
+        for machine in self.links.clone().into_iter().filter(|machine| Some(*machine) != from && !is_held) {
             self.send_directive(machine, directive.clone());
         }
         if directive.epoch.is_none() || self.member.is_addressed(&directive) {
@@ -369,6 +379,16 @@ impl Node {
         self.actions.extend(others.map(|&machine| Action::Send(machine, gossip.clone())));
     }
 
+    /// Whether this machine is on probation for being slow, so that any other should lead.
+    fn is_slow(&self) -> bool {
+        self.member.report.probations.get(&Sickness::Slow).is_some_and(|sentence| !sentence.is_served)
+    }
+
+    /// Reports go back the way that directives come, so a slow onlooker passes those on only at its beats.
+    fn relays_late(&self) -> bool {
+        self.leader.is_none() && self.member.layout().is_none() && self.is_slow()
+    }
+
     fn watch_leader(&mut self, now: Duration) {
         let config = &*self.config;
         // A machine that is cut off misses its leader too. By a beat past the lull, it has missed the others as well.
@@ -408,8 +428,13 @@ impl Node {
         let away = self.member.layout().map_or_else(Vec::new, |layout| layout.away(self.config.machines()));
         self.member.blame_leader(&self.directive, fault, &mut self.actions);
         // If all claimed the lead at once, each claim would flood until it met a better one.
-        let is_better = |machine: u16| machine < self.me.machine && machine != self.directive.leader.machine;
+        let is_better = |machine: u16| {
+            machine < self.me.machine && machine != self.directive.leader.machine && !self.directive.is_slow(machine)
+        };
         self.defers_until = if self.audible(now).any(is_better) { now + self.config.lull() } else { now };
+        if self.directive.is_slow(self.me.machine) {
+            self.defers_until = now + 2 * self.config.lull();
+        }
         let leader = self.leader.insert(Leader::new(self.config.clone(), self.me, now));
         leader.succeed(&self.directive, self.parent.1, away);
         self.directive = Arc::default();

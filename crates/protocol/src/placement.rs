@@ -25,6 +25,8 @@ pub struct Means {
     pub holds_folder: bool,
     /// How many ranks its disk can hold, with second copies, if its launcher knows.
     pub most_ranks_kept: Option<u64>,
+    /// The leader has found it slow, so it runs only the ranks that cannot leave it, unless memory is short.
+    pub is_slow: bool,
 }
 
 impl Means {
@@ -46,9 +48,12 @@ pub fn need_bytes(members: &BTreeMap<u16, Means>) -> u64 {
 
 /// The least memory that any rank has.
 pub fn tightest_bytes(layout: &Layout, members: &BTreeMap<u16, Means>) -> u64 {
-    let mut loads = BTreeMap::<u16, u32>::new();
-    layout.machine_of.iter().for_each(|machine| *loads.entry(*machine).or_default() += 1);
-    loads.iter().map(|(machine, load)| members[machine].budget_bytes(*load)).min().unwrap_or(u64::MAX)
+    layout.loads().iter().map(|(machine, load)| members[machine].budget_bytes(*load)).min().unwrap_or(u64::MAX)
+}
+
+/// What sets the pace of a job whose ranks have equal work. A rank uses one core at most.
+pub fn most_ranks_a_core(layout: &Layout, members: &BTreeMap<u16, Means>) -> f32 {
+    layout.loads().iter().map(|(machine, load)| *load as f32 / members[machine].cores as f32).fold(1.0, f32::max)
 }
 
 /// How the ranks of the machines that are away are shared out.
@@ -69,9 +74,14 @@ pub fn place(config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) 
     // With unequal shares, a folder in memory could get more copies than its host has room for.
     let may_leave = sharing == Sharing::ByRoom && !members.values().any(|means| means.holds_folder);
     let enough_bytes = if may_leave { enough_bytes(config.processes, members) } else { 0 };
+    let mut runners = members.clone();
+    if sharing == Sharing::ByCores && members.values().any(|means| !means.is_slow) {
+        runners.retain(|_, means| !means.is_slow);
+    }
     for (rank, home) in machine_of.iter().enumerate() {
         let may_stay = |load: u32| {
-            rank < config.anchored_ranks as usize || members[home].room_bytes / u64::from(load + 1) >= enough_bytes
+            rank < config.anchored_ranks as usize
+                || runners.get(home).is_some_and(|means| means.room_bytes / u64::from(load + 1) >= enough_bytes)
         };
         match loads.get_mut(home).filter(|load| may_stay(**load)) {
             Some(load) => *load += 1,
@@ -79,10 +89,10 @@ pub fn place(config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) 
         }
     }
     for (lost, ranks) in orphans {
-        let quotas = heirs(lost, ranks.len(), members, &mut loads, sharing);
+        let quotas = heirs(lost, ranks.len(), &runners, &mut loads, sharing);
         // Consecutive ranks stay together.
-        let runners = quotas.into_iter().flat_map(|(heir, count)| repeat_n(heir, count));
-        ranks.into_iter().zip(runners).for_each(|(rank, heir)| machine_of[rank] = heir);
+        let takers = quotas.into_iter().flat_map(|(heir, count)| repeat_n(heir, count));
+        ranks.into_iter().zip(takers).for_each(|(rank, heir)| machine_of[rank] = heir);
     }
     let has_copies = config.pace != Pace::Never && !config.shared_storage;
     let buddies = has_copies.then(|| copies::buddies(&config.arrangement, config.machines(), &loads));

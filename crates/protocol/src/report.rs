@@ -129,6 +129,8 @@ pub enum Fault {
     Deadlocked,
     /// Its machine's disk does not answer. The job waits for it.
     Stalled,
+    /// Its machine is short of CPU, or has a bad link or a slow disk. The job runs on.
+    Slow,
 }
 
 impl fmt::Display for Culprit {
@@ -141,6 +143,7 @@ impl fmt::Display for Culprit {
             Fault::Absent => "absent",
             Fault::Deadlocked => "deadlocked",
             Fault::Stalled => "stalled",
+            Fault::Slow => "slow",
         };
         write!(f, "rank {rank} on {host} is {fault} in round {round}: {detail}")
     }
@@ -240,7 +243,7 @@ pub struct Status {
     pub is_count: bool,
     /// Some of the ranks that have waited for a while, each with the rank that it waits for.
     pub waits: Vec<(u32, u32)>,
-    /// Who holds the job up now, or else who ended the last attempt that failed.
+    /// Who holds the job up or slows it down now, or else who ended the last attempt that failed.
     pub culprit: Option<Culprit>,
     /// Why the last launch stopped, if it said.
     pub stopped_because: Option<String>,

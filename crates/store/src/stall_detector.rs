@@ -89,6 +89,13 @@ impl StallDetector {
         Self { calls, awaited: [None; 3] }
     }
 
+    /// Whether a sync, a read or a write is under way.
+    pub fn is_busy(&self) -> bool {
+        [&self.calls.syncs, &self.calls.others]
+            .iter()
+            .any(|calls| calls.returned.load(Relaxed) < calls.begun.load(Relaxed))
+    }
+
     /// For how long every look has found the same syncs under way, or the same other calls.
     pub fn silence(&mut self, now: Duration) -> Duration {
         let kinds = [&self.calls.syncs, &self.calls.others, &self.calls.looks].into_iter().zip(&mut self.awaited);

@@ -14,6 +14,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use super::fixtures::Fixtures;
+use super::gauge::Gauge;
 use super::input::Input;
 use crate::bounds::{LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES, open_files_needed};
 use crate::identity::Check;
@@ -31,6 +32,7 @@ pub struct Attempt {
     pub layout: Arc<Layout>,
     pub crew: Crew,
     pub tally: Tally,
+    pub gauge: Gauge,
     disk_waits: DiskWaits,
     pub copier: Arc<Copier>,
     /// What other machines may fetch, until all have.
@@ -110,6 +112,7 @@ impl Attempt {
         let routes = Routes::new(endpoint.clone(), routers);
         let (disk_waits, inventory, list, held_job) = Default::default();
         Ok(Self {
+            gauge: Gauge::new(config, &layout),
             epoch,
             layout,
             crew,

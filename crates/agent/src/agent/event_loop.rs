@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use hashferry_control::random_bytes;
 use hashferry_control::seal::Damaged;
 use hashferry_protocol::{
-    Action, Config, CrewOrder, CrewView, Ending, Ident, JOINING_ADVICE, Layout, Node, Setback, stop_patience,
+    Action, Config, CrewOrder, CrewView, Ending, Gossip, Ident, JOINING_ADVICE, Layout, Node, Setback, stop_patience,
 };
 use hashferry_store::{Done, Epoch, is_disk_error};
 
@@ -95,7 +95,13 @@ impl<'a> Agent<'a> {
             if let Some(exit) = self.exit.take() {
                 break exit;
             }
-            let due = self.mesh.iter().map(|mesh| mesh.next_tending).fold(self.node.next_beat(), Duration::min);
+            let glimpse = self.attempt.as_ref().and_then(|attempt| attempt.gauge.next_glimpse);
+            let due = self
+                .mesh
+                .iter()
+                .map(|mesh| mesh.next_tending)
+                .chain(glimpse)
+                .fold(self.node.next_beat(), Duration::min);
             let ready = self.queue.wait(Some(due.saturating_sub(self.born.elapsed())));
             let now = self.born.elapsed();
             ready.into_iter().for_each(|token| self.serve_socket(token, now));
@@ -129,6 +135,7 @@ impl<'a> Agent<'a> {
                 attempt.copier.beat();
             }
         }
+        self.measure_strain(is_beat, now);
         let mut has_more = true;
         while has_more && self.exit.is_none() {
             let arrivals = self.mesh.as_mut().map(|mesh| std::mem::take(&mut mesh.arrivals));
@@ -170,6 +177,23 @@ impl<'a> Agent<'a> {
             let message =
                 format!("on {host}, the disk of {} has not answered for {} s", config.folder, silence.as_secs());
             self.quit(Error::new(ErrorKind::Resumable, message));
+        }
+    }
+
+    /// The machines of one host have the same cores and disk, so none of them is slower than the rest.
+    fn measure_strain(&mut self, is_beat: bool, now: Duration) {
+        let (Some(Attempt { epoch, gauge, crew, .. }), Some(mesh)) = (&mut self.attempt, &mut self.mesh) else {
+            return;
+        };
+        let (is_running, idle_time) = (self.node.directive().is_running(), self.node.directive().commits.idle_time);
+        if !is_running || self.fixtures.site.shares_launcher() {
+            return gauge.next_glimpse = None;
+        }
+        if let Some(view) = self.node.crew(*epoch).filter(|_| is_beat) {
+            view.strain = gauge.read(crew, mesh, idle_time, self.config.beat(), now);
+        }
+        if gauge.next_glimpse.is_some_and(|due| now >= due) {
+            gauge.glimpse(crew, mesh, self.disk_thread.stall_detector.is_busy(), now);
         }
     }
 
@@ -304,6 +328,9 @@ impl<'a> Agent<'a> {
         match arrival {
             Arrival::Up(machine) => self.node.link_up(machine, now),
             Arrival::Down(machine) => self.node.link_down(machine),
+            Arrival::Gossip(_, Gossip::Echo(sent)) => {
+                self.attempt.iter_mut().for_each(|attempt| attempt.gauge.note_echo(sent, now))
+            }
             Arrival::Gossip(from, gossip) => self.node.hear(from, gossip, now),
             Arrival::Gone(agent) => self.node.mourn(agent, now),
             Arrival::Bulk(greeting, stream) => match (greeting.purpose, &self.attempt) {

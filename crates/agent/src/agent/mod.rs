@@ -4,6 +4,7 @@ mod attempt;
 mod disk_thread;
 mod event_loop;
 mod fixtures;
+mod gauge;
 mod input;
 mod sizing;
 mod status_writer;

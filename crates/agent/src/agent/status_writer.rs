@@ -92,7 +92,7 @@ impl StatusWriter {
         let (directive, status) = (node.directive(), &mut self.content.status);
         let awaited = node.awaited_leader().or(directive.waiting.as_ref());
         let state = if awaited.is_some() { State::Waiting } else { State::Running };
-        let culprit = awaited.or(directive.setback.as_ref().map(|setback| &setback.culprit));
+        let culprit = awaited.or(directive.slow.first()).or(directive.setback.as_ref().map(|setback| &setback.culprit));
         let is_news = (state, culprit) != (status.state, status.culprit.as_ref());
         (status.state, status.culprit, status.progress) = (state, culprit.cloned(), directive.progress);
         status.restarts = directive.setback.as_ref().map_or(0, |setback| setback.count);

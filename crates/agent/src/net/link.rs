@@ -27,6 +27,8 @@ pub enum Topic {
     Report(u16),
     Gone(u16),
     Refusal,
+    Ping,
+    Echo,
 }
 
 impl Topic {
@@ -38,6 +40,8 @@ impl Topic {
             Gossip::Report(report) => Self::Report(report.from.machine),
             Gossip::Gone(agent) => Self::Gone(agent.machine),
             Gossip::Refusal(_) => Self::Refusal,
+            Gossip::Ping(_) => Self::Ping,
+            Gossip::Echo(_) => Self::Echo,
         }
     }
 }

@@ -168,6 +168,12 @@ impl Mesh {
         stalls
     }
 
+    /// The packets that the link to a machine has sent, and those of them that it has sent again.
+    pub fn sent_and_resent(&self, machine: u16) -> [u32; 2] {
+        let link = self.peers.get(&machine).and_then(|peer| self.links.get(&peer.link?));
+        link.map_or([0; 2], |link| crate::system::sent_and_resent(&link.stream))
+    }
+
     /// What this machine has seen of its trouble with another, if it has any.
     pub fn explain(&self, machine: u16, now: Duration) -> Option<String> {
         let (peer, config) = (self.peers.get(&machine)?, &self.config);

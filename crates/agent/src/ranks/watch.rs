@@ -116,6 +116,17 @@ impl Watch {
     }
 }
 
+impl Crew {
+    /// Whether any rank is at its own work.
+    pub fn is_computing(&self) -> bool {
+        (0..self.ranks().len()).any(|post| self.shared.board.read(post as u32).wait == Wait::Busy)
+    }
+
+    pub fn cpu_time(&self, post: usize) -> Option<system::CpuTime> {
+        system::cpu_time(self.shared.pids[post].load(Relaxed), self.shared.board.read(post as u32).thread)
+    }
+}
+
 /// What a rank shows, and what its router knows of that wait: whether bytes still move, and whom a spread awaits.
 fn read(shared: &Shared, post: usize) -> Reading {
     let reading = shared.board.read(post as u32);

@@ -1,6 +1,7 @@
 //! What the agent asks of Linux about processes and memory.
 
 mod cgroup;
+mod cpu_time;
 mod file_call;
 mod file_times;
 mod heap;
@@ -11,12 +12,14 @@ mod proc_file;
 mod process;
 mod signals;
 mod spawn;
+mod tcp;
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
 pub use cgroup::is_frozen;
+pub use cpu_time::{CpuTime, cpu_time, own_run_time, worked_and_stolen_ticks};
 pub use file_call::{FileCall, file_call};
 pub use file_times::{clean_pages, is_layered};
 pub use heap::keep_freed_memory;
@@ -29,6 +32,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit, test_kill_process};
 pub use signals::{explain_signal, prepare_for_limits, stop_signals};
 pub use spawn::{Lifeline, OWN_PROGRAM, kill_group, next_ended_child, reap};
+pub use tcp::sent_and_resent;
 
 /// Says how a process ended, as in "was killed by SIGKILL".
 pub fn describe_exit(status: ExitStatus) -> String {

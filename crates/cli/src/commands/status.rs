@@ -54,6 +54,7 @@ impl From<hashferry_agent::Culprit> for Culprit {
             Fault::Absent => "absent",
             Fault::Deadlocked => "deadlocked",
             Fault::Stalled => "stalled",
+            Fault::Slow => "slow",
         };
         Self { rank: culprit.rank, machine: culprit.machine, host: culprit.host, round: culprit.round, fault, message }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hashferry_store::{Commit, Epoch, Point, Record, uneven_safe_points};
 
+use super::slow::Relief;
 use super::stop::Stop;
 use super::summary;
 use super::survey::{self, Beside, Judgement};
@@ -78,6 +79,7 @@ pub struct Attempt {
     /// Since when a machine that is not a member has been back.
     returned: Option<Duration>,
     stop: Stop,
+    pub relief: Relief,
     /// It has committed or has waited for a request, so its members have the room.
     pub carries_the_job: bool,
 }
@@ -104,6 +106,7 @@ impl Attempt {
             has_newcomers: false,
             returned: None,
             stop: Stop::default(),
+            relief: Relief::default(),
             carries_the_job: false,
             config,
             epoch,
@@ -118,6 +121,11 @@ impl Attempt {
     /// What it would take to start another attempt, once this one runs.
     pub fn restart_cost(&self) -> Option<Duration> {
         self.start_time.map(|time| time.max(self.restore_time))
+    }
+
+    /// What ending it now would lose.
+    pub fn at_risk(&self, now: Duration) -> Duration {
+        self.pacer.at_risk(now)
     }
 
     /// Whether a cut lies beyond all that a solver may do over again each time that it resumes.
@@ -460,7 +468,8 @@ impl Attempt {
         }
         let is_quiet = !self.pacer.is_cutting();
         let is_safe = self.pacer.has_caught_up() || (is_quiet && crews.iter().any(|crew| crew.is_idle));
-        Err(match is_urgent && is_safe {
+        let is_overdue = !wants_stop && self.relief.is_overdue(directive.waiting.as_ref(), now);
+        Err(match is_urgent && (is_safe || is_overdue) {
             true if wants_stop => Turn::Stop,
             // A new attempt forgets this one's commits, so the last of them is announced first.
             true if directive.commits.committed == committed_before => Turn::Regroup,
@@ -548,6 +557,7 @@ impl Attempt {
         }
         self.has_help_returned(membership, now)
             .then(|| "a machine has returned; committing, to give it its ranks again".into())
+            .or_else(|| self.relief.why_regroup(&self.config, membership, now))
     }
 
     /// Whether a machine whose ranks were taken over has been back for long enough to be worth a new attempt.

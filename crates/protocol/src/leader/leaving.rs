@@ -43,7 +43,7 @@ impl Leader {
     }
 
     /// Leaves out the machines that have an excuse, and returns them with those that are left out for cuts. If the rest
-    /// are too few, only a failed disk is one.
+    /// are too few, the slow ones are taken back in turn, and then all whose disks work.
     pub(super) fn choose_sound_members(
         &self,
         here: &mut Vec<&Report>,
@@ -51,17 +51,25 @@ impl Leader {
         now: Duration,
     ) -> (BTreeMap<u16, String>, Vec<u16>) {
         let excuse = |report: &&Report| Some((report.from.machine, self.membership.excuse(report, now)?));
-        let mut excused: BTreeMap<_, _> = here.iter().filter_map(excuse).collect();
-        if !excused.is_empty() {
+        // A slow machine's answer is not waited for.
+        let reports = self.membership.entries.values().map(|entry| &*entry.report);
+        let slow: Vec<_> =
+            reports.filter(|report| self.membership.slowness_of(report.from.machine, now).is_some()).collect();
+        let mut excused: BTreeMap<_, _> = here.iter().chain(&slow).filter_map(excuse).collect();
+        while !excused.is_empty() {
             let mut rest = here.iter().copied().filter(|report| !excused.contains_key(&report.from.machine)).collect();
             let cut_off = self.choose_members(&mut rest, suspect);
             if matches!(recovery::rule(&self.config, &rest), Ruling::Resume(_)) && self.why_too_few(&rest).is_none() {
                 *here = rest;
                 return (excused, cut_off);
             }
+            let is_only_slow = |report: &&&Report| report.disk_failure.is_none() && !report.wants_to_leave;
+            if slow.iter().filter(is_only_slow).all(|report| excused.remove(&report.from.machine).is_none()) {
+                break;
+            }
         }
         here.retain(|report| report.disk_failure.is_none());
-        here.iter().for_each(|report| _ = excused.remove(&report.from.machine));
+        excused.retain(|machine, _| self.membership.entries[machine].report.disk_failure.is_some());
         (excused, self.choose_members(here, suspect))
     }
 

@@ -3,6 +3,7 @@
 mod attempt;
 mod leaving;
 mod room;
+mod slow;
 mod stop;
 mod summary;
 mod survey;
@@ -20,6 +21,7 @@ use super::message::{Audience, Commits, Directive, Ident, Phase, Report, Setback
 use super::patience::Patience;
 use super::placement::{Sharing, homes};
 use super::recovery::{self, Ruling};
+use super::slowness::Slowness;
 use super::{Config, blame, strangers};
 use crate::{Culprit, Error, ErrorKind, Fault};
 
@@ -38,6 +40,7 @@ pub struct Leader {
     missed: Vec<u16>,
     sharing: Sharing,
     patience: Patience,
+    slowness: Slowness,
     /// The failures that had been forgiven when this attempt began.
     forgiven_before: u32,
     /// Since when it has lacked only machines that have refused the job.
@@ -60,6 +63,7 @@ impl Leader {
             missed: Vec::new(),
             sharing: Sharing::ByCores,
             patience: Patience::default(),
+            slowness: Slowness::default(),
             forgiven_before: 0,
             refused_since: None,
             waking: None,
@@ -71,12 +75,17 @@ impl Leader {
         self.directive.progress = last.progress;
         self.membership.predecessor = Some((last.leader, heard));
         self.missed = away;
+        if last.has_resigned {
+            self.directive.slow.clone_from(&last.slow);
+            last.probations.iter().for_each(|(case, sentence)| self.membership.health.inherit(*case, *sentence, heard));
+        }
     }
 
     /// `serial` is the one that the directive will carry if it changes.
     pub fn step(&mut self, now: Duration, is_beat: bool, serial: u64) {
         // A step reads every report, so one for each report would cost the square of the number of machines.
-        if matches!(self.directive.phase, Phase::End(_)) || (self.membership.is_quiet && !is_beat) {
+        let is_over = matches!(self.directive.phase, Phase::End(_)) || self.directive.has_resigned;
+        if is_over || (self.membership.is_quiet && !is_beat) {
             return;
         }
         self.membership.is_quiet = false;
@@ -88,6 +97,9 @@ impl Leader {
         }
         self.directive.has_quorum =
             2 * self.membership.fresh(now, self.config.lull()).count() >= self.config.hosts.len();
+        if is_beat {
+            self.look_for_slowness(now);
+        }
         self.learn(now, is_beat);
         self.answer_leavers();
         let reports = || self.membership.entries.values().map(|entry| &*entry.report);
@@ -281,10 +293,14 @@ impl Leader {
         Error::new(ErrorKind::Resumable, message)
     }
 
-    fn begin(&mut self, attempt: Attempt, serial: u64, now: Duration) {
+    fn begin(&mut self, mut attempt: Attempt, serial: u64, now: Duration) {
         self.refuse_leavers_among(&attempt.members);
+        self.note_slow_members(&mut attempt, now);
         let directive = &mut self.directive;
-        if attempt.away().is_empty() && attempt.layout.machine_of != homes(&self.config) {
+        if attempt.away().is_empty()
+            && attempt.relief.lightened.is_empty()
+            && attempt.layout.machine_of != homes(&self.config)
+        {
             directive.notices.push("a host is too small for an equal share, so the ranks go by free memory".into());
         }
         (directive.epoch, directive.waiting) = (Some(attempt.epoch), None);
@@ -341,6 +357,10 @@ impl Leader {
         match &ruling {
             Ruling::Lost(error) => return Turn::End(Err(error.clone())),
             Ruling::Found | Ruling::Resume(_) if too_few.is_none() && has_waited => {
+                if self.should_resign(&machines, now) {
+                    self.directive.has_resigned = true;
+                    return Turn::Stay;
+                }
                 let notice = |(machine, why)| format!("warning: {} is left out: {why}", config.host(machine));
                 self.directive.notices.extend(excused.into_iter().map(notice));
                 return self.plan(&here, now);
@@ -478,7 +498,7 @@ impl Leader {
         // This agent's life is random, and it never uses a counter twice.
         let epoch = Epoch { counter, id: self.directive.leader.life.wrapping_add(self.directive.serial) };
         let members: Vec<_> = here.iter().map(|report| report.from).collect();
-        match self.lay_out(&members) {
+        match self.lay_out(&members, now) {
             Ok(layout) => Turn::Begin(Box::new(Attempt::new(self.config.clone(), epoch, members, layout, now))),
             Err(refusal) => Turn::End(Err(refusal)),
         }

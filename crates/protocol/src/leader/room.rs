@@ -1,21 +1,32 @@
 //! What a leader does when memory is short: it shares out the ranks by room, and only then waits or refuses.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::{Leader, Turn};
+use crate::health::Sickness;
 use crate::message::Ident;
 use crate::placement::{Sharing, homes, less_noise, need_bytes, place, tightest_bytes};
 use crate::{Error, ErrorKind, Layout, Means};
 
 impl Leader {
-    fn means_of(&self, members: &[Ident]) -> BTreeMap<u16, Means> {
+    pub(super) fn means_of(&self, members: &[Ident]) -> BTreeMap<u16, Means> {
         members.iter().map(|member| (member.machine, self.membership.entries[&member.machine].report.means)).collect()
+    }
+
+    /// The same, with the slow ones marked that the job cannot leave out.
+    pub(super) fn means_to_use(&self, members: &[Ident], now: Duration) -> BTreeMap<u16, Means> {
+        let mut all = self.means_of(members);
+        for (machine, means) in &mut all {
+            means.is_slow = self.membership.slowness_of(*machine, now) == Some(Sickness::SlowButNeeded);
+        }
+        all
     }
 
     /// Fails if all machines together are known to be too small. If some are away, it is for the ranks to find out,
     /// since a job that is built may need less than its peak.
-    pub(super) fn lay_out(&self, members: &[Ident]) -> Result<Layout, Error> {
-        let means = self.means_of(members);
+    pub(super) fn lay_out(&self, members: &[Ident], now: Duration) -> Result<Layout, Error> {
+        let means = self.means_to_use(members, now);
         let need_bytes = need_bytes(&means);
         let mut layout = place(&self.config, &means, self.sharing);
         if tightest_bytes(&layout, &means) < need_bytes {

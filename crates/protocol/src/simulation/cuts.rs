@@ -9,7 +9,7 @@ impl World {
         self.cuts.extend([(one, other), (other, one)]);
     }
 
-    fn members(&self, witness: u16) -> Option<Vec<u16>> {
+    pub fn members(&self, witness: u16) -> Option<Vec<u16>> {
         Some(self.layout(witness)?.members.clone())
     }
 }

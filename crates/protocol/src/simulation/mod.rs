@@ -20,6 +20,7 @@ mod resizes;
 mod rules;
 mod schedules;
 mod sickness;
+mod slowness;
 mod votes;
 mod world;
 

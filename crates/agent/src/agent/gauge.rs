@@ -1,0 +1,143 @@
+//! Measures this machine's [`Strain`], by which the leader finds a slow one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hashferry_protocol::{Config, Gossip, Layout, STRAIN_SPAN, Strain, neighbours};
+
+use crate::bounds::{GAUGE_INTERVAL, MAX_GAUGED_RANKS};
+use crate::net::Mesh;
+use crate::ranks::Crew;
+use crate::system::{self, CpuTime};
+
+/// What the kernel had counted at one beat.
+struct Counts {
+    time: Duration,
+    /// Of an even sample of the ranks.
+    ranks: Vec<Option<CpuTime>>,
+    agent_run: Duration,
+    worked_and_stolen_ticks: [u64; 2],
+    /// To each partner.
+    sent_and_resent: BTreeMap<u16, [u32; 2]>,
+}
+
+/// What was going on at one moment.
+struct Glimpse {
+    time: Duration,
+    is_waiting: bool,
+    is_disk_busy: bool,
+}
+
+/// That of one attempt. Its queues hold the last [`STRAIN_SPAN`].
+pub struct Gauge {
+    /// The members that this agent has links to, with the next to be timed in front.
+    partners: VecDeque<u16>,
+    counts: VecDeque<Counts>,
+    glimpses: VecDeque<Glimpse>,
+    /// When each ended, and how long it took.
+    round_trips: VecDeque<(Duration, Duration)>,
+    /// The attempt's idle time, when it last grew, and whether it then grew by all of the time that had passed.
+    idle: (Duration, Duration, bool),
+    /// `None` while the ranks have nothing to do.
+    pub next_glimpse: Option<Duration>,
+}
+
+impl Gauge {
+    pub fn new(config: &Config, layout: &Layout) -> Self {
+        let mut partners = VecDeque::from(neighbours(config.machine, config.machines()));
+        partners.retain(|machine| layout.members.binary_search(machine).is_ok());
+        let (counts, glimpses, round_trips, idle, next_glimpse) = Default::default();
+        Self { partners, counts, glimpses, round_trips, idle, next_glimpse }
+    }
+
+    /// Call it at `next_glimpse`.
+    pub fn glimpse(&mut self, crew: &Crew, mesh: &mut Mesh, is_disk_busy: bool, now: Duration) {
+        self.next_glimpse = Some(now + GAUGE_INTERVAL);
+        let is_waiting = !crew.is_computing();
+        self.glimpses.push_back(Glimpse { time: now, is_waiting, is_disk_busy });
+        // It queues behind whatever the ranks are waiting for, and not for a core.
+        if let Some(&partner) = self.partners.front().filter(|_| is_waiting) {
+            mesh.send(partner, Gossip::Ping(now));
+            self.partners.rotate_left(1);
+        }
+    }
+
+    pub fn note_echo(&mut self, sent: Duration, now: Duration) {
+        self.round_trips.push_back((now, now.saturating_sub(sent)));
+    }
+
+    /// Call it at each beat at which the ranks run, with the time for which the attempt has waited for requests.
+    pub fn read(&mut self, crew: &Crew, mesh: &Mesh, idle_time: Duration, beat: Duration, now: Duration) -> Strain {
+        if self.is_idle(idle_time, beat, now) {
+            self.next_glimpse = None;
+            return Strain::default();
+        }
+        self.next_glimpse.get_or_insert(now);
+        self.counts.retain(|counts| now - counts.time <= STRAIN_SPAN);
+        self.glimpses.retain(|glimpse| now - glimpse.time <= STRAIN_SPAN);
+        self.round_trips.retain(|(time, _)| now - *time <= STRAIN_SPAN);
+        let posts = crew.ranks().len();
+        self.counts.push_back(Counts {
+            time: now,
+            ranks: (0..posts)
+                .step_by(posts.div_ceil(MAX_GAUGED_RANKS).max(1))
+                .map(|post| crew.cpu_time(post))
+                .collect(),
+            agent_run: system::own_run_time(),
+            worked_and_stolen_ticks: system::worked_and_stolen_ticks(),
+            sent_and_resent: self.partners.iter().map(|partner| (*partner, mesh.sent_and_resent(*partner))).collect(),
+        });
+        let (first, last) = (&self.counts[0], &self.counts[self.counts.len() - 1]);
+        let share = |holds: fn(&&Glimpse) -> bool| {
+            self.glimpses.iter().filter(holds).count() as f32 / self.glimpses.len().max(1) as f32
+        };
+        let mut round_trips: Vec<_> = self.round_trips.iter().map(|(_, took)| *took).collect();
+        round_trips.sort_unstable();
+        Strain {
+            waiting: share(|glimpse| glimpse.is_waiting),
+            disk_busy: share(|glimpse| glimpse.is_disk_busy),
+            // Of three machines, half of the trips go to the slow one.
+            round_trip_seconds: round_trips.get(round_trips.len() / 3).map_or(0.0, Duration::as_secs_f32),
+            resent: resent(first, last),
+            ..cpu_strain(first, last, posts)
+        }
+    }
+
+    /// The leader tells the idle time at its own beats, which drift against this agent's.
+    fn is_idle(&mut self, idle_time: Duration, beat: Duration, now: Duration) -> bool {
+        if idle_time != self.idle.0 {
+            self.idle = (idle_time, now, idle_time.saturating_sub(self.idle.0) >= beat);
+        }
+        self.idle.2 && now - self.idle.1 < 2 * beat
+    }
+}
+
+fn cpu_strain(first: &Counts, last: &Counts, posts: usize) -> Strain {
+    let span = (last.time - first.time).max(GAUGE_INTERVAL);
+    let share = |first: Duration, last: Duration| last.saturating_sub(first).div_duration_f32(span);
+    let [worked, stolen] =
+        [0, 1].map(|kind| last.worked_and_stolen_ticks[kind].saturating_sub(first.worked_and_stolen_ticks[kind]));
+    let stretch = 1.0 + stolen as f32 / worked.max(1) as f32;
+    let (agent_run, weight) = (share(first.agent_run, last.agent_run), posts as f32 / last.ranks.len().max(1) as f32);
+    let mut strain = Strain { total_run: agent_run, total_runnable: agent_run * stretch, ..Strain::default() };
+    for (first, last) in first.ranks.iter().zip(&last.ranks).filter_map(|(first, last)| first.zip(*last)) {
+        let run = share(first.run, last.run);
+        let runnable = run * stretch + share(first.queued, last.queued);
+        (strain.longest_run, strain.longest_runnable) =
+            (strain.longest_run.max(run), strain.longest_runnable.max(runnable));
+        strain.total_run += weight * run;
+        strain.total_runnable += weight * runnable;
+    }
+    strain
+}
+
+/// The worst link is left out, since its far end may be to blame.
+fn resent(first: &Counts, last: &Counts) -> f32 {
+    let links = first.sent_and_resent.values().zip(last.sent_and_resent.values());
+    let mut links: Vec<_> =
+        links.map(|(first, last)| [0, 1].map(|kind| last[kind].saturating_sub(first[kind]))).collect();
+    links.sort_unstable_by_key(|[_, resent]| *resent);
+    links.pop();
+    let [sent, resent] = [0, 1].map(|kind| links.iter().map(|link| link[kind] as f32).sum::<f32>());
+    resent / sent.max(1.0)
+}

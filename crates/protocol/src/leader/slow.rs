@@ -1,0 +1,189 @@
+//! What a leader does about a slow machine: it names it, and takes its ranks and copies away once that pays.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Attempt, Leader};
+use crate::bounds::{MAX_SLOW_MACHINES, MOVE_COMMIT_PATIENCE};
+use crate::health::Sickness;
+use crate::membership::Membership;
+use crate::message::{Phase, Report, Work};
+use crate::placement::{most_ranks_a_core, place};
+use crate::strain::{Cause, Delay, Gauged};
+use crate::{Config, Culprit, Fault, Pace};
+
+/// What is known of slow machines within one attempt.
+#[derive(Default)]
+pub struct Relief {
+    /// When the accounts were last brought up to date, and the attempt's idle time then.
+    last_look: Option<(Duration, Duration)>,
+    remedies: BTreeMap<u16, Option<Remedy>>,
+    /// The members that run only the ranks that cannot leave them.
+    pub lightened: Vec<u16>,
+    /// The machines whose ranks are to move at the next commit, and when to move them without one.
+    moving: Option<(Vec<u16>, Duration)>,
+}
+
+#[derive(Clone, Copy)]
+struct Remedy {
+    sickness: Sickness,
+    /// The share of its ranks that the machine would keep.
+    kept: f32,
+    /// How many times as long the job would take as it does when all are well.
+    crowding: f32,
+}
+
+impl Remedy {
+    /// The share of the job's time that it would save.
+    fn saving(&self, delay: Delay) -> f32 {
+        // Every member's disk takes part in every commit, and one lost packet holds up a round.
+        let is_in_vain = self.sickness == Sickness::SlowButNeeded && matches!(delay.cause, Cause::Disk | Cause::Loss);
+        1.0 - ((1.0 - delay.share) * self.crowding).max(if is_in_vain { 1.0 } else { self.kept })
+    }
+}
+
+impl Leader {
+    /// Call it at each beat.
+    pub(super) fn look_for_slowness(&mut self, now: Duration) {
+        let Some(mut attempt) = self.attempt.take_if(|_| self.directive.phase == Phase::Run) else { return };
+        let idle_time = self.directive.commits.idle_time;
+        // A leader that has slept knows nothing of that time.
+        if let Some((then, idle_before)) = attempt.relief.last_look.replace((now, idle_time))
+            && then < now
+            && now - then <= self.config.lull()
+        {
+            self.slowness.note(&self.gauged(&attempt), now - then, idle_time.saturating_sub(idle_before));
+            self.name_the_slow(&attempt, now);
+            self.weigh_moves(&mut attempt, now - then, now);
+        }
+        self.attempt = Some(attempt);
+    }
+
+    fn gauged(&self, attempt: &Attempt) -> Vec<Gauged> {
+        let gauged = |(report, work): (&Report, &Work)| Gauged {
+            machine: report.from.machine,
+            strain: work.crew.strain,
+            cores: report.means.cores,
+            written_bytes: work.crew.disk_bytes,
+        };
+        self.membership.works(&attempt.members, attempt.epoch).map(gauged).collect()
+    }
+
+    /// A machine keeps its first description, or every beat would bring news. It stays named during its probation.
+    fn name_the_slow(&mut self, attempt: &Attempt, now: Duration) {
+        let (accounts, named) = (&mut self.slowness.accounts, &mut self.directive.slow);
+        accounts.retain(|machine, _| attempt.layout.members.binary_search(machine).is_ok());
+        named.retain(|culprit| {
+            accounts.get(&culprit.machine).is_some_and(|account| !account.is_clear())
+                || self.membership.slowness_of(culprit.machine, now).is_some()
+        });
+        for (&machine, account) in accounts.iter().filter(|(_, account)| account.is_notable()) {
+            if let Some(delay) = account.delay
+                && named.len() < MAX_SLOW_MACHINES
+                && named.iter().all(|culprit| culprit.machine != machine)
+            {
+                let detail = format!(
+                    "its machine {}. That costs the job {:.0}% of its time",
+                    delay.describe(),
+                    100.0 * delay.share
+                );
+                let (rank, round) = (attempt.layout.first_rank(machine), self.directive.progress.round);
+                named.push(self.config.culprit(rank, machine, round, Fault::Slow, detail));
+            }
+        }
+    }
+
+    fn weigh_moves(&mut self, attempt: &mut Attempt, span: Duration, now: Duration) {
+        let accounts = self.slowness.accounts.iter();
+        let mut delays: Vec<_> = accounts.filter_map(|(machine, account)| Some((*machine, account.delay?))).collect();
+        delays.sort_by(|(_, one), (_, other)| other.share.total_cmp(&one.share));
+        for (machine, delay) in delays.into_iter().take(MAX_SLOW_MACHINES) {
+            let remedy =
+                attempt.relief.remedies.get(&machine).copied().unwrap_or_else(|| self.remedy(attempt, machine, now));
+            attempt.relief.remedies.insert(machine, remedy);
+            let (Some(remedy), Some(account)) = (remedy, self.slowness.accounts.get_mut(&machine)) else { continue };
+            account.note_saving(remedy.saving(delay), span);
+            if account.is_worth_a_move(attempt.restart_cost().unwrap_or_default()) {
+                // The commit needs the slow machine too. It is awaited for as long as its work would take to do again.
+                let patience = attempt.at_risk(now).saturating_sub(account.begin_move()).max(MOVE_COMMIT_PATIENCE);
+                attempt.relief.moving.get_or_insert((Vec::new(), now + patience)).0.push(machine);
+                attempt.relief.remedies.insert(machine, None);
+                let case = (self.membership.entries[&machine].report.from, remedy.sickness);
+                self.membership.health.put_on_probation(case, self.config.timeout, now);
+            }
+        }
+    }
+
+    /// A machine is left out if the others can do without it. Otherwise it keeps its vote and its copies.
+    fn remedy(&self, attempt: &Attempt, machine: u16, now: Duration) -> Option<Remedy> {
+        let (config, layout) = (&*self.config, &*attempt.layout);
+        if config.pace == Pace::Never || config.placed.is_some() || config.anchored_ranks >= config.processes {
+            return None;
+        }
+        let all = self.means_of(&attempt.members);
+        let mut rest = self.means_to_use(&attempt.members, now);
+        let sickness = if config.can_do_without(layout, &[machine]) {
+            rest.remove(&machine);
+            Sickness::Slow
+        } else {
+            rest.get_mut(&machine)?.is_slow = true;
+            Sickness::SlowButNeeded
+        };
+        let relieved = place(config, &rest, self.sharing);
+        let kept = relieved.ranks_of(machine).len() as f32 / layout.ranks_of(machine).len().max(1) as f32;
+        let crowding = most_ranks_a_core(&relieved, &all) / most_ranks_a_core(layout, &all);
+        (relieved != *layout).then_some(Remedy { sickness, kept, crowding: crowding.max(1.0) })
+    }
+
+    /// Every commit passes through the leader, so one that is left out for being slow must not go on leading.
+    pub(super) fn should_resign(&self, members: &[u16], now: Duration) -> bool {
+        let me = self.config.machine;
+        !members.contains(&me) && self.membership.slowness_of(me, now) == Some(Sickness::Slow)
+    }
+
+    /// Call it as an attempt begins.
+    pub(super) fn note_slow_members(&mut self, attempt: &mut Attempt, now: Duration) {
+        for member in &attempt.members {
+            let host = self.config.host(member.machine);
+            match self.membership.slowness_of(member.machine, now) {
+                Some(Sickness::SlowButNeeded) => {
+                    attempt.relief.lightened.push(member.machine);
+                    let ranks = attempt.layout.ranks_of(member.machine).len();
+                    self.directive.notices.push(format!("warning: {host} keeps the others waiting, but the job needs it. It now runs {ranks} of the ranks"));
+                }
+                // It may be here only to hand over the last copy of some ranks, so one more try follows the first commit.
+                Some(_) => {
+                    let account = self.slowness.accounts.entry(member.machine).or_default();
+                    account.futile_moves = account.futile_moves.saturating_add(1);
+                    if account.futile_moves == 1 {
+                        attempt
+                            .relief
+                            .moving
+                            .get_or_insert((Vec::new(), now + self.config.timeout))
+                            .0
+                            .push(member.machine);
+                    }
+                }
+                None => {}
+            }
+        }
+    }
+}
+
+impl Relief {
+    /// Why the ranks should be laid out anew from the next commit on.
+    pub fn why_regroup(&self, config: &Config, membership: &Membership, now: Duration) -> Option<String> {
+        if let Some((machines, _)) = &self.moving {
+            return Some(format!("committing, to move the ranks of {}", config.name_hosts(machines)));
+        }
+        let served = self.lightened.iter().find(|machine| membership.slowness_of(**machine, now).is_none())?;
+        Some(format!("committing, to try {} with its own ranks again", config.host(*served)))
+    }
+
+    /// Whether a move has waited long enough for a commit. If another machine holds that up, it is dealt with first.
+    pub fn is_overdue(&self, awaited: Option<&Culprit>, now: Duration) -> bool {
+        self.moving.as_ref().is_some_and(|(machines, deadline)| {
+            now >= *deadline && awaited.is_none_or(|culprit| machines.contains(&culprit.machine))
+        })
+    }
+}

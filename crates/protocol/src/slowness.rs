@@ -1,0 +1,84 @@
+//! Adds up what each slow machine has cost, to say when it is worth naming and when it is worth a move.
+//!
+//! Nobody knows how long a slowness will last. To move once waiting has cost what moving would is never much dearer than
+//! the better of the two.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::bounds::{DISK_ALLOWANCE_LIFE, LEAST_MOVE_COST, NEGLIGIBLE_DELAY, NOTABLE_DELAY, STRAIN_SPAN};
+use crate::strain::{Cause, Delay, Gauged, Typical};
+
+/// Times are in seconds.
+#[derive(Default)]
+pub struct Account {
+    /// What is wrong now.
+    pub delay: Option<Delay>,
+    /// What the job has lately lost to it. It stops at `NOTABLE_DELAY`, so that a machine that is well is soon cleared.
+    lost: f32,
+    /// What a move would have saved by now.
+    regret: f32,
+    /// The time by which its disk may yet lag, since it has more to store than others.
+    disk_allowance: f32,
+    /// Moves that were begun and could not be made. Each doubles the wait for the next.
+    pub futile_moves: u8,
+}
+
+impl Account {
+    pub fn is_notable(&self) -> bool {
+        self.lost >= NOTABLE_DELAY.as_secs_f32()
+    }
+
+    pub fn is_clear(&self) -> bool {
+        self.lost == 0.0
+    }
+
+    /// `saved` is the share of this span that a move would have saved, which may be less than none.
+    pub fn note_saving(&mut self, saved: f32, span: Duration) {
+        self.regret = (self.regret + (saved - NEGLIGIBLE_DELAY) * span.as_secs_f32()).max(0.0);
+    }
+
+    /// The machine must also be tried again later, so a move takes two restarts.
+    pub fn is_worth_a_move(&self, restart: Duration) -> bool {
+        self.regret >= LEAST_MOVE_COST.max(2 * restart).as_secs_f32() * f32::from(self.futile_moves).exp2()
+    }
+
+    /// Returns what the wait has cost.
+    pub fn begin_move(&mut self) -> Duration {
+        Duration::from_secs_f32(std::mem::take(&mut self.regret))
+    }
+}
+
+#[derive(Default)]
+pub struct Slowness {
+    pub accounts: BTreeMap<u16, Account>,
+    /// The share of the last few seconds in which the job had nothing to do.
+    idle: f32,
+}
+
+impl Slowness {
+    /// Accounts for a span, in `idle_time` of which the job had nothing to do.
+    pub fn note(&mut self, members: &[Gauged], span: Duration, idle_time: Duration) {
+        let seconds = span.as_secs_f32();
+        let idle = (idle_time.as_secs_f32() / seconds).min(1.0);
+        self.idle += (idle - self.idle) * (2.0 * span.div_duration_f32(STRAIN_SPAN)).min(1.0);
+        let typical = Typical::of(members);
+        for (member, mut delay) in members.iter().zip(typical.delays(members, self.idle)) {
+            let account = self.accounts.entry(member.machine).or_default();
+            let surplus = (member.written_bytes as f32 / typical.written_bytes.max(1.0) - 1.0).max(0.0);
+            account.disk_allowance *= (-span.div_duration_f32(DISK_ALLOWANCE_LIFE)).exp();
+            account.disk_allowance += seconds * typical.disk_busy * surplus;
+            if let Some(excused) = delay.take_if(|delay| delay.cause == Cause::Disk && account.disk_allowance > seconds)
+            {
+                account.disk_allowance -= seconds * excused.share;
+            }
+            account.delay = delay.filter(|delay| delay.share > NEGLIGIBLE_DELAY);
+            // Time in which it was well makes up for half as much in which it was not.
+            let share = account.delay.map_or((idle - 1.0) / 2.0, |delay| delay.share);
+            account.lost = (account.lost + share * seconds).clamp(0.0, NOTABLE_DELAY.as_secs_f32());
+            if account.delay.is_none() {
+                account.regret = (account.regret + share * seconds).max(0.0);
+            }
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! What a machine measures of its own speed, and which machines that shows to be holding up the rest.
+//!
+//! A machine is slow if the same work takes it much longer than the typical one. So more work, as the owner of a hot key
+//! has, is no slowness, and nor is noise that hits all alike. It costs the job only the time for which all others wait.
+
+use serde::{Deserialize, Serialize};
+
+use crate::bounds::{HARMLESS_DISK_SHARE, HARMLESS_LOSS, HARMLESS_ROUND_TRIP, SLOW_CPU_RATIO, SLOW_DEVICE_RATIO};
+
+/// One machine's last few seconds. Times are shares of that span, unless they name a unit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Strain {
+    /// None of its ranks was computing.
+    pub waiting: f32,
+    /// The longest that one rank ran or queued for a core.
+    pub longest_runnable: f32,
+    /// The longest that one rank ran.
+    pub longest_run: f32,
+    /// The same two, summed over the ranks and the agent.
+    pub total_runnable: f32,
+    pub total_run: f32,
+    /// A call on the state folder was under way.
+    pub disk_busy: f32,
+    /// To the other agents. One slow partner does not raise it.
+    pub round_trip_seconds: f32,
+    /// The share of its packets that it had to send again, likewise.
+    pub resent: f32,
+}
+
+/// A member of an attempt.
+pub struct Gauged {
+    pub machine: u16,
+    pub strain: Strain,
+    pub cores: u64,
+    pub written_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Cause {
+    Cpu,
+    Loss,
+    Link,
+    Disk,
+}
+
+/// What is wrong with a machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Delay {
+    pub cause: Cause,
+    /// Its figure for that cause, and the typical machine's.
+    own: f32,
+    typical: f32,
+    /// The share of the job's time that is lost to it.
+    pub share: f32,
+}
+
+impl Delay {
+    /// Completes "its machine".
+    pub fn describe(&self) -> String {
+        let Self { own, typical, .. } = *self;
+        match self.cause {
+            Cause::Cpu => {
+                format!("is short of CPU, and takes {:.1} times as long as others for the same work", own / typical)
+            }
+            Cause::Loss => format!("has packet loss, and sends {:.0}% of its packets again", 100.0 * own),
+            Cause::Link => {
+                format!("has a slow link, with round trips of {:.1} ms against {:.1}", 1e3 * own, 1e3 * typical)
+            }
+            Cause::Disk => format!(
+                "has a slow disk, which is busy {:.0}% of the time against {:.0}%",
+                100.0 * own,
+                100.0 * typical
+            ),
+        }
+    }
+}
+
+/// The medians over the members that have something to show.
+pub struct Typical {
+    cores: f32,
+    cpu_price: f32,
+    pub disk_busy: f32,
+    pub written_bytes: f32,
+    round_trip_seconds: f32,
+    resent: f32,
+}
+
+/// Of two, the lower.
+fn median(figures: impl Iterator<Item = f32>) -> f32 {
+    let mut figures: Vec<_> = figures.collect();
+    let Some(last) = figures.len().checked_sub(1) else { return 0.0 };
+    *figures.select_nth_unstable_by(last / 2, f32::total_cmp).1
+}
+
+/// How many times as long a machine's ranks take as they would with its cores to themselves, or else the typical number.
+fn cpu_price(Gauged { strain, cores, .. }: &Gauged, typical_cores: f32) -> Option<f32> {
+    let need = strain.longest_run.max(strain.total_run / typical_cores.max(*cores as f32));
+    (strain.longest_run > 0.0).then(|| (strain.longest_runnable / need).max(1.0))
+}
+
+impl Typical {
+    pub fn of(members: &[Gauged]) -> Self {
+        let of = |figure: fn(&Gauged) -> f32| median(members.iter().map(figure));
+        let cores = of(|member| member.cores as f32);
+        Self {
+            cores,
+            cpu_price: median(members.iter().filter_map(|member| cpu_price(member, cores))).max(1.0),
+            disk_busy: of(|member| member.strain.disk_busy),
+            written_bytes: of(|member| member.written_bytes as f32),
+            round_trip_seconds: of(|member| member.strain.round_trip_seconds),
+            resent: of(|member| member.strain.resent),
+        }
+    }
+
+    /// The most that a machine could cost, going by its own figures.
+    fn suspect(&self, member: &Gauged) -> Option<Delay> {
+        let strain = member.strain;
+        let compare = |cause, own: f32, typical: f32, harmless: f32, in_use: f32| {
+            let ratio = (own + harmless) / (typical + harmless);
+            let least_ratio = if cause == Cause::Cpu { SLOW_CPU_RATIO } else { SLOW_DEVICE_RATIO };
+            (ratio >= least_ratio).then(|| Delay { cause, own, typical, share: in_use.min(1.0) * (1.0 - 1.0 / ratio) })
+        };
+        let delays = [
+            compare(
+                Cause::Cpu,
+                cpu_price(member, self.cores).unwrap_or(1.0),
+                self.cpu_price,
+                0.0,
+                strain.total_runnable,
+            ),
+            compare(Cause::Disk, strain.disk_busy, self.disk_busy, HARMLESS_DISK_SHARE, strain.disk_busy),
+            compare(Cause::Loss, strain.resent, self.resent, HARMLESS_LOSS, strain.waiting),
+            compare(
+                Cause::Link,
+                strain.round_trip_seconds,
+                self.round_trip_seconds,
+                HARMLESS_ROUND_TRIP.as_secs_f32(),
+                strain.waiting,
+            ),
+        ];
+        // A lack of CPU slows all else too, and lost packets slow the link. So a later cause must cost far more.
+        delays.into_iter().flatten().reduce(|first, later| if later.share > 2.0 * first.share { later } else { first })
+    }
+
+    /// For each member. `idle` is the share of the time in which the job had no request to work on.
+    pub fn delays(&self, members: &[Gauged], idle: f32) -> Vec<Option<Delay>> {
+        let mut delays: Vec<_> = members.iter().map(|member| self.suspect(member)).collect();
+        let sound = members.iter().zip(&delays).filter(|(_, delay)| delay.is_none());
+        let others_wait = sound.map(|(member, _)| member.strain.waiting).fold(1.0, f32::min) - idle;
+        delays.iter_mut().flatten().for_each(|delay| delay.share = delay.share.min(others_wait).max(0.0));
+        delays
+    }
+}
