@@ -66,6 +66,8 @@ srun --ntasks-per-node=1 --whole --cpu-bind=none --kill-on-bad-exit=0 --wait=0 \
 # have finished, the next allocation only prints the result.
 if ((status != 75 && status <= 128)); then
     exit "$status"
+elif ((status == 253)); then
+    echo "not requeueing: Slurm has killed a process for lack of memory; submit with more, and HASHFERRY_DIR=$dir" >&2
 elif ((status > 128)) && has_finished_points "$@"; then
     echo "not requeueing: the job has finished its points; the status is that of a launcher that was killed" >&2
 elif ((${SLURM_RESTART_COUNT:-0} >= most_requeues)); then

@@ -156,3 +156,6 @@ pub fn traced_exchanges(machines: usize) -> usize {
 
 /// A spread of two hops has as many legs: each hop, and the sorting after it.
 pub const LEGS_PER_EXCHANGE: usize = 4;
+
+/// The interfaces of a host that carry a job's traffic. Every greeting has room for their addresses.
+pub const MAX_INTERFACES: usize = 8;

@@ -1,6 +1,7 @@
 //! What to run, and where.
 
 use std::ffi::OsString;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,12 @@ pub struct Launch {
     pub shared_storage: bool,
     /// Use TCP even between the ranks of one machine.
     pub tcp_only: bool,
+    /// The network interfaces for routers and copies. With none, those go by the hosts' names.
+    pub interfaces: Vec<String>,
+    /// The physical cores for each rank, if the solver has threads of its own.
+    pub cores_per_rank: Option<NonZero<u16>>,
+    /// Keep each rank on cores of its own.
+    pub bind: bool,
     /// If part of the newest commit is lost for good, go back to what is whole, or to the start.
     pub accept_loss: bool,
     /// Let a bare majority of folders resume without the rest, though they are copies or have just been opened.
@@ -81,6 +88,9 @@ impl Launch {
             arrangement: Arrangement::default(),
             shared_storage: false,
             tcp_only: false,
+            interfaces: Vec::new(),
+            cores_per_rank: None,
+            bind: false,
             accept_loss: false,
             take_over: false,
             resize: false,

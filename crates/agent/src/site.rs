@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
-use std::num::NonZero;
 use std::path::PathBuf;
 
 use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
@@ -12,7 +11,8 @@ use hashferry_store::MAX_IO_THREADS;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::MAX_JOURNAL_IO_THREADS;
-use crate::net::{Directory, Endpoint};
+use crate::net::{Directory, Endpoint, Fabric, describe_network};
+use crate::system::{Cores, Cpus};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
@@ -35,7 +35,7 @@ pub struct Site {
     pub holds_folder: bool,
     /// The need at which a trial of this launch has ended.
     pub admitted_bytes: Option<u64>,
-    pub host_cores: usize,
+    pub cores: Cores,
     /// Each rank's machine, if another launcher has placed and started them.
     pub placed: Option<Vec<u16>>,
     /// Why this agent has had to start again.
@@ -69,7 +69,7 @@ impl Site {
             addresses: vec![Some((Ipv4Addr::LOCALHOST, 0).into())],
             secret: Secret::random(),
             dir: None,
-            host_cores: std::thread::available_parallelism().map_or(1, NonZero::get),
+            cores: Cores::find(),
             admitted_bytes: None,
             placed: None,
             setback: None,
@@ -133,13 +133,31 @@ impl Site {
     }
 
     fn own_cores(&self) -> usize {
-        self.host_cores.div_ceil(if self.shares_launcher() { self.hosts.len() } else { 1 })
+        self.cores.parallelism.div_ceil(if self.shares_launcher() { self.hosts.len() } else { 1 })
+    }
+
+    fn cores_per_rank(&self) -> usize {
+        self.launch.cores_per_rank.map_or(1, |cores| cores.get().into())
+    }
+
+    /// The machine of each rank that runs on this host, which may stand for several.
+    fn host_ranks(&self, layout: &Layout) -> Vec<u16> {
+        let own_ip = self.ip(self.machine);
+        let is_on_this_host = |machine: &u16| self.ip(*machine) == own_ip || self.ip(*machine).is_loopback();
+        layout.machine_of.iter().copied().filter(is_on_this_host).collect()
     }
 
     fn has_core_for_each_rank(&self, layout: &Layout) -> bool {
-        let own_ip = self.ip(self.machine);
-        let is_on_this_host = |machine: &&u16| self.ip(**machine) == own_ip || self.ip(**machine).is_loopback();
-        layout.machine_of.iter().filter(is_on_this_host).count() <= self.host_cores
+        self.host_ranks(layout).len() <= self.cores.places(self.cores_per_rank())
+    }
+
+    /// What each of this machine's ranks is bound to, or why they cannot be. It is empty if the user asked for nothing.
+    pub fn bindings(&self, layout: &Layout) -> Result<Vec<Cpus>, String> {
+        let ranks = if self.launch.bind { self.host_ranks(layout) } else { Vec::new() };
+        let (count, each, host) = (ranks.len(), self.cores_per_rank(), &self.hosts[usize::from(self.machine)]);
+        let too_few = || format!("{host} has too few cores to give {count} ranks {each} each, so it binds none");
+        let shares = self.cores.share_out(count, each).ok_or_else(too_few)?.into_iter().zip(ranks);
+        Ok(shares.filter(|(_, machine)| *machine == self.machine).map(|(cpus, _)| cpus).collect())
     }
 
     pub fn transport(&self, layout: &Layout, spare_files: u64) -> Setting {
@@ -201,14 +219,30 @@ impl Site {
             address: self.addresses[usize::from(self.machine)].expect("an agent knows its own address"),
             ips: listeners.iter().map(|listener| Ok(listener.local_addr()?.ip())).collect::<io::Result<_>>()?,
             directory: self.directory(),
+            fabric: Fabric::default(),
             waits: Default::default(),
             damage: Default::default(),
         })
     }
 
+    /// Listens on the chosen interfaces too, if there are other agents. Where firewalls know its port, it takes that.
+    pub fn open_fabric(&self, listeners: &[TcpListener]) -> io::Result<(Fabric, Vec<TcpListener>)> {
+        let Some(first) = listeners.first().filter(|_| self.hosts.len() > 1) else { return Ok(Default::default()) };
+        let port = if self.usual_port().is_some() { first.local_addr()?.port() } else { 0 };
+        Fabric::open(&self.launch.interfaces, port, listeners)
+    }
+
+    /// What the log says of the way to the other hosts.
+    pub fn network(&self) -> Option<String> {
+        (self.hosts.len() > 1).then(|| describe_network(&self.launch.interfaces, self.ip(self.machine)))?
+    }
+
+    fn usual_port(&self) -> Option<u16> {
+        if let Placement::Hosts(hosts) = &self.launch.placement { Some(hosts.port) } else { None }
+    }
+
     pub fn directory(&self) -> Directory {
-        let port = if let Placement::Hosts(hosts) = &self.launch.placement { Some(hosts.port) } else { None };
-        Directory::new(&self.addresses, port.map(|port| (&self.hosts[..], port)))
+        Directory::new(&self.addresses, self.usual_port().map(|port| (&self.hosts[..], port)))
     }
 
     fn ip(&self, machine: u16) -> IpAddr {

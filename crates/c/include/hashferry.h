@@ -129,6 +129,8 @@ typedef struct hf_settings {
     const char *const *outputs;
     // The names of the variables of the environment that the answer depends on.
     const char *const *env;
+    // The network interfaces for the job's traffic, with commas between. Default: the one that `host` is on.
+    const char *interface;
 } hf_settings;
 
 // What a rank has sent and what it holds.
@@ -643,7 +645,7 @@ const char *hf_error_message(void);
 hf_status hf_join(const void *fingerprint, size_t bytes, struct hf_world **world);
 
 // Forms a job from processes that are running already, and starts an agent on each of their machines. Collective.
-// `settings` may be NULL. All ranks give the same, but for `host` and paths.
+// `settings` may be NULL. All ranks give the same, but for `host`, `interface` and paths.
 hf_status hf_join_among(const struct hf_peers *peers,
                         const struct hf_settings *settings,
                         const void *fingerprint,

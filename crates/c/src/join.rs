@@ -77,6 +77,8 @@ pub struct hf_settings {
     pub outputs: *const *const c_char,
     /// The names of the variables of the environment that the answer depends on.
     pub env: *const *const c_char,
+    /// The network interfaces for the job's traffic, with commas between. Default: the one that `host` is on.
+    pub interface: *const c_char,
 }
 
 impl hf_settings {
@@ -95,6 +97,7 @@ impl hf_settings {
             commit_every: given(self.commit_every),
             // A bad name is refused where all ranks hear of it.
             host: optional_text(self.host).map(|name| name.to_string_lossy().into_owned()),
+            interface: optional_text(self.interface).map(|names| names.to_string_lossy().into_owned()),
             program: path(self.program),
             machines: Some(self.machines).filter(|&machines| machines != 0),
             no_commit: self.no_commit,
@@ -109,7 +112,7 @@ impl hf_settings {
 }
 
 /// Forms a job from processes that are running already, and starts an agent on each of their machines. Collective.
-/// `settings` may be NULL. All ranks give the same, but for `host` and paths.
+/// `settings` may be NULL. All ranks give the same, but for `host`, `interface` and paths.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_join_among(
     peers: *const hf_peers,

@@ -1,6 +1,7 @@
 //! The commands and their options. The comments here are the help text.
 
 use std::ffi::OsString;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -219,6 +220,15 @@ pub struct ClusterOptions {
     /// The port on which every host's agent listens [default: 7431, or one picked by the Slurm job and step]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub port: Option<u16>,
+    /// The network interfaces for the job's traffic, such as ib0 [default: the one that the host's name is on]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub interface: Vec<String>,
+    /// The physical cores for each process, if the solver has threads of its own; it sets OMP_NUM_THREADS
+    #[arg(long, value_name = "N")]
+    pub cores_per_rank: Option<NonZero<u16>>,
+    /// Keep each process on cores of its own; for hosts that run nothing else
+    #[arg(long)]
+    pub bind: bool,
     /// The job's secret, which several hosts need [default: the variable HASHFERRY_SECRET]
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,

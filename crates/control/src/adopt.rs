@@ -15,7 +15,7 @@ use crate::{Listing, Secret};
 
 /// The options of `hashferry run`, for a job that it does not start.
 ///
-/// All ranks must give the same, but for `host`, `memory_bytes`, `dir` and `program`.
+/// All ranks must give the same, but for `host`, `interface`, `memory_bytes`, `dir` and `program`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     /// Where commits go, so that launching again resumes. `None` makes a new folder, which is removed on success.
@@ -28,6 +28,8 @@ pub struct Settings {
     pub commit_every: Option<u64>,
     /// This machine's name or address, which picks the network. `None` is its host name.
     pub host: Option<String>,
+    /// The network interfaces for the job's traffic, with commas between. `None` is the one that `host` is on.
+    pub interface: Option<String>,
     /// The `hashferry` command, which runs the agents. `None` is the one on the `PATH`.
     pub program: Option<PathBuf>,
     /// Act as so many machines on this one.

@@ -84,7 +84,8 @@ impl Card {
         check(settings)?;
         let own_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         let dir = settings.dir.as_ref().map(|_| Default::default());
-        let shared = Settings { dir, memory_bytes: None, host: None, program: None, ..settings.clone() };
+        let shared =
+            Settings { dir, memory_bytes: None, host: None, interface: None, program: None, ..settings.clone() };
         Ok(Self {
             rank,
             host: settings.host.clone().unwrap_or_else(own_name).trim().to_ascii_lowercase(),

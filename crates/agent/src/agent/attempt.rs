@@ -105,7 +105,11 @@ impl Attempt {
         )?;
         let check = Check::new(site, &layout, folder.clone(), fixtures.identity.clone())?.map(Arc::new);
         if site.placed.is_none() && !would_move_ranks_from_their_inputs(site, &layout) {
-            crew.spawn(&site.launch, site.machine, check.clone(), last_crew, fixtures.outbox.clone())?;
+            let bindings = site.bindings(&layout).unwrap_or_else(|why| {
+                fixtures.outbox.send(ToLauncher::Event(Event::LocalNotice(why)));
+                Vec::new()
+            });
+            crew.spawn(&site.launch, site.machine, bindings, check.clone(), last_crew, fixtures.outbox.clone())?;
         }
         let inbox = fixtures.inbox.clone();
         let copier = Copier::new(endpoint.clone(), epoch, config.beat(), move |news| inbox.send(news.into()));

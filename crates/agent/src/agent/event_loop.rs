@@ -1,6 +1,7 @@
 //! The agent's loop.
 
 use std::io;
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -57,12 +58,14 @@ impl<'a> Agent<'a> {
         let (config, me) = (Arc::new(site.config()), Ident { machine: site.machine, life });
         let (disk_thread, standing) = DiskThread::start(fixtures, life)?;
         let listeners = &fixtures.listeners.agents;
-        let endpoint = Arc::new(site.endpoint(me, listeners)?);
+        let (fabric, mut all_listeners) = site.open_fabric(listeners)?;
+        all_listeners.extend(listeners.iter().map(TcpListener::try_clone).collect::<io::Result<Vec<_>>>()?);
+        let endpoint = Arc::new(Endpoint { fabric, ..site.endpoint(me, listeners)? });
         let mesh = || {
             Mesh::new(
                 config.clone(),
                 endpoint.clone(),
-                listeners,
+                &all_listeners,
                 queue.registry().try_clone()?,
                 RANK_LISTENER_TOKEN + 1,
             )

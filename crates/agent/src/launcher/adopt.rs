@@ -16,7 +16,7 @@ use super::DefaultFolder;
 use super::run_site::run_site;
 use crate::agent::Listeners;
 use crate::bounds::{LOCK_PATIENCE, open_files_needed};
-use crate::net::{listen, own_ips, resolve};
+use crate::net::{choose_interfaces, listen, own_ips, resolve};
 use crate::ranks::RankListener;
 use crate::site::Site;
 use crate::stderr::{say, say_error};
@@ -51,6 +51,7 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, AgentAddress)> {
     let ranks = adoption.machine_of.iter().filter(|machine| **machine == adoption.machine).count();
     system::make_room_for_files(open_files_needed(ranks as u32));
     let launch = launch(&adoption).map_err(|error| io::Error::other(error.message))?;
+    choose_interfaces(&launch.interfaces)?;
     let dir = launch.dir.as_deref().filter(|_| launch.pace != Pace::Never);
     let _watch = DiskWatch::over(dir, launch.timeout);
     dir.map(|dir| folder::check_job(dir, launch.identity)).transpose()?;
@@ -72,12 +73,15 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, AgentAddress)> {
     Ok((site, Listeners { agents: vec![listener], ranks: Some(rank_listener.socket) }, agent_address))
 }
 
-fn launch(Adoption { settings, identity, machine_of, .. }: &Adoption) -> Result<Launch, Error> {
+fn launch(Adoption { settings, identity, hosts, machine_of, .. }: &Adoption) -> Result<Launch, Error> {
     let defaults = Launch::new(Vec::new(), machine_of.len() as u32, *identity);
     let timeout = settings.timeout.unwrap_or(defaults.timeout);
     let _watch = DiskWatch::over_inputs(timeout);
     let inputs = Inputs::find(None, &system::arguments_of(parent_id()), settings.listing.clone())?;
+    // A job on one host stays on loopback.
+    let interfaces = settings.interface.iter().filter(|_| hosts.len() > 1 && settings.machines.is_none());
     Ok(Launch {
+        interfaces: interfaces.flat_map(|list| list.split(',')).map(|name| name.trim().to_owned()).collect(),
         dir: settings.dir.clone(),
         memory_bytes: settings.memory_bytes,
         timeout,
@@ -135,6 +139,7 @@ fn run(site: Site, listeners: Listeners) -> u8 {
         Event::Started { round: round @ 1.. } if tells_news => say(format_args!("resuming after round {round}")),
         _ => {}
     };
+    site.network().map(Event::Notice).into_iter().for_each(&mut events);
     match run_site(site, vec![listeners], None, &mut events) {
         Ok((outcome, folder)) => {
             let mut result = outcome.result.filter(|_| tells_news).unwrap_or_default();

@@ -26,7 +26,7 @@ use run_site::{run_site, usage};
 use crate::agent::Listeners;
 use crate::bounds::open_files_needed;
 use crate::folder::folder_error;
-use crate::net::listen;
+use crate::net::{choose_interfaces, listen};
 use crate::site::Site;
 use crate::{DiskWatch, Error, ErrorKind, Event, Launch, Outcome, Pace, Placement, folder, identity, system};
 
@@ -64,9 +64,11 @@ pub fn run(
         Placement::OneMachine => vec![Listeners::default()],
         Placement::Machines { count, .. } => act_as_machines(&mut site, count).map_err(usage)?,
         Placement::Hosts(hosts) => {
+            choose_interfaces(&site.launch.interfaces).map_err(usage)?;
             vec![hosts::join(&mut site, hosts, is_resuming == Some(true), &mut events).map_err(usage)?]
         }
     };
+    site.network().map(Event::Notice).into_iter().for_each(&mut events);
     run_site(site, listeners, requests, &mut events)
 }
 

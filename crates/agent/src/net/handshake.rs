@@ -19,13 +19,16 @@ use socket2::{Domain, Socket, Type};
 
 use super::damage::DamageLog;
 use super::directory::Directory;
+use super::fabric::{Doors, Fabric};
 use super::failed_calls::FailedCalls;
 use super::own_addresses::source_for;
 use super::waits::Waits;
-use crate::bounds::CONNECT_PATIENCE;
+use crate::bounds::{CONNECT_PATIENCE, MAX_INTERFACES};
 
 const NONCE_BYTES: usize = 16;
-const GREETING_BYTES: usize = 112;
+const GREETING_BYTES: usize = 112 + MAX_INTERFACES * DOOR_BYTES;
+/// An IPv6 address, its port, and two tags.
+const DOOR_BYTES: usize = 21;
 const SIGNED_GREETING_BYTES: usize = GREETING_BYTES + 32;
 
 /// Each piece starts with this. Bytes with neither it nor a sound seal are another program's.
@@ -40,6 +43,7 @@ pub struct Greeting {
     pub from: Ident,
     /// Where it listens, which its name may not say.
     pub address: SocketAddr,
+    pub doors: Doors,
     /// A digest of the job and of the settings on which all machines must agree.
     pub terms: [u8; 32],
     pub purpose: Purpose,
@@ -60,6 +64,19 @@ pub enum Purpose {
     },
     /// To say why this host will not join. It is no agent, and must not pass for a new life of one.
     Refusal,
+    /// Only to hear the other side's greeting.
+    Doors,
+}
+
+impl Purpose {
+    /// Which of the chosen interfaces a link takes, counting round. `None` if it goes by the host's name.
+    fn turn(self, machine: u16) -> Option<usize> {
+        match self {
+            Self::Route { to_place, .. } => Some(to_place.into()),
+            Self::Ship(_) | Self::Fetch(_) => Some(machine.into()),
+            _ => None,
+        }
+    }
 }
 
 /// What an agent needs to open or accept a connection.
@@ -72,6 +89,7 @@ pub struct Endpoint {
     /// Every address at which it has that port.
     pub ips: Vec<IpAddr>,
     pub directory: Directory,
+    pub fabric: Fabric,
     pub waits: Waits,
     pub damage: DamageLog,
 }
@@ -80,13 +98,8 @@ impl Endpoint {
     /// A socket for a call, and its handshake. It calls from an address on which this agent listens, if one is of the
     /// same family, and tells the other side to call back there.
     pub fn prepare_call(&self, machine: u16, address: SocketAddr, purpose: Purpose) -> io::Result<(Socket, Handshake)> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_tcp_nodelay(true)?;
         let own_ip = source_for(&self.ips, address.ip());
-        if let Some(ip) = own_ip {
-            socket.bind(&SocketAddr::new(ip, 0).into())?;
-        }
-        Ok((socket, Handshake { own_ip, ..Handshake::dial(machine, purpose) }))
+        Ok((socket_between(own_ip, address)?, Handshake { own_ip, ..Handshake::dial(machine, purpose) }))
     }
 
     /// Opens a connection that blocks, trying each address in turn until one answers or this agent ends.
@@ -97,13 +110,14 @@ impl Endpoint {
         let (wait, mut failed) = (self.waits.watch(machine, "a new connection"), FailedCalls::default());
         wait.begin();
         while !self.waits.is_closed() {
-            let address = self.directory.address_to_try(machine, failed.count);
-            failed.note_call(&address);
-            if let Ok(address) = address {
-                match self.call(machine, address, purpose, 8 * beat) {
-                    Ok(stream) => return Ok(stream),
-                    Err(error) => failed.note_error(address, &error),
+            let named = self.directory.address_to_try(machine, failed.count);
+            match named.map(|named| self.try_once(machine, named, purpose, failed.count, 8 * beat)) {
+                Ok(Ok(stream)) => return Ok(stream),
+                Ok(Err((address, error))) => {
+                    failed.note_call(&Ok(address));
+                    failed.note_error(address, &error);
                 }
+                Err(unknown) => failed.note_call(&Err(unknown)),
             }
             wait.describe(format!("a new connection {failed}"));
             std::thread::sleep(beat);
@@ -111,8 +125,37 @@ impl Endpoint {
         Err(io::ErrorKind::ConnectionAborted.into())
     }
 
-    fn call(&self, machine: u16, address: SocketAddr, purpose: Purpose, timeout: Duration) -> io::Result<TcpStream> {
-        let (socket, mut handshake) = self.prepare_call(machine, address, purpose)?;
+    /// Calls over a chosen interface if both sides have one, and else by name. An error comes with its address.
+    fn try_once(
+        &self,
+        machine: u16,
+        named: SocketAddr,
+        purpose: Purpose,
+        failures: usize,
+        timeout: Duration,
+    ) -> Result<TcpStream, (SocketAddr, io::Error)> {
+        let by_name = |purpose| {
+            let call = self.prepare_call(machine, named, purpose);
+            call.and_then(|call| self.call(call, named, timeout)).map_err(|error| (named, error))
+        };
+        let turn = purpose.turn(machine).filter(|_| self.fabric.is_chosen());
+        // After a failure, the agent may have other doors.
+        if turn.is_some() && (failures > 0 || !self.fabric.knows(machine)) {
+            by_name(Purpose::Doors)?;
+        }
+        let Some((own_ip, door)) = turn.and_then(|turn| self.fabric.ends(machine, turn + failures)) else {
+            return by_name(purpose);
+        };
+        let call = socket_between(Some(own_ip), door).map(|socket| (socket, Handshake::dial(machine, purpose)));
+        call.and_then(|call| self.call(call, door, timeout)).map_err(|error| (door, error))
+    }
+
+    fn call(
+        &self,
+        (socket, mut handshake): (Socket, Handshake),
+        address: SocketAddr,
+        timeout: Duration,
+    ) -> io::Result<TcpStream> {
         socket.connect_timeout(&address.into(), timeout.min(CONNECT_PATIENCE))?;
         let mut stream = TcpStream::from(socket);
         stream.set_read_timeout(Some(timeout))?;
@@ -120,6 +163,12 @@ impl Endpoint {
         stream.set_read_timeout(None)?;
         Ok(stream)
     }
+}
+
+fn socket_between(own_ip: Option<IpAddr>, address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_tcp_nodelay(true)?;
+    own_ip.map_or(Ok(()), |ip| socket.bind(&SocketAddr::new(ip, 0).into())).map(|()| socket)
 }
 
 /// One side of the exchange.
@@ -229,15 +278,22 @@ impl Handshake {
         let is_proved = endpoint.secret.verify(&[&side, &reader, &self.own_nonce, &other_nonce, greeting], proof);
         let greeting = is_proved.then(|| postcard::from_bytes::<Greeting>(greeting).ok()).flatten();
         let is_expected = |greeting: &Greeting| self.dialled.is_none_or(|machine| machine == greeting.from.machine);
-        Ok(greeting.filter(is_expected).ok_or(io::ErrorKind::PermissionDenied)?)
+        let greeting = greeting.filter(is_expected).ok_or(io::ErrorKind::PermissionDenied)?;
+        if greeting.terms == endpoint.terms && greeting.purpose != Purpose::Refusal {
+            endpoint.fabric.note(greeting.from.machine, greeting.doors);
+        }
+        Ok(greeting)
     }
 
     /// The proof covers which side makes it and for whom, so it cannot be reflected or passed on.
     fn sign(&self, endpoint: &Endpoint, reader: u16, other_nonce: Nonce) -> Vec<u8> {
         let (mut greeting, &Endpoint { me: from, address, terms, .. }) = ([0; GREETING_BYTES], endpoint);
         let address = SocketAddr::new(self.own_ip.unwrap_or(address.ip()), address.port());
-        postcard::to_slice(&Greeting { from, address, terms, purpose: self.purpose }, &mut greeting)
-            .expect("any greeting fits");
+        postcard::to_slice(
+            &Greeting { from, address, doors: endpoint.fabric.doors, terms, purpose: self.purpose },
+            &mut greeting,
+        )
+        .expect("any greeting fits");
         let signed =
             [&[u8::from(self.dialled.is_some())], &reader.to_le_bytes()[..], &other_nonce, &self.own_nonce, &greeting];
         [&greeting[..], &endpoint.secret.prove(&signed)].concat()
@@ -253,8 +309,11 @@ mod tests {
     fn endpoint(machine: u16, secret: &[u8]) -> Endpoint {
         let me = Ident { machine, life: u64::MAX };
         let (address, directory) = (([u16::MAX; 8], u16::MAX).into(), Directory::new(&[], None));
+        let mut fabric = Fabric::default();
+        fabric.doors.fill(Some(address));
         Endpoint {
             me,
+            fabric,
             terms: [0xff; 32],
             secret: Secret::from_text(secret),
             address,

@@ -25,7 +25,7 @@ pub enum Arrival {
     /// This agent's port refuses connections, or another agent has taken its place.
     Gone(Ident),
     /// A connection for copies.
-    Bulk(Greeting, TcpStream),
+    Bulk(Box<Greeting>, TcpStream),
     /// A machine that knows the secret, but runs another job.
     Mismatch(u16),
     /// A message from this machine was damaged, and its link has been closed.
@@ -327,7 +327,7 @@ impl Mesh {
             self.registry.deregister(&mut link.stream)?;
             let stream = TcpStream::from(link.stream);
             stream.set_nonblocking(false)?;
-            self.arrivals.push(Arrival::Bulk(greeting, stream));
+            self.arrivals.push(Arrival::Bulk(greeting.into(), stream));
         } else {
             let peer = self.peers.entry(machine).or_default();
             if let Some(old) = peer.life.replace(life).filter(|old| *old != life) {
@@ -432,6 +432,7 @@ mod tests {
             address,
             ips: Vec::new(),
             directory,
+            fabric: Default::default(),
             waits: Default::default(),
             damage: Default::default(),
         });
@@ -441,8 +442,12 @@ mod tests {
         let mut mesh = Mesh::new(Arc::new(config), endpoint, &[listener], registry, 0).unwrap();
         let handshake = Handshake::dial(PEER.machine, Purpose::Gossip);
         mesh.add(Link::new(mio::net::TcpStream::from_std(near), handshake, None, Duration::ZERO)).unwrap();
-        mesh.admit(mesh.last_token, Greeting { from: PEER, address, terms, purpose: Purpose::Gossip }, Duration::ZERO)
-            .unwrap();
+        mesh.admit(
+            mesh.last_token,
+            Greeting { from: PEER, address, doors: Default::default(), terms, purpose: Purpose::Gossip },
+            Duration::ZERO,
+        )
+        .unwrap();
         mesh.send(PEER.machine, Gossip::Gone(PEER));
         (mesh, far)
     }

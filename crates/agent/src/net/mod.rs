@@ -3,6 +3,7 @@
 mod copies;
 mod damage;
 mod directory;
+mod fabric;
 mod failed_calls;
 mod flow;
 mod handshake;
@@ -15,6 +16,7 @@ mod waits;
 
 pub use copies::{Copier, CopyNews};
 pub use directory::{Directory, resolve, resolve_all};
+pub use fabric::{Fabric, choose_interfaces, describe_network};
 pub use handshake::{Endpoint, Purpose};
 pub use listen::{listen, listen_at};
 pub use mesh::{Arrival, Mesh};

@@ -22,7 +22,7 @@ use crate::bounds::MAX_STARTERS;
 use crate::identity::Check;
 use crate::mailbox::{self, Mailbox};
 use crate::outbox::Outbox;
-use crate::system::{self, Lifeline};
+use crate::system::{self, Cpus, Lifeline};
 use crate::trace::Trace;
 use crate::{ErrorKind, Launch};
 
@@ -84,6 +84,7 @@ impl Crew {
         &mut self,
         launch: &Launch,
         machine: u16,
+        bindings: Vec<Cpus>,
         check: Option<Arc<Check>>,
         last: Option<Teardown>,
         outbox: Outbox,
@@ -96,6 +97,8 @@ impl Crew {
         let spawner = Spawner {
             command: launch.command.clone(),
             machine,
+            bindings,
+            threads: launch.cores_per_rank.map(|cores| cores.to_string()),
             listener_name: self.rank_listener.name.clone(),
             lifeline,
             check,

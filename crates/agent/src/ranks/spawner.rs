@@ -18,13 +18,20 @@ use super::output::{Output, Trace};
 use super::shared::{News, Shared};
 use crate::bounds::ORPHAN_CHECK;
 use crate::identity::{Check, HASH_SEED, hash_seed};
-use crate::system::{self, Lifeline};
+use crate::system::{self, Cpus, Lifeline};
 use crate::{Error, ErrorKind};
+
+/// How many threads a rank should start. OpenBLAS and MKL heed the first too.
+const THREAD_COUNTS: [&str; 2] = ["OMP_NUM_THREADS", "RAYON_NUM_THREADS"];
 
 /// The ranks that live, shared by the threads that start them.
 pub struct Spawner {
     pub command: Vec<OsString>,
     pub machine: u16,
+    /// For each post, or empty.
+    pub bindings: Vec<Cpus>,
+    /// For those of [`THREAD_COUNTS`] that the user has not set.
+    pub threads: Option<String>,
     pub listener_name: String,
     pub lifeline: Lifeline,
     pub check: Option<Arc<Check>>,
@@ -102,7 +109,8 @@ impl Spawner {
     ) {
         let mut posts_by_pid = HashMap::new();
         for post in posts.take_while(|_| self.children().is_some()) {
-            let (pid, pipes) = match self.start(shared, shared.ranks[post], &mut slots) {
+            let start = || self.start(shared, shared.ranks[post], &mut slots);
+            let (pid, pipes) = match system::while_bound(self.bindings.get(post), start) {
                 Ok(started) => started,
                 Err(error) => {
                     let what = format!("cannot start {}", self.command[0].display());
@@ -161,13 +169,15 @@ impl Spawner {
     fn start(&self, shared: &Shared, rank: u32, slots: &mut StdioSlots) -> io::Result<(u32, [Receiver; 2])> {
         let stdin = self.check.as_ref().filter(|_| rank == 0).and_then(|check| check.stdin());
         let (rank, machine, hash_seed) = (rank.to_string(), self.machine.to_string(), hash_seed());
-        let variables = [
+        let mut variables = vec![
             (env::RANK, &*rank),
             (env::MACHINE, &machine),
             (env::AGENT, &self.listener_name),
             (env::TOKEN, &shared.token),
             (HASH_SEED, &hash_seed),
         ];
+        let unset = THREAD_COUNTS.into_iter().filter(|name| std::env::var_os(name).is_none());
+        variables.extend(unset.filter_map(|name| Some((name, self.threads.as_deref()?))));
         let pipes = [StdioSlots::pipe_from(&mut slots.stdout)?, StdioSlots::pipe_from(&mut slots.stderr)?];
         let stdio = [stdin.unwrap_or(slots.stdin.as_fd()), slots.stdout.as_fd(), slots.stderr.as_fd()];
         Ok((self.lifeline.spawn(&self.command, &variables, stdio, &mut slots.spares)?, pipes))

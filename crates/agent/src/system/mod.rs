@@ -1,10 +1,12 @@
 //! What the agent asks of Linux about processes and memory.
 
 mod cgroup;
+mod cores;
 mod cpu_time;
 mod file_call;
 mod file_times;
 mod heap;
+mod interfaces;
 mod limits;
 mod lookup;
 mod memory;
@@ -19,10 +21,12 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
 pub use cgroup::is_frozen;
+pub use cores::{Cores, Cpus, while_bound};
 pub use cpu_time::{CpuTime, cpu_time, own_run_time, worked_and_stolen_ticks};
 pub use file_call::{FileCall, file_call};
 pub use file_times::{clean_pages, is_layered};
 pub use heap::keep_freed_memory;
+pub use interfaces::{Interface, interfaces};
 pub use limits::blame;
 pub use lookup::addresses_of;
 pub use memory::{KernelKills, default_parent_dir, free_memory_bytes, is_in_memory, mappable_bytes};

@@ -60,7 +60,9 @@ impl<'a> Cluster<'a> {
 
     fn check(&self) -> Result<()> {
         let (hosts, machines, processes) = (self.hosts(), self.machines(), self.options.processes);
-        if let Some(Task { starter, count, .. }) = self.task.as_ref().filter(|task| task.count != hosts as usize) {
+        if let Some(task @ Task { starter, .. }) = &self.task
+            && let Some(count) = task.count_unless(hosts as usize)
+        {
             let remedy = if self.names.is_empty() { "name the hosts with --hosts" } else { "start one task a host" };
             return Err(usage(format!(
                 "{starter} started {count} tasks for a job on {hosts} host(s): {remedy}. hashferry starts the \
@@ -89,6 +91,11 @@ impl<'a> Cluster<'a> {
     /// Agents.
     pub fn machines(&self) -> u32 {
         self.options.cluster.machines.map_or(self.hosts(), u32::from)
+    }
+
+    /// A job on one host stays on loopback.
+    pub fn interfaces(&self) -> Vec<String> {
+        self.options.cluster.interface.iter().filter(|_| self.hosts() > 1).map(|name| name.trim().to_owned()).collect()
     }
 
     /// Whether all hosts write to one log, so that most should keep quiet.

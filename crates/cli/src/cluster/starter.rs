@@ -1,16 +1,39 @@
 //! What `srun` and `mpirun` tell the tasks that they start.
 
-use std::env;
 use std::str::FromStr;
+use std::{env, fmt};
 
-/// Each starter's name, and its variables for a task's number and for the number of tasks. `mpirun` comes first
-/// because it uses `srun` for its own daemons, whose variables its tasks inherit.
-const STARTERS: [(&str, &str, &str); 3] = [
-    ("mpirun", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
-    (SRUN, "SLURM_PROCID", "SLURM_STEP_NUM_TASKS"),
-    ("mpirun", "PMI_RANK", "PMI_SIZE"),
+#[derive(Clone, Copy, PartialEq)]
+pub enum Starter {
+    OpenMpi,
+    /// That of MPICH, MVAPICH and Intel MPI.
+    Hydra,
+    Slurm,
+    /// Cray's.
+    Pals,
+}
+
+/// Each starter with its variables: one that marks it, one for a task's number, and one for the number of tasks.
+///
+/// The first two use `srun` for their own daemons, whose variables their tasks inherit. `srun` in turn may set the
+/// `PMI_` and `PALS_` ones.
+const STARTERS: [(Starter, [&str; 3]); 5] = [
+    (Starter::OpenMpi, ["OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"]),
+    (Starter::Hydra, ["MPI_LOCALRANKID", "PMI_RANK", "PMI_SIZE"]),
+    (Starter::Slurm, ["SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_STEP_NUM_TASKS"]),
+    (Starter::Pals, ["PALS_RANKID", "PALS_RANKID", "PMI_SIZE"]),
+    (Starter::Hydra, ["PMI_SIZE", "PMI_RANK", "PMI_SIZE"]),
 ];
-const SRUN: &str = "srun";
+
+impl fmt::Display for Starter {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::OpenMpi | Self::Hydra => "mpirun",
+            Self::Slurm => "srun",
+            Self::Pals => "mpiexec",
+        })
+    }
+}
 
 /// Below the range that Linux hands out to outgoing connections.
 const DEFAULT_PORT: u16 = 7431;
@@ -20,34 +43,46 @@ const PORTS_BETWEEN_STEPS: u64 = 3821;
 
 /// This process as one of several that were started together, and that share one log.
 pub struct Task {
-    pub starter: &'static str,
+    pub starter: Starter,
     pub number: usize,
-    pub count: usize,
+    /// Cray's starter may not say.
+    count: Option<usize>,
 }
 
 impl Task {
     pub fn find() -> Option<Self> {
-        let task = |&(starter, number, count)| Some(Self { starter, number: read(number)?, count: read(count)? });
-        STARTERS.iter().find_map(task).filter(|task| task.count > 1)
+        let task = |&(starter, [mark, number, count]): &(Starter, [&str; 3])| {
+            env::var_os(mark).and(Some(Self { starter, number: read(number)?, count: read(count) }))
+        };
+        STARTERS.iter().find_map(task).filter(|task| task.count.is_none_or(|count| count > 1))
+    }
+
+    /// How many tasks there are, if that is known to differ from `expected`.
+    pub fn count_unless(&self, expected: usize) -> Option<String> {
+        match self.count {
+            Some(count) => (count != expected).then(|| count.to_string()),
+            None => (self.number >= expected).then(|| format!("at least {}", self.number + 1)),
+        }
     }
 
     /// Whether each task gets its own copy of the starter's input. `mpirun` gives it to one.
     pub fn has_copy_of_input(&self) -> bool {
-        self.starter == SRUN
+        self.starter == Starter::Slurm
     }
 
     /// The same for all tasks. It is empty under a starter that names no launch.
     pub fn launch_name(&self) -> String {
         let variables: &[_] = match self.starter {
-            SRUN => &["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"],
-            _ => &["PMIX_NAMESPACE"],
+            Starter::Slurm | Starter::Hydra => &["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"],
+            Starter::Pals => &["PALS_APID"],
+            Starter::OpenMpi => &["PMIX_NAMESPACE"],
         };
         variables.iter().filter_map(|variable| read::<String>(variable)).collect::<Vec<_>>().join(".")
     }
 
     /// The hosts of all the tasks, compressed, and this one's place among them.
     pub fn nodes(&self) -> Option<(String, usize)> {
-        if self.starter != SRUN {
+        if !matches!(self.starter, Starter::Slurm | Starter::Hydra) {
             return None;
         }
         Some((read("SLURM_STEP_NODELIST")?, read("SLURM_NODEID")?))
@@ -57,10 +92,10 @@ impl Task {
 /// Slurm jobs that share a node get different ports, and so do the launches within one job.
 pub fn default_port() -> u16 {
     let Some(job) = read::<u32>("SLURM_JOB_ID") else { return DEFAULT_PORT };
-    // Only a number that all hosts see will do. Under `mpirun`, the first host's task is in no step.
+    // Only a number that all hosts see will do. Under Open MPI, the first host's task is in no step.
     let launch = match Task::find() {
-        Some(Task { starter: SRUN, .. }) => read::<u32>("SLURM_STEP_ID").map(u64::from),
-        Some(_) => read::<String>("PMIX_NAMESPACE").map(|name| {
+        Some(Task { starter: Starter::Slurm | Starter::Hydra, .. }) => read::<u32>("SLURM_STEP_ID").map(u64::from),
+        Some(task) => Some(task.launch_name()).filter(|name| !name.is_empty()).map(|name| {
             blake3::hash(name.as_bytes()).as_bytes().first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes).into())
         }),
         None => None,

@@ -76,7 +76,13 @@ fn srun_and_mpirun_number_the_hosts_and_one_of_them_speaks() {
     let bits = result_bits(&scratch.run(SOLVE).json());
     let srun = "export SLURM_STEP_NODELIST='127.0.0.[4-6]' SLURM_STEP_NUM_TASKS=3 SLURM_PROCID=$K SLURM_NODEID=$K";
     let mpirun = "export OMPI_COMM_WORLD_SIZE=3 OMPI_COMM_WORLD_RANK=$K";
-    for (variables, options) in [(srun, "--dir shared --shared-storage"), (mpirun, "--hosts 127.0.0.[4-6]")] {
+    // All three tasks come from one daemon, which `srun` has started.
+    let mpich = "export SLURM_STEP_NUM_TASKS=1 SLURM_PROCID=0 PMI_SIZE=3 PMI_RANK=$K MPI_LOCALRANKID=$K";
+    let (cray, hosts) = ("export PALS_RANKID=$K PALS_APID=launch", "--hosts 127.0.0.[4-6]");
+    let srun_on_cray = &*format!("{srun} PMI_SIZE=3 PMI_RANK=$K PALS_RANKID=$K");
+    for (variables, options) in
+        [(srun, "--dir shared --shared-storage"), (mpirun, hosts), (mpich, hosts), (cray, hosts), (srun_on_cray, "")]
+    {
         let port = Port::claim();
         let arguments = format!("{SOLVE} --port {port} {options}");
         let task = |number| {
@@ -119,6 +125,7 @@ fn a_cluster_that_cannot_form_is_refused() {
         ("export HASHFERRY_SECRET=short", hosts, "shorter than 16 bytes"),
         (&secret, hosts, "say so with --machine"),
         ("export OMPI_COMM_WORLD_SIZE=2 OMPI_COMM_WORLD_RANK=0", "", "name the hosts with --hosts"),
+        ("export PALS_RANKID=2", hosts, "mpiexec started at least 3 tasks for a job on 2 host(s)"),
         ("export SLURM_STEP_NODELIST=n1 SLURM_STEP_NUM_TASKS=4 SLURM_PROCID=0 SLURM_NODEID=0", "", "one task a host"),
     ] {
         Running::start(&mut scratch.command_after(shell, &format!("{SOLVE} {options}"))).finish().expect(2, &[cause]);

@@ -191,7 +191,7 @@ fn the_slurm_script_requeues_only_a_job_that_another_allocation_can_help() {
         command.args(["-c", &stand_ins, SLURM_SCRIPT]).envs(SLURM_VARIABLES);
         Running::start(&mut command).finish().expect(status, &[]).stdout == "requeue 7\n"
     };
-    assert_eq!([0, 1, 3, 75, 137].map(requeues), [false, false, false, true, true]);
+    assert_eq!([0, 1, 3, 75, 137, 253].map(requeues), [false, false, false, true, true, false]);
 
     scratch.write("points", "[0.1, 0.2]\n".repeat(1_000_000));
     // The user's own file has the name under which answers would be kept.

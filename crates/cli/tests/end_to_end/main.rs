@@ -6,6 +6,7 @@ mod bad_input;
 mod budget;
 mod changed_input;
 mod cluster;
+mod cores;
 mod declared_state;
 mod determinism;
 mod drivers;

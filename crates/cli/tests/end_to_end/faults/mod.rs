@@ -6,6 +6,7 @@ mod cuts;
 mod damaged_bytes;
 mod disks;
 mod dropped_frames;
+mod interfaces;
 mod large_results;
 mod log;
 mod machines;

@@ -1,0 +1,89 @@
+//! Hosts `a` and `b`, whose names are on a network for management, and which have two others.
+
+use super::namespace::Namespace;
+use super::scratch;
+use crate::support::{Running, Scratch, result_bits};
+
+const SOLVE: &str = "solve shifts.json -n 4 --json --tcp --commit-every 20";
+const LINKS: [(&str, &str); 3] = [("slow", "192.0.2"), ("fast0", "198.51.100"), ("fast1", "203.0.113")];
+
+fn hosts(scratch: &Scratch) -> Option<Namespace<'_>> {
+    let network = Namespace::new(scratch)?;
+    network.run("mount -t tmpfs none /run && ip netns add a && ip netns add b");
+    for (link, subnet) in LINKS {
+        network.run(&format!("ip link add {link} netns a type veth peer name {link} netns b"));
+        for (ip, last) in [("ip -n a", 1), ("ip -n b", 2)] {
+            network.run(&format!("{ip} link set lo up && {ip} link set {link} up"));
+            network.run(&format!("{ip} address add {subnet}.{last}/24 dev {link}"));
+        }
+        // The kernel takes a moment to see the carrier.
+        network
+            .run(&format!("for h in a b; do until ip -n $h link show {link} | grep -q 'state UP'; do :; done; done"));
+    }
+    Some(network)
+}
+
+fn start(network: &Namespace<'_>, host: &str, options: &str) -> Running {
+    let shell =
+        format!("export HASHFERRY_SECRET='a secret of the tests'; set -- nsenter --net=/run/netns/{host} \"$@\"");
+    network.start_after(&shell, &format!("{SOLVE} --hosts 192.0.2.[1-2] --dir disk-{host} {options}"))
+}
+
+/// The job must give the right bits, with no restart.
+fn run(network: &Namespace<'_>, options: [&str; 2]) -> [String; 2] {
+    let finished = [start(network, "a", options[0]), start(network, "b", options[1])].map(Running::finish);
+    let bits = result_bits(&scratch().run(SOLVE).json());
+    finished.map(|finished| {
+        let (log, result) = (finished.stderr.clone(), finished.json());
+        assert_eq!((result_bits(&result), result["restarts"].as_u64()), (bits.clone(), Some(0)));
+        log
+    })
+}
+
+/// What `a` has sent on each link.
+fn sent_bytes(network: &Namespace<'_>) -> [u64; 3] {
+    LINKS.map(|(link, _)| {
+        network.run(&format!("ip -n a -json -stats link show {link} > counters"));
+        let counters: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(network.path("counters")).unwrap()).unwrap();
+        counters[0]["stats64"]["tx"]["bytes"].as_u64().unwrap()
+    })
+}
+
+#[test]
+fn frames_and_copies_take_all_the_chosen_interfaces_and_no_other() {
+    let scratch = scratch();
+    let Some(network) = hosts(&scratch) else { return };
+    let [a, _] = run(&network, ["--interface fast0,ib0,fast1"; 2]);
+    assert!(a.contains("goes over fast0 (198.51.100.1) and fast1 (203.0.113.1)"), "{a}");
+    let sent @ [slow, fast0, fast1] = sent_bytes(&network);
+    assert!(fast0.min(fast1) > 2 * slow, "{sent:?}");
+}
+
+#[test]
+fn a_host_that_chooses_none_is_reached_by_its_name() {
+    let scratch = scratch();
+    let Some(network) = hosts(&scratch) else { return };
+    let [_, b] = run(&network, ["--interface fast0", ""]);
+    assert!(b.contains("goes over slow (192.0.2.2)"), "{b}");
+    let sent @ [slow, fast0, _] = sent_bytes(&network);
+    assert!(slow > 100 * fast0, "{sent:?}");
+}
+
+#[test]
+fn an_interface_that_leads_nowhere_is_passed_over_or_else_named() {
+    let scratch = scratch();
+    let Some(network) = hosts(&scratch) else { return };
+    network.run("ip -n a route add unreachable 198.51.100.2 && ip -n b route add unreachable 198.51.100.1");
+    let alone = ["a", "b"].map(|host| start(&network, host, "--interface fast0 --timeout 2s --max-restarts 0"));
+    let logs = alone.map(|run| run.finish().expect(75, &[]).stderr).concat();
+    assert!(logs.contains("waits for a new connection at 198.51.100."), "{logs}");
+    run(&network, ["--interface fast0,fast1"; 2]);
+}
+
+#[test]
+fn a_host_that_has_none_of_the_interfaces_says_which_it_has() {
+    let scratch = scratch();
+    let Some(network) = hosts(&scratch) else { return };
+    start(&network, "a", "--interface ib0").finish().expect(2, &["no interface named ib0", "fast1 (203.0.113.1)"]);
+}
