@@ -1,6 +1,6 @@
 # A folder of 752b25e is refused at the budget that `plan` gives
 
-This bug is open. Two fixes were tried and undone.
+Two fixes were tried and undone. The bug went when [old plans were no longer read](../one-set-of-rules.md), whatever the budget.
 
 **Found by** a model that wrote none of the code, testing upgrades.
 
@@ -18,5 +18,3 @@ It names no budget, and its advice to ask `plan` does not help here.
 | drop the old plan, and build again | yes | yes | 888 of the served gradient's 1,500 numbers changed, by up to 6e-16. Where a job has ties, [values change too](W12-an-upgrade-mixed-two-rules.md). |
 
 Dropping the plan only where it does not fit would make answers depend on `--memory`, and a mistyped budget would destroy a build that cannot be made again. A real fix has `plan --dir` size the folder's own plan.
-
-**Test.** `tests/known_bugs/engine/an_old_folder_is_refused_at_the_budget_of_plan.py` is expected to fail. It needs that release's binary.

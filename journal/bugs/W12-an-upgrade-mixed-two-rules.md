@@ -1,5 +1,7 @@
 # An upgraded folder mixed two rules of truncation
 
+The fixes below have since been replaced by [one set of rules, and marks](../one-set-of-rules.md).
+
 **Found by** a model that wrote none of the code, testing upgrades.
 
 **How it showed.** A job with a small angle was stopped among its evaluations under 0.1.0, or under 752b25e and then resized. In

@@ -60,6 +60,8 @@ class PauliResult:
     """The share of the observable's squared norm, its constant aside, that truncation has kept."""
     accuracy: Accuracy | None = None
     """Whether the errors are rounding alone, estimates, estimates at a point too far from the build, or mere limits."""
+    earlier_rules: bool = False
+    """An earlier release has stored it, under other rules of truncation than today's."""
 
 
 class Standing:

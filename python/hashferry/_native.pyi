@@ -611,6 +611,9 @@ class Evaluation:
         """One of "exact", "estimated", "strayed" and "unknown", as in `PauliResult`."""
     @property
     def error_seconds(self) -> float | None: ...
+    @property
+    def earlier_rules(self) -> bool:
+        """An earlier release has stored it, under other rules of truncation than today's."""
 
 @final
 class Propagator:

@@ -31,14 +31,16 @@ pub struct PyEvaluation {
     kept: Option<f64>,
     accuracy: Option<&'static str>,
     error_seconds: Option<f64>,
+    earlier_rules: bool,
 }
 
 impl PyEvaluation {
-    fn new(py: Python<'_>, Evaluation { value, gradient, seconds, errors }: Evaluation) -> Self {
+    fn new(py: Python<'_>, Evaluation { value, gradient, seconds, errors, earlier_rules }: Evaluation) -> Self {
         Self {
             value,
             gradient: PyArray1::from_vec(py, gradient).unbind(),
             seconds,
+            earlier_rules,
             value_error: errors.as_ref().map(|errors| errors.value),
             kept: errors.as_ref().and_then(|errors| errors.kept),
             accuracy: errors.as_ref().map(|errors| errors.accuracy.name()),

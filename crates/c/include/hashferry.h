@@ -296,6 +296,8 @@ typedef struct hf_errors {
     double kept;
     // The time that they took.
     double seconds;
+    // An earlier release has stored the evaluation, under other rules of truncation than today's.
+    bool earlier_rules;
 } hf_errors;
 
 // Whether evaluations come with their errors.

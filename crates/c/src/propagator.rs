@@ -2,7 +2,7 @@
 
 use std::ffi::{c_int, c_void};
 
-use hashferry::{Algebra, BLOCK_TERMS, Errors, Propagator, Result, Summary};
+use hashferry::{Algebra, BLOCK_TERMS, Evaluation, Propagator, Result, Summary};
 
 use crate::circuit::hf_circuit;
 use crate::foreign::{array, array_mut, free, one, one_mut, optional_array, out, out_handle, present};
@@ -96,8 +96,8 @@ pub struct hf_propagator {
     inner: Option<Propagator<hf_algebra>>,
     world: *const hf_world,
     parameters: usize,
-    /// Those of the last points that were evaluated.
-    pub(crate) errors: Vec<Option<Errors>>,
+    /// Those of the last points that were evaluated, without their gradients.
+    pub(crate) latest: Vec<Evaluation>,
 }
 
 unsafe fn of_world<'a>(world: *mut hf_world, propagator: *mut hf_propagator) -> Result<&'a mut hf_propagator> {
@@ -146,7 +146,7 @@ pub unsafe extern "C" fn hf_propagator_new(
         let inner = state.exchange(|world| {
             Propagator::new(world, present(circuit.writer.take(), "circuit")?.finish(), algebra, point, least)
         })?;
-        *handle = Box::into_raw(Box::new(hf_propagator { inner: Some(inner), world, parameters, errors: Vec::new() }));
+        *handle = Box::into_raw(Box::new(hf_propagator { inner: Some(inner), world, parameters, latest: Vec::new() }));
         Ok(())
     })
 }
@@ -185,7 +185,7 @@ pub unsafe extern "C" fn hf_propagator_evaluate(
     seconds: *mut f64,
 ) -> hf_status {
     enter(world, |state| {
-        let &mut hf_propagator { ref mut inner, ref mut errors, parameters, .. } = of_world(world, propagator)?;
+        let &mut hf_propagator { ref mut inner, ref mut latest, parameters, .. } = of_world(world, propagator)?;
         let (inner, numbers) = (unfinished(inner.as_mut())?, count.saturating_mul(parameters));
         require!(count <= u32::MAX as usize, "a call takes at most {} points", u32::MAX);
         let results = [(values, count, "values"), (gradients, numbers, "gradients"), (seconds, count, "seconds")];
@@ -193,7 +193,7 @@ pub unsafe extern "C" fn hf_propagator_evaluate(
         let points = array(points, numbers, "points")?;
         let points: Vec<&[f64]> = (0..count).map(|at| &points[at * parameters..][..parameters]).collect();
         points.iter().try_for_each(|point| inner.check(point))?;
-        errors.clear();
+        latest.clear();
         let evaluations = state.exchange(|world| inner.evaluate_all(world, &points))?;
         // Writing only now lets the results overlap the points.
         for (at, evaluation) in evaluations.iter().enumerate() {
@@ -202,7 +202,7 @@ pub unsafe extern "C" fn hf_propagator_evaluate(
                 array_mut(into.add(at * row.len()), row.len(), name)?.copy_from_slice(row);
             }
         }
-        errors.extend(evaluations.into_iter().map(|evaluation| evaluation.errors));
+        latest.extend(evaluations.into_iter().map(|evaluation| Evaluation { gradient: Vec::new(), ..evaluation }));
         Ok(())
     })
 }

@@ -1,6 +1,6 @@
 //! How far a propagator's answers may be from those of the untruncated circuit.
 
-use hashferry::{Accuracy, Error, ErrorMode, Errors};
+use hashferry::{Accuracy, Error, ErrorMode, Evaluation};
 
 use crate::foreign::{one, optional_array, out};
 use crate::propagator::{enter_propagator, hf_propagator, unfinished};
@@ -34,11 +34,15 @@ pub struct hf_errors {
     pub kept: f64,
     /// The time that they took.
     pub seconds: f64,
+    /// An earlier release has stored the evaluation, under other rules of truncation than today's.
+    pub earlier_rules: bool,
 }
 
 impl hf_errors {
-    fn new(errors: Option<&Errors>) -> Self {
+    fn new(evaluation: &Evaluation) -> Self {
+        let errors = evaluation.errors.as_ref();
         Self {
+            earlier_rules: evaluation.earlier_rules,
             accuracy: match errors.map(|errors| errors.accuracy) {
                 None => HF_ACCURACY_OFF,
                 Some(Accuracy::Exact) => HF_ACCURACY_EXACT,
@@ -62,9 +66,9 @@ pub unsafe extern "C" fn hf_propagator_errors(
     errors: *mut hf_errors,
 ) -> hf_status {
     guard(|| {
-        let all = &one(propagator, "propagator")?.errors;
+        let all = &one(propagator, "propagator")?.latest;
         require!(point < all.len(), "there is no point {point} among the last {} that were evaluated", all.len());
-        out(errors, "errors")?.write(hf_errors::new(all[point].as_ref()));
+        out(errors, "errors")?.write(hf_errors::new(&all[point]));
         Ok(())
     })
 }

@@ -19,9 +19,9 @@ use hashferry_core::{Error, Result, Save, World};
 use self::errors::{Gauge, Ledger};
 use self::notes::Notes;
 use self::remembered::Remembered;
-use super::build::{Build, OwnTerms, Rules, Setting, Threshold, is_constant};
+use super::build::{Build, OwnTerms, Setting, Threshold, is_constant};
+use super::earlier::Heritage;
 use super::limits::{self, BUILD_WORK, NEGLIGIBLE_IN_BUILD};
-use super::state::common_value;
 use super::{Algebra, Circuit, CompensatedSum, ErrorMode, Phase, Point, Propagator, log, outgrown};
 
 /// The result of a propagation at one point, with the pairs of that point.
@@ -44,41 +44,58 @@ pub struct Propagation {
     /// Unless they are [switched off](Propagator::set_errors). Commits hold them apart, since earlier releases had none.
     #[serde(skip)]
     pub errors: Option<PropagationErrors>,
+    /// An earlier release has passed some or all of its gates, under other rules of truncation than today's.
+    #[serde(skip)]
+    pub earlier_rules: bool,
 }
 
 /// In place of a request's digest, which is odd. The circuit's digests are then the part's name.
 const PART: u64 = 0;
 
-const RULES: &str = "rules of propagations";
+pub const POSITION: &str = "propagation";
 const LEDGER: &str = "errors of the propagation";
 
 /// After so many stages, the ranks see whether leaks are still worth counting.
 const STAGES_PER_GAUGING: usize = 16;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Position {
+pub struct Position {
     /// Digests: of the point, the threshold and the stops, and of the circuit.
     request: u64,
-    circuit: u64,
+    pub circuit: u64,
     /// Once it has passed all gates, their [`Circuit::digest_up_to`].
     passed: Option<u64>,
     /// Under earlier rules, what is dropped is what the terms lack of this: the observable's sum of squares,
     /// in the circuit's unit, and without its constant.
-    squares: f64,
+    pub squares: f64,
     values: Vec<f64>,
     seconds: f64,
     /// It has a region of its own.
     #[serde(skip)]
-    ledger: Ledger,
+    pub ledger: Ledger,
+}
+
+impl Position {
+    /// Whether it is on its way through the propagator's own circuit, and not through a part.
+    pub fn is_within_own_circuit(&self) -> bool {
+        self.request != PART && self.passed.is_none()
+    }
+}
+
+pub type Run = (Position, Box<Build>);
+
+/// Those of the last commit, if it has any.
+pub fn restore_terms(world: &mut World, words: usize) -> Result<Option<Run>> {
+    let Some(position) = world.saved().optional_value::<Position>(POSITION)? else { return Ok(None) };
+    let ledger = world.restore_value(LEDGER)?.unwrap_or_default();
+    Ok(Build::restore(world, words)?.map(|build| (Position { ledger, ..position }, Box::new(build))))
 }
 
 /// The latest propagation, and the results that were remembered.
 pub struct Afresh {
-    run: Option<(Position, Box<Build>)>,
+    run: Option<Run>,
     /// This run of the program has made the terms or gone on from them. Otherwise they await a call that is yet to come.
     has_own_terms: bool,
-    /// Those of all propagations, and of new builds. A folder in which an earlier release has finished either keeps that one's.
-    pub rules: Rules,
     results: Remembered,
     notes: Notes,
     /// Whether a result has been remembered since the last propagation began.
@@ -89,44 +106,13 @@ pub struct Afresh {
 
 impl Afresh {
     /// The results are from the last commit, at this P or at another.
-    pub fn restore(world: &mut World, circuit: &Circuit) -> Result<Self> {
-        let results = Remembered::restore(world)?;
-        let mut run: Option<(Position, _)> = match world.saved().has("propagation")? {
-            true => {
-                world.restore_value("propagation")?.zip(Build::restore_afresh(world, circuit.words())?.map(Box::new))
-            }
-            false => None,
-        };
-        if let Some((position, _)) = &mut run {
-            position.ledger = world.saved().optional_value(LEDGER)?.unwrap_or_default();
-        }
-        // Release 752b25e, which had no notes, counted the constant's square too.
-        if let Some((position, _)) = &mut run
-            && !Notes::are_stored(world)?
-        {
-            let mut constant = 0.0;
-            circuit.each_term(|key, coefficient| {
-                constant += coefficient * f64::from(is_constant(key));
-                Ok(())
-            })?;
-            position.squares -= (constant / circuit.unit()).powi(2);
-        }
-        let (notes, rules) = (Notes::restore(world)?, Rules::Current);
-        Ok(Self { run, has_own_terms: false, rules, results, notes, has_new_result: false, has_warned: false })
+    pub fn restore(world: &mut World, run: Option<Run>, heritage: Heritage) -> Result<Self> {
+        let (results, notes) = (Remembered::restore(world, heritage)?, Notes::restore(world)?);
+        Ok(Self { run, has_own_terms: false, results, notes, has_new_result: false, has_warned: false })
     }
 
-    /// A propagation that checks an earlier release's build goes by its rules too. Returns whether the commit names any.
-    /// All ranks must call it.
-    pub fn restore_rules(&mut self, world: &mut World, has_build: bool) -> Result<bool> {
-        let is_unused = !has_build && self.run.is_none() && self.results.is_empty() && self.notes.is_empty();
-        let named = common_value(world, RULES)?;
-        self.rules = named.unwrap_or(if is_unused { Rules::Current } else { Rules::Of94b79f1 });
-        Ok(named.is_some())
-    }
-
-    /// Whether the last commit is. No earlier release named any rules.
-    pub fn is_of_this_release(world: &mut World) -> Result<bool> {
-        world.saved().has(RULES)
+    pub fn has_earlier_terms(&self) -> bool {
+        self.run.as_ref().is_some_and(|(position, _)| position.ledger.has_earlier_rules)
     }
 
     /// Its terms then have the regions that a build would.
@@ -139,7 +125,7 @@ impl Afresh {
     }
 
     pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
-        self.results.save(save.value(RULES, &self.rules));
+        self.results.save(save);
         // Even empty notes tell these terms from those of an earlier version.
         if self.has_terms() || !self.notes.is_empty() {
             self.notes.save(save);
@@ -148,7 +134,7 @@ impl Afresh {
 
     pub fn save_terms<'a>(&'a self, save: &mut Save<'a>) {
         if let Some((position, build)) = &self.run {
-            build.save(save.value("propagation", position).value(LEDGER, &position.ledger));
+            build.save(save.value(POSITION, position).value(LEDGER, &position.ledger));
         }
     }
 
@@ -162,6 +148,11 @@ impl Afresh {
     /// Returns whether the program has been given any.
     pub fn drop_results(&mut self) -> Result<bool> {
         self.results.clear()
+    }
+
+    /// Keeps so many of the first results, if the next follows earlier rules. All ranks must call it.
+    pub fn drop_earlier_results(&mut self, world: &mut World, kept: u64) -> Result<()> {
+        self.results.drop_earlier(world, kept)
     }
 
     /// For a call whose result is recalled. The call itself dropped the terms that earlier ones had left, so the next
@@ -198,7 +189,6 @@ impl<A: Algebra> Propagator<A> {
     pub fn pass_circuit<'a>(&mut self, world: &mut World, point: impl Into<Point<'a>>, stops: &[usize]) -> Result<()> {
         let (point, gates) = (&point.into(), self.circuit.gate_count());
         require!(stops.is_sorted() && stops.last() <= Some(&gates), "stops must rise, up to the {gates} gates");
-        self.renew_earlier_build(world)?;
         self.ready_to_pass(world, point)?;
         let passed = engine::all_or_fail(world, "a propagation", |world| {
             self.take_up(world, point, stops).and_then(|()| self.pass_gates(world, None, point, stops))
@@ -219,25 +209,26 @@ impl<A: Algebra> Propagator<A> {
         world: &mut World,
         read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
     ) -> Result<Propagation> {
-        let (threshold, counts_losses) = (self.fresh_threshold(), self.state.afresh.rules.allow_for_rounding());
+        let (threshold, earlier_rules) = (self.fresh_threshold(), self.state.afresh.has_earlier_terms());
+        let least = self.with_margin(threshold.least());
         let run = self.state.afresh.run.as_mut().filter(|(position, _)| position.passed.is_some());
         let (position, build) = run.ok_or_else(|| Error::Usage("no terms have passed their gates".into()))?;
         // They are settled, so this needs no gate.
         let setting = setting(&self.circuit, &self.point, threshold, 0);
         let (pairs, largest_block) = (build.pairs(), build.largest_block() as u64);
         let mut sums = engine::all_or_fail(world, "a propagation", |world| {
-            let (terms, least) = (build.settle(setting, &mut self.algebra)?, threshold.bar());
+            let terms = build.settle(setting, &mut self.algebra)?;
             let count = terms.coefficients().filter(|coefficient| coefficient.abs() > least).count();
             let mut sums = read(&mut self.algebra, terms)?;
             let value = value(&mut self.algebra, terms)?;
-            let squares = if counts_losses { build.losses() } else { squares(&self.circuit, terms)? };
+            let squares = if earlier_rules { squares(&self.circuit, terms)? } else { build.losses() };
             sums.extend([value, squares, count as f64]);
             world.all_reduce(&mut sums, |a, b| a + b).map(|()| sums)
         })?;
         let [value, squares, count] = sums.split_off(sums.len() - 3).try_into().expect("three were added");
         self.state.progress.largest_block = self.state.progress.largest_block.max(largest_block);
         engine::admission_mut(world).end_unsized_work();
-        let losses = if counts_losses { squares } else { position.squares - squares }.max(0.0);
+        let losses = if earlier_rules { position.squares - squares } else { squares }.max(0.0);
         let gauge = Gauge::new(&self.circuit, &self.algebra)?;
         // Its reductions are made in every mode, since a journal that holds them may be read in another.
         let gauge = engine::all_or_fail(world, "a propagation", |world| {
@@ -255,8 +246,9 @@ impl<A: Algebra> Propagator<A> {
             sums,
             seconds: position.seconds + self.clock.elapsed().as_secs_f64(),
             errors: (self.estimator.mode == ErrorMode::On).then_some(errors),
+            earlier_rules,
         };
-        self.warn_of_propagation(world, found.errors.as_ref()).map(|()| found)
+        self.warn_of_propagation(world, &found).map(|()| found)
     }
 
     /// Like [`propagate`](Self::propagate), but keeps the result in place of the terms. A call with the same point and
@@ -272,7 +264,7 @@ impl<A: Algebra> Propagator<A> {
         let digest = self.request(point, stops) ^ self.circuit.digest();
         if let Some(known) = self.recall_propagation(world, digest)? {
             self.state.afresh.drop_own_terms(world);
-            return self.warn_of_propagation(world, known.errors.as_ref()).map(|()| known);
+            return self.warn_of_propagation(world, &known).map(|()| known);
         }
         let found = self.propagate(world, point, stops, read)?;
         self.state.afresh.run = None;
@@ -306,8 +298,14 @@ impl<A: Algebra> Propagator<A> {
         self.name_build()
     }
 
-    pub(super) fn fresh_threshold(&self) -> Threshold {
-        self.threshold.afresh(&self.circuit, self.state.afresh.rules)
+    /// What a coefficient of the latest terms must exceed to count as larger than `size`, so that a tie does not.
+    pub fn with_margin(&self, size: f64) -> f64 {
+        // Earlier rules had no margin, and a finished propagation is read from its terms again.
+        if self.state.afresh.has_earlier_terms() { size } else { Threshold::with_margin(size) }
+    }
+
+    fn fresh_threshold(&self) -> Threshold {
+        self.threshold.afresh(&self.circuit)
     }
 
     fn request(&self, point: &Point<'_>, stops: &[usize]) -> u64 {
@@ -341,8 +339,11 @@ impl<A: Algebra> Propagator<A> {
         let (threshold, run) = (self.fresh_threshold(), &mut self.state.afresh.run);
         match run {
             Some((at, _)) if (at.request, at.circuit, at.passed) == (request, circuit.digest(), None) => {}
+            // Terms of earlier rules are only read. More gates are passed from the observable.
             Some((at, build))
-                if at.request == request && at.passed == Some(circuit.digest_up_to(build.gates_done().min(gates))?) =>
+                if at.request == request
+                    && (!at.ledger.has_earlier_rules || build.gates_done() == gates)
+                    && at.passed == Some(circuit.digest_up_to(build.gates_done().min(gates))?) =>
             {
                 at.seconds *= f64::from(at.circuit == circuit.digest());
                 (at.circuit, at.passed, at.ledger.turning) = (circuit.digest(), None, circuit.turning(point)?);

@@ -51,8 +51,9 @@ impl<T: Plain> Dealt<T> {
         Self { rank: 0, ranks: 1, ..Self::new(world) }
     }
 
-    /// From the last commit, at this P or at another. Earlier releases had all of it on rank 0, as the region `gathered`.
-    pub fn restore(world: &mut World, [name, gathered]: [&str; 2]) -> Result<Self> {
+    /// From the last commit, at this P or at another.
+    pub fn restore(world: &mut World, name: &str) -> Result<Self> {
+        let gathered = super::earlier::gathered_region(name);
         let (mut dealt, mut lens) = (Self::new(world), [0; 2]);
         let old_ranks = match world.inherited_size() {
             Some(_) => world.inherited_ranks(),

@@ -218,9 +218,9 @@ fn drop_cut_pass(world: &mut World, progress: &mut Progress) {
 /// Takes up the evaluation that the last commit cut, if it cut one.
 pub(super) fn restore(world: &mut World, circuit: &Circuit, plan: &Plan, progress: &mut Progress) -> Result<Replay> {
     let mut replay = Replay::new(world, circuit, plan)?;
-    let Some((lanes, can_go_on)) = replay::saved_lanes(world)? else { return Ok(replay) };
+    let Some(lanes) = replay::saved_lanes(world)? else { return Ok(replay) };
     // This attempt may have less room than the one that began a pass of several points.
-    if can_go_on && (lanes == 1 || most_lanes(world, &replay, *progress, &[lanes], 0)? == lanes) {
+    if lanes == 1 || most_lanes(world, &replay, *progress, &[lanes], 0)? == lanes {
         replay.restore(world)?;
     } else {
         drop_cut_pass(world, progress);

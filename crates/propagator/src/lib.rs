@@ -17,15 +17,18 @@ mod angle;
 mod build;
 mod circuit;
 mod dealt;
+mod earlier;
 mod errors;
 mod evaluation;
 mod limits;
 mod links;
 mod log;
+mod naming;
 mod pace;
 mod plan;
 mod point;
 mod prune;
+mod rebuilt;
 mod record;
 mod replay;
 mod results;
@@ -33,7 +36,6 @@ mod retracing;
 mod size;
 mod state;
 mod summaries;
-mod ties;
 mod window;
 mod words;
 
@@ -49,6 +51,7 @@ pub use self::angle::Angle;
 pub use self::build::OwnTerms;
 use self::build::{Build, Setting, Threshold};
 pub use self::circuit::{Circuit, CircuitWriter, Gate};
+use self::earlier::Names;
 pub use self::errors::{Accuracy, ErrorMode, Errors, LEAST_KEPT, Norms};
 use self::errors::{Estimator, Findings};
 pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
@@ -86,12 +89,14 @@ pub struct Propagator<A> {
     point: Point<'static>,
     point_room: Reservation,
     threshold: Threshold,
+    earlier_names: Names,
     state: State,
     estimator: Estimator,
     pace: Pace,
     retracing: Retracing,
     /// The program has been given stored results that were then dropped.
     has_stale_results: bool,
+    has_told_of_earlier_rules: bool,
     has_told_of_blind_spots: bool,
     /// The digest of the last build that was.
     searched_for_blind_spots: Option<u64>,
@@ -128,7 +133,7 @@ impl<A: Algebra> Propagator<A> {
         let tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
         let point = point.into();
         let (threshold, clock) = (Threshold::new(min_coefficient), Instant::now());
-        let state = State::restore(world, &circuit, build_digest(&circuit, threshold.released(), &point))?;
+        let state = State::restore(world, &circuit)?;
         let mut propagator = Self {
             estimator: Estimator::new(),
             circuit,
@@ -136,10 +141,12 @@ impl<A: Algebra> Propagator<A> {
             point: Vec::new().into(),
             point_room: world.budget().reserve(0)?,
             threshold,
+            earlier_names: Names::default(),
             state,
             pace: Pace::default(),
             retracing: Retracing::default(),
             has_stale_results: false,
+            has_told_of_earlier_rules: false,
             has_told_of_blind_spots: false,
             searched_for_blind_spots: None,
             built_at: 0,
@@ -152,7 +159,6 @@ impl<A: Algebra> Propagator<A> {
         };
         propagator.move_to(point)?;
         propagator.update_bounds(world)?;
-        propagator.claim_unnamed_evaluations(world)?;
         Ok(propagator)
     }
 
@@ -178,13 +184,7 @@ impl<A: Algebra> Propagator<A> {
 
     /// Whether the [summary](Self::summary) and the next so many evaluations are known from an earlier attempt.
     pub fn has_finished(&self, evaluations: usize) -> bool {
-        let progress = self.state.progress;
-        progress.build == self.digest() && progress.summary.is_some() && self.state.log.ahead() >= evaluations
-    }
-
-    /// Takes the summary of a build that another engine made, so that it need not be made again for that alone.
-    pub fn assume(&mut self, summary: Summary) {
-        (self.state.progress.build, self.state.progress.summary) = (self.digest(), Some(summary));
+        self.known_summary().is_some() && self.state.log.ahead() >= evaluations
     }
 
     /// The sizes of the build, which is made unless they are known. Those of every earlier build are, also in a resumed
@@ -195,13 +195,15 @@ impl<A: Algebra> Propagator<A> {
         }
         match self.retraced_summary(world)? {
             Some(summary) => Ok(summary),
-            None => self.state.summaries.recall(world, self.digest())?.map_or_else(|| self.build_now(world), Ok),
+            None => self
+                .find_by_name(|name| self.state.summaries.recall(world, name))?
+                .map_or_else(|| self.build_now(world), Ok),
         }
     }
 
-    /// Those that were found or [assumed](Self::assume) for this circuit and this point.
+    /// Those that were found for this circuit and this point.
     pub fn known_summary(&self) -> Option<Summary> {
-        self.state.progress.summary.filter(|_| self.state.progress.build == self.digest())
+        self.state.progress.summary.filter(|_| self.is_at_latest_build())
     }
 
     /// Builds and prunes, unless that is done, and reserves what an evaluation takes.
@@ -309,11 +311,6 @@ impl<A: Algebra> Propagator<A> {
         Ok(())
     }
 
-    /// What a build is known by.
-    fn digest(&self) -> u64 {
-        build_digest(&self.circuit, self.threshold, &self.point)
-    }
-
     fn is_built(&self) -> bool {
         matches!(self.state.phase, Phase::Ready(..))
     }
@@ -322,7 +319,6 @@ impl<A: Algebra> Propagator<A> {
         let Progress { build, summary, .. } = self.state.progress;
         self.drop_phase(world);
         self.state.progress = Progress { build: self.digest(), ..Progress::default() };
-        self.state.has_earlier_build = false;
         summary.map_or(Ok(()), |summary| {
             engine::all_or_fail(world, "a build", |_| self.state.summaries.push(build, summary))
         })
@@ -377,7 +373,6 @@ impl<A: Algebra> Propagator<A> {
                 self.state.findings.note_terms(world, &mut build, setting)?;
                 let (prune, [terms, pairs]) = Prune::start(world, *build, circuit.words(), algebra)?;
                 progress.summary = Some(Summary { terms, pairs, seconds: 0.0 });
-                self.state.has_earlier_build = false;
                 Phase::Pruning(Box::new(prune))
             }
             Phase::Pruning(mut prune) if !prune.is_done() => {
@@ -423,10 +418,6 @@ impl<A: Algebra> Propagator<A> {
         let total = (BUILD_WORK + PRUNE_WORK + done + to_come).max(work);
         world.show_progress(progress.own_terms, (scale * work) as u64, (scale * total) as u64);
     }
-}
-
-fn build_digest(circuit: &Circuit, threshold: Threshold, point: &Point<'_>) -> u64 {
-    log::digest(threshold.digest() ^ circuit.digest(), point)
 }
 
 /// Says how far a trial had come, given its work.

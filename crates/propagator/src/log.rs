@@ -3,15 +3,12 @@
 use hashferry_core::{Result, Save, World};
 
 use super::dealt::Dealt;
+use super::earlier::Heritage;
 use super::{Evaluations, Point};
 
-/// Regions, each with its name in earlier releases.
-const ROWS: [&str; 2] = ["dealt results", "results"];
-const DIGESTS: [&str; 2] = ["dealt digests", "digests of results"];
+const ROWS: &str = "dealt results";
+const DIGESTS: &str = "dealt digests";
 const ERRORS: &str = "dealt errors";
-
-/// In place of the digest of an entry of release 0.1.0.
-pub const UNNAMED: u64 = 0;
 
 /// Its entries are dealt out over the ranks.
 pub struct Log {
@@ -33,8 +30,9 @@ pub fn digest<'a>(build: u64, point: impl Into<Point<'a>>) -> u64 {
 
 impl Log {
     /// From the last commit, at this P or at another.
-    pub fn restore(world: &mut World, parameters: usize) -> Result<Self> {
-        let entries = Evaluations::new([Dealt::restore(world, ROWS)?, Dealt::restore(world, [ERRORS; 2])?], parameters);
+    pub fn restore(world: &mut World, parameters: usize, heritage: Heritage) -> Result<Self> {
+        let mut entries = Evaluations::new([Dealt::restore(world, ROWS)?, Dealt::restore(world, ERRORS)?], parameters);
+        entries.earlier = heritage.evaluations;
         let mut log = Self {
             entries,
             digests: Dealt::restore(world, DIGESTS)?,
@@ -47,7 +45,7 @@ impl Log {
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.append(ROWS[0], &self.entries.rows.own).append(DIGESTS[0], &self.digests.own);
+        save.append(ROWS, &self.entries.rows.own).append(DIGESTS, &self.digests.own);
         if self.entries.errors.len() > 0 {
             save.append(ERRORS, &self.entries.errors.numbers.own);
         }
@@ -91,8 +89,11 @@ impl Log {
     /// whether it has asked for some.
     pub fn drop_build(&mut self, build: u64) -> Result<(usize, bool)> {
         let first = if self.latest_build == Some(build) { self.first_of_latest } else { self.asked };
-        let outcome = (self.entries.len() - first, std::mem::replace(&mut self.asked, first) > first);
-        self.drop_rest().map(|()| outcome)
+        // Those of earlier rules never had this build's pairs, and are marked.
+        let first = first.max(self.entries.earlier);
+        let outcome = (self.entries.len() - first, self.asked > first);
+        self.asked = self.asked.min(first);
+        self.resize(first).map(|()| outcome)
     }
 
     /// Adds one of a pass's points after the entries that were asked for, which are all.

@@ -52,12 +52,6 @@ impl Stages {
 
     fn restore(world: &mut World) -> Result<Self> {
         let budget = world.budget().clone();
-        if !world.saved().has("own recorded stages")? {
-            // Older commits have a row for every stage.
-            let mut stages = Self::new(&budget);
-            world.restore("recorded stages")?.iter().try_for_each(|&stage| stages.push(stage))?;
-            return Ok(stages);
-        }
         let outline = Outline::from_bytes(&budget, world.restore("recorded stages")?)?;
         Ok(Self { outline, rows: world.restore("own recorded stages")? })
     }
@@ -143,11 +137,6 @@ impl Record {
             seeds: world.restore("recorded seeds")?,
             largest_block: 0,
         })
-    }
-
-    /// Only its stages, which is all that a propagation afresh needs.
-    pub fn restore_outline(world: &mut World) -> Result<Self> {
-        Ok(Self { stages: Stages::restore(world)?, ..Self::new(world) })
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {

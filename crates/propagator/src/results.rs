@@ -19,6 +19,8 @@ pub struct Evaluation {
     pub seconds: f64,
     /// How far they may be off, unless errors are [switched off](super::Propagator::set_errors).
     pub errors: Option<Errors>,
+    /// An earlier release has stored it, under other rules of truncation than today's.
+    pub earlier_rules: bool,
 }
 
 /// The places in a row.
@@ -31,11 +33,13 @@ pub struct Evaluations {
     pub(super) rows: Dealt<f64>,
     pub(super) width: u64,
     pub(super) errors: ErrorRows,
+    /// So many of the first follow earlier rules.
+    pub(super) earlier: usize,
 }
 
 impl Evaluations {
     pub(super) fn new([rows, errors]: [Dealt<f64>; 2], parameters: usize) -> Self {
-        Self { rows, width: GRADIENT + parameters as u64, errors: ErrorRows::new(errors, parameters) }
+        Self { rows, width: GRADIENT + parameters as u64, errors: ErrorRows::new(errors, parameters), earlier: 0 }
     }
 
     /// The most that one of `processes` ranks holds once it has [recorded](super::Propagator::record) so many points.
@@ -67,7 +71,18 @@ impl Evaluations {
         let mut row = self.rows.read(world, self.row(point)?)?;
         let [seconds, value] = [SECONDS, VALUE].map(|place| row[place as usize]);
         row.drain(..GRADIENT as usize);
-        Ok(Evaluation { value, gradient: row, seconds, errors: self.whole_errors(world, point)? })
+        Ok(Evaluation {
+            value,
+            gradient: row,
+            seconds,
+            errors: self.whole_errors(world, point)?,
+            earlier_rules: self.has_earlier_rules(point),
+        })
+    }
+
+    /// See [`Evaluation::earlier_rules`].
+    pub fn has_earlier_rules(&self, point: usize) -> bool {
+        point < self.earlier
     }
 
     /// Brings them to rank 0 a few at a time.
@@ -82,6 +97,7 @@ impl Evaluations {
 
     /// New rows are 0, and have no errors.
     pub(super) fn resize(&mut self, points: usize) -> Result<()> {
+        self.earlier = self.earlier.min(points);
         self.errors.resize(points.min(self.errors.len()))?;
         self.rows.resize(points as u64 * self.width)
     }

@@ -26,18 +26,18 @@ impl<A: Algebra> Propagator<A> {
             Some(summary) => {
                 (matches!(self.state.phase, Phase::Unbuilt) && self.state.log.ahead() > 0).then_some(summary)
             }
-            None if self.state.progress.build == self.digest() => None,
-            None => self.state.summaries.recall_restored(world, self.digest())?,
+            None if self.is_at_latest_build() => None,
+            None => self.find_by_name(|name| self.state.summaries.recall_restored(world, name))?,
         };
         Ok(summary.inspect(|_| self.skip_build(world)))
     }
 
     /// What an earlier attempt at this P has measured of a build that is no longer the latest.
     pub(super) fn retraced_size(&mut self, world: &mut World) -> Result<Option<Size>> {
-        if self.retracing.is_off || self.state.progress.build == self.digest() {
+        if self.retracing.is_off || self.is_at_latest_build() {
             return Ok(None);
         }
-        Ok(self.state.summaries.recall_size(world, self.digest())?.inspect(|_| self.skip_build(world)))
+        Ok(self.find_by_name(|name| self.state.summaries.recall_size(world, name))?.inspect(|_| self.skip_build(world)))
     }
 
     pub(super) fn store_size(&mut self, world: &mut World, size: Size) -> Result<()> {

@@ -1,12 +1,13 @@
 //! What a commit holds of a propagator, and how much of that a resumed program can use.
 
-use hashferry_core::engine::Spare;
+use hashferry_core::engine::{Spare, require};
 use hashferry_core::{Budget, Result, Save, World, engine};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::afresh::Afresh;
-use super::build::{Build, released};
+use super::afresh::{self, Afresh};
+use super::build::Build;
+use super::earlier::{self, Heritage};
 use super::errors::{Estimating, Findings};
 use super::log::Log;
 use super::plan::Plan;
@@ -15,8 +16,13 @@ use super::replay::Replay;
 use super::summaries::Summaries;
 use super::{Circuit, Summary, evaluation};
 
-const EARLIER_BUILD: &str = "build of an earlier release";
+pub const PROGRESS: &str = "propagator";
 const FINDINGS: &str = "accuracy of the build";
+const LAYOUT_REGION: &str = "layout of the propagator's work";
+
+/// Names how a commit holds unfinished work: builds, plans, evaluations, terms afresh, and the rounds that a journal has of them.
+/// A release that changes any of those raises it, and has [`earlier`] find the layers and the terms of the layout before.
+const LAYOUT: u32 = 1;
 
 pub enum Phase {
     Unbuilt,
@@ -74,17 +80,16 @@ pub struct State {
     pub is_serving: bool,
     /// The build was begun for one.
     pub is_build_spare: bool,
-    /// The summary's pairs were found by an earlier release's engine.
-    pub has_earlier_build: bool,
+    /// See [`Heritage`].
+    pub has_earlier_rules: bool,
     budget: Budget,
 }
 
 impl State {
     pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
-        self.log.save(save.value("propagator", &self.progress).value(engine::ORIGIN_REGION, &self.origin));
-        if self.has_earlier_build {
-            save.value(EARLIER_BUILD, &true);
-        }
+        self.log.save(save.value(PROGRESS, &self.progress).value(engine::ORIGIN_REGION, &self.origin));
+        let heritage = Heritage { has_earlier_rules: self.has_earlier_rules, evaluations: self.log.entries.earlier };
+        heritage.save(save.value(LAYOUT_REGION, &LAYOUT));
         self.summaries.save(save.value(FINDINGS, &self.findings));
         self.afresh.save_results(save);
     }
@@ -108,64 +113,70 @@ impl State {
         }
     }
 
-    /// `build` is what release 752b25e called the build that the program would make first.
-    pub fn restore(world: &mut World, circuit: &Circuit, build: u64) -> Result<Self> {
+    pub fn restore(world: &mut World, circuit: &Circuit) -> Result<Self> {
+        let layout = common_value::<u32>(world, LAYOUT_REGION)?;
+        require!(
+            layout <= Some(LAYOUT),
+            "a later release of hashferry has written this folder; resume it with that one"
+        );
         if let Some((spare, false)) = engine::commits(world).spare_work() {
             forget_spare_work(world, spare)?;
         }
-        let mut state = Self::restore_work(world, circuit, build)?;
-        let has_build = state.progress.summary.is_some() || state.log.ahead() > 0;
-        let is_earlier = !state.afresh.restore_rules(world, has_build)?;
-        let was_earlier = common_value(world, EARLIER_BUILD)? == Some(true);
-        // A summary alone may be that of a propagation.
-        let has_pairs = !matches!(state.phase, Phase::Unbuilt) || state.log.ahead() > 0;
-        Ok(Self { has_earlier_build: was_earlier || (is_earlier && has_pairs), ..state })
-    }
-
-    fn restore_work(world: &mut World, circuit: &Circuit, build: u64) -> Result<Self> {
         let (origin, saved) = (Origin::of(circuit), common_value::<Origin>(world, engine::ORIGIN_REGION)?);
         if saved.is_some_and(|saved| (saved.words, saved.parameters) != (origin.words, origin.parameters)) {
             engine::commits_mut(world).forget_saved_regions();
         }
-        let (log, afresh) = (Log::restore(world, origin.parameters)?, Afresh::restore(world, circuit)?);
-        let summaries = Summaries::restore(world)?;
+        let heritage = Heritage::restore(world)?;
+        let is_readable = world.saved().has(LAYOUT_REGION)? && layout == Some(LAYOUT);
+        let run = if is_readable {
+            afresh::restore_terms(world, origin.words)?
+        } else {
+            drop_work(world)?;
+            earlier::restore_terms(world, circuit, heritage)?
+        };
         let mut state = Self {
-            progress: Progress::default(),
+            progress: earlier::stored_progress(world)?.unwrap_or_default(),
             origin,
             phase: Phase::Unbuilt,
-            findings: Findings::UNKNOWN,
+            findings: Findings::default(),
             estimating: None,
-            log,
-            summaries,
-            afresh,
+            log: Log::restore(world, origin.parameters, heritage)?,
+            summaries: Summaries::restore(world)?,
+            afresh: Afresh::restore(world, run, heritage)?,
             is_serving: false,
             is_build_spare: matches!(engine::commits(world).spare_work(), Some((Spare { has_build: true, .. }, true))),
-            has_earlier_build: false,
+            has_earlier_rules: heritage.has_earlier_rules,
             budget: world.budget().clone(),
         };
-        if !world.saved().has("propagator")? {
-            if world.is_resumed() {
-                // The layers and the journal are those of another circuit, or of the engine of release 0.1.0.
-                world.discard_saved_work();
-            }
-            return Ok(Self { progress: inherited_progress(world, &state.log)?, ..state });
-        }
-        state.progress = world.restore_value("propagator")?.unwrap_or_default();
-        let findings = world.saved().optional_value(FINDINGS)?;
-        state.findings = findings.unwrap_or(Findings::UNKNOWN);
-        // A commit that does not name its circuit is known to be of this one only if its build is.
-        if saved.is_some() || state.progress.build == build {
-            state.origin = saved.unwrap_or(origin);
-            state.phase = restore_phase(world, origin.words, &mut state.progress, state.afresh.has_terms())?;
-            state.claim_plan(world, circuit)?;
-        } else {
-            world.discard_saved_work();
-        }
-        // The ranks of earlier releases sent each other different things. So may those of a program with another circuit.
-        if findings.is_none() || !Afresh::is_of_this_release(world)? || state.origin != origin {
-            engine::discard_journal(world);
+        match saved.filter(|_| is_readable) {
+            Some(saved) => state.restore_work(world, circuit, saved)?,
+            None => state.keep_summary(world)?,
         }
         Ok(state)
+    }
+
+    fn restore_work(&mut self, world: &mut World, circuit: &Circuit, origin: Origin) -> Result<()> {
+        (self.origin, self.findings) = (origin, world.restore_value(FINDINGS)?.unwrap_or_default());
+        self.phase = restore_phase(world, origin.words, self.afresh.has_terms())?;
+        self.claim_plan(world, circuit)?;
+        // The ranks of a program with another circuit send each other different things.
+        if origin != Origin::of(circuit) {
+            engine::discard_journal(world);
+        }
+        Ok(())
+    }
+
+    /// After a resize or an upgrade, the sizes of the old build still hold, though its stages are gone.
+    fn keep_summary(&mut self, world: &mut World) -> Result<()> {
+        let Progress { build, summary, .. } = std::mem::take(&mut self.progress);
+        if summary.is_some() {
+            (self.progress.build, self.progress.summary) = (build, summary);
+        }
+        if world.inherited_size().is_none() {
+            return Ok(());
+        }
+        let count = self.log.ahead();
+        world.report_kept(&format!("{count} finished evaluations; the stages are built again if more are needed"))
     }
 
     /// Readies a restored plan for evaluations, if it is of this circuit. All ranks must call it.
@@ -213,12 +224,19 @@ fn forget_spare_work(world: &mut World, spare: Spare) -> Result<()> {
     Ok(())
 }
 
-fn restore_phase(world: &mut World, words: usize, progress: &mut Progress, is_afresh: bool) -> Result<Phase> {
-    if !is_afresh && released::is_unfinished(world)? {
-        world.discard_saved_work();
-        *progress = Progress::default();
-        return Ok(Phase::Unbuilt);
+/// For a commit whose unfinished work is of no use.
+fn drop_work(world: &mut World) -> Result<()> {
+    if world.saved().has(PROGRESS)? {
+        return earlier::drop_work(world);
     }
+    // Nothing says whose the layers are.
+    if world.is_resumed() {
+        world.discard_saved_work();
+    }
+    Ok(())
+}
+
+fn restore_phase(world: &mut World, words: usize, is_afresh: bool) -> Result<Phase> {
     Ok(if !is_afresh && let Some(build) = Build::restore(world, words)? {
         Phase::Building(Box::new(build))
     } else if let Some(prune) = Prune::restore(world, words)? {
@@ -228,16 +246,4 @@ fn restore_phase(world: &mut World, words: usize, progress: &mut Progress, is_af
     } else {
         Phase::Unbuilt
     })
-}
-
-/// After a resize, the sizes of the old build still hold, though its stages are gone.
-fn inherited_progress(world: &mut World, log: &Log) -> Result<Progress> {
-    if world.inherited_size().is_none() {
-        return Ok(Progress::default());
-    }
-    let old = common_value::<Progress>(world, "propagator")?.filter(|old| old.summary.is_some());
-    let Progress { build, summary, .. } = old.unwrap_or_default();
-    world
-        .report_kept(&format!("{} finished evaluations; the stages are built again if more are needed", log.ahead()))?;
-    Ok(Progress { build, summary, ..Progress::default() })
 }

@@ -21,7 +21,7 @@ pub struct Summaries {
 impl Summaries {
     /// From the last commit, at this P or at another.
     pub fn restore(world: &mut World) -> Result<Self> {
-        let (summaries, sizes) = (Dealt::restore(world, [REGION; 2])?, Dealt::restore(world, [SIZES; 2])?);
+        let (summaries, sizes) = (Dealt::restore(world, REGION)?, Dealt::restore(world, SIZES)?);
         Ok(Self { restored: [summaries.len(), sizes.len()], summaries, sizes })
     }
 

@@ -73,6 +73,8 @@ pub struct Sums<T> {
 /// A `pauli` job at one point.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Expectation {
+    /// An earlier release has found it, under other rules of truncation than today's.
+    pub earlier_rules: bool,
     /// The sum of the coefficients of the terms with only Z factors.
     pub value: f64,
     /// Its derivative by each parameter.
@@ -120,6 +122,8 @@ impl Expectation {
 /// A `pauli` job that was propagated at one point with that point's own pairs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fresh {
+    /// An earlier release has found it, under other rules of truncation than today's.
+    pub earlier_rules: bool,
     /// The observable's expectation.
     pub value: f64,
     /// The root of what truncation took from the sum of the coefficients' squares.

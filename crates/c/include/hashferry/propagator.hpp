@@ -87,6 +87,9 @@ struct Evaluation {
     double value_error = std::numeric_limits<double>::quiet_NaN();
     std::vector<double> gradient_error = {};
     double kept = std::numeric_limits<double>::quiet_NaN();
+
+    // An earlier release has stored it, under other rules of truncation than today's.
+    bool earlier_rules = false;
 };
 
 template <size_t AT, class E>
@@ -138,7 +141,8 @@ public:
                                    Accuracy(errors.accuracy),
                                    errors.value_error,
                                    {of_slopes.begin(), of_slopes.end()},
-                                   errors.kept});
+                                   errors.kept,
+                                   errors.earlier_rules});
             gradient += std::ptrdiff_t(parameters_);
         }
         return evaluations;

@@ -33,6 +33,8 @@ pub struct Pauli {
     slopes_error: Vec<f64>,
     #[serde(flatten)]
     grounds: Option<Grounds>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    earlier_rules: bool,
 }
 
 /// What the errors rest on.
@@ -46,16 +48,17 @@ impl From<Outcome> for Pauli {
     fn from(outcome: Outcome) -> Self {
         match outcome {
             Outcome::Replayed(replayed) => Self::replayed(replayed),
-            Outcome::Fresh(Fresh { value, dropped, errors, replayed: Some(replayed), .. }) => Self {
+            Outcome::Fresh(Fresh { value, dropped, errors, replayed: Some(replayed), earlier_rules, .. }) => Self {
+                earlier_rules: earlier_rules || replayed.earlier_rules,
                 fresh_value: Some(value),
                 fresh_value_error: errors.map(|errors| errors.value),
                 dropped: Some(dropped),
                 ..Self::replayed(replayed)
             },
-            Outcome::Fresh(Fresh { value, dropped, values, slopes, errors, replayed: None }) => {
+            Outcome::Fresh(Fresh { value, dropped, values, slopes, errors, replayed: None, earlier_rules }) => {
                 let own = Self::of_value(value, errors.as_ref());
                 let (values_error, slopes_error) = errors.map(|own| (own.values, own.slopes)).unwrap_or_default();
-                Self { dropped: Some(dropped), values, values_error, slopes, slopes_error, ..own }
+                Self { dropped: Some(dropped), values, values_error, slopes, slopes_error, earlier_rules, ..own }
             }
         }
     }
@@ -67,9 +70,9 @@ impl Pauli {
         Self { value, value_error: errors.map(|errors| errors.value), grounds, ..Self::default() }
     }
 
-    fn replayed(Expectation { value, gradient, errors }: Expectation) -> Self {
+    fn replayed(Expectation { value, gradient, errors, earlier_rules }: Expectation) -> Self {
         let own = Self::of_value(value, errors.as_ref());
-        Self { gradient: Some(gradient), gradient_error: errors.map(|errors| errors.slopes), ..own }
+        Self { gradient: Some(gradient), gradient_error: errors.map(|errors| errors.slopes), earlier_rules, ..own }
     }
 
     /// Errors always are.
@@ -99,6 +102,9 @@ impl fmt::Display for Pauli {
         // A value may have a useful bound where its slopes have none.
         let error = self.value_error.filter(|&error| !is_unknown || error < self.value.abs());
         write!(f, "value {}{}", with_error(self.value, error), if is_unknown { " (accuracy unknown)" } else { "" })?;
+        if self.earlier_rules {
+            write!(f, " (earlier rules)")?;
+        }
         if let Some(dropped) = self.dropped {
             let fresh = self.fresh_value.map(|value| format!("fresh {}, ", with_error(value, self.fresh_value_error)));
             write!(f, " ({}dropped {dropped:.2e})", fresh.unwrap_or_default())?;

@@ -6,9 +6,29 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::support::{Scratch, assert_close, without_errors};
+use crate::own_solvers::example;
+use crate::support::{Scratch, assert_close};
 
 const COUNTS: [&str; 3] = ["terms", "pairs", "contributions"];
+
+/// What a release would have said of one answer or of several.
+fn without_errors(answers: &Value) -> Value {
+    if let Some(all) = answers.as_array() {
+        return all.iter().map(without_errors).collect();
+    }
+    let mut answer = crate::support::without_errors(answers);
+    answer.as_object_mut().unwrap().remove("earlier_rules");
+    answer
+}
+
+/// Just the answers that were stored before today's rules must say so.
+#[track_caller]
+fn assert_marks(release: &str, result: &Value, kept: usize) {
+    let marked = if release != "30f970d" && result["pairs"].is_u64() { kept } else { 0 };
+    for (number, answer) in result["evaluations"].as_array().unwrap().iter().enumerate() {
+        assert_eq!(answer["earlier_rules"].as_bool(), (number < marked).then_some(true), "{result}");
+    }
+}
 
 /// A scratch folder with a copy of all that a release has stored.
 fn unedited_copy_of(release: &str) -> Scratch {
@@ -54,6 +74,8 @@ fn resume_each(
         let result = scratch.json(&solve(name, stored));
         assert_eq!(result["resumed_from_round"], stored["round"]);
         assert_keeps_evaluations(&result, stored);
+        // An operator's answer has no stored time.
+        assert_marks(release, &result, if name == "operator-finished" { 1 } else { kept(stored) });
         if name.ends_with("-finished") {
             assert_eq!(without_errors(&result["evaluations"]), stored["answer"]["evaluations"]);
             assert_counts(&result, &stored["answer"]);
@@ -234,19 +256,17 @@ fn folders_stay_whole_if_the_first_launches_after_an_upgrade_are_killed() {
     }
 }
 
-/// Which pairs a parameter at 0 gets is the release's choice or today's, and never some of each.
+/// That release gave such a parameter other pairs.
 #[test]
-fn folders_with_a_parameter_at_zero_end_under_one_rule() {
-    resume_each("752b25e", 3, is_of(&["zero"]), |scratch, stored, result| {
-        let rest = |result: &Value| json!(result["evaluations"].as_array().unwrap()[kept(stored)..]);
-        let rules = [stored["answer"].clone(), reference(scratch, stored)];
-        let rule = rules.iter().find(|rule| is_near(&rest(result), &rest(rule)));
-        let rule = rule.unwrap_or_else(|| panic!("{result} should be one of {rules:?}"));
-        // Finished evaluations may keep the counts of their own build.
-        if kept(stored) == 0 || result["pairs"] != stored["answer"]["pairs"] {
-            assert_counts(result, rule);
-        }
-    });
+fn folders_with_a_parameter_at_zero_go_on_under_todays_rules() {
+    resume_each("752b25e", 3, is_of(&["zero"]), goes_on_under_todays_rules);
+}
+
+fn goes_on_under_todays_rules(scratch: &Scratch, stored: &Value, result: &Value) {
+    let rest = |result: &Value| json!(result["evaluations"].as_array().unwrap()[kept(stored)..]);
+    let today = reference(scratch, stored);
+    assert!(is_near(&rest(result), &rest(&today)), "{result} should be {today}");
+    assert_counts(result, if rest(result) == json!([]) { &stored["answer"] } else { &today });
 }
 
 /// The coefficient of each string in the `.npy` files below a folder. A string of 7 qubits has 2 bytes.
@@ -310,6 +330,8 @@ fn folders_that_have_served_points_or_grown_answer_the_same_lines_again() {
         for (answer, right) in answers.iter().zip(stored["replies"].as_array().unwrap()) {
             let is_right = right.as_object().unwrap().iter().all(|(field, right)| is_near(&answer[field], right));
             assert!(is_right, "{answer} should be {right}");
+            // Only a job that grows stores the answers to its lines.
+            assert_eq!(answer["earlier_rules"] == true, release == "94b79f1" && name.starts_with("grown"), "{answer}");
         }
     }
 }
@@ -366,18 +388,19 @@ fn a_grown_folder_never_answers_for_another_circuit_in_silence() {
     }
 }
 
-/// After a resize the build is made again, and its pairs must be those that the stored evaluations had.
 #[test]
-fn a_build_that_is_made_again_has_the_rules_of_the_stored_evaluations() {
+fn a_resize_keeps_the_answers_of_earlier_rules_and_their_marks() {
     for (release, name) in
         [("0.1.0", "pauli-from-zero-finished"), ("752b25e", "zero-between"), ("94b79f1", "zero-between")]
     {
         let scratch = copy_of(release);
         let stored = &scratch.read_json("bundled-folders.json")[name];
-        let result = scratch.json(&format!("solve {} -n 3 --resize --dir {name}", job_file(stored)));
-        assert_keeps_evaluations(&result, stored);
-        assert_counts(&result, &stored["answer"]);
-        assert!(is_near(&result["evaluations"], &stored["answer"]["evaluations"]), "{result} should be {stored}");
+        for processes in [3, 4] {
+            let result = scratch.json(&format!("solve {} -n {processes} --resize --dir {name}", job_file(stored)));
+            assert_keeps_evaluations(&result, stored);
+            assert_marks(release, &result, kept(stored));
+            goes_on_under_todays_rules(&scratch, stored, &result);
+        }
     }
 }
 
@@ -393,17 +416,17 @@ fn serve_ties(job: &str) -> ([Value; 3], String) {
 
 #[test]
 fn a_served_check_has_the_ties_of_its_build() {
-    let ([ready, first, again], log) = serve_ties("checked");
+    let ([_, first, again], _) = serve_ties("checked");
     assert!(is_near(&first["value"], &first["fresh_value"]) && first == again, "{first} and {again}");
-    assert!(log.contains(&format!("the build has {} pairs, and that of the folder's", ready["pairs"])), "{log}");
+    assert!(first["earlier_rules"].is_null(), "{first}");
 }
 
 #[test]
-fn a_served_folder_with_no_gradient_keeps_its_ties_and_makes_no_build() {
+fn a_served_folder_with_no_gradient_keeps_its_ties_and_says_so() {
     let ([_, first, again], log) = serve_ties("afresh");
     let stored = unedited_copy_of("752b25e-ties").read_json("served-folders.json");
     assert!(is_near(&first, &stored["afresh-served"]["replies"][0]) && first == again, "{first} and {again}");
-    assert!(!log.contains("the build has"), "{log}");
+    assert!(first["earlier_rules"] == true && log.contains("are marked `earlier_rules`"), "{first} {log}");
 }
 
 /// The folder has the build, and the propagation at the build's point.
@@ -420,18 +443,33 @@ fn a_stored_check_has_the_ties_of_its_build() {
 }
 
 #[test]
-fn the_size_of_a_build_under_earlier_rules_is_no_count_for_new_jobs() {
-    let scratch = copy_of("752b25e");
-    scratch.json("solve zero.json -n 3 --resize --dir zero-between --count old-size");
-    scratch.json("solve zero.json -n 3 --count new-size");
-    assert!(scratch.path("new-size").exists() && !scratch.path("old-size").exists());
+fn a_new_step_of_a_folder_with_earlier_rules_follows_todays() {
+    let scratch = copy_of("94b79f1");
+    let stored = &scratch.read_json("served-folders.json")["grown"];
+    let steps = stored["lines"].as_array().unwrap().len();
+    scratch.write(
+        "points",
+        format!("{}\n{}", json!({"steps": steps}), json!({"at": "start", "grow": [{"pauli": "X3", "angle": 1.1}]})),
+    );
+    let stdout = scratch.run(&format!("{} --points points", solve("grown", stored))).expect(0, &[]).stdout;
+    let last: Value = stdout.lines().last().unwrap().parse().unwrap();
+    assert!(last["steps"] == steps + 1 && last["earlier_rules"].is_null(), "{last}");
 }
 
+/// The program never gives the first part again, so only the stored terms can lead to the release's answer.
 #[test]
-fn the_count_of_a_new_job_admits_no_build_under_earlier_rules() {
-    let scratch = copy_of("752b25e");
-    scratch.json("plan zero.json -n 3 --count size");
-    scratch.run("solve zero.json -n 3 --resize --dir zero-between --count size").expect(0, &["counting the job"]);
+fn a_solvers_own_propagation_goes_on_from_its_terms_and_keeps_its_layers() {
+    let scratch = copy_of("30f970d");
+    std::os::unix::fs::symlink(example("parting"), scratch.path("parting")).unwrap();
+    for (name, next_part) in [("parting-within-a-part", 2), ("parting-between-parts", 3)] {
+        for next_part in [next_part, 4] {
+            let ended = scratch.run(&format!("run -n 2 --dir {name} --accept-changes -- ./parting")).expect(0, &[]);
+            let found: Value = ended.stdout.split_whitespace().map(|number| number.parse::<f64>().unwrap()).collect();
+            // Of four layers, the plan's two are gone.
+            let right = json!([next_part, 2, 1.7951236224980227, 0.0005373889112680254, 790, 120_959]);
+            assert!(is_near(&found, &right), "{found} should be {right}");
+        }
+    }
 }
 
 /// `Z0 Z1` ends at cos² π/4, which rounds to just over `above`. Only `Z2` is truly larger.

@@ -3,11 +3,12 @@
 use hashferry_core::{Result, World, engine};
 use serde::{Deserialize, Serialize};
 
+use super::Propagation;
 use crate::build::{Build, Setting};
 use crate::errors::{MOST_LEFT_OUT, finite};
 use crate::{Accuracy, Algebra, Circuit, Norms, Propagator};
 
-/// How far a [`Propagation`](super::Propagation) may be from that of the untruncated circuit. All numbers are finite.
+/// How far a [`Propagation`] may be from that of the untruncated circuit. All numbers are finite.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PropagationErrors {
     /// The value's error.
@@ -45,6 +46,8 @@ pub struct Ledger {
     pub turning: f64,
     /// The errors at its first stops. Those at the others are the limits.
     pub stops: Vec<f64>,
+    /// See [`Propagation::earlier_rules`].
+    pub has_earlier_rules: bool,
 }
 
 /// Turns what a build has lost and leaked into errors.
@@ -140,7 +143,11 @@ impl Gauge {
 
 impl<A: Algebra> Propagator<A> {
     /// Once in an attempt, since each point has a propagation of its own. A build has its own warning.
-    pub(super) fn warn_of_propagation(&mut self, world: &mut World, errors: Option<&PropagationErrors>) -> Result<()> {
+    pub(super) fn warn_of_propagation(&mut self, world: &mut World, found: &Propagation) -> Result<()> {
+        if found.earlier_rules {
+            self.warn_of_earlier_rules(world)?;
+        }
+        let errors = found.errors.as_ref();
         let is_unknown = self.estimator.warns && errors.is_some_and(|errors| errors.accuracy == Accuracy::Unknown);
         if !is_unknown || self.is_built() || std::mem::replace(&mut self.state.afresh.has_warned, true) {
             return Ok(());

@@ -3,9 +3,8 @@
 use hashferry_core::engine::require;
 use hashferry_core::{Result, Save, Saved, World, engine};
 
-use super::Position;
 use crate::dealt::Dealt;
-use crate::{Algebra, Propagator};
+use crate::{Algebra, Propagator, earlier};
 
 const BYTES: &str = "dealt notes";
 const EARLIER_CIRCUIT: &str = "circuit before notes";
@@ -23,17 +22,12 @@ impl Notes {
     pub fn restore(world: &mut World) -> Result<Self> {
         let read = |mut saved: Saved<'_>| match saved.optional_value(EARLIER_CIRCUIT)? {
             Some(digest) => Ok(digest),
-            None => saved.optional_value::<Position>("propagation").map(|at| at.map(|at| at.circuit)),
+            None => earlier::circuit_of_terms(saved),
         };
         let is_inherited = world.inherited_size().is_some() && world.rank() == 0;
         let digest = if is_inherited { read(world.inherited(0)?) } else { read(world.saved()) }?;
         let earlier_circuit = world.broadcast_value(&digest)?;
-        Ok(Self { earlier_circuit, bytes: Dealt::restore(world, [BYTES; 2])?, were_written: false })
-    }
-
-    /// Whether the last commit has them. It does if it has terms, unless an earlier version made it.
-    pub fn are_stored(world: &mut World) -> Result<bool> {
-        world.saved().has(EARLIER_CIRCUIT)
+        Ok(Self { earlier_circuit, bytes: Dealt::restore(world, BYTES)?, were_written: false })
     }
 
     pub fn is_empty(&self) -> bool {

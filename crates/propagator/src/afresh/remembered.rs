@@ -6,10 +6,10 @@ use hashferry_core::{Result, Save, World};
 
 use super::Propagation;
 use crate::dealt::Dealt;
+use crate::earlier::Heritage;
 
-/// Regions, each with its name in earlier releases.
-const INDEX: [&str; 2] = ["dealt index of propagations", "index of propagations"];
-const BYTES: [&str; 2] = ["dealt propagations", "propagations"];
+const INDEX: &str = "dealt index of propagations";
+const BYTES: &str = "dealt propagations";
 
 /// All ranks make the same calls.
 pub struct Remembered {
@@ -18,12 +18,18 @@ pub struct Remembered {
     bytes: Dealt<u8>,
     /// The entry after the last that was recalled, which is likely to be wanted next.
     next: AtomicU64,
+    heritage: Heritage,
 }
 
 impl Remembered {
     /// From the last commit, at this P or at another.
-    pub fn restore(world: &mut World) -> Result<Self> {
-        Ok(Self { index: Dealt::restore(world, INDEX)?, bytes: Dealt::restore(world, BYTES)?, next: 0.into() })
+    pub fn restore(world: &mut World, heritage: Heritage) -> Result<Self> {
+        Ok(Self {
+            index: Dealt::restore(world, INDEX)?,
+            bytes: Dealt::restore(world, BYTES)?,
+            next: 0.into(),
+            heritage,
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -37,14 +43,16 @@ impl Remembered {
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         if !self.is_empty() {
-            save.append(INDEX[0], &self.index.own).append(BYTES[0], &self.bytes.own);
+            save.append(INDEX, &self.index.own).append(BYTES, &self.bytes.own);
         }
     }
 
     pub fn push(&mut self, digest: u64, found: &Propagation) -> Result<()> {
         self.index.extend(&[[digest, self.bytes.len()]])?;
         self.next = self.index.len().into();
-        self.bytes.extend(&postcard::to_stdvec(&(found, &found.errors)).expect("plain numbers serialise"))
+        self.bytes.extend(
+            &postcard::to_stdvec(&(found, &found.errors, found.earlier_rules)).expect("plain numbers serialise"),
+        )
     }
 
     /// Returns whether this run has pushed or recalled any.
@@ -54,19 +62,43 @@ impl Remembered {
         Ok(self.next.swap(0, Relaxed) > 0)
     }
 
+    /// Keeps so many of the first, if the next follows earlier rules.
+    pub fn drop_earlier(&mut self, world: &mut World, kept: u64) -> Result<()> {
+        if !self.heritage.has_earlier_rules || kept >= self.index.len() {
+            return Ok(());
+        }
+        let entries = self.two_from(world, kept)?;
+        if self.read(world, &entries)?.is_some_and(|found| found.earlier_rules) {
+            self.index.resize(kept)?;
+            self.bytes.resize(entries[0][1])?;
+            self.next.store(0, Relaxed);
+        }
+        Ok(())
+    }
+
     pub fn recall(&self, world: &mut World, digest: u64) -> Result<Option<Propagation>> {
-        let two_from = |world: &mut World, entry: u64| self.index.read(world, entry..self.index.len().min(entry + 2));
         let mut entry = self.next.load(Relaxed);
-        let mut entries = two_from(world, entry)?;
+        let mut entries = self.two_from(world, entry)?;
         if entries.first().is_none_or(|next| next[0] != digest) {
             let Some(found) = self.index.position(world, |one| one[0] == digest)? else { return Ok(None) };
-            (entry, entries) = (found, two_from(world, found)?);
+            (entry, entries) = (found, self.two_from(world, found)?);
         }
         self.next.store(entry + 1, Relaxed);
+        self.read(world, &entries)
+    }
+
+    fn two_from(&self, world: &mut World, entry: u64) -> Result<Vec<[u64; 2]>> {
+        self.index.read(world, entry..self.index.len().min(entry + 2))
+    }
+
+    /// The result of the first of those.
+    fn read(&self, world: &mut World, entries: &[[u64; 2]]) -> Result<Option<Propagation>> {
         let end = entries.get(1).map_or(self.bytes.len(), |later| later[1]);
-        // Earlier releases stored nothing after the result.
-        let with_errors =
-            |(found, rest): (_, &[u8])| Propagation { errors: postcard::from_bytes(rest).unwrap_or(None), ..found };
-        Ok(postcard::take_from_bytes(&self.bytes.read(world, entries[0][1]..end)?).ok().map(with_errors))
+        let complete = |(found, rest): (_, &[u8])| {
+            // Earlier releases stored nothing after the result.
+            let (errors, earlier_rules) = postcard::from_bytes(rest).unwrap_or((None, self.heritage.has_earlier_rules));
+            Propagation { errors, earlier_rules, ..found }
+        };
+        Ok(postcard::take_from_bytes(&self.bytes.read(world, entries[0][1]..end)?).ok().map(complete))
     }
 }

@@ -5,7 +5,6 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::rules::Rules;
 use crate::Angle;
 
 /// Two measures of it, of which the larger asks for pairs. Neither is ever raised again.
@@ -22,13 +21,13 @@ impl FirstOrder {
     pub const BYTES: usize = size_of::<Self>();
 
     /// What a gate adds for each unit of coefficient that it pairs, which is 0 unless it is small.
-    pub fn of_gate(angle: Angle, sin: f64, floor: f64, rules: Rules) -> Self {
+    pub fn of_gate(angle: Angle, sin: f64, floor: f64) -> Self {
         match angle {
             Angle::Parameter { index, scale } if sin.abs() < floor && scale != 0.0 => {
                 // Parameters differ in weight, so that two gates which undo each other leave something in the sum.
                 let weight = 1.0 - f64::from(index.wrapping_mul(0x9E37_79B9)) / (1u64 << 33) as f64;
                 // The parameter's slope is the angle's times the scale.
-                let raised = if rules >= Rules::Of6910915 { (floor * scale.abs()).clamp(floor, 1.0) } else { floor };
+                let raised = (floor * scale.abs()).clamp(floor, 1.0);
                 Self { sum: (weight * raised).copysign(scale), largest: raised }
             }
             _ => Self::default(),

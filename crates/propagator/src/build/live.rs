@@ -1,14 +1,19 @@
 //! The terms of a build that records nothing, which are all that it has.
 
-use hashferry_core::Result;
+use hashferry_core::{Result, World};
+use zerocopy::FromZeros;
 
+use super::fingerprint::Width;
+use super::first_order::FirstOrder;
+use super::mail::Mail;
 use super::reach::Reach;
 use super::rotations::Rotations;
 use super::sweep::{Fate, Rules};
 use super::terms::Terms;
-use super::{Build, Setting, released, row};
+use super::{Build, Position, Setting, row};
 use crate::Algebra;
 use crate::limits::BATCH;
+use crate::record::{Record, Stage};
 
 /// One rank's share of an operator. Each term is on one rank, and no coefficient is 0.
 #[derive(Clone, Copy)]
@@ -18,7 +23,7 @@ impl OwnTerms<'_> {
     /// Visits all of them, a batch at a time: the keys back to back, and their coefficients.
     pub fn each_batch(self, mut visit: impl FnMut(&[u64], &[f64]) -> Result<()>) -> Result<()> {
         let mut values = Vec::new();
-        let rows = released::in_stored_order(self.0).filter(|row| row::value(row) != 0.0);
+        let rows = self.0.iter().filter(|row| row::value(row) != 0.0);
         self.0.each_batch(rows, (BATCH / self.0.words).max(1), |keys, rows| {
             values.clear();
             values.extend(rows.iter().map(|row| row::value(row)));
@@ -31,7 +36,49 @@ impl OwnTerms<'_> {
     }
 }
 
+/// Whether a value has had the cosines of the last stage.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cosines {
+    Due,
+    Applied,
+}
+
+/// How far a build that records nothing has come.
+pub struct Standing {
+    /// How many each stage has had, from stage 0 on.
+    pub stage_gates: Vec<u32>,
+    /// Due, if they are for any term.
+    pub cosines: Cosines,
+    pub pairs: u64,
+    pub has_heavy_term: bool,
+    /// See [`Build::losses`].
+    pub lost_squares: f64,
+}
+
 impl Build {
+    /// One that records nothing, and awaits its [stored terms](Self::push_stored).
+    pub fn afresh_at(world: &World, words: usize, standing: Standing) -> Result<Self> {
+        let (budget, mut record, mut end_gate) = (world.budget(), Record::new(world), 0);
+        for gates in standing.stage_gates {
+            end_gate += gates;
+            record.stages.push(Stage { first_gate: end_gate - gates, end_gate, ..Stage::new_zeroed() })?;
+        }
+        let position =
+            Position { owes_cosines: standing.cosines == Cosines::Due, pairs: standing.pairs, ..Position::START };
+        let mut build =
+            Self::new(world, position, Terms::new(budget, words, false), Mail::new(budget, Width::Narrow), record)?;
+        (build.has_heavy_term, build.losses.squares) = (standing.has_heavy_term, standing.lost_squares);
+        Ok(build)
+    }
+
+    pub fn push_stored(&mut self, key: &[u64], value: f64, cosines: Cosines) -> Result<()> {
+        let place = self.terms.push(key, value, FirstOrder::default(), 0)?;
+        if cosines == Cosines::Due {
+            row::unsettle(self.terms.row_mut(place), value);
+        }
+        Ok(())
+    }
+
     /// Applies the last stage's cosines, which the next stage would have done.
     pub fn settle(&mut self, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<OwnTerms<'_>> {
         let setting = self.complete(setting);

@@ -27,15 +27,12 @@ mod lens;
 mod live;
 mod losses;
 mod mail;
-mod naming;
 mod notice;
 mod planes;
 mod reach;
-pub mod released;
 mod report;
 mod rotations;
 mod row;
-mod rules;
 mod seeds;
 mod seen;
 mod slopes;
@@ -56,7 +53,7 @@ use self::exchange::{Cargo, Exchange};
 use self::fingerprint::{Fingerprint, Width};
 use self::gates::Gates;
 use self::lens::Lens;
-pub use self::live::OwnTerms;
+pub use self::live::{Cosines, OwnTerms, Standing};
 use self::losses::Losses;
 use self::mail::Mail;
 use self::notice::Packing;
@@ -64,8 +61,7 @@ use self::reach::{Extent, Reach};
 use self::report::{Keeping, Sink};
 use self::rotations::Rotations;
 use self::row::VISIT_BITS;
-pub use self::rules::Rules;
-pub use self::slopes::is_constant;
+pub use self::slopes::{is_constant, largest_written};
 use self::survey::{Survey, Tally};
 use self::sweep::Fate;
 use self::terms::Terms;
@@ -215,13 +211,6 @@ impl Build {
         Ok(Some(Self { has_heavy_term, losses, counts_leaks, ..Self::new(world, position, terms, mail, record)? }))
     }
 
-    /// The same for a build that records nothing, which may be of the release.
-    pub fn restore_afresh(world: &mut World, words: usize) -> Result<Option<Self>> {
-        let Some((position, terms)) = released::restore(world, words)? else { return Self::restore(world, words) };
-        let record = Record::restore_outline(world)?;
-        Self::new(world, position, terms, Mail::new(world.budget(), Width::Narrow), record).map(Some)
-    }
-
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         self.terms.save(save.value("travelling build", &self.position).value("heavy term", &self.has_heavy_term));
         self.mail.save(save.value("losses of squares", &self.losses.squares));
@@ -304,12 +293,7 @@ impl Build {
         let bounds = Bounds {
             class_terms: class_limit(survey.terms, words),
             block_terms: limits::block_terms(algebra.block_terms(), survey.terms / u64::from(world.size()), words),
-            // An earlier release's journal holds the stages that it had.
-            pairs_per_term: limits::pairs_per_term(if setting.threshold.rules == Rules::Current {
-                world.size()
-            } else {
-                1
-            }),
+            pairs_per_term: limits::pairs_per_term(world.size()),
         };
         self.move_terms(world, setting, &survey, algebra)?;
         let (start, ends) = (self.record.bytes.len() as u64, self.terms.ends());

@@ -40,22 +40,17 @@ impl Rotations {
     pub fn new(window: Window, point: &Point<'_>, threshold: Threshold) -> Self {
         let radians = point.radians();
         let mut turns: Vec<_> = match threshold.has_cut_off() || threshold.is_afresh {
-            true => window.turns(|angle| threshold.rules.built_at(angle, radians(angle))).collect(),
+            true => window.turns(&radians).collect(),
             false => vec![(1.0, 1.0); window.len()],
         };
         // A term that a quarter turn empties must come to exactly 0. A recorded build is for other points too.
-        let (zeros_ask, was_exact) = (
-            threshold.lets_zeros_ask(),
-            if threshold.is_afresh { threshold.least() > 0.0 } else { !threshold.has_cut_off() },
-        );
-        if threshold.rules.allow_for_rounding() || was_exact {
-            for (turn, &angle) in turns.iter_mut().zip(&window.angles) {
-                let exact = if threshold.is_afresh { Angle::Fixed(radians(angle)) } else { angle }.quarter_turns();
-                *turn = exact.filter(|&(_, cos)| cos != 0.0 || !threshold.has_heavy_term || zeros_ask).unwrap_or(*turn);
-            }
+        let zeros_ask = threshold.lets_zeros_ask();
+        for (turn, &angle) in turns.iter_mut().zip(&window.angles) {
+            let exact = if threshold.is_afresh { Angle::Fixed(radians(angle)) } else { angle }.quarter_turns();
+            *turn = exact.filter(|&(_, cos)| cos != 0.0 || !threshold.has_heavy_term || zeros_ask).unwrap_or(*turn);
         }
-        let floor = threshold.slope_floor.value(threshold.rules);
-        let raise = |(&angle, &(sin, _))| FirstOrder::of_gate(angle, sin, floor, threshold.rules);
+        let floor = threshold.slope_floor.value();
+        let raise = |(&angle, &(sin, _))| FirstOrder::of_gate(angle, sin, floor);
         let raises = window.angles.iter().zip(&turns).map(raise).collect();
         if threshold.only_marks() {
             turns.iter_mut().for_each(|(sin, cos)| (*sin, *cos) = (f64::from(*sin != 0.0), f64::from(*cos != 0.0)));

@@ -3,7 +3,6 @@
 use hashferry_core::Result;
 use hashferry_core::engine::require;
 
-use super::rules::Rules;
 use crate::limits::STAGE_GATES;
 use crate::{Algebra, Angle, Circuit, Point, Propagator};
 
@@ -20,8 +19,6 @@ const MOST_DEFAULT_FLOOR: f64 = 0.1;
 pub struct SlopeFloor {
     given: Option<f64>,
     default: f64,
-    /// That of release 94b79f1, which went by the terms as they were written.
-    released_default: f64,
     /// The least in size, of the gates that have a parameter and a scale other than 0.
     smallest_sine: f64,
 }
@@ -29,30 +26,29 @@ pub struct SlopeFloor {
 impl SlopeFloor {
     /// The same choice, for a circuit and a point.
     pub fn at(self, circuit: &Circuit, point: &Point<'_>, min_coefficient: f64) -> Result<Self> {
-        let written = largest_written(circuit)?;
-        let [default, released_default] = [circuit.largest_sum().unwrap_or(written), written]
-            .map(|largest| default_floor(min_coefficient / largest.max(f64::MIN_POSITIVE)));
+        let largest = circuit.largest_sum().map_or_else(|| largest_written(circuit), Ok)?;
         let mut smallest_sine = f64::INFINITY;
         each_varied_gate(circuit, point, |_, radians| smallest_sine = smallest_sine.min(libm::sin(radians).abs()))?;
-        Ok(Self { default, released_default, smallest_sine, ..self })
+        Ok(Self { smallest_sine, ..self.with_default_for(Some((min_coefficient, largest))) })
     }
 
-    pub fn value(self, rules: Rules) -> f64 {
-        self.given.unwrap_or(self.default_of(rules))
+    /// With the default for a cut-off and a largest coefficient, or else with 0.
+    pub fn with_default_for(self, sizes: Option<(f64, f64)>) -> Self {
+        let default = sizes.map_or(0.0, |(least, largest)| default_floor(least / largest.max(f64::MIN_POSITIVE)));
+        Self { default, ..self }
     }
 
-    fn default_of(self, rules: Rules) -> f64 {
-        match rules {
-            Rules::Current | Rules::Of6910915 => self.default,
-            // Only the default floor takes over the work of a release that had none.
-            _ if rules.have_slope_floor() || self.given.is_some() => self.released_default,
-            _ => 0.0,
-        }
+    pub fn is_given(self) -> bool {
+        self.given.is_some()
+    }
+
+    pub fn value(self) -> f64 {
+        self.given.unwrap_or(self.default)
     }
 
     /// The floor, if it is part of a build's name. It is if some gate is small by it, or by the default.
-    pub fn name(self, rules: Rules) -> Option<f64> {
-        (self.smallest_sine < self.value(rules).max(self.default_of(rules))).then(|| self.value(rules))
+    pub fn name(self) -> Option<f64> {
+        (self.smallest_sine < self.value().max(self.default)).then(|| self.value())
     }
 }
 
@@ -80,7 +76,7 @@ pub fn is_constant(key: &[u64]) -> bool {
     key.iter().all(|&word| word == 0)
 }
 
-fn largest_written(circuit: &Circuit) -> Result<f64> {
+pub fn largest_written(circuit: &Circuit) -> Result<f64> {
     let mut largest = 0.0f64;
     circuit.each_term(|key, coefficient| {
         if !is_constant(key) {

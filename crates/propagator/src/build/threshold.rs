@@ -1,18 +1,17 @@
 //! When a term asks for its partner.
 
+use hashferry_core::Result;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::first_order::FirstOrder;
-use super::rules::Rules;
 use super::slopes::SlopeFloor;
-use crate::Circuit;
 use crate::limits::{LARGEST_UNIT_IN_BUILD, NEGLIGIBLE_IN_BUILD, TIE_MARGIN};
+use crate::{Circuit, Point};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Threshold {
     min_coefficient: Option<f64>,
     pub(super) slope_floor: SlopeFloor,
-    pub(super) rules: Rules,
     pub(super) is_afresh: bool,
     /// Whether [leaks](super::leaks) are added up, for the errors.
     pub(super) counts_leaks: bool,
@@ -33,7 +32,6 @@ impl Threshold {
         Self {
             min_coefficient,
             slope_floor: SlopeFloor::default(),
-            rules: Rules::Current,
             is_afresh: false,
             counts_leaks: false,
             per_unit: 1.0,
@@ -44,42 +42,50 @@ impl Threshold {
         }
     }
 
-    /// That of release 752b25e.
-    pub fn released(self) -> Self {
-        Self { rules: Rules::Of752b25e, ..self }
+    pub fn find_slope_floor(&mut self, circuit: &Circuit, point: &Point<'_>) -> Result<()> {
+        if self.has_cut_off() {
+            self.slope_floor = self.slope_floor.at(circuit, point, self.least())?;
+        }
+        Ok(())
+    }
+
+    pub fn has_given_floor(self) -> bool {
+        self.slope_floor.is_given()
     }
 
     /// For a build that is recorded. Only its pairs count, so it can keep its coefficients from overflowing.
     pub fn recorded(self, circuit: &Circuit) -> Self {
-        let shrink =
-            if self.rules.allow_for_rounding() { (LARGEST_UNIT_IN_BUILD / circuit.unit()).min(1.0) } else { 1.0 };
+        let shrink = (LARGEST_UNIT_IN_BUILD / circuit.unit()).min(1.0);
         let least = shrink * self.least();
-        Self { shrink, bar: self.with_margin(least), negligible: NEGLIGIBLE_IN_BUILD * least, ..self }
+        Self { shrink, bar: Self::with_margin(least), negligible: NEGLIGIBLE_IN_BUILD * least, ..self }
     }
 
     /// For a build whose coefficients are the answer. It has no slopes, and its stages round nothing away. With no
     /// `min_coefficient`, every term that is not 0 asks, and so does a [heavy one](Self::lets_zeros_ask).
-    pub fn afresh(self, circuit: &Circuit, rules: Rules) -> Self {
+    pub fn afresh(self, circuit: &Circuit) -> Self {
         let per_unit = circuit.unit().recip();
-        let plain = Self { rules, is_afresh: true, per_unit, ..Self::new(self.min_coefficient) };
-        Self { bar: plain.with_margin(plain.least()), ..plain }
+        let plain = Self { is_afresh: true, per_unit, ..Self::new(self.min_coefficient) };
+        Self { bar: Self::with_margin(plain.least()), ..plain }
     }
 
-    pub(super) fn with_margin(self, least: f64) -> f64 {
-        if self.rules.allow_for_rounding() { least * (1.0 + TIE_MARGIN) } else { least }
+    pub fn with_margin(least: f64) -> f64 {
+        least * (1.0 + TIE_MARGIN)
     }
 
     /// Differs between thresholds that make different builds.
     pub fn digest(self) -> u64 {
+        // Other rules of truncation would take other words.
+        xxh3_64_with_seed(b"rules for all scales", self.digest_with(self.slope_floor))
+    }
+
+    /// Without the rules, if the default floor were that for this largest coefficient, or 0.
+    pub fn digest_of_cut_offs(self, largest: Option<f64>) -> u64 {
+        self.digest_with(self.slope_floor.with_default_for(self.min_coefficient.zip(largest)))
+    }
+
+    fn digest_with(self, floor: SlopeFloor) -> u64 {
         let least = self.min_coefficient.map_or(u64::MAX, f64::to_bits);
-        let digest =
-            self.slope_floor.name(self.rules).map_or(least, |floor| xxh3_64_with_seed(&floor.to_le_bytes(), least));
-        match self.rules {
-            Rules::Of0_1_0 => xxh3_64_with_seed(b"rules of 0.1.0", digest),
-            Rules::Of752b25e | Rules::Of94b79f1 => digest,
-            Rules::Of6910915 => xxh3_64_with_seed(b"rules with a margin", digest),
-            Rules::Current => xxh3_64_with_seed(b"rules for all scales", digest),
-        }
+        floor.name().map_or(least, |floor| xxh3_64_with_seed(&floor.to_le_bytes(), least))
     }
 
     /// `min_coefficient`, or 0.
@@ -103,13 +109,13 @@ impl Threshold {
     /// empty, and its sines and cosines are likewise 1 or 0.
     #[inline(always)]
     pub fn only_marks(self) -> bool {
-        !self.is_afresh && self.min_coefficient.is_none_or(|least| least == 0.0 && self.rules.allow_for_rounding())
+        !self.is_afresh && self.min_coefficient.is_none_or(|least| least == 0.0)
     }
 
     /// Afresh, a [heavy term](Self::has_heavy_term) must stay and ask even when it is exactly 0. Rows do not say which terms are
     /// heavy, so *keep* is asked about each that is 0.
     pub fn lets_zeros_ask(self) -> bool {
-        self.is_afresh && self.has_heavy_term && self.rules == Rules::Current
+        self.is_afresh && self.has_heavy_term
     }
 
     /// Whether the build starts without a term of the observable. Under a cut-off of 0, one that starts as 0 must not ask.
@@ -119,7 +125,7 @@ impl Threshold {
 
     /// Whether a term that a quarter turn has emptied would ask, were its cosine not taken as 0.
     pub fn depends_on_heavy_terms(self) -> bool {
-        self.least() == 0.0 && self.rules.heed_heavy_terms()
+        self.least() == 0.0
     }
 
     /// What the build holds for a term of the observable.

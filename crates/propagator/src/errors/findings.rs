@@ -24,9 +24,6 @@ pub struct Findings {
 }
 
 impl Findings {
-    /// Those of a build that an earlier release has made or begun.
-    pub const UNKNOWN: Self = Self { has_refused: true, is_exact: false, kept: None, left_out: None, plan_bytes: None };
-
     /// Call after each stage. A rank that has left out far more than its share stops counting, and the sum is then unknown.
     pub fn watch_leaks(world: &World, build: &mut Build, setting: Setting<'_>) -> Result<()> {
         let Some(left_out) = build.left_out(setting) else { return Ok(()) };

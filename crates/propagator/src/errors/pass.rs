@@ -174,7 +174,7 @@ impl<A: Algebra> Propagator<A> {
     }
 
     fn judge(&mut self, world: &mut World, number: usize, point: &Point<'_>, seen: Option<&Sighting>) -> Result<()> {
-        let is_at_build = point.hash(0) == self.point.hash(0) && !self.has_earlier_rules();
+        let is_at_build = point.hash(0) == self.point.hash(0);
         let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
         let largest_worth = (2.0 * plan.worth_unit).max(seen.map_or(0.0, |seen| seen.largest_worth));
         let verdict = Verdict {

@@ -59,12 +59,7 @@ impl Stages {
 
     pub fn restore(world: &mut World) -> Result<Self> {
         let budget = world.budget().clone();
-        let Some(origin) = world.saved().optional_value("origin of planned stages")? else {
-            // Older commits have a row for every stage.
-            let mut stages = Self::new(&budget);
-            world.restore("planned stages")?.iter().try_for_each(|&stage| stages.push(stage))?;
-            return Ok(stages);
-        };
+        let origin = world.restore_value("origin of planned stages")?.unwrap_or_default();
         let outline = Outline::from_bytes(&budget, world.restore("planned stages")?)?;
         Ok(Self { origin, outline, rows: world.restore("own planned stages")? })
     }

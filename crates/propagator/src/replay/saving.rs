@@ -7,12 +7,10 @@ use super::{Position, Replay, Scaling};
 
 const INPUTS: &str = "replay inputs";
 
-/// The points of the evaluation that the last commit cut, and whether this release can go on with it.
-pub fn saved_lanes(world: &mut World) -> Result<Option<(usize, bool)>> {
+/// The points of the evaluation that the last commit cut.
+pub fn saved_lanes(world: &mut World) -> Result<Option<usize>> {
     let position: Option<Position> = world.saved().optional_value("stage replay")?;
-    // Earlier releases rounded in other ways.
-    let can_go_on = world.saved().has("rounding of stage sums")?;
-    Ok(position.map(|position| (position.lanes, can_go_on)))
+    Ok(position.map(|position| position.lanes))
 }
 
 /// Reads a region into the room that a buffer has.

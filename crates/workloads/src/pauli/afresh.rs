@@ -63,9 +63,19 @@ impl Reader {
 
     /// Gives a propagation the errors of its pool. The result names no operator.
     pub fn complete(&self, found: Propagation) -> Result<Found> {
-        let Propagation { value, dropped, terms, pairs, values, sums: slopes, errors, .. } = found;
+        let Propagation { value, dropped, terms, pairs, values, sums: slopes, errors, earlier_rules, .. } = found;
         let errors = errors.map(|own| self.pool.norms(self.words).map(|norms| Errors::afresh(&own, &slopes, norms)));
-        Ok(Found { value, dropped, values, slopes, terms, pairs, operator: None, errors: errors.transpose()? })
+        Ok(Found {
+            value,
+            dropped,
+            values,
+            slopes,
+            terms,
+            pairs,
+            operator: None,
+            errors: errors.transpose()?,
+            earlier_rules,
+        })
     }
 
     pub fn operator(&self) -> Option<&OperatorFiles> {

@@ -24,7 +24,7 @@ mod strings;
 #[cfg(test)]
 mod tests;
 
-use hashferry::{Result, Summary, World};
+use hashferry::{Result, World};
 
 use self::afresh::Reader;
 use self::circuit::Payload;
@@ -47,11 +47,8 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
     let payload = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
     let (header, mut propagator) = (payload.header, payload.propagator(world)?);
     sizing::begin(world, &header, &propagator)?;
-    if let Some(summary) = released_summary(world)? {
-        propagator.assume(summary);
-    }
     if header.method == Method::Checked && (header.mode.serve || !propagator.has_finished(header.points)) {
-        propagator.distrust_earlier_build(world);
+        propagator.distrust_earlier_build(world)?;
     }
     propagator.expect(if header.mode.only_counts { 0 } else { header.points as u64 });
     let reader = Reader::new(world, &payload)?;
@@ -66,13 +63,4 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
         (_, true) => serving::serve(world, &header, &reader, propagator),
     }
     .map(Some)
-}
-
-/// The sizes of the build in a commit of release 0.1.0, if that was finished.
-fn released_summary(world: &mut World) -> Result<Option<Summary>> {
-    if !world.saved().has("summary")? {
-        return Ok(None);
-    }
-    let summary = world.restore_value::<(u64, u64, f64, u64, u64)>("summary")?;
-    Ok(summary.map(|(terms, pairs, seconds, ..)| Summary { terms, pairs, seconds }))
 }

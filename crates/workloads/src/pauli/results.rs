@@ -18,7 +18,7 @@ const WRITTEN: u32 = 4;
 /// Writes an [`Expectation`](crate::answer::Expectation). All ranks must call it.
 pub fn write_expectation(world: &mut World, letter: &mut Letter, from: &mut Gathering<'_>, point: usize) -> Result<()> {
     let value = from.value(world, point)?;
-    letter.write_value(world, &(value, from.all.parameters()))?;
+    letter.write_value(world, &(from.all.has_earlier_rules(point), value, from.all.parameters()))?;
     from.gradient(world, point, |world, slopes| letter.write(world, slopes.as_bytes()))?;
     let (errors, no_values) = (from.errors(world, point)?, 0usize);
     let start = errors.map(|errors| (errors.value, errors.kept, errors.accuracy, no_values, from.all.parameters()));
@@ -33,7 +33,7 @@ pub fn write_fresh(
     found: Found,
     replayed: Option<(&mut Gathering<'_>, usize)>,
 ) -> Result<()> {
-    letter.write_value(world, &(found.value, found.dropped))?;
+    letter.write_value(world, &(found.earlier_rules, found.value, found.dropped))?;
     write_lists(world, letter, [found.values, found.slopes])?;
     letter.write_value(world, &found.errors.as_ref().map(|errors| (errors.value, errors.kept, errors.accuracy)))?;
     found.errors.map_or(Ok(()), |errors| write_lists(world, letter, [errors.values, errors.slopes]))?;

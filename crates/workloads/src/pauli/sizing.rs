@@ -46,9 +46,7 @@ impl Sizer {
 pub fn begin(world: &mut World, header: &Header, propagator: &Propagator<Strings>) -> Result<()> {
     // Its notes begin with the answer at its own point, and no count says what the next line takes.
     let grows = header.method == Method::Afresh && header.mode.serve;
-    // The launcher's count is of a new job, and earlier rules may make far more terms.
-    let need_bytes = header.mode.need_bytes.filter(|_| !propagator.has_earlier_rules());
-    let is_admitted = (grows && propagator.notes_bytes() > 0) || world.admit_or_begin_trial(need_bytes)?;
+    let is_admitted = (grows && propagator.notes_bytes() > 0) || world.admit_or_begin_trial(header.mode.need_bytes)?;
     if grows && is_admitted { world.admit_for_now(0) } else { Ok(()) }
 }
 
@@ -79,10 +77,9 @@ pub fn try_out(
     }
     let count = propagator.measure_so_far(world)?;
     // A resumed job was measured only for its evaluations, a resized one without the points that it had propagated, and one
-    // that serves only at its first point. None is a count for another launch, nor is one under earlier rules.
+    // that serves only at its first point. None is a count for another launch.
     let skips_points = header.mode.serve && header.method != Method::Replayed && header.points > 1;
-    if world.rank() == 0 && !world.is_resumed() && !skips_points && !skips_old_points && !propagator.has_earlier_rules()
-    {
+    if world.rank() == 0 && !world.is_resumed() && !skips_points && !skips_old_points {
         world.report_count(postcard::to_stdvec(&count).expect("plain numbers serialise"))?;
     }
     if header.mode.only_counts {

@@ -50,6 +50,7 @@ pub fn propagate(
     let pool = without_cliffords(job).additions.pool;
     let slopes = pool.iter().map(|candidate| CarefulSum::of(candidate.iter().map(slope))).collect();
     let count = terms.iter().filter(|term| term.1.abs() > bar(job)).count();
-    let fresh = Fresh { value: value(&terms), dropped, values, slopes, errors: None, replayed: None };
+    let fresh =
+        Fresh { value: value(&terms), dropped, values, slopes, errors: None, replayed: None, earlier_rules: false };
     Ok((fresh, [count as u64, pairs]))
 }

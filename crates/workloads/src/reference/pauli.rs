@@ -375,6 +375,11 @@ impl<'a> Circuit<'a> {
                 rotate(&mut adjoints, &anticommuting, &layer.pairs, (-sin, cos));
             }
         }
-        Expectation { value, gradient: gradient.into_iter().map(CarefulSum::total).collect(), errors: None }
+        Expectation {
+            value,
+            gradient: gradient.into_iter().map(CarefulSum::total).collect(),
+            errors: None,
+            earlier_rules: false,
+        }
     }
 }

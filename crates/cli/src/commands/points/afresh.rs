@@ -47,9 +47,17 @@ pub struct Grown {
 }
 
 fn answer(steps: usize, found: Found) -> super::Reply {
-    let (operator, Found { value, dropped, values, slopes, terms, pairs, errors, .. }) =
+    let (operator, Found { value, dropped, values, slopes, terms, pairs, errors, earlier_rules, .. }) =
         (found.operator.map(operator_name), found);
-    let evaluation = Evaluation::from(Outcome::Fresh(Fresh { value, dropped, values, slopes, errors, replayed: None }));
+    let evaluation = Evaluation::from(Outcome::Fresh(Fresh {
+        value,
+        dropped,
+        values,
+        slopes,
+        errors,
+        replayed: None,
+        earlier_rules,
+    }));
     if !evaluation.is_finite() {
         return super::Reply::overflow();
     }

@@ -161,10 +161,11 @@ impl<'a> Dialogue<'a> {
         let mut notes = Vec::new();
         let has_lost_steps = loop {
             let order = Order::Recall { start: notes.len() as u64 };
-            let Report::Notes { bytes, has_lost_steps } = self.order(&[], &order)? else {
+            let Report::Notes { bytes, has_lost_steps, earlier_rules } = self.order(&[], &order)? else {
                 return Err(Broken::Unreadable);
             };
             notes.extend_from_slice(&bytes);
+            self.notes.earlier_rules = earlier_rules;
             if bytes.len() < NOTES_AT_ONCE {
                 break has_lost_steps;
             }

@@ -29,6 +29,8 @@ pub struct Found {
     pub operator: Option<OperatorName>,
     /// Unless the job leaves them out.
     pub errors: Option<Errors>,
+    /// An earlier release has found it, under other rules of truncation than today's.
+    pub earlier_rules: bool,
 }
 
 impl Found {
@@ -77,6 +79,8 @@ pub enum Report {
     Notes {
         bytes: Vec<u8>,
         has_lost_steps: bool,
+        /// Whether the answers that were stored without a mark follow earlier rules.
+        earlier_rules: bool,
     },
     /// Nothing of it is committed yet.
     Read {

@@ -50,7 +50,11 @@ impl<'a> Servant<'a> {
         match order.map_err(|error| Error::Malformed(format!("an order does not decode: {error}")))? {
             Order::Recall { start } => {
                 let bytes = self.propagator.read_notes(world, start, NOTES_AT_ONCE)?;
-                Ok(Report::Notes { bytes, has_lost_steps: self.propagator.has_lost_gates() })
+                Ok(Report::Notes {
+                    bytes,
+                    has_lost_steps: self.propagator.has_lost_gates(),
+                    earlier_rules: self.propagator.has_earlier_rules(),
+                })
             }
             Order::Pass { part, is_last } => {
                 self.unkept = None;
@@ -88,6 +92,10 @@ impl<'a> Servant<'a> {
         let (propagator, Some(Part { name, after, renaming, circuit })) = (&mut self.propagator, part) else {
             return self.reader.pass(world, &mut self.propagator, point).map(|()| Report::Done);
         };
+        // The launcher has all gates, so no new answer need rest on terms of earlier rules.
+        if propagator.latest_part() != Some((name, true)) {
+            propagator.drop_earlier_terms(world);
+        }
         match (after, propagator.latest_part()) {
             (_, Some((latest, _))) if latest == name => {}
             (After::Own, _) => self.reader.pass(world, propagator, point)?,

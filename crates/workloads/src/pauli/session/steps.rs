@@ -51,17 +51,22 @@ enum Entry {
 #[derive(Serialize, Deserialize)]
 struct BareFound(f64, f64, Vec<f64>, Vec<f64>, u64, u64, Option<OperatorName>);
 
-impl From<BareFound> for Found {
-    fn from(BareFound(value, dropped, values, slopes, terms, pairs, operator): BareFound) -> Self {
-        Self { value, dropped, values, slopes, terms, pairs, operator, errors: None }
-    }
-}
-
 impl Record {
-    fn of(question: Question, entry: Entry) -> Self {
+    fn of(question: Question, entry: Entry, earlier_rules: bool) -> Self {
+        let complete = |BareFound(value, dropped, values, slopes, terms, pairs, operator)| Found {
+            value,
+            dropped,
+            values,
+            slopes,
+            terms,
+            pairs,
+            operator,
+            errors: None,
+            earlier_rules,
+        };
         let (step, found) = match entry {
-            Entry::BareAnswer(found) => (None, found.into()),
-            Entry::BareStep(step, mark, found) => (Some((step, mark)), found.into()),
+            Entry::BareAnswer(found) => (None, complete(found)),
+            Entry::BareStep(step, mark, found) => (Some((step, mark)), complete(found)),
             Entry::Answer(found) => (None, found),
             Entry::Step(step, at, mark, found) => (Some((Step { at, ..step }, mark)), found),
         };
@@ -80,6 +85,8 @@ impl Record {
 #[derive(Default)]
 pub struct Notes {
     pub bytes: Vec<u8>,
+    /// The mark of the answers that were stored without one.
+    pub earlier_rules: bool,
     answers: HashMap<Question, Found>,
     steps: usize,
     counts: [u64; 2],
@@ -93,7 +100,7 @@ impl Notes {
         self.bytes.extend_from_slice(bytes);
         while !bytes.is_empty() {
             let ((question, entry), rest) = postcard::take_from_bytes(bytes).ok()?;
-            let Record { step, found, .. } = Record::of(question, entry);
+            let Record { step, found, .. } = Record::of(question, entry, self.earlier_rules);
             let (counts, rest) = rest.split_first_chunk()?;
             self.point_bytes = if step.is_some() { 0 } else { self.point_bytes + bytes.len() - rest.len() };
             (self.counts, bytes) = (last_counts(*counts), rest);
