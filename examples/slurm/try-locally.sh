@@ -1,7 +1,7 @@
 #!/bin/bash
 # Checks hashferry and hashferry.sbatch on a real Slurm: one controller and four nodes, all on this machine.
 #
-#   apt-get install slurmctld slurmd slurm-client munge iproute2
+#   apt-get install slurmctld slurmd slurm-client munge iproute2 mpich
 #   cargo build --release --bins --example collatz --example pagerank
 #   sudo examples/slurm/try-locally.sh target/release
 #
@@ -101,6 +101,16 @@ for nodes in 1 3; do
     [[ -n $result && $result == "$alone" ]] || fail "the answer on $nodes nodes"
     grep -q "6 on $nodes machine" srun.log || fail "the number of machines"
 done
+
+if command -v mpiexec.hydra > /dev/null; then
+    echo "MPICH within an allocation, with one task a node and with two"
+    mpich() {
+        HASHFERRY_SECRET=$(base64 munge.key) salloc --nodes=2 mpiexec.hydra -ppn "$1" -n $((2 * $1)) \
+            "$HASHFERRY" run -n 6 -- "$built/examples/collatz" 2> mpich.log
+    }
+    [[ $(mpich 1) == "$alone" ]] || fail "the answer under MPICH"
+    if mpich 2 > /dev/null || ! grep -q 'mpirun started 4 tasks' mpich.log; then fail "two tasks a node"; fi
+fi
 
 echo "the manual's srun line gives each task its whole node"
 line=$(sed -n 's/^\(salloc .*\) \\$/\1/p' "$here/../../docs/cluster.md")
